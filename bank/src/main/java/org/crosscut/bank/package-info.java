@@ -1,0 +1,2 @@
+/** A bank's node and its half of a round. */
+package org.crosscut.bank;

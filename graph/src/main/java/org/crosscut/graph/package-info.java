@@ -1,0 +1,2 @@
+/** Partitioned graphs and the bulk-synchronous layer that banks and hub share. */
+package org.crosscut.graph;

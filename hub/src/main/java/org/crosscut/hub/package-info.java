@@ -1,0 +1,2 @@
+/** The hub's node and its half of a round. */
+package org.crosscut.hub;

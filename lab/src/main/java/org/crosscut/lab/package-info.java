@@ -1,0 +1,2 @@
+/** Test data, the centralized run, verification, benchmarks and the fault test. */
+package org.crosscut.lab;

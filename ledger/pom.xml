@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 http://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.crosscut</groupId>
+    <artifactId>crosscut</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>crosscut-ledger</artifactId>
+  <description>A bank's transfers: intake, accounts, summed segments, cuts and published labels.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.crosscut</groupId>
+      <artifactId>crosscut-net</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** What every node runs: configuration, workers, HTTP and the console. */
+package org.crosscut.site;

@@ -1,0 +1,2 @@
+/** The mathematics: sparsifying, eigenvectors, k-means and refinement. */
+package org.crosscut.spectral;
