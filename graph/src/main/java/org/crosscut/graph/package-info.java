@@ -1,2 +1,16 @@
-/** Partitioned graphs and the bulk-synchronous layer that banks and hub share. */
+/**
+ * Partitioned graphs and the bulk-synchronous layer that banks and hub share.
+ *
+ * <p>Every algorithm is written once, as the program of one rank of a {@link
+ * org.crosscut.graph.Team}. A team of one copies nothing.
+ *
+ * <ul>
+ *   <li>{@link org.crosscut.graph.Parallel}: loops over one machine's cores, with results that do
+ *       not depend on their number.
+ *   <li>{@link org.crosscut.graph.Team} and {@link org.crosscut.graph.Collectives}: supersteps
+ *       between machines.
+ *   <li>{@link org.crosscut.graph.Partition}, {@link org.crosscut.graph.Graph} and {@link
+ *       org.crosscut.graph.Remote}: who owns a vertex, its edges, and values owned elsewhere.
+ * </ul>
+ */
 package org.crosscut.graph;

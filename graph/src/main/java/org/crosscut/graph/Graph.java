@@ -1,0 +1,184 @@
+package org.crosscut.graph;
+
+import java.util.List;
+import java.util.function.IntBinaryOperator;
+
+/**
+ * One rank's part of an undirected weighted graph, in compressed sparse rows.
+ *
+ * <p>A <em>slot</em> is a local vertex number. Slots below {@link #owned} are this rank's vertices,
+ * in global order. The rest are the <em>halo</em>: their neighbours that other ranks own, also in
+ * global order. Each owned vertex has a row with all its edges, sorted by the neighbour's global
+ * id, without loops or repeats. An edge stands in both its ends' rows with the same weight.
+ *
+ * <p>Accessors return the backing arrays, which must not be changed.
+ */
+public final class Graph {
+  private static final int ROWS_A_CHUNK = 1 << 12;
+
+  private final Team team;
+  private final Partition partition;
+  private final int first;
+  private final int[] start;
+  private final int[] target;
+  private final float[] weight;
+  private final Halo halo;
+
+  private Graph(
+      Team team, Partition partition, int[] start, int[] target, float[] weight, Halo halo) {
+    this.team = team;
+    this.partition = partition;
+    this.first = partition.first(team.rank());
+    this.start = start;
+    this.target = target;
+    this.weight = weight;
+    this.halo = halo;
+  }
+
+  /**
+   * Builds the graph from edges between global ids. Any rank may give any edge. Parallel edges add
+   * up and loops are dropped; the result does not depend on order. Collective.
+   */
+  public static Graph build(Team team, Partition partition, List<EdgeList> edges) {
+    List<EdgeList> here = team.size() == 1 ? edges : EdgeRouter.route(team, partition, edges);
+    Rows rows = Rows.sort(here, partition.first(team.rank()), partition.count(team.rank()));
+    return ofRows(team, partition, rows.start(), rows.target(), rows.weight());
+  }
+
+  /**
+   * Wraps rows that already have this class's form, but with global ids as targets. Takes over the
+   * arrays, and renumbers the targets in place. Collective.
+   */
+  public static Graph ofRows(
+      Team team, Partition partition, int[] start, int[] globalTarget, float[] weight) {
+    Halo halo = Halo.localizeInPlace(team, partition, globalTarget, start[start.length - 1]);
+    return new Graph(team, partition, start, globalTarget, weight, halo);
+  }
+
+  public Team team() {
+    return team;
+  }
+
+  public Partition partition() {
+    return partition;
+  }
+
+  /** The global id of slot 0. */
+  public int first() {
+    return first;
+  }
+
+  public int owned() {
+    return start.length - 1;
+  }
+
+  /** The number of owned and halo vertices. */
+  public int slots() {
+    return owned() + halo.ids().length;
+  }
+
+  /** The number of entries in this rank's rows. */
+  public int entries() {
+    return start[owned()];
+  }
+
+  /** Row v is the entries from {@code start[v]} to {@code start[v + 1]}. */
+  public int[] start() {
+    return start;
+  }
+
+  /** Each entry's neighbour, as a slot. */
+  public int[] target() {
+    return target;
+  }
+
+  public float[] weight() {
+    return weight;
+  }
+
+  public int globalId(int slot) {
+    return slot < owned() ? first + slot : halo.ids()[slot - owned()];
+  }
+
+  /** A new array of the weighted degrees by slot. Halo slots are zero until refreshed. */
+  public double[] degrees() {
+    double[] degrees = new double[slots()];
+    Parallel.forRange(
+        owned(),
+        ROWS_A_CHUNK,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            double degree = 0;
+            for (int e = start[v]; e < start[v + 1]; e++) {
+              degree += weight[e];
+            }
+            degrees[v] = degree;
+          }
+        });
+    return degrees;
+  }
+
+  /** Fills the halo slots with their owners' values. Collective. */
+  public void refresh(int[] bySlot) {
+    halo.plan().fetch(bySlot, bySlot, owned());
+  }
+
+  /** Fills the halo slots with their owners' values. Collective. */
+  public void refresh(double[] bySlot) {
+    halo.plan().fetch(bySlot, bySlot, owned());
+  }
+
+  /** Fills the halo slots' rows of {@code width} numbers with their owners'. Collective. */
+  public void refresh(float[] bySlot, int width) {
+    halo.plan().fetch(bySlot, width, bySlot, owned());
+  }
+
+  /** Adds the values in halo slots to their owners' entries. Collective. */
+  public void addHaloToOwners(double[] bySlot) {
+    halo.plan().addTo(bySlot, bySlot, owned());
+  }
+
+  /** Folds the values in halo slots into their owners' entries. Collective. */
+  public void combineHaloIntoOwners(int[] bySlot, IntBinaryOperator combine) {
+    halo.plan().combineInto(bySlot, bySlot, owned(), combine);
+  }
+
+  /** The same edges with other weights, which the caller keeps symmetric. */
+  public Graph withWeights(float[] newWeight) {
+    return new Graph(team, partition, start, target, newWeight, halo);
+  }
+
+  /** The same part, for a new team in which every rank holds the part that it held. Collective. */
+  public Graph on(Team newTeam) {
+    Halo again = new Halo(halo.ids(), new Remote(newTeam, partition, halo.ids()));
+    return new Graph(newTeam, partition, start, target, weight, again);
+  }
+
+  /**
+   * Merges vertices that are given the same new id, and drops those given -1, as well as edges of
+   * weight zero. Collective.
+   */
+  public Graph contract(int[] newGlobalIdOfSlot, Partition newPartition) {
+    List<EdgeList> edges =
+        Parallel.map(
+            Math.ceilDiv(owned(), ROWS_A_CHUNK),
+            chunk -> renumbered(chunk * ROWS_A_CHUNK, newGlobalIdOfSlot));
+    return build(team, newPartition, edges);
+  }
+
+  private EdgeList renumbered(int from, int[] newId) {
+    int to = Math.min(owned(), from + ROWS_A_CHUNK);
+    EdgeList edges = new EdgeList((start[to] - start[from]) / 2);
+    for (int v = from; v < to; v++) {
+      int a = newId[v];
+      for (int e = start[v]; a >= 0 && e < start[v + 1]; e++) {
+        int b = newId[target[e]];
+        // Either end could give the edge; parity spreads that evenly over ranks and chunks.
+        if (b >= 0 && a != b && (a < b) == (((a ^ b) & 1) == 0) && weight[e] > 0) {
+          edges.add(a, b, weight[e]);
+        }
+      }
+    }
+    return edges;
+  }
+}

@@ -1,0 +1,77 @@
+package org.crosscut.graph;
+
+import java.util.Arrays;
+
+/**
+ * Global vertex ids dealt to ranks in contiguous ranges, some of which may be empty.
+ *
+ * @param starts each rank's first id, then the number of ids
+ */
+public record Partition(int[] starts) {
+  public Partition {
+    if (starts.length < 2 || starts[0] != 0) {
+      throw new IllegalArgumentException("a partition starts at 0 and has at least one rank");
+    }
+    for (int rank = 1; rank < starts.length; rank++) {
+      if (starts[rank] < starts[rank - 1]) {
+        throw new IllegalArgumentException("starts must ascend, got " + Arrays.toString(starts));
+      }
+    }
+  }
+
+  /** Ranges whose sizes differ by at most one. */
+  public static Partition even(int total, int ranks) {
+    int[] starts = new int[ranks + 1];
+    Arrays.setAll(starts, rank -> (int) ((long) total * rank / ranks));
+    return new Partition(starts);
+  }
+
+  /** The partition in which each rank has the count that it gives. Collective. */
+  public static Partition ofCounts(Team team, int count) {
+    int[] counts = Collectives.allGather(team, new int[] {count});
+    int[] starts = new int[counts.length + 1];
+    for (int rank = 0; rank < counts.length; rank++) {
+      starts[rank + 1] = Math.addExact(starts[rank], counts[rank]);
+    }
+    return new Partition(starts);
+  }
+
+  public int ranks() {
+    return starts.length - 1;
+  }
+
+  public int total() {
+    return starts[starts.length - 1];
+  }
+
+  public int first(int rank) {
+    return starts[rank];
+  }
+
+  public int count(int rank) {
+    return starts[rank + 1] - starts[rank];
+  }
+
+  public int owner(int id) {
+    int low = 0;
+    for (int span = ranks(); span > 1; span -= span / 2) {
+      low = starts[low + span / 2] <= id ? low + span / 2 : low;
+    }
+    return low;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Partition that && Arrays.equals(starts, that.starts);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(starts);
+  }
+
+  @Override
+  public String toString() {
+    return Arrays.toString(starts);
+  }
+}

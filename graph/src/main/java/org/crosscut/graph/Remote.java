@@ -1,0 +1,202 @@
+package org.crosscut.graph;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.function.IntBinaryOperator;
+
+/**
+ * A standing plan for reading, or adding to, the values of a fixed list of global ids, wherever
+ * they are owned. Making it and each use of it are collective, and cost one superstep.
+ *
+ * <p>Arrays called {@code owned} are indexed by global id minus this rank's first id.
+ */
+public final class Remote {
+  private static final VarHandle INTS = view(int[].class);
+  private static final VarHandle FLOATS = view(float[].class);
+  private static final VarHandle DOUBLES = view(double[].class);
+  private static final int GRAIN = 1 << 14;
+
+  private final Team team;
+  private final int count;
+
+  /** For each rank, the places in the id list that it owns. */
+  private final int[][] places;
+
+  /** For each rank, the vertices owned here that are on its list, in its order. */
+  private final int[][] served;
+
+  /** Moves one row between an array index and an offset in a message. */
+  private interface Move {
+    void rows(int[] indices, int from, int to, byte[] message);
+  }
+
+  /** The ids may come in any order, repeat, and include this rank's own. */
+  public Remote(Team team, Partition partition, int[] globalIds) {
+    this.team = team;
+    this.count = globalIds.length;
+    int[] sizes = new int[team.size()];
+    for (int id : globalIds) {
+      sizes[partition.owner(id)]++;
+    }
+    places = new int[team.size()][];
+    int[][] wanted = new int[team.size()][];
+    for (int rank = 0; rank < team.size(); rank++) {
+      places[rank] = new int[sizes[rank]];
+      wanted[rank] = new int[sizes[rank]];
+      sizes[rank] = 0;
+    }
+    for (int place = 0; place < count; place++) {
+      int rank = partition.owner(globalIds[place]);
+      places[rank][sizes[rank]] = place;
+      wanted[rank][sizes[rank]++] = globalIds[place] - partition.first(rank);
+    }
+    served = Collectives.exchange(team, wanted);
+  }
+
+  /** The owners' values, in the order of the id list. */
+  public int[] fetch(int[] owned) {
+    int[] values = new int[count];
+    fetch(owned, values, 0);
+    return values;
+  }
+
+  /** The owners' values, in the order of the id list. */
+  public double[] fetch(double[] owned) {
+    double[] values = new double[count];
+    fetch(owned, values, 0);
+    return values;
+  }
+
+  /** The owners' rows of {@code width} numbers, in the order of the id list. */
+  public float[] fetch(float[] owned, int width) {
+    float[] rows = new float[Math.multiplyExact(count, width)];
+    fetch(owned, width, rows, 0);
+    return rows;
+  }
+
+  void fetch(int[] owned, int[] into, int offset) {
+    unpack(
+        send(served, Integer.BYTES, packInts(owned, 0)),
+        (indices, from, to, message) -> {
+          for (int i = from; i < to; i++) {
+            into[offset + indices[i]] = (int) INTS.get(message, i * Integer.BYTES);
+          }
+        });
+  }
+
+  void fetch(double[] owned, double[] into, int offset) {
+    unpack(
+        send(served, Double.BYTES, packDoubles(owned, 0)),
+        (indices, from, to, message) -> {
+          for (int i = from; i < to; i++) {
+            into[offset + indices[i]] = (double) DOUBLES.get(message, i * Double.BYTES);
+          }
+        });
+  }
+
+  void fetch(float[] owned, int width, float[] into, int offset) {
+    unpack(
+        send(served, width * Float.BYTES, packRows(owned, width, 0)),
+        (indices, from, to, message) -> {
+          for (int i = from; i < to; i++) {
+            int row = (offset + indices[i]) * width;
+            for (int j = 0; j < width; j++) {
+              into[row + j] = (float) FLOATS.get(message, (i * width + j) * Float.BYTES);
+            }
+          }
+        });
+  }
+
+  /** Adds one value for each listed id to its owner's entry, in a fixed order. */
+  public void addTo(double[] owned, double[] values) {
+    addTo(owned, values, 0);
+  }
+
+  void addTo(double[] owned, double[] values, int offset) {
+    byte[][] messages = send(places, Double.BYTES, packDoubles(values, offset));
+    for (int rank = 0; rank < messages.length; rank++) {
+      for (int i = 0; i < served[rank].length; i++) {
+        owned[served[rank][i]] += (double) DOUBLES.get(messages[rank], i * Double.BYTES);
+      }
+    }
+  }
+
+  /** Adds one row for each listed id to its owner's row, in a fixed order. */
+  public void addTo(float[] owned, int width, float[] rows) {
+    byte[][] messages = send(places, width * Float.BYTES, packRows(rows, width, 0));
+    for (int rank = 0; rank < messages.length; rank++) {
+      for (int i = 0; i < served[rank].length; i++) {
+        int row = served[rank][i] * width;
+        for (int j = 0; j < width; j++) {
+          owned[row + j] += (float) FLOATS.get(messages[rank], (i * width + j) * Float.BYTES);
+        }
+      }
+    }
+  }
+
+  /** Folds one value for each listed id into its owner's entry, in a fixed order. */
+  public void combineInto(int[] owned, int[] values, IntBinaryOperator combine) {
+    combineInto(owned, values, 0, combine);
+  }
+
+  void combineInto(int[] owned, int[] values, int offset, IntBinaryOperator combine) {
+    byte[][] messages = send(places, Integer.BYTES, packInts(values, offset));
+    for (int rank = 0; rank < messages.length; rank++) {
+      for (int i = 0; i < served[rank].length; i++) {
+        int value = (int) INTS.get(messages[rank], i * Integer.BYTES);
+        owned[served[rank][i]] = combine.applyAsInt(owned[served[rank][i]], value);
+      }
+    }
+  }
+
+  private static Move packInts(int[] values, int offset) {
+    return (indices, from, to, message) -> {
+      for (int i = from; i < to; i++) {
+        INTS.set(message, i * Integer.BYTES, values[offset + indices[i]]);
+      }
+    };
+  }
+
+  private static Move packDoubles(double[] values, int offset) {
+    return (indices, from, to, message) -> {
+      for (int i = from; i < to; i++) {
+        DOUBLES.set(message, i * Double.BYTES, values[offset + indices[i]]);
+      }
+    };
+  }
+
+  private static Move packRows(float[] rows, int width, int offset) {
+    return (indices, from, to, message) -> {
+      for (int i = from; i < to; i++) {
+        int row = (offset + indices[i]) * width;
+        for (int j = 0; j < width; j++) {
+          FLOATS.set(message, (i * width + j) * Float.BYTES, rows[row + j]);
+        }
+      }
+    };
+  }
+
+  private byte[][] send(int[][] indices, int rowBytes, Move pack) {
+    byte[][] messages = new byte[indices.length][];
+    Parallel.forEach(
+        indices.length,
+        rank -> {
+          messages[rank] = new byte[Math.multiplyExact(indices[rank].length, rowBytes)];
+          move(indices[rank], messages[rank], pack);
+        });
+    return team.exchange(messages);
+  }
+
+  private void unpack(byte[][] messages, Move unpack) {
+    Parallel.forEach(messages.length, rank -> move(places[rank], messages[rank], unpack));
+  }
+
+  private static void move(int[] indices, byte[] message, Move move) {
+    Parallel.forRange(indices.length, GRAIN, (from, to) -> move.rows(indices, from, to, message));
+  }
+
+  private static VarHandle view(Class<?> arrayType) {
+    return MethodHandles.byteArrayViewVarHandle(arrayType, ByteOrder.LITTLE_ENDIAN);
+  }
+}

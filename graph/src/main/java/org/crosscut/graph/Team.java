@@ -1,0 +1,38 @@
+package org.crosscut.graph;
+
+/**
+ * The workers of one computation, as one of them sees it. All ranks must make the same sequence of
+ * exchanges, each from one thread at a time. {@link Collectives} builds the rest on this.
+ */
+public interface Team {
+  /** A team of one. */
+  Team SOLO =
+      new Team() {
+        @Override
+        public int rank() {
+          return 0;
+        }
+
+        @Override
+        public int size() {
+          return 1;
+        }
+
+        @Override
+        public byte[][] exchange(byte[][] toEachRank) {
+          return toEachRank;
+        }
+      };
+
+  int rank();
+
+  int size();
+
+  /**
+   * One superstep: gives each rank, this one included, its message, and returns what each sent
+   * here. Arrays may be shared rather than copied, so neither side may change them afterwards.
+   *
+   * @throws Aborted if a rank has failed or the computation was called off
+   */
+  byte[][] exchange(byte[][] toEachRank);
+}

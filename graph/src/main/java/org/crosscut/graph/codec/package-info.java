@@ -1,0 +1,7 @@
+/**
+ * What formats are made of: {@link org.crosscut.graph.codec.ByteWriter} and {@link
+ * org.crosscut.graph.codec.ByteReader} for fields, {@link org.crosscut.graph.codec.Packed} for bare
+ * arrays, and {@link org.crosscut.graph.codec.Envelope} for a name, a version and a checksum.
+ * Fixed-width numbers are little-endian.
+ */
+package org.crosscut.graph.codec;

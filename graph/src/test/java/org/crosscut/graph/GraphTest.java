@@ -1,0 +1,122 @@
+package org.crosscut.graph;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+
+class GraphTest {
+  @Property(seed = "1", tries = 40)
+  void anyTeamBuildsTheSumOfTheEdges(
+      @ForAll @IntRange(min = 1, max = 3000) int n,
+      @ForAll @IntRange(max = 60_000) int edges,
+      @ForAll @IntRange(min = 1, max = 4) int ranks) {
+    Map<Long, Float> built = new TreeMap<>();
+    LocalTeams.run(ranks, team -> entries(build(team, n, edges))).forEach(built::putAll);
+    assertEquals(expected(n, edges, v -> v), built);
+  }
+
+  @Property(seed = "2", tries = 30)
+  void contractionMergesAndDrops(
+      @ForAll @IntRange(min = 1, max = 500) int n, @ForAll @IntRange(min = 1, max = 4) int ranks) {
+    IntUnaryOperator merge = v -> v % 11 - 1;
+    Map<Long, Float> built = new TreeMap<>();
+    LocalTeams.run(
+            ranks,
+            team -> {
+              Graph graph = build(team, n, 4 * n);
+              int[] newId = new int[graph.slots()];
+              Arrays.setAll(newId, slot -> merge.applyAsInt(graph.globalId(slot)));
+              return entries(graph.contract(newId, Partition.even(10, ranks)));
+            })
+        .forEach(built::putAll);
+    assertEquals(expected(n, 4 * n, merge), built);
+  }
+
+  @Property(seed = "3", tries = 30)
+  void haloSlotsMirrorTheirOwners(
+      @ForAll @IntRange(min = 1, max = 500) int n, @ForAll @IntRange(min = 1, max = 5) int ranks) {
+    LocalTeams.run(
+        ranks,
+        team -> {
+          Graph graph = build(team, n, 2 * n);
+          int[] ids = new int[graph.slots()];
+          float[] rows = new float[3 * graph.slots()];
+          for (int v = 0; v < graph.owned(); v++) {
+            ids[v] = graph.globalId(v);
+            rows[3 * v + 2] = graph.globalId(v);
+          }
+          graph.refresh(ids);
+          graph.refresh(rows, 3);
+          double[] received = new double[graph.slots()];
+          for (int slot = 0; slot < graph.slots(); slot++) {
+            assertEquals(graph.globalId(slot), ids[slot]);
+            assertEquals(graph.globalId(slot), rows[3 * slot + 2]);
+          }
+          for (int e = 0; e < graph.entries(); e++) {
+            received[graph.target()[e]] += graph.weight()[e];
+          }
+          graph.addHaloToOwners(received);
+          assertArrayEquals(
+              Arrays.copyOf(graph.degrees(), graph.owned()),
+              Arrays.copyOf(received, graph.owned()));
+          return 0;
+        });
+  }
+
+  private static EdgeList random(int n, int count, int rank, int ranks) {
+    SplittableRandom random = new SplittableRandom(n);
+    EdgeList edges = new EdgeList();
+    for (int i = 0; i < count; i++) {
+      int u = random.nextInt(1 + random.nextInt(n));
+      int v = random.nextInt(n);
+      int w = random.nextInt(1, 100);
+      if (i % ranks == rank) {
+        edges.add(u, v, w);
+      }
+    }
+    return edges;
+  }
+
+  private static Graph build(Team team, int n, int edges) {
+    List<EdgeList> mine = List.of(random(n, edges, team.rank(), team.size()));
+    return Graph.build(team, Partition.even(n, team.size()), mine);
+  }
+
+  private static Map<Long, Float> expected(int n, int count, IntUnaryOperator rename) {
+    Map<Long, Float> sums = new TreeMap<>();
+    EdgeList edges = random(n, count, 0, 1);
+    for (int i = 0; i < count; i++) {
+      long u = rename.applyAsInt(edges.from()[i]);
+      long v = rename.applyAsInt(edges.to()[i]);
+      if (u != v && u >= 0 && v >= 0) {
+        sums.merge(u << 32 | v, edges.weight()[i], Float::sum);
+        sums.merge(v << 32 | u, edges.weight()[i], Float::sum);
+      }
+    }
+    return sums;
+  }
+
+  private static Map<Long, Float> entries(Graph graph) {
+    Map<Long, Float> entries = new TreeMap<>();
+    long previous = -1;
+    for (int v = 0; v < graph.owned(); v++) {
+      for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {
+        long key = (long) graph.globalId(v) << 32 | graph.globalId(graph.target()[e]);
+        assertTrue(key > previous, "rows are sorted and free of repeats");
+        previous = key;
+        entries.put(key, graph.weight()[e]);
+      }
+    }
+    return entries;
+  }
+}

@@ -1,0 +1,22 @@
+package org.crosscut.protocol;
+
+import org.crosscut.graph.Aborted;
+
+/**
+ * Carries the messages of one attempt at a round between sites. Messages of other rounds or
+ * attempts never appear. Only a site's rank 0 has one; any of its threads may use it.
+ *
+ * <p>A topic is used once for each sender and receiver. Large data goes as numbered topics of a few
+ * megabytes each.
+ */
+public interface Courier {
+  /** Queues the message without waiting for its delivery. The body must not change afterwards. */
+  void send(int site, String topic, byte[] body);
+
+  /**
+   * Waits for the message, which can be taken once.
+   *
+   * @throws Aborted if the attempt is called off or the thread is interrupted
+   */
+  byte[] receive(int site, String topic);
+}

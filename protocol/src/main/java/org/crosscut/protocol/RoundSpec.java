@@ -1,0 +1,51 @@
+package org.crosscut.protocol;
+
+import java.util.List;
+import org.crosscut.graph.Method;
+
+/**
+ * What a round was asked to do. The same for all its attempts, at every site.
+ *
+ * @param groupSize the least number of accounts that a vertex sent to the hub stands for
+ * @param banks the members; a bank's site number is its place here, and the hub's is their count
+ * @param audit whether sites keep what is needed to name the merged graph again
+ */
+public record RoundSpec(
+    long round,
+    int k,
+    double epsilon,
+    long seed,
+    Method method,
+    int groupSize,
+    List<String> banks,
+    boolean audit) {
+  public static final double DEFAULT_EPSILON = 0.5;
+  public static final int MOST_CLUSTERS = 1 << 16;
+
+  /** The Traffic promise's allowance for each bank, whatever the size of the graph. */
+  public static final long OVERHEAD_BYTES_A_BANK = 128 << 10;
+
+  public RoundSpec {
+    if (k < 1 || k > MOST_CLUSTERS) {
+      throw new IllegalArgumentException("k must be from 1 to " + MOST_CLUSTERS + ", got " + k);
+    }
+    if (!(epsilon >= 0.05 && epsilon < 1)) {
+      throw new IllegalArgumentException("epsilon must be from 0.05 to below 1, got " + epsilon);
+    }
+    if (groupSize < 1) {
+      throw new IllegalArgumentException("the group size must be at least 1, got " + groupSize);
+    }
+    banks = List.copyOf(banks);
+  }
+
+  /** The hub's site number. */
+  public int hub() {
+    return banks.size();
+  }
+
+  /** The Traffic promise: n log2(n) / epsilon^2 bytes, and the fixed allowance. */
+  public long boundBytes(long vertices) {
+    double growing = vertices * Math.log(Math.max(vertices, 1)) / Math.log(2) / (epsilon * epsilon);
+    return (long) growing + OVERHEAD_BYTES_A_BANK * banks.size();
+  }
+}

@@ -1,0 +1,144 @@
+package org.crosscut.site;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.crosscut.protocol.Json;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * One node's configuration file: this record as JSON, version 1.
+ *
+ * @param site a bank's name, or {@code hub}
+ * @param data this node's own folder; if relative, to the configuration file
+ * @param keys the folder with its certificates, {@link Tokens} and, at a bank, {@link #SECRET_FILE}
+ * @param bind the address to listen on
+ * @param banks the consortium, in the same order at every site
+ * @param members this site's nodes, this one included
+ * @param gateways for each other site, its voters' gateway addresses
+ * @param link the link process through which other sites are reached, on a local cluster
+ * @param audit whether to keep what {@code export --audit} needs
+ */
+public record NodeConfig(
+    int version,
+    String site,
+    String name,
+    String data,
+    String keys,
+    String bind,
+    List<String> banks,
+    List<Member> members,
+    Map<String, List<Address>> gateways,
+    @Nullable Address link,
+    boolean audit,
+    Policy policy) {
+  public static final int VERSION = 1;
+  public static final String HUB = "hub";
+
+  /** In the key folder: random bytes, the same on all of a bank's voters and known to no other. */
+  public static final String SECRET_FILE = "bank.secret";
+
+  /** A node of this site. One that is not a voter only computes, and uses only its RPC port. */
+  public record Member(
+      String name,
+      String host,
+      boolean voter,
+      int httpPort,
+      int raftPort,
+      int rpcPort,
+      int gatewayPort) {}
+
+  /** A host and port. */
+  public record Address(String host, int port) {
+    public InetSocketAddress socket() {
+      return new InetSocketAddress(host, port);
+    }
+  }
+
+  /**
+   * What operators choose. All voters of a site must agree.
+   *
+   * @param keptClusterings how many published clusterings stay readable
+   * @param weights {@code amount}, {@code count} or {@code log}; all sites must agree
+   * @param window at a bank, how long a transfer stays, as an ISO-8601 duration such as P30D
+   * @param schedule at the hub, the nightly round
+   */
+  public record Policy(
+      int keptClusterings, String weights, @Nullable String window, @Nullable Schedule schedule) {
+    public static final Policy DEFAULT = new Policy(7, "amount", null, null);
+
+    public Policy {
+      if (keptClusterings < 1) {
+        throw new IllegalArgumentException("kept_clusterings must be at least 1");
+      }
+    }
+  }
+
+  /**
+   * A round each day, asked for again if it is refused.
+   *
+   * @param at the local time, such as 02:30
+   * @param zone such as Europe/Amsterdam
+   * @param retryAfter an ISO-8601 duration such as PT10M
+   */
+  public record Schedule(String at, String zone, int k, String retryAfter) {}
+
+  public NodeConfig {
+    if (version != VERSION) {
+      throw new IllegalArgumentException("expected version " + VERSION + ", found " + version);
+    }
+    if (!site.equals(HUB) && !banks.contains(site)) {
+      throw new IllegalArgumentException("site " + site + " is neither hub nor one of " + banks);
+    }
+    if (members.stream().noneMatch(member -> member.name.equals(name))) {
+      throw new IllegalArgumentException("node " + name + " is not among the members");
+    }
+  }
+
+  /** Reads the file, and makes its folders absolute. */
+  public static NodeConfig read(Path file) {
+    try {
+      NodeConfig read = Json.read(Files.readAllBytes(file), NodeConfig.class);
+      Path beside = file.toAbsolutePath();
+      return new NodeConfig(
+          read.version,
+          read.site,
+          read.name,
+          beside.resolveSibling(read.data).normalize().toString(),
+          beside.resolveSibling(read.keys).normalize().toString(),
+          read.bind,
+          read.banks,
+          read.members,
+          read.gateways,
+          read.link,
+          read.audit,
+          read.policy);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the configuration " + file, e);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(file + ": " + e.getOriginalMessage(), e);
+    }
+  }
+
+  public Member self() {
+    return members.stream().filter(member -> member.name.equals(name)).findFirst().orElseThrow();
+  }
+
+  public List<Member> voters() {
+    return members.stream().filter(Member::voter).toList();
+  }
+
+  /** This site's number: a bank's place in {@link #banks}, or their count for the hub. */
+  public int siteNumber() {
+    return site.equals(HUB) ? banks.size() : banks.indexOf(site);
+  }
+
+  public String siteName(int number) {
+    return number == banks.size() ? HUB : banks.get(number);
+  }
+}

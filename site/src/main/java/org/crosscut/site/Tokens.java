@@ -1,0 +1,106 @@
+package org.crosscut.site;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.crosscut.protocol.Json;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A site's client tokens: this record as JSON, version 1, in {@code tokens.json} in the key folder.
+ * It holds only hashes. Nodes read it again when it changes, so rotation needs no restart.
+ */
+public record Tokens(int version, List<Grant> grants) {
+  public static final String FILE = "tokens.json";
+  private static final int VERSION = 1;
+
+  /** What a token allows. Any token may read status and metrics. */
+  public enum Role {
+    /** Sending transfers. */
+    INGEST,
+    /** Reading clusterings and accounts. */
+    ANALYSIS,
+    /** Asking for rounds; reading reconciliation, the audit log and audit exports. */
+    ADMIN
+  }
+
+  /**
+   * One token.
+   *
+   * @param name stands for the token in the audit log
+   * @param expiresAt set on a token that was rotated out, to give its users time to change over
+   */
+  public record Grant(String name, String sha256, Set<Role> roles, @Nullable Instant expiresAt) {
+    public static Grant of(String name, String token, Set<Role> roles) {
+      return new Grant(name, hash(token), roles, null);
+    }
+  }
+
+  public Tokens {
+    if (version != VERSION) {
+      throw new IllegalArgumentException(
+          "expected " + FILE + " version " + VERSION + ", found " + version);
+    }
+  }
+
+  public static Tokens of(List<Grant> grants) {
+    return new Tokens(VERSION, List.copyOf(grants));
+  }
+
+  /** A new token of 256 random bits. */
+  public static String draw() {
+    byte[] bits = new byte[32];
+    new SecureRandom().nextBytes(bits);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(bits);
+  }
+
+  /** The unexpired grant for a token. Comparing hashes lets timing give nothing away. */
+  public Optional<Grant> find(String token, Instant now) {
+    String hash = hash(token);
+    return grants.stream()
+        .filter(grant -> grant.sha256.equals(hash))
+        .filter(grant -> grant.expiresAt == null || now.isBefore(grant.expiresAt))
+        .findFirst();
+  }
+
+  public static Tokens read(Path keyFolder) {
+    try {
+      return Json.read(Files.readAllBytes(keyFolder.resolve(FILE)), Tokens.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + keyFolder.resolve(FILE), e);
+    }
+  }
+
+  /** Replaces the file in one step, readable by its owner alone. */
+  public void write(Path keyFolder) {
+    try {
+      Path draft = Files.createTempFile(keyFolder, FILE, ".tmp");
+      Files.writeString(draft, Json.pretty(this));
+      Files.move(draft, keyFolder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + keyFolder.resolve(FILE), e);
+    }
+  }
+
+  private static String hash(String token) {
+    try {
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+}
