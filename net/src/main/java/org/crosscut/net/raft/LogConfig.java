@@ -1,0 +1,103 @@
+package org.crosscut.net.raft;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * The settings of one voter.
+ *
+ * @param folder holds the log and its checkpoints; on the same file system as the machine's files
+ * @param voters the names of all voters, as the site's {@code Rpc} knows them; fixed for good
+ * @param electionTimeout the silence after which followers may replace their leader
+ * @param checkpointBytes how much log forces a checkpoint
+ * @param checkpointIdle how long the log must be idle before a checkpoint empties it
+ * @param floorBytes the free space below which only control entries are accepted
+ * @param freeBytes measures the free space under {@code folder}
+ */
+public record LogConfig(
+    Path folder,
+    String self,
+    List<String> voters,
+    Duration electionTimeout,
+    long checkpointBytes,
+    Duration checkpointIdle,
+    long floorBytes,
+    LongSupplier freeBytes) {
+
+  public static final long DEFAULT_FLOOR_BYTES = 512L << 20;
+
+  public LogConfig {
+    voters = List.copyOf(voters);
+    if (!voters.contains(self) || Set.copyOf(voters).size() != voters.size()) {
+      throw new IllegalArgumentException(
+          "the voters must be distinct and include " + self + ", got " + voters);
+    }
+    if (checkpointBytes <= 0 || floorBytes < 0 || electionTimeout.toMillis() < 10) {
+      throw new IllegalArgumentException(
+          "need checkpointBytes > 0, floorBytes >= 0 and electionTimeout >= 10 ms, got %d, %d, %s"
+              .formatted(checkpointBytes, floorBytes, electionTimeout));
+    }
+  }
+
+  /** The defaults. */
+  public static LogConfig of(Path folder, String self, List<String> voters) {
+    return new LogConfig(
+        folder,
+        self,
+        voters,
+        Duration.ofMillis(900),
+        64L << 20,
+        Duration.ofSeconds(5),
+        DEFAULT_FLOOR_BYTES,
+        folder.toFile()::getUsableSpace);
+  }
+
+  public LogConfig withElectionTimeout(Duration timeout) {
+    return new LogConfig(
+        folder, self, voters, timeout, checkpointBytes, checkpointIdle, floorBytes, freeBytes);
+  }
+
+  public LogConfig withCheckpoints(long bytes, Duration idle) {
+    return new LogConfig(folder, self, voters, electionTimeout, bytes, idle, floorBytes, freeBytes);
+  }
+
+  public LogConfig withFloorBytes(long bytes) {
+    return new LogConfig(
+        folder, self, voters, electionTimeout, checkpointBytes, checkpointIdle, bytes, freeBytes);
+  }
+
+  public LogConfig withFreeBytes(LongSupplier gauge) {
+    return new LogConfig(
+        folder, self, voters, electionTimeout, checkpointBytes, checkpointIdle, floorBytes, gauge);
+  }
+
+  List<String> others() {
+    return voters.stream().filter(voter -> !voter.equals(self)).toList();
+  }
+
+  int majority() {
+    return voters.size() / 2 + 1;
+  }
+
+  /** The pace of heartbeats, and of every retry. */
+  Duration heartbeat() {
+    return electionTimeout.dividedBy(8);
+  }
+
+  /** The silence after which a voter stops claiming to lead, or to be caught up. */
+  Duration contactTimeout() {
+    return electionTimeout.multipliedBy(3);
+  }
+
+  boolean hasRoomForData() {
+    return freeBytes.getAsLong() >= floorBytes;
+  }
+
+  /** Below this reserve the log writes nothing, because a failed write stops Ratis. */
+  boolean hasRoomForControl() {
+    return freeBytes.getAsLong() >= floorBytes / 8;
+  }
+}

@@ -1,0 +1,35 @@
+package org.crosscut.net.raft;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that a {@link ReplicatedLog} keeps equal on every voter. {@link #apply}, {@link
+ * #checkpoint} and {@link #restore} never overlap, and each sees the effects of the one before.
+ *
+ * <p>An exception means that this copy of the state is broken. The log then restores the last
+ * checkpoint, or another voter's, and replays from there. It never skips an entry, so an entry that
+ * makes no sense must be answered with a reply and not with an exception.
+ */
+public interface Machine {
+  /** Applies a committed entry, deterministically. Indexes rise, with gaps. Returns the reply. */
+  byte[] apply(long index, byte[] entry);
+
+  /**
+   * Writes or hard-links files that hold the state so far. They must never change afterwards. The
+   * log checksums and fsyncs them later, while entries are applied again.
+   */
+  void checkpoint(Path emptyFolder) throws IOException;
+
+  /**
+   * Replaces all state by a checkpoint's, or by the empty state for null. This comes first, and may
+   * come again at any time. The folder is deleted later, so hard-link the files that are kept.
+   */
+  void restore(@Nullable Path folder) throws IOException;
+
+  /** Whether a checkpoint that is only due to idleness should wait. Called from any thread. */
+  default boolean busy() {
+    return false;
+  }
+}
