@@ -1,0 +1,116 @@
+package org.crosscut.net.socket;
+
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+
+/**
+ * Frames over mutual TLS 1.3. One thread may read while another writes.
+ *
+ * <pre>
+ * Frame = headLength:u16 bodyLength:u32 head body      big-endian
+ * </pre>
+ *
+ * <p>Head and body are apart so that a large body is never copied to put a header before it. The
+ * protocol's name and version are agreed in the handshake (ALPN), which costs no round trip.
+ */
+public final class Connection implements AutoCloseable {
+  private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+  private static final int MAX_HEAD_BYTES = 0xFFFF;
+  private static final int TLS_RECORD_BYTES = 16 << 10;
+
+  /** A short header that the protocol above defines, and its payload. */
+  public record Frame(byte[] head, byte[] body) {}
+
+  private final RawSocket socket;
+  private final X509Certificate peer;
+  private final DataInputStream in;
+  private final DataOutputStream out;
+
+  private Connection(RawSocket socket, SSLContext context, String protocol, boolean client)
+      throws IOException {
+    this.socket = socket;
+    SSLSocket tls =
+        (SSLSocket)
+            context
+                .getSocketFactory()
+                .createSocket(
+                    socket, socket.getInetAddress().getHostAddress(), socket.getPort(), true);
+    tls.setUseClientMode(client);
+    SSLParameters parameters =
+        new SSLParameters(new String[] {"TLS_AES_128_GCM_SHA256"}, new String[] {"TLSv1.3"});
+    parameters.setNamedGroups(new String[] {"x25519"});
+    parameters.setSignatureSchemes(new String[] {"ecdsa_secp256r1_sha256"});
+    parameters.setApplicationProtocols(new String[] {protocol});
+    parameters.setNeedClientAuth(true);
+    tls.setSSLParameters(parameters);
+    socket.setSoTimeout(HANDSHAKE_TIMEOUT_MILLIS);
+    tls.startHandshake();
+    socket.setSoTimeout(0);
+    if (!protocol.equals(tls.getApplicationProtocol())) {
+      throw new ProtocolException("the peer does not speak " + protocol);
+    }
+    peer = (X509Certificate) tls.getSession().getPeerCertificates()[0];
+    in = new DataInputStream(tls.getInputStream());
+    out = new DataOutputStream(new BufferedOutputStream(tls.getOutputStream(), TLS_RECORD_BYTES));
+  }
+
+  /** Shakes hands on a socket that this node dialled. The caller checks {@link #peer}. */
+  public static Connection client(RawSocket socket, SSLContext context, String protocol)
+      throws IOException {
+    return new Connection(socket, context, protocol, true);
+  }
+
+  /** Shakes hands on a socket that this node accepted. */
+  public static Connection server(RawSocket socket, SSLContext context, String protocol)
+      throws IOException {
+    return new Connection(socket, context, protocol, false);
+  }
+
+  /** The other end's certificate, which the context's trust has accepted. */
+  public X509Certificate peer() {
+    return peer;
+  }
+
+  /** Sends one frame. */
+  public void write(byte[] head, byte[] body) throws IOException {
+    write(head, body, 0, body.length);
+  }
+
+  /** Sends one frame whose body is part of an array. Blocks while the peer is not reading. */
+  public void write(byte[] head, byte[] body, int offset, int length) throws IOException {
+    if (head.length > MAX_HEAD_BYTES) {
+      throw new ProtocolException("a frame's head has " + head.length + " bytes");
+    }
+    out.writeShort(head.length);
+    out.writeInt(length);
+    out.write(head);
+    out.write(body, offset, length);
+    out.flush();
+  }
+
+  /** Waits for the next frame, and refuses one with a longer body before allocating it. */
+  public Frame read(int maxBodyBytes) throws IOException {
+    byte[] head = new byte[in.readUnsignedShort()];
+    long length = Integer.toUnsignedLong(in.readInt());
+    if (length > maxBodyBytes) {
+      throw new ProtocolException("a frame of " + length + " bytes; the limit is " + maxBodyBytes);
+    }
+    byte[] body = new byte[(int) length];
+    in.readFully(head);
+    in.readFully(body);
+    return new Frame(head, body);
+  }
+
+  /** Closes below TLS, whose own farewell would wait behind a write to a paused peer. */
+  @Override
+  public void close() {
+    socket.close();
+  }
+}

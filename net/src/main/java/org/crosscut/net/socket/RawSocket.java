@@ -1,0 +1,121 @@
+package org.crosscut.net.socket;
+
+import java.io.BufferedInputStream;
+import java.io.FilterInputStream;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.util.concurrent.atomic.AtomicLong;
+import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** A TCP socket that counts the bytes that pass through it, and so all that TLS adds. */
+public final class RawSocket extends Socket {
+  private static final int CONNECT_TIMEOUT_MILLIS = 2_500;
+
+  /** TLS reads a record's header and body apart; a buffer makes that one system call. */
+  private static final int READ_BUFFER_BYTES = 32 << 10;
+
+  private static final int KEEPALIVE_SECONDS = 3;
+  private static final int KEEPALIVE_PROBES = 5;
+
+  private final Tally sent = new Tally();
+  private final Tally received = new Tally();
+  private @Nullable InputStream input;
+
+  /** An unconnected socket. */
+  public RawSocket() {
+    super(Proxy.NO_PROXY);
+  }
+
+  /** Connects, looking the host up afresh because a replaced machine may have a new address. */
+  public void dial(InetSocketAddress address) throws IOException {
+    connect(
+        new InetSocketAddress(address.getHostString(), address.getPort()), CONNECT_TIMEOUT_MILLIS);
+    tune();
+  }
+
+  /** Sends without delay, and has the kernel notice a peer that vanished while all was idle. */
+  void tune() throws IOException {
+    setTcpNoDelay(true);
+    setKeepAlive(true);
+    if (supportedOptions().contains(ExtendedSocketOptions.TCP_KEEPIDLE)) {
+      setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
+      setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_SECONDS);
+      setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, KEEPALIVE_PROBES);
+    }
+  }
+
+  /** Adds this socket's bytes, past and future, to the given totals. */
+  public void chargeTo(AtomicLong sentTotal, AtomicLong receivedTotal) {
+    sent.moveTo(sentTotal);
+    received.moveTo(receivedTotal);
+  }
+
+  /** Writes bytes meant for the local link process, which never leave the site. */
+  public OutputStream uncountedOutput() throws IOException {
+    return super.getOutputStream();
+  }
+
+  @Override
+  public synchronized InputStream getInputStream() throws IOException {
+    if (input == null) {
+      InputStream counted =
+          new FilterInputStream(super.getInputStream()) {
+            @Override
+            public int read(byte[] into, int offset, int length) throws IOException {
+              int count = in.read(into, offset, length);
+              received.add(Math.max(0, count));
+              return count;
+            }
+          };
+      input = new BufferedInputStream(counted, READ_BUFFER_BYTES);
+    }
+    return input;
+  }
+
+  @Override
+  public OutputStream getOutputStream() throws IOException {
+    return new FilterOutputStream(super.getOutputStream()) {
+      @Override
+      public void write(int value) throws IOException {
+        write(new byte[] {(byte) value});
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        out.write(bytes, offset, length);
+        sent.add(length);
+      }
+    };
+  }
+
+  /** Closes at once, which wakes any thread that is blocked on this socket. */
+  @Override
+  public void close() {
+    try {
+      super.close();
+    } catch (IOException e) {
+      LoggerFactory.getLogger(RawSocket.class).debug("closing {}", this, e);
+    }
+  }
+
+  /** A count that is kept apart until the handshake shows whose total it belongs to. */
+  private static final class Tally {
+    private AtomicLong total = new AtomicLong();
+
+    synchronized void add(long bytes) {
+      total.addAndGet(bytes);
+    }
+
+    synchronized void moveTo(AtomicLong owner) {
+      owner.addAndGet(total.get());
+      total = owner;
+    }
+  }
+}
