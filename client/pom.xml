@@ -13,7 +13,16 @@
   <dependencies>
     <dependency>
       <groupId>org.crosscut</groupId>
-      <artifactId>crosscut-site</artifactId>
+      <artifactId>crosscut-bank</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.crosscut</groupId>
+      <artifactId>crosscut-hub</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>blue.strategic.parquet</groupId>
+      <artifactId>parquet-floor</artifactId>
+      <version>2.3</version>
     </dependency>
     <dependency>
       <groupId>de.siegmar</groupId>

@@ -1,0 +1,111 @@
+package org.crosscut.client.input;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import org.crosscut.client.Failure;
+import org.crosscut.client.input.InputOptions.Skip;
+import org.jspecify.annotations.Nullable;
+
+/** One file of an INPUT. It can be read any number of times, from any thread. */
+public final class InputFile {
+  private final Path path;
+  private final InputOptions options;
+  private final @Nullable String holderName;
+  private final Map<String, Integer> members = new HashMap<>();
+  private final int holder;
+
+  /**
+   * What a file held.
+   *
+   * @param skipped the rows left out at the user's request
+   * @param currency the one currency of its amounts; empty if unnamed or converted by rates
+   */
+  public record Summary(long transfers, Map<Skip, Long> skipped, String currency) {}
+
+  /** Thrown by a sink that cannot take a transfer, to be reported with the file and line. */
+  public static RuntimeException badRow(String reason) {
+    return new BadInput(reason);
+  }
+
+  InputFile(Path path, InputOptions options, @Nullable String holderName, List<String> banks) {
+    this.path = path;
+    this.options = options;
+    this.holderName = holderName;
+    banks.forEach(bank -> members.put(bank, members.size()));
+    holder = holderName == null ? -1 : banks.indexOf(holderName);
+  }
+
+  public Path path() {
+    return path;
+  }
+
+  /** The bank whose own file this is; empty if it is one file for all banks. */
+  public OptionalInt holder() {
+    return holderName == null ? OptionalInt.empty() : OptionalInt.of(holder);
+  }
+
+  /** Whether a row of this file adds weight, as opposed to being a payee's mirror. */
+  public boolean owns(Transfer transfer) {
+    return holderName == null || transfer.fromBank() == holder;
+  }
+
+  /**
+   * Gives every transfer, mirrors included, to {@code sink} in the file's order.
+   *
+   * @throws Failure naming the file, the line and the cause. Some causes show only in later rows,
+   *     so do nothing lasting with the transfers until one reading has returned.
+   */
+  public Summary read(Consumer<Transfer> sink) {
+    return read(bank -> members.getOrDefault(bank, RowReader.OUTSIDER), sink);
+  }
+
+  Summary read(ToIntFunction<String> bankIndex, Consumer<Transfer> sink) {
+    try (Table table = Table.open(path, options, holderName != null)) {
+      RowReader rows = new RowReader(table, options, holderName, bankIndex);
+      return rows.finish(readRows(table, rows, sink));
+    } catch (BadInput bad) {
+      throw new Failure(path + ": " + bad.getMessage());
+    } catch (IOException failure) {
+      throw unreadable(failure);
+    } catch (UncheckedIOException failure) {
+      throw unreadable(Objects.requireNonNull(failure.getCause()));
+    }
+  }
+
+  private static long readRows(Table table, RowReader rows, Consumer<Transfer> sink)
+      throws IOException {
+    long transfers = 0;
+    try {
+      for (String[] row = table.next(); row != null; row = table.next()) {
+        Transfer transfer = rows.read(row);
+        if (transfer != null) {
+          sink.accept(transfer);
+          transfers++;
+        }
+      }
+      return transfers;
+    } catch (BadInput bad) {
+      throw new BadInput(table.place() + ": " + bad.getMessage());
+    }
+  }
+
+  private Failure unreadable(IOException failure) {
+    String cause =
+        switch (failure) {
+          case EOFException _ -> "it ends too early";
+          case AccessDeniedException _ -> "permission denied";
+          default -> String.valueOf(failure.getMessage());
+        };
+    return new Failure("cannot read " + path + ": " + cause);
+  }
+}

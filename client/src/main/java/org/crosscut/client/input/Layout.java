@@ -1,0 +1,151 @@
+package org.crosscut.client.input;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Which field of a row holds each {@link Column}. */
+final class Layout {
+  static final int ABSENT = -1;
+
+  private static final Pattern NOT_LETTER_OR_DIGIT = Pattern.compile("[^\\p{L}\\p{N}]");
+  private static final Predicate<String> LIKE_A_BANK =
+      Pattern.compile("bank|^bic|bic$|swift|institut").asPredicate();
+  private static final Predicate<String> LIKE_A_CURRENCY =
+      Pattern.compile("(currency|ccy)(code)?$").asPredicate();
+  private static final int MAX_SHOWN_COLUMNS = 20;
+
+  private final List<String> header;
+  private final int[] fields = new int[Column.values().length];
+
+  /**
+   * @param hasHolder whether the file is one bank's own, and so may leave out that bank's name
+   */
+  Layout(List<String> header, InputOptions options, boolean hasHolder) {
+    this.header = header;
+    for (Column column : Column.values()) {
+      fields[column.ordinal()] = find(column, options);
+    }
+    List<Column> missing = new ArrayList<>();
+    for (Column column : Column.values()) {
+      if (field(column) == ABSENT && !mayBeAbsent(column, options, hasHolder)) {
+        missing.add(column);
+      }
+    }
+    if (!missing.isEmpty()) {
+      throw new BadInput(describeMissing(missing, options, hasHolder));
+    }
+    if (field(Column.CURRENCY) == ABSENT && !options.columns().containsKey(Column.CURRENCY)) {
+      fields[Column.CURRENCY.ordinal()] = findCurrency();
+    }
+  }
+
+  /** How many of the wanted columns a row names: the header is the row that names most. */
+  static int score(List<String> row, InputOptions options) {
+    List<String> names = row.stream().map(Layout::simplify).toList();
+    return (int)
+        Arrays.stream(Column.values())
+            .map(column -> wantedName(column, options))
+            .filter(name -> !name.isEmpty() && names.contains(name))
+            .count();
+  }
+
+  int field(Column column) {
+    return fields[column.ordinal()];
+  }
+
+  List<String> header() {
+    return header;
+  }
+
+  boolean uses(int field) {
+    return Arrays.stream(fields).anyMatch(used -> used == field);
+  }
+
+  private int find(Column column, InputOptions options) {
+    String wanted = wantedName(column, options);
+    int[] found = fieldsNamed(name -> !name.isEmpty() && name.equals(wanted));
+    if (found.length > 1) {
+      throw new BadInput(
+          "columns %d and %d are both called %s. Rename one of them."
+              .formatted(found[0] + 1, found[1] + 1, BadInput.show(header.get(found[0]))));
+    }
+    return found.length == 0 ? ABSENT : found[0];
+  }
+
+  private boolean mayBeAbsent(Column column, InputOptions options, boolean hasHolder) {
+    String given = options.columns().get(column);
+    return switch (column) {
+      case CURRENCY -> given == null || given.isEmpty();
+      // With a bank column under another name, "absent" would book others' accounts as our own.
+      case FROM_BANK, TO_BANK ->
+          hasHolder && (given == null ? unusedNamed(LIKE_A_BANK).length == 0 : given.isEmpty());
+      default -> false;
+    };
+  }
+
+  private int findCurrency() {
+    int[] found = unusedNamed(LIKE_A_CURRENCY);
+    if (found.length > 1) {
+      throw new BadInput(
+          "the amount's currency could be in any of "
+              + show(found)
+              + ". Say which with --columns currency=NAME.");
+    }
+    return found.length == 0 ? ABSENT : found[0];
+  }
+
+  private String describeMissing(List<Column> missing, InputOptions options, boolean hasHolder) {
+    String text =
+        "the header has no column %s. Its columns are %s. Say which is which with --columns %s."
+            .formatted(
+                missing.stream()
+                    .map(column -> options.columns().getOrDefault(column, ""))
+                    .filter(name -> !name.isEmpty())
+                    .findFirst()
+                    .map(BadInput::show)
+                    .orElse(missing.stream().map(c -> "for " + c).collect(joining(", "))),
+                show(IntStream.range(0, header.size()).toArray()),
+                missing.stream().map(column -> column + "=NAME").collect(joining(",")));
+    Column bank = missing.contains(Column.FROM_BANK) ? Column.FROM_BANK : Column.TO_BANK;
+    if (!missing.contains(bank)) {
+      return text;
+    }
+    return hasHolder
+        ? text + " If it is always the file's own bank, leave the name empty: " + bank + "="
+        : text + " If this is one bank's export that leaves out its own name, add --bank NAME.";
+  }
+
+  private int[] fieldsNamed(Predicate<String> test) {
+    return IntStream.range(0, header.size())
+        .filter(field -> test.test(simplify(header.get(field))))
+        .toArray();
+  }
+
+  private int[] unusedNamed(Predicate<String> test) {
+    return Arrays.stream(fieldsNamed(test)).filter(field -> !uses(field)).toArray();
+  }
+
+  private String show(int[] chosen) {
+    return Arrays.stream(chosen)
+            .limit(MAX_SHOWN_COLUMNS)
+            .mapToObj(field -> BadInput.show(header.get(field)))
+            .collect(joining(", "))
+        + (chosen.length > MAX_SHOWN_COLUMNS ? ", ..." : "");
+  }
+
+  private static String wantedName(Column column, InputOptions options) {
+    return simplify(options.columns().getOrDefault(column, column.toString()));
+  }
+
+  /** Makes "From Bank", "fromBank" and "from_bank" one name. */
+  private static String simplify(String name) {
+    return NOT_LETTER_OR_DIGIT.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,137 @@
+package org.crosscut.client.input;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.crosscut.client.Failure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An INPUT: a folder with one file for each bank, or one file.
+ *
+ * @param banks the members, which {@link Transfer} refers to by index
+ */
+public record TransferInput(List<String> banks, List<InputFile> files) {
+  private static final Pattern BANK_FILE =
+      Pattern.compile("(?i)(.+?)\\.(?:(?:csv|tsv)(?:\\.gz)?|parquet)");
+
+  /**
+   * Opens an INPUT whose members are its files' names or, for one file, the banks that it names,
+   * which takes one reading. Members are sorted by name.
+   */
+  public static TransferInput open(Path input, InputOptions options) {
+    if (Files.isDirectory(input)) {
+      return open(input, options, List.copyOf(bankFiles(input, options).keySet()));
+    }
+    requireExists(input);
+    SortedSet<String> banks = new TreeSet<>();
+    if (options.bank() != null) {
+      banks.add(options.bank());
+    }
+    new InputFile(input, options, options.bank(), List.copyOf(banks))
+        .read(
+            bank -> {
+              banks.add(bank);
+              return 0;
+            },
+            _ -> {});
+    return single(input, options, options.bank(), List.copyOf(banks));
+  }
+
+  /**
+   * Opens an INPUT for known members. A single file that is named after a member is that member's
+   * own: sending its mirrors to their payers too would count them twice.
+   */
+  public static TransferInput open(Path input, InputOptions options, List<String> banks) {
+    requireExists(input);
+    if (!Files.isDirectory(input)) {
+      String named = bankOf(input, options);
+      boolean isOwn = named != null && banks.contains(named);
+      return single(
+          input, options, options.bank() == null && isOwn ? named : options.bank(), banks);
+    }
+    if (options.bank() != null) {
+      throw new Failure("--bank is for a single file; in a folder, each file's name is its bank.");
+    }
+    List<InputFile> files = new ArrayList<>();
+    bankFiles(input, options)
+        .forEach((bank, file) -> files.addAll(single(file, options, bank, banks).files));
+    return new TransferInput(banks, files);
+  }
+
+  /** Refuses files that each keep to one currency, but not to the same one. */
+  public void requireOneCurrency(List<InputFile.Summary> summaryOfEachFile) {
+    String first = "";
+    for (int file = 0; file < files.size(); file++) {
+      String currency = summaryOfEachFile.get(file).currency();
+      if (first.isEmpty()) {
+        first = currency;
+      } else if (!currency.isEmpty() && !currency.equalsIgnoreCase(first)) {
+        throw new Failure(
+            files.get(file).path() + ": " + RowReader.severalCurrencies(first, currency));
+      }
+    }
+  }
+
+  private static TransferInput single(
+      Path file, InputOptions options, @Nullable String holder, List<String> banks) {
+    if (holder != null && !banks.contains(holder)) {
+      throw new Failure(
+          "%s: the bank \"%s\" is not a member. The members are %s. If it is another name for one,"
+                  .formatted(file, holder, String.join(", ", banks))
+              + " use --bank-names '%s=MEMBER'.".formatted(holder));
+    }
+    return new TransferInput(banks, List.of(new InputFile(file, options, holder, banks)));
+  }
+
+  private static void requireExists(Path input) {
+    if (!Files.exists(input)) {
+      throw new Failure(input + " does not exist.");
+    }
+    if (!Files.isDirectory(input) && !Files.isRegularFile(input)) {
+      throw new Failure(input + " is not a file. Input is read twice, so save it to one first.");
+    }
+  }
+
+  private static Map<String, Path> bankFiles(Path folder, InputOptions options) {
+    Map<String, Path> files = new TreeMap<>();
+    for (Path file : list(folder)) {
+      String bank = bankOf(file, options);
+      Path other = bank == null ? null : files.put(bank, file);
+      if (other != null) {
+        throw new Failure("%s and %s are both %s's file. Keep one.".formatted(other, file, bank));
+      }
+    }
+    if (files.isEmpty()) {
+      throw new Failure(folder + " holds no BANK.csv, BANK.tsv, BANK.csv.gz or BANK.parquet.");
+    }
+    return files;
+  }
+
+  private static List<Path> list(Path folder) {
+    try (Stream<Path> entries = Files.list(folder)) {
+      return entries.filter(Files::isRegularFile).sorted().toList();
+    } catch (IOException failure) {
+      throw new Failure("cannot list " + folder + ": " + failure);
+    }
+  }
+
+  private static @Nullable String bankOf(Path file, InputOptions options) {
+    String name = String.valueOf(file.getFileName());
+    Matcher parts = BANK_FILE.matcher(name);
+    // Hidden files and spreadsheets' lock files.
+    if (name.startsWith(".") || name.startsWith("~$") || !parts.matches()) {
+      return null;
+    }
+    return options.bankNames().getOrDefault(parts.group(1), parts.group(1));
+  }
+}
