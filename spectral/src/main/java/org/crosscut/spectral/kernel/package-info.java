@@ -1,0 +1,6 @@
+/**
+ * The inner loops on blocks of float vectors. {@link org.crosscut.spectral.kernel.Kernel} is the
+ * interface, {@code VectorKernel} implements it with the Vector API, and {@code ScalarKernel} is
+ * the fallback and the oracle that tests hold it to.
+ */
+package org.crosscut.spectral.kernel;
