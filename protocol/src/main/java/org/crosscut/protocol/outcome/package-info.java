@@ -1,0 +1,6 @@
+/**
+ * What every site keeps of a round. An {@link org.crosscut.protocol.outcome.Outcome} holds the
+ * {@link org.crosscut.protocol.outcome.ClusterTable}, whose rows are {@link
+ * org.crosscut.protocol.outcome.Cluster}s. Nothing here names an account.
+ */
+package org.crosscut.protocol.outcome;

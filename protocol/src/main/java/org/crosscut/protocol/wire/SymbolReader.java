@@ -1,0 +1,134 @@
+package org.crosscut.protocol.wire;
+
+import java.util.Arrays;
+import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.graph.codec.Envelope;
+import org.crosscut.graph.codec.FormatException;
+
+/** Reads what {@link SymbolWriter} wrote. Any mismatch throws {@link FormatException}. */
+public final class SymbolReader {
+  private final byte[][] tokenOfSlot = new byte[SymbolCode.CONTEXTS][];
+  private final int[][] ranges = new int[SymbolCode.CONTEXTS][];
+  private final byte[] raw;
+  private final byte[] coded;
+  private long remaining;
+  private int rawAt;
+  private int codedAt;
+  private int state;
+  private long pendingBits;
+  private int pendingCount;
+
+  /** Consumes the symbols' bytes from {@code in} at once. */
+  public SymbolReader(ByteReader in) {
+    for (int contexts = in.readVarInt(); contexts > 0; contexts--) {
+      readTable(in);
+    }
+    raw = in.readBytes();
+    coded = in.readBytes();
+    state = nextWord() << Character.SIZE | nextWord();
+  }
+
+  /** Reads what {@link SymbolWriter#seal} wrote. */
+  public static SymbolReader open(String name, int version, byte[] sealed) {
+    return new SymbolReader(Envelope.read(name, version, sealed));
+  }
+
+  private void readTable(ByteReader in) {
+    int context = in.readByte();
+    int tokens = in.readVarInt();
+    if (tokens < 1 || tokens > SymbolCode.ALPHABET) {
+      throw new FormatException("a table of symbols has " + tokens + " entries");
+    }
+    int[] counts = new int[tokens];
+    for (int token = 0; token < tokens; token++) {
+      counts[token] = in.readVarInt();
+      remaining += counts[token];
+    }
+    ranges[context] = SymbolCode.ranges(counts);
+    tokenOfSlot[context] = new byte[SymbolCode.FREQUENCY_TOTAL];
+    for (int token = 0; token < tokens; token++) {
+      int first = ranges[context][token] & 0xffff;
+      int frequency = ranges[context][token] >>> Character.SIZE;
+      Arrays.fill(tokenOfSlot[context], first, first + frequency, (byte) token);
+    }
+  }
+
+  public int get(int context) {
+    byte[] tokens = tokenOfSlot[context];
+    if (tokens == null || --remaining < 0) {
+      throw new FormatException("more symbols were expected than were written");
+    }
+    int slot = state & (SymbolCode.FREQUENCY_TOTAL - 1);
+    int token = tokens[slot];
+    int range = ranges[context][token];
+    state = (range >>> 16) * (state >>> SymbolCode.FREQUENCY_BITS) + slot - (range & 0xffff);
+    if (state >>> Character.SIZE == 0) {
+      state = state << Character.SIZE | nextWord();
+    }
+    return SymbolCode.base(token) + nextBits(SymbolCode.rawBits(token));
+  }
+
+  /** A number that must be below {@code limit}. */
+  public int getBelow(int context, long limit) {
+    int value = get(context);
+    if (value >= limit) {
+      throw new FormatException("expected a number below " + limit + ", found " + value);
+    }
+    return value;
+  }
+
+  /** The number of items that follow, each of which has at least one symbol. */
+  public int getCount(int context) {
+    return getBelow(context, remaining);
+  }
+
+  public int getSigned(int context) {
+    int zigzag = get(context);
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  /** Fills {@code into[from..to)} with what {@link SymbolWriter#putAscending} wrote. */
+  public void getAscending(int firstContext, int[] into, int from, int to, int low, int high) {
+    int next = low;
+    for (int i = from; i < to; i++) {
+      into[i] =
+          next + getBelow(firstContext + SymbolCode.gapContext(high - next, to - i), high - next);
+      next = into[i] + 1;
+    }
+  }
+
+  public int[] getSet(int firstContext, int high) {
+    int[] values = new int[getCount(firstContext)];
+    getAscending(firstContext, values, 0, values.length, 0, high);
+    return values;
+  }
+
+  /** Refuses symbols that are left over, or a coder that did not come back to its first state. */
+  public void expectEnd() {
+    if (remaining != 0 || state != SymbolCode.STATE_FLOOR || codedAt != coded.length) {
+      throw new FormatException("the symbols read are not those that were written");
+    }
+  }
+
+  private int nextWord() {
+    if (codedAt + 2 > coded.length) {
+      throw new FormatException("coded symbols are cut short");
+    }
+    return (coded[codedAt++] & 0xff) << Byte.SIZE | (coded[codedAt++] & 0xff);
+  }
+
+  private int nextBits(int count) {
+    if (pendingCount < count) {
+      for (; pendingCount <= Long.SIZE - Byte.SIZE && rawAt < raw.length; pendingCount += 8) {
+        pendingBits |= (raw[rawAt++] & 0xffL) << pendingCount;
+      }
+      if (pendingCount < count) {
+        throw new FormatException("the symbols' raw bits are cut short");
+      }
+    }
+    int bits = (int) pendingBits & ((1 << count) - 1);
+    pendingBits >>>= count;
+    pendingCount -= count;
+    return bits;
+  }
+}
