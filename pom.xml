@@ -178,7 +178,7 @@
           <argLine>${test.jvm}</argLine>
           <systemPropertyVariables>
             <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
-            <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
+            <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
             <jqwik.seeds.whenFixed>ALLOW</jqwik.seeds.whenFixed>
           </systemPropertyVariables>
         </configuration>

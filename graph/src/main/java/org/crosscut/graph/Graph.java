@@ -125,7 +125,12 @@ public final class Graph {
 
   /** Fills the halo slots with their owners' values. Collective. */
   public void refresh(double[] bySlot) {
-    halo.plan().fetch(bySlot, bySlot, owned());
+    refresh(bySlot, 1);
+  }
+
+  /** Fills the halo slots' rows of {@code width} numbers with their owners'. Collective. */
+  public void refresh(double[] bySlot, int width) {
+    halo.plan().fetch(bySlot, width, bySlot, owned());
   }
 
   /** Fills the halo slots' rows of {@code width} numbers with their owners'. Collective. */

@@ -64,7 +64,7 @@ public final class Remote {
   /** The owners' values, in the order of the id list. */
   public double[] fetch(double[] owned) {
     double[] values = new double[count];
-    fetch(owned, values, 0);
+    fetch(owned, 1, values, 0);
     return values;
   }
 
@@ -85,12 +85,15 @@ public final class Remote {
         });
   }
 
-  void fetch(double[] owned, double[] into, int offset) {
+  void fetch(double[] owned, int width, double[] into, int offset) {
     unpack(
-        send(served, Double.BYTES, packDoubles(owned, 0)),
+        send(served, width * Double.BYTES, packDoubles(owned, width, 0)),
         (indices, from, to, message) -> {
           for (int i = from; i < to; i++) {
-            into[offset + indices[i]] = (double) DOUBLES.get(message, i * Double.BYTES);
+            int row = (offset + indices[i]) * width;
+            for (int j = 0; j < width; j++) {
+              into[row + j] = (double) DOUBLES.get(message, (i * width + j) * Double.BYTES);
+            }
           }
         });
   }
@@ -114,7 +117,7 @@ public final class Remote {
   }
 
   void addTo(double[] owned, double[] values, int offset) {
-    byte[][] messages = send(places, Double.BYTES, packDoubles(values, offset));
+    byte[][] messages = send(places, Double.BYTES, packDoubles(values, 1, offset));
     for (int rank = 0; rank < messages.length; rank++) {
       for (int i = 0; i < served[rank].length; i++) {
         owned[served[rank][i]] += (double) DOUBLES.get(messages[rank], i * Double.BYTES);
@@ -158,10 +161,13 @@ public final class Remote {
     };
   }
 
-  private static Move packDoubles(double[] values, int offset) {
+  private static Move packDoubles(double[] rows, int width, int offset) {
     return (indices, from, to, message) -> {
       for (int i = from; i < to; i++) {
-        DOUBLES.set(message, i * Double.BYTES, values[offset + indices[i]]);
+        int row = (offset + indices[i]) * width;
+        for (int j = 0; j < width; j++) {
+          DOUBLES.set(message, (i * width + j) * Double.BYTES, rows[row + j]);
+        }
       }
     };
   }
