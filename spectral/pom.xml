@@ -15,5 +15,9 @@
       <groupId>org.crosscut</groupId>
       <artifactId>crosscut-graph</artifactId>
     </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,11 @@
+/**
+ * Connected components, and which of them are clustered.
+ *
+ * <ul>
+ *   <li>{@link org.crosscut.spectral.components.Components}: the components of a partitioned graph.
+ *   <li>{@link org.crosscut.spectral.components.Islands}: those that are published whole.
+ *   <li>{@code Roots}: how both reach a component's root on another rank.
+ *   <li>{@link org.crosscut.spectral.components.DisjointSets}: union-find, safe across threads.
+ * </ul>
+ */
+package org.crosscut.spectral.components;

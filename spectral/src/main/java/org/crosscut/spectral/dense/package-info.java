@@ -1,0 +1,11 @@
+/**
+ * Dense linear algebra in plain Java. Every sum runs in a fixed order, so results are the same to
+ * the bit on any number of threads and any vector width.
+ *
+ * <ul>
+ *   <li>{@link org.crosscut.spectral.dense.Matrix}: flat storage and parallel products.
+ *   <li>{@code Product}: the Vector API kernel under those products.
+ *   <li>{@link org.crosscut.spectral.dense.SymmetricEigen}: all eigenpairs of a small matrix.
+ * </ul>
+ */
+package org.crosscut.spectral.dense;

@@ -1,0 +1,116 @@
+package org.crosscut.spectral.eigen;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Refusal;
+import org.crosscut.graph.Team;
+import org.crosscut.spectral.dense.Matrix;
+import org.crosscut.spectral.kmeans.KMeans;
+import org.crosscut.spectral.kmeans.Seeds;
+
+/** Bottom eigenvectors, then k-means. Both calls return exactly k non-empty clusters. */
+public final class SpectralClustering {
+  /** The residual allowed, as a share of the k-th eigenvalue. */
+  private static final double TOLERANCE = 0.005;
+
+  /** The n x width blocks that are alive at once in the eigensolver. */
+  private static final int LIVE_BLOCKS = 5;
+
+  /** A graph of aggregates up to this size is one block, and so is solved exactly. */
+  private static final int EXACT_NODES = 512;
+
+  private static final int BLOCK_NODES = 128;
+
+  private SpectralClustering() {}
+
+  /** Refuses if {@link #textbook} cannot hold its vectors in {@code memoryBytes}. */
+  public static void checkFits(long vertices, int k, long memoryBytes) {
+    double neededBytes =
+        (double) LIVE_BLOCKS * Double.BYTES * vertices * Eigensolver.blockWidth(vertices, k);
+    if (neededBytes > memoryBytes) {
+      throw new Refusal(
+          String.format(
+              Locale.ROOT,
+              "the textbook method needs %.1f GiB for %d eigenvectors of %d vertices, and there"
+                  + " are %.1f GiB; use the multilevel method",
+              neededBytes / (1 << 30),
+              k,
+              vertices,
+              (double) memoryBytes / (1 << 30)));
+    }
+  }
+
+  /**
+   * Clusters by the true eigenvectors, in both usual embeddings, and keeps the result with the
+   * lower mean conductance: unit rows (Ng, Jordan and Weiss), or rows divided by the root of the
+   * degree and weighted by the degree (Shi and Malik). Collective.
+   *
+   * @param graph with at least k vertices, none of them isolated
+   * @return a label for each slot
+   */
+  public static int[] textbook(Graph graph, int k, long seed) {
+    Team team = graph.team();
+    long entries = (long) graph.owned() * Eigensolver.blockWidth(graph.partition().total(), k);
+    if (Collectives.sum(team, entries > Integer.MAX_VALUE - 8 ? 1L : 0L) > 0) {
+      throw new Refusal(
+          "the textbook method's vectors are too many for one worker; add workers to the hub, or"
+              + " use the multilevel method");
+    }
+    Matrix vectors = Eigensolver.bottom(graph, k, TOLERANCE, seed).vectors();
+    int[] seeds = Seeds.byPivoting(team, vectors);
+    double[] degrees = Arrays.copyOf(graph.degrees(), graph.owned());
+    double[] ones = new double[graph.owned()];
+    Arrays.fill(ones, 1);
+    double[] inverseRoots = Arrays.stream(degrees).map(degree -> 1 / Math.sqrt(degree)).toArray();
+
+    int[] byAngle = withHalo(graph, KMeans.cluster(team, vectors.unitRows(), ones, seeds));
+    int[] byWalk =
+        withHalo(graph, KMeans.cluster(team, vectors.scaledRows(inverseRoots), degrees, seeds));
+    return normalizedCut(graph, byAngle, k) <= normalizedCut(graph, byWalk, k) ? byAngle : byWalk;
+  }
+
+  /**
+   * Clusters a graph of aggregates, which one rank holds whole. Nothing in it is random.
+   *
+   * @param volume for each node, positive and at least its degree; the rest is weight inside it
+   * @return a label for each node
+   */
+  public static int[] coarse(Graph graph, double[] volume, int k) {
+    int nodes = graph.owned();
+    if (graph.team().size() != 1 || k < 1 || k > nodes) {
+      throw new IllegalArgumentException(
+          "needs a whole graph and k from 1 to its " + nodes + " nodes, got k = " + k);
+    }
+    int[][] blocks =
+        nodes <= EXACT_NODES
+            ? new int[][] {IntStream.range(0, nodes).toArray()}
+            : StrongBlocks.of(graph, BLOCK_NODES);
+    return new BlockwiseClustering(graph, volume, blocks).cluster(k);
+  }
+
+  private static int[] withHalo(Graph graph, int[] owned) {
+    int[] label = Arrays.copyOf(owned, graph.slots());
+    graph.refresh(label);
+    return label;
+  }
+
+  /** The sum over clusters of cut / volume. */
+  private static double normalizedCut(Graph graph, int[] label, int k) {
+    double[] cutsThenVolumes = new double[2 * k];
+    for (int vertex = 0; vertex < graph.owned(); vertex++) {
+      for (int edge = graph.start()[vertex]; edge < graph.start()[vertex + 1]; edge++) {
+        cutsThenVolumes[k + label[vertex]] += graph.weight()[edge];
+        if (label[graph.target()[edge]] != label[vertex]) {
+          cutsThenVolumes[label[vertex]] += graph.weight()[edge];
+        }
+      }
+    }
+    double[] totals = Collectives.sum(graph.team(), cutsThenVolumes);
+    return IntStream.range(0, k)
+        .mapToDouble(cluster -> totals[cluster] / totals[k + cluster])
+        .sum();
+  }
+}
