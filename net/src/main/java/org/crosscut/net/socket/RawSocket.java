@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /** A TCP socket that counts the bytes that pass through it, and so all that TLS adds. */
 public final class RawSocket extends Socket {
-  private static final int CONNECT_TIMEOUT_MILLIS = 2_500;
+  /** Short, so that a fresh try follows soon after a partition heals. */
+  public static final int CONNECT_TIMEOUT_MILLIS = 2_500;
 
   /** TLS reads a record's header and body apart; a buffer makes that one system call. */
   private static final int READ_BUFFER_BYTES = 32 << 10;
@@ -60,6 +61,11 @@ public final class RawSocket extends Socket {
   /** Writes bytes meant for the local link process, which never leave the site. */
   public OutputStream uncountedOutput() throws IOException {
     return super.getOutputStream();
+  }
+
+  /** Reads the local link process's answer, likewise. */
+  public InputStream uncountedInput() throws IOException {
+    return super.getInputStream();
   }
 
   @Override

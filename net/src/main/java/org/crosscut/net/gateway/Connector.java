@@ -1,0 +1,153 @@
+package org.crosscut.net.gateway;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.crosscut.graph.codec.FormatException;
+import org.crosscut.net.link.LinkRequest;
+import org.crosscut.net.socket.Connection;
+import org.crosscut.net.socket.Listener;
+import org.crosscut.net.socket.RawSocket;
+import org.crosscut.net.socket.Threads;
+import org.crosscut.net.tls.Credentials;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a session open to every voter of every other site. The lower-numbered site dials. */
+final class Connector implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Connector.class);
+  private static final int REDIAL_MILLIS = 200;
+
+  /**
+   * Linux lets one connection have 4 MB in flight by default, and 200 Mbps at 250 ms needs 6.25.
+   * Only links to the hub carry enough to fill that, and the link process has its own window.
+   */
+  private static final int BULK_LANES_TO_HUB = 3;
+
+  private final GatewayConfig config;
+  private final Credentials credentials;
+  private final Meter meter;
+  private final IntFunction<Peer> peers;
+  private final Listener listener;
+  private final List<Future<?>> diallers = new ArrayList<>();
+
+  Connector(GatewayConfig config, Credentials credentials, Meter meter, IntFunction<Peer> peers)
+      throws IOException {
+    this.config = config;
+    this.credentials = credentials;
+    this.meter = meter;
+    this.peers = peers;
+    listener = new Listener(config.bind());
+    listener.start(Threads.POOL, this::accept);
+    for (int site = credentials.site() + 1; site < credentials.siteCount(); site++) {
+      for (int voter = 0; voter < config.gateways().get(site).size(); voter++) {
+        LinkRequest.Dial route = new LinkRequest.Dial(credentials.site(), site, voter);
+        diallers.add(Threads.POOL.submit(() -> keepConnected(route)));
+      }
+    }
+  }
+
+  InetSocketAddress address() {
+    return listener.address();
+  }
+
+  @Override
+  public void close() {
+    diallers.forEach(dialler -> dialler.cancel(true));
+    listener.close();
+  }
+
+  private void accept(RawSocket socket) throws IOException {
+    if (config.link() != null) LinkRequest.limitBuffers(socket);
+    Connection connection =
+        Connection.server(socket, credentials.consortiumContext(), Packet.PROTOCOL);
+    int site = credentials.siteOf(connection.peer());
+    if (site >= credentials.site()) throw new ProtocolException("site " + site + " may not dial");
+    meter.watch(socket, site);
+    if (!(Packet.readFrom(connection) instanceof Packet.Hello hello)) {
+      throw new ProtocolException("site " + site + " did not say which session it opens");
+    }
+    peers
+        .apply(site)
+        .attach(Credentials.nodeOf(connection.peer()), hello.session())
+        .run(hello.lane(), connection);
+  }
+
+  private void keepConnected(LinkRequest.Dial route) {
+    boolean striped = config.link() == null && route.to() == credentials.siteCount() - 1;
+    int lanes = 1 + (striped ? BULK_LANES_TO_HUB : 1);
+    while (true) {
+      Session session =
+          new Session(ThreadLocalRandom.current().nextLong(), peers.apply(route.to()));
+      List<Callable<Boolean>> work = new ArrayList<>();
+      for (int lane = 0; lane < lanes; lane++) {
+        Packet.Hello hello = new Packet.Hello(session.id(), lane);
+        work.add(() -> runLane(route, session, hello));
+      }
+      try {
+        boolean refused = false;
+        for (Future<Boolean> lane : Threads.POOL.invokeAll(work)) {
+          refused |= lane.state() != Future.State.SUCCESS || lane.resultNow();
+        }
+        // A handshake costs kilobytes, so wrong keys must not be retried at full speed.
+        Thread.sleep(refused ? 10 * REDIAL_MILLIS : REDIAL_MILLIS);
+      } catch (InterruptedException e) {
+        session.close();
+        return;
+      }
+    }
+  }
+
+  /** Returns whether the lane ended because one end would not accept the other. */
+  private boolean runLane(LinkRequest.Dial route, Session session, Packet.Hello hello) {
+    try (RawSocket socket = new RawSocket()) {
+      session.onClose(socket::close);
+      Connection connection = dial(route, socket);
+      hello.writeTo(connection);
+      peers
+          .apply(route.to())
+          .attach(Credentials.nodeOf(connection.peer()), session)
+          .run(hello.lane(), connection);
+    } catch (IOException | FormatException e) {
+      if (isRefusal(e)) {
+        LOG.warn("no session with site {}, voter {}: {}", route.to(), route.voter(), e.toString());
+        return true;
+      }
+      LOG.debug("session with site {} ended: {}", route.to(), e.toString());
+    } finally {
+      session.close();
+    }
+    return false;
+  }
+
+  /** TLS also wraps plain network failures, which it gives as the cause. */
+  private static boolean isRefusal(Exception failure) {
+    return failure instanceof FormatException
+        || failure instanceof ProtocolException
+        || (failure instanceof SSLException && !(failure.getCause() instanceof IOException));
+  }
+
+  private Connection dial(LinkRequest.Dial route, RawSocket socket) throws IOException {
+    if (config.link() == null) {
+      socket.dial(config.gateways().get(route.to()).get(route.voter()));
+    } else {
+      route.open(socket, config.link());
+    }
+    meter.watch(socket, route.to());
+    Connection connection =
+        Connection.client(socket, credentials.consortiumContext(), Packet.PROTOCOL);
+    int answered = credentials.siteOf(connection.peer());
+    if (answered != route.to()) {
+      throw new SSLPeerUnverifiedException("site " + answered + " answered in its place");
+    }
+    return connection;
+  }
+}

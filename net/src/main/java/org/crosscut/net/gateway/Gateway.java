@@ -1,0 +1,182 @@
+package org.crosscut.net.gateway;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import org.crosscut.graph.Aborted;
+import org.crosscut.net.tls.Credentials;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A voter's end of the links between sites. It connects from the start, but speaks and listens for
+ * its site only while it is {@linkplain #setActive active}. No method waits for the network.
+ */
+public final class Gateway implements AutoCloseable {
+  private static final int MAX_QUEUED_EVENTS = 4096;
+
+  /** Hears another site's leader. */
+  public interface SignalListener {
+    void onSignal(int site, byte[] body);
+  }
+
+  private final Map<Integer, Peer> peers = new TreeMap<>();
+  private final Meter meter;
+  private final Capture capture;
+  private final Connector connector;
+  private final ExecutorService dispatcher;
+  private final ScheduledExecutorService clock;
+  private volatile SignalListener signalListener = (_, _) -> {};
+  private volatile IntConsumer reachableListener = _ -> {};
+  private boolean active;
+  private long term;
+  private Stamp nextStamp = Stamp.FIRST;
+  private @Nullable AttemptCourier courier;
+
+  /** Starts to listen and to dial. The credentials say which site this is. */
+  public Gateway(GatewayConfig config, Credentials credentials) throws IOException {
+    int sites = credentials.siteCount();
+    if (config.gateways().size() != sites) {
+      throw new IOException(
+          "the keys are for %d sites, but %d are configured"
+              .formatted(sites, config.gateways().size()));
+    }
+    ThreadFactory threads = Thread.ofPlatform().daemon().name("gateway-", 0).factory();
+    dispatcher =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(MAX_QUEUED_EVENTS),
+            threads,
+            new ThreadPoolExecutor.DiscardOldestPolicy());
+    meter = new Meter(sites);
+    capture = new Capture(config.capture());
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    for (int site = 0; site < sites; site++) {
+      if (site == credentials.site()) continue;
+      Mail mail = new Mail(site, heapBytes / 2, heapBytes / 4 / sites);
+      peers.put(site, new Peer(site, mail, new Dispatch(), capture));
+    }
+    connector = new Connector(config, credentials, meter, this::peer);
+    clock = Executors.newSingleThreadScheduledExecutor(threads);
+    clock.scheduleWithFixedDelay(
+        () -> peers.values().forEach(Peer::tick), 0, Peer.TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Where this gateway listens. */
+  public InetSocketAddress address() {
+    return connector.address();
+  }
+
+  public Meter meter() {
+    return meter;
+  }
+
+  /**
+   * Says whether this node leads its site, and in which Raft term. A change aborts the open
+   * courier. Saying the same again costs nothing.
+   */
+  public synchronized void setActive(boolean nowActive, long nowTerm) {
+    if (active == nowActive && (!active || term == nowTerm)) return;
+    if (courier != null) courier.abort("this site's leader changed");
+    active = nowActive;
+    term = nowTerm;
+    peers.values().forEach(peer -> peer.setActive(nowActive, nowTerm));
+  }
+
+  /** Whether the site has a leader that is connected and, if this node is active, answering. */
+  public boolean reachable(int site) {
+    return peer(site).reachable();
+  }
+
+  /** Sends up to 1 MiB to the site's leader, ahead of any bulk data. It may be lost. */
+  public void signal(int site, byte[] body) {
+    if (body.length > Packet.MAX_BODY_BYTES) {
+      throw new IllegalArgumentException("a signal of " + body.length + " bytes is too large");
+    }
+    peer(site).signal(body);
+  }
+
+  /** Sets who hears signals. All listeners run on one thread, in order of arrival. */
+  public void onSignal(SignalListener listener) {
+    signalListener = listener;
+  }
+
+  /** Sets who is told that signals can now reach a site, or reach a new leader of it. */
+  public void onReachable(IntConsumer listener) {
+    reachableListener = listener;
+  }
+
+  /**
+   * Begins an attempt and aborts the one before. Messages for it that came early are kept.
+   *
+   * <p>A later attempt at the same round tells each site which of its bodies are already here, so
+   * open it before signalling it to others.
+   *
+   * @throws Aborted if this node is not active, or has opened this attempt or a later one
+   */
+  public synchronized AttemptCourier open(long round, int attempt) {
+    Stamp stamp = new Stamp(round, attempt);
+    if (!active) throw new Aborted("this node does not lead its site");
+    if (stamp.isBefore(nextStamp)) throw new Aborted(stamp + " is over");
+    boolean retry = courier != null && courier.stamp().round() == round;
+    if (courier != null) courier.abort("replaced by " + stamp);
+    nextStamp = stamp.nextAttempt();
+    peers.values().forEach(peer -> peer.mail().open(stamp, term));
+    if (retry) {
+      List.copyOf(peers.values()).parallelStream()
+          .forEach(peer -> peer.mail().held().hashNewBodies());
+      peers.values().forEach(Peer::announceHeldBodies);
+    }
+    courier = new AttemptCourier(stamp, this::peer, peers.values(), capture);
+    return courier;
+  }
+
+  /** Ends this round and all earlier ones, and frees what was kept to resend or to recognise. */
+  public synchronized void release(long round) {
+    Stamp later = new Stamp(round + 1, 0);
+    if (nextStamp.isBefore(later)) nextStamp = later;
+    peers.values().forEach(peer -> peer.mail().dropBefore(later));
+  }
+
+  @Override
+  public synchronized void close() {
+    if (courier != null) courier.abort("the node is shutting down");
+    active = false;
+    clock.shutdownNow();
+    connector.close();
+    peers.values().forEach(Peer::close);
+    dispatcher.shutdownNow();
+    capture.close();
+  }
+
+  private Peer peer(int site) {
+    Peer peer = peers.get(site);
+    if (peer == null) throw new IllegalArgumentException("there is no other site " + site);
+    return peer;
+  }
+
+  /** Moves listeners off the readers, so that a slow one cannot make this node look dead. */
+  private final class Dispatch implements Peer.Events {
+    @Override
+    public void signal(int site, byte[] body) {
+      dispatcher.execute(() -> signalListener.onSignal(site, body));
+    }
+
+    @Override
+    public void reachable(int site) {
+      dispatcher.execute(() -> reachableListener.accept(site));
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package org.crosscut.net.gateway;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.crosscut.net.gateway.Packet.Chunk;
+import org.crosscut.net.gateway.Packet.Fingerprint;
+import org.crosscut.net.gateway.Packet.Position;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The chunks of one attempt for one site. They stay until the attempt ends, so no acknowledgments
+ * are needed: a new connection says where to go on from.
+ */
+final class Outbox {
+  static final int CHUNK_BYTES = 64 << 10;
+
+  private final Stamp stamp;
+  private final long term;
+  private final List<Chunk> chunks = new ArrayList<>();
+  private final Set<String> topics = new HashSet<>();
+  private int next;
+
+  Outbox(Stamp stamp, long term) {
+    this.stamp = stamp;
+    this.term = term;
+  }
+
+  Stamp stamp() {
+    return stamp;
+  }
+
+  /** Queues a message; as its fingerprint alone, if one is given. */
+  void add(String topic, byte[] body, @Nullable Fingerprint held) {
+    if (!topics.add(topic)) {
+      throw new IllegalStateException("topic " + topic + " was already sent in " + stamp);
+    }
+    if (held != null) {
+      append(new Packet.Repeat(topic, held), body, 0, 0);
+      return;
+    }
+    int offset = Math.min(body.length, CHUNK_BYTES);
+    append(new Packet.Opening(topic, body.length), body, 0, offset);
+    while (offset < body.length) {
+      int length = Math.min(body.length - offset, CHUNK_BYTES);
+      append(new Packet.Continuation(), body, offset, length);
+      offset += length;
+    }
+  }
+
+  @Nullable Chunk poll() {
+    return next < chunks.size() ? chunks.get(next++) : null;
+  }
+
+  /** Goes back to the first chunk that the receiver lacks, or stops if it has moved on. */
+  void resume(Position lacks) {
+    if (stamp.isBefore(lacks.stamp())) {
+      next = Integer.MAX_VALUE;
+    } else {
+      next = stamp.equals(lacks.stamp()) && term == lacks.term() ? lacks.sequence() : 0;
+    }
+  }
+
+  private void append(Packet.Part part, byte[] body, int offset, int length) {
+    chunks.add(new Chunk(new Position(stamp, term, chunks.size()), part, body, offset, length));
+  }
+}

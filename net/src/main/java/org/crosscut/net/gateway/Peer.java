@@ -1,0 +1,191 @@
+package org.crosscut.net.gateway;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.crosscut.net.gateway.Packet.State;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One other site: its voters' sessions, and which of them speaks for it.
+ *
+ * <p>The leader is the voter that claims to be active in the highest term yet seen. Whatever comes
+ * from a lower term is dropped, so an old leader that wakes from a pause is not heard.
+ *
+ * <p>Time is counted in ticks rather than read from a clock, so that after a pause of its own this
+ * node does not take everyone else for dead.
+ */
+final class Peer {
+  static final int TICK_MILLIS = 250;
+  private static final int PROBE_AFTER_TICKS = 1_500 / TICK_MILLIS;
+  private static final int CLOSE_AFTER_TICKS = 5_000 / TICK_MILLIS;
+
+  /**
+   * A deposed leader steps down within seconds. One that keeps claiming a low term for this long,
+   * unopposed, leads a site whose log was rebuilt.
+   */
+  private static final int BELIEVE_LOW_TERM_AFTER_TICKS = 30_000 / TICK_MILLIS;
+
+  /** What a peer tells the gateway. These must not block. */
+  interface Events {
+    void signal(int site, byte[] body);
+
+    void reachable(int site);
+  }
+
+  private final int site;
+  private final Mail mail;
+  private final Events events;
+  private final Capture capture;
+  private final Map<Session, Voter> voters = new HashMap<>();
+  private boolean active;
+  private long ownTerm;
+  private long highestTerm;
+  private @Nullable Session leader;
+  private int unopposedTicks;
+
+  /** The far end of a session, and what it last said of itself. */
+  private record Voter(String node, @Nullable State state) {}
+
+  Peer(int site, Mail mail, Events events, Capture capture) {
+    this.site = site;
+    this.mail = mail;
+    this.events = events;
+    this.capture = capture;
+  }
+
+  int site() {
+    return site;
+  }
+
+  Mail mail() {
+    return mail;
+  }
+
+  synchronized boolean reachable() {
+    return leader != null;
+  }
+
+  /** The session that a new lane belongs to. A new session replaces the node's earlier one. */
+  synchronized Session attach(String node, long sessionId) {
+    for (Session known : List.copyOf(voters.keySet())) {
+      if (known.id() == sessionId) return known;
+    }
+    return attach(node, new Session(sessionId, this));
+  }
+
+  synchronized Session attach(String node, Session session) {
+    if (voters.containsKey(session)) return session;
+    Map.copyOf(voters)
+        .forEach((earlier, voter) -> {
+          if (voter.node().equals(node)) forget(earlier);
+        });
+    voters.put(session, new Voter(node, null));
+    sendState(session, false);
+    return session;
+  }
+
+  synchronized void forget(Session session) {
+    session.close();
+    voters.remove(session);
+    if (leader == session) loseLeader();
+  }
+
+  synchronized void setActive(boolean nowActive, long term) {
+    active = nowActive;
+    ownTerm = term;
+    for (Session session : voters.keySet()) {
+      session.resetSilence();
+      sendState(session, false);
+    }
+    if (active && leader != null) events.reachable(site);
+  }
+
+  synchronized void signal(byte[] body) {
+    if (active && leader != null) send(leader, new Packet.Signal(body));
+  }
+
+  /** Tells the other site which of its bodies are already here. */
+  synchronized void announceHeldBodies() {
+    Packet.Holding holding = mail.held().announcement();
+    if (leader != null && !holding.bodies().isEmpty()) send(leader, holding);
+  }
+
+  void received(Session from, Packet packet) {
+    if (packet instanceof Packet.Chunk chunk) {
+      // A chunk may overtake its leader's claim on another lane, so its own term decides.
+      if (!isCurrent(chunk.position().term())) return;
+      for (Inbox.Message message : mail.accept(chunk)) {
+        capture.message(false, site, chunk.position().stamp(), message.topic(), message.body());
+      }
+    } else {
+      capture.packet(false, site, packet);
+      receivedControl(from, packet);
+    }
+  }
+
+  /**
+   * Probes the leader when it has been silent, or every voter when none is known to lead. Sessions
+   * between standbys carry nothing, and are left to TCP's keep-alive.
+   */
+  synchronized void tick() {
+    if (!active) return;
+    for (Session session : leader != null ? List.of(leader) : List.copyOf(voters.keySet())) {
+      int silence = session.tick();
+      if (silence == PROBE_AFTER_TICKS) sendState(session, true);
+      if (silence >= CLOSE_AFTER_TICKS) forget(session);
+    }
+    boolean claimed =
+        voters.values().stream().anyMatch(voter -> voter.state() != null && voter.state().active());
+    unopposedTicks = leader == null && claimed ? unopposedTicks + 1 : 0;
+    if (unopposedTicks >= BELIEVE_LOW_TERM_AFTER_TICKS) highestTerm = 0;
+  }
+
+  synchronized void close() {
+    List.copyOf(voters.keySet()).forEach(this::forget);
+  }
+
+  private synchronized boolean isCurrent(long term) {
+    return term >= highestTerm;
+  }
+
+  private synchronized void receivedControl(Session from, Packet packet) {
+    if (packet instanceof State state) {
+      receivedState(from, state);
+    } else if (from == leader && packet instanceof Packet.Holding holding) {
+      mail.learn(holding);
+    } else if (from == leader && active && packet instanceof Packet.Signal signal) {
+      events.signal(site, signal.body());
+    }
+  }
+
+  private void receivedState(Session from, State state) {
+    Voter voter = voters.get(from);
+    if (voter == null) return;
+    voters.put(from, new Voter(voter.node(), state));
+    if (state.probe()) sendState(from, false);
+    if (!state.active()) {
+      if (from == leader) loseLeader();
+    } else if (state.term() > highestTerm || (state.term() == highestTerm && from != leader)) {
+      highestTerm = state.term();
+      leader = from;
+      mail.reroute(from, state.lacks());
+      announceHeldBodies();
+      if (active) events.reachable(site);
+    }
+  }
+
+  private void loseLeader() {
+    leader = null;
+    mail.suspend();
+  }
+
+  private void sendState(Session session, boolean probe) {
+    send(session, new State(active, ownTerm, probe, mail.lacks()));
+  }
+
+  private void send(Session session, Packet packet) {
+    capture.packet(true, site, packet);
+    session.enqueue(packet);
+  }
+}
