@@ -1,0 +1,146 @@
+package org.crosscut.spectral.multilevel;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.spectral.components.DisjointSets;
+
+/**
+ * Single-linkage clustering of a few heavy edges, keeping the groups that look like rings.
+ *
+ * <p>What tells a ring from a one-off payment is the <em>effective number of edges</em>, (sum of
+ * w)^2 / (sum of w^2): near 1 when one edge carries everything, and the true count when all are
+ * alike.
+ */
+final class HeavyLinkage {
+  private static final int FEWEST_MEMBERS = 5;
+  private static final int MOST_MEMBERS = 256;
+  private static final double FEWEST_EFFECTIVE_EDGES = 3;
+  private static final double MOST_CONDUCTANCE = 0.3;
+
+  /** A group takes no edge that is this many times lighter than its own. */
+  private static final double GAP = 5;
+
+  private static final int PRUNING_ROUNDS = 3;
+
+  private final EdgeList edges;
+  private final double[] degree;
+
+  /** By vertex: the name of its group, or -1. The arrays below are by that name. */
+  private final int[] group;
+
+  private final int[] members;
+  private final double[] inside;
+  private final double[] squares;
+
+  private HeavyLinkage(EdgeList edges, double[] degree) {
+    this.edges = edges;
+    this.degree = degree;
+    this.group = new int[degree.length];
+    this.members = new int[degree.length];
+    this.inside = new double[degree.length];
+    this.squares = new double[degree.length];
+  }
+
+  /**
+   * Each vertex's group, or -1. At most {@code most} groups, numbered by ascending conductance.
+   *
+   * @param degree each vertex's whole degree, light edges included
+   */
+  static int[] groups(EdgeList edges, double[] degree, int most) {
+    HeavyLinkage linkage = new HeavyLinkage(edges, degree);
+    linkage.link();
+    for (int round = 0; round < PRUNING_ROUNDS; round++) {
+      linkage.prune();
+    }
+    return linkage.best(most);
+  }
+
+  private void link() {
+    long[] order = new long[edges.size()];
+    Arrays.setAll(order, i -> (long) Float.floatToRawIntBits(edges.weight()[i]) << 32 | i);
+    Arrays.parallelSort(order);
+    DisjointSets sets = new DisjointSets(degree.length);
+    Arrays.fill(members, 1);
+    for (int place = order.length - 1; place >= 0; place--) {
+      int i = (int) order[place];
+      int a = sets.find(edges.from()[i]);
+      int b = sets.find(edges.to()[i]);
+      double weight = edges.weight()[i];
+      if (a == b) {
+        addInside(a, weight);
+      } else if (members[a] + members[b] <= MOST_MEMBERS && takes(a, weight) && takes(b, weight)) {
+        sets.union(a, b);
+        int joined = sets.find(a);
+        members[joined] = members[a] + members[b];
+        inside[joined] = inside[a] + inside[b];
+        squares[joined] = squares[a] + squares[b];
+        addInside(joined, weight);
+      }
+    }
+    Arrays.setAll(group, sets::find);
+  }
+
+  private void addInside(int name, double weight) {
+    inside[name] += weight;
+    squares[name] += weight * weight;
+  }
+
+  private boolean hasSeveralEdges(int name) {
+    return inside[name] > 0
+        && inside[name] * inside[name] >= FEWEST_EFFECTIVE_EDGES * squares[name];
+  }
+
+  private boolean takes(int name, double weight) {
+    return !hasSeveralEdges(name) || GAP * weight * inside[name] >= squares[name];
+  }
+
+  private boolean isInside(int edge) {
+    int name = group[edges.from()[edge]];
+    return name >= 0 && name == group[edges.to()[edge]];
+  }
+
+  /** Drops members with most of their weight outside, such as a busy account that was paid once. */
+  private void prune() {
+    double[] kept = new double[degree.length];
+    for (int i = 0; i < edges.size(); i++) {
+      if (isInside(i)) {
+        kept[edges.from()[i]] += edges.weight()[i];
+        kept[edges.to()[i]] += edges.weight()[i];
+      }
+    }
+    Arrays.setAll(group, v -> 2 * kept[v] >= degree[v] ? group[v] : -1);
+  }
+
+  private int[] best(int most) {
+    Arrays.fill(members, 0);
+    Arrays.fill(inside, 0);
+    Arrays.fill(squares, 0);
+    double[] volume = new double[degree.length];
+    for (int v = 0; v < degree.length; v++) {
+      if (group[v] >= 0) {
+        members[group[v]]++;
+        volume[group[v]] += degree[v];
+      }
+    }
+    IntStream.range(0, edges.size())
+        .filter(this::isInside)
+        .forEach(i -> addInside(group[edges.from()[i]], edges.weight()[i]));
+    int[] chosen =
+        IntStream.range(0, degree.length)
+            .filter(name -> members[name] >= FEWEST_MEMBERS && hasSeveralEdges(name))
+            .filter(name -> 1 - 2 * inside[name] / volume[name] <= MOST_CONDUCTANCE)
+            .boxed()
+            .sorted(Comparator.comparingDouble(name -> -inside[name] / volume[name]))
+            .limit(most)
+            .mapToInt(name -> name)
+            .toArray();
+    int[] number = new int[degree.length];
+    Arrays.fill(number, -1);
+    for (int i = 0; i < chosen.length; i++) {
+      number[chosen[i]] = i;
+    }
+    return Arrays.stream(group).map(name -> name < 0 ? -1 : number[name]).toArray();
+  }
+}

@@ -1,0 +1,114 @@
+package org.crosscut.spectral.refine;
+
+import java.util.Arrays;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Parallel;
+import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.graph.codec.FormatException;
+
+/**
+ * The accounts, volume and cut of each of the k clusters. Version 1 on the wire:
+ *
+ * <pre>
+ * Totals = version:u8 k:varint (accounts:bf16 volume:bf16 cut:bf16){k}
+ * </pre>
+ *
+ * <p>A {@code bf16} is the upper half of a float, high byte first: rounded by up to 0.4%.
+ */
+public final class ClusterTotals {
+  static final int ACCOUNTS = 0;
+  static final int VOLUME = 1;
+  static final int CUT = 2;
+  static final int FIELDS = 3;
+  private static final int VERSION = 1;
+  private static final int CHUNKS = 64;
+
+  /** {@link #FIELDS} numbers a cluster. */
+  private final double[] values;
+
+  private ClusterTotals(double[] values) {
+    this.values = values;
+  }
+
+  /**
+   * Collective. Vertices whose label is not below k are left out.
+   *
+   * @param accounts by owned vertex
+   * @param label by slot
+   */
+  public static ClusterTotals measure(Graph graph, int[] accounts, int[] label, int k) {
+    int[] start = graph.start();
+    int[] target = graph.target();
+    float[] weight = graph.weight();
+    Parallel.RangeSums rows =
+        (from, to, into) -> {
+          for (int v = from; v < to; v++) {
+            int own = label[v];
+            if (own >= 0 && own < k) {
+              double volume = 0;
+              double cut = 0;
+              for (int e = start[v]; e < start[v + 1]; e++) {
+                volume += weight[e];
+                cut += label[target[e]] == own ? 0 : weight[e];
+              }
+              into[FIELDS * own + ACCOUNTS] += accounts[v];
+              into[FIELDS * own + VOLUME] += volume;
+              into[FIELDS * own + CUT] += cut;
+            }
+          }
+        };
+    int grain = Math.max(graph.owned() / CHUNKS, FIELDS * k);
+    return new ClusterTotals(
+        Collectives.sum(graph.team(), Parallel.sums(graph.owned(), grain, FIELDS * k, rows)));
+  }
+
+  public int k() {
+    return values.length / FIELDS;
+  }
+
+  public double accounts(int cluster) {
+    return values[FIELDS * cluster + ACCOUNTS];
+  }
+
+  public double volume(int cluster) {
+    return values[FIELDS * cluster + VOLUME];
+  }
+
+  public double cut(int cluster) {
+    return values[FIELDS * cluster + CUT];
+  }
+
+  /** These totals after a change, given as {@link #FIELDS} numbers a cluster. */
+  ClusterTotals plus(double[] change) {
+    double[] sum = new double[values.length];
+    Arrays.setAll(sum, i -> Math.max(0, values[i] + change[i]));
+    return new ClusterTotals(sum);
+  }
+
+  public byte[] encode() {
+    ByteWriter out = new ByteWriter().writeByte(VERSION).writeVarInt(k());
+    for (double value : values) {
+      int rounded = Float.floatToRawIntBits((float) value) + 0x8000;
+      out.writeByte(rounded >>> 24).writeByte(rounded >>> 16 & 0xff);
+    }
+    return out.toArray();
+  }
+
+  /** Throws {@link FormatException} unless the bytes are exactly one encoding. */
+  public static ClusterTotals decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    int version = in.readByte();
+    if (version != VERSION) {
+      throw new FormatException("cluster totals of version " + version + ", expected " + VERSION);
+    }
+    int k = in.readVarInt();
+    if (in.remaining() != 2L * FIELDS * k) {
+      throw new FormatException(in.remaining() + " bytes of totals for " + k + " clusters");
+    }
+    double[] values = new double[FIELDS * k];
+    Arrays.setAll(values, _ -> Float.intBitsToFloat(in.readByte() << 24 | in.readByte() << 16));
+    return new ClusterTotals(values);
+  }
+}

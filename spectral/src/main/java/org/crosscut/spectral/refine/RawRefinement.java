@@ -1,0 +1,39 @@
+package org.crosscut.spectral.refine;
+
+import java.util.Arrays;
+import org.crosscut.graph.Graph;
+
+/** The last step of both methods: {@link Refinement} on edges that were never sparsified. */
+public final class RawRefinement {
+  private static final int SWEEPS = Tune.i("rawSweeps", 3);
+
+  private RawRefinement() {}
+
+  /**
+   * Refines one bank's accounts on the edges that it owns, with no word from other banks meanwhile.
+   * Ghosts and islands keep their labels. Collective.
+   *
+   * @param ownAccounts the global ids below this are the bank's own; the rest are ghosts
+   * @param label by slot
+   * @param hold each owned vertex's class from {@link Holds}; ignored for ghosts
+   * @return the new labels by slot
+   */
+  public static int[] refine(
+      Graph share, int ownAccounts, int[] label, byte[] hold, ClusterTotals totals, long seed) {
+    byte[] held = Arrays.copyOf(hold, share.owned());
+    int firstGhost = Math.clamp(ownAccounts - share.first(), 0, held.length);
+    Arrays.fill(held, firstGhost, held.length, Holds.PINNED);
+    return new Refinement(share, ones(share), label, held, totals).run(SWEEPS, seed);
+  }
+
+  /** The same step with every edge in view. Takes and returns labels by slot. Collective. */
+  public static int[] refineWhole(Graph graph, int[] label, int k, long seed) {
+    return Refinement.refine(graph, ones(graph), label, k, SWEEPS, seed);
+  }
+
+  private static int[] ones(Graph graph) {
+    int[] accounts = new int[graph.owned()];
+    Arrays.fill(accounts, 1);
+    return accounts;
+  }
+}

@@ -1,0 +1,14 @@
+package org.crosscut.spectral.refine;
+
+/** Overrides of constants by system property, for racing variants of the method. */
+public final class Tune {
+  private Tune() {}
+
+  public static double d(String name, double value) {
+    return Double.parseDouble(System.getProperty(name, Double.toString(value)));
+  }
+
+  public static int i(String name, int value) {
+    return Integer.getInteger(name, value);
+  }
+}

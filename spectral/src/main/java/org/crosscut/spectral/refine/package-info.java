@@ -1,0 +1,14 @@
+/**
+ * Lowers conductance by moving single vertices, at the hub and at the banks.
+ *
+ * <ul>
+ *   <li>{@link org.crosscut.spectral.refine.Refinement}: the rule for a move, and the sweeps.
+ *   <li>{@link org.crosscut.spectral.refine.RawRefinement}: those sweeps on raw edges, by a bank on
+ *       the edges that it owns or by the centralized run on all.
+ *   <li>{@link org.crosscut.spectral.refine.ClusterTotals} and {@link
+ *       org.crosscut.spectral.refine.Holds}: what the hub tells a bank about the rest of the graph.
+ *   <li>{@link org.crosscut.spectral.refine.Tally}: one vertex's edges, summed by neighbours'
+ *       label.
+ * </ul>
+ */
+package org.crosscut.spectral.refine;
