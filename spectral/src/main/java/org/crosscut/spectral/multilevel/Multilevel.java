@@ -94,13 +94,13 @@ public final class Multilevel {
     }
     progress.stage("eigenvectors");
     Aggregates coarse = nodes.gathered();
-    int[] cluster = graph.team().rank() == 0 ? coarse(coarse, groups, k, seed) : new int[0];
+    int[] cluster = graph.team().rank() == 0 ? coarse(coarse, groups, k) : new int[0];
     relabel(label, Collectives.broadcast(graph.team(), cluster));
     progress.stage("refine");
     return Refinement.refine(graph, accounts, label, k, REFINING_SWEEPS, seed);
   }
 
-  private static int[] coarse(Aggregates nodes, int groups, int k, long seed) {
+  private static int[] coarse(Aggregates nodes, int groups, int k) {
     if (Tune.i("greedy", 0) > 0) {
       Merging merging = new Merging(nodes, groups, Merging.SCRAP_ACCOUNTS);
       double all = Arrays.stream(nodes.accounts()).sum();

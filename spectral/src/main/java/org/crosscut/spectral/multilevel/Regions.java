@@ -28,7 +28,6 @@ final class Regions {
   private static final int GROWING_SWEEPS = Tune.i("grow", 3);
   private static final int SETTLING_SWEEPS = Tune.i("settle", 3);
   private static final int RESEEDING_FACTOR = 4;
-  private static final int MODE = Tune.i("vote", 0);
   private static final int GRAIN = 1 << 12;
 
   private final Graph graph;
