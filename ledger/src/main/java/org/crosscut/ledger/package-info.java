@@ -1,2 +1,19 @@
-/** A bank's transfers: intake, accounts, summed segments, cuts and published labels. */
+/**
+ * A bank's transfers, from a client's CSV to a round's edges, and its published labels.
+ *
+ * <p><b>In request threads.</b> {@link org.crosscut.ledger.Intake} has {@code BatchParser} turn
+ * {@code CsvRow}s into a {@code Batch}, and {@code GroupCommit} pack waiting batches into one
+ * {@code Entry} for the replicated log.
+ *
+ * <p><b>In the log's apply thread.</b> {@link org.crosscut.ledger.Ledger} is the deterministic
+ * state machine. Its {@code LedgerState} is the accounts, the summed pairs, the {@code KeyTable}
+ * that makes retries harmless, the {@link org.crosscut.ledger.PeerTotals} and the {@code Window}.
+ *
+ * <p><b>In a round.</b> A {@link org.crosscut.ledger.Snapshot} is the ledger at one cut: {@link
+ * org.crosscut.ledger.Accounts}, and {@link org.crosscut.ledger.Shards} that any worker can turn
+ * into edges under a {@link org.crosscut.ledger.Weighting}. The result is kept as a {@link
+ * org.crosscut.ledger.LabelTable}.
+ *
+ * <p>{@link org.crosscut.ledger.LocalLedger} joins intake and ledger with no log between them.
+ */
 package org.crosscut.ledger;

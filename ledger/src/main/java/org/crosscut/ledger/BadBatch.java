@@ -1,0 +1,23 @@
+package org.crosscut.ledger;
+
+/** A batch or its key breaks the rules, and none of it was saved. HTTP 400. */
+public final class BadBatch extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final long line;
+
+  BadBatch(String cause) {
+    super(cause);
+    this.line = 0;
+  }
+
+  BadBatch(long line, String cause) {
+    super("line " + line + ": " + cause);
+    this.line = line;
+  }
+
+  /** The line on which the bad row starts, counted from 1; or 0 if no row is at fault. */
+  public long line() {
+    return line;
+  }
+}

@@ -1,0 +1,71 @@
+package org.crosscut.ledger;
+
+import java.math.BigDecimal;
+import java.util.List;
+import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.ledger.store.Decimal;
+
+/**
+ * A checked batch, with all the work done that does not need the ledger's state. The {@link Entry}
+ * that holds it gives it its version and checksum.
+ *
+ * <pre>
+ * Batch   = keyDigest:u8{12} bodyDigest:u64 totals:List rows:bytes    both digests from SHA-256
+ * rows    = (payer:Account payee:Account amount:Decimal)*
+ * Account = length:u8 bank:u8 name:u8{length - 1}                     a mirror's payer has no name
+ * </pre>
+ *
+ * <p>A row is never longer than its line of CSV. Self-transfers and zero amounts are counted in the
+ * totals and have no row.
+ */
+record Batch(byte[] keyDigest, long bodyDigest, List<PeerTotals> totals, byte[] rows) {
+  static final int KEY_DIGEST_BYTES = 12;
+
+  /** Receives each row. An account is the range of {@link #rows} that holds its bank and name. */
+  interface RowVisitor {
+    void visit(int payerFrom, int payerTo, int payeeFrom, int payeeTo, Decimal amount);
+  }
+
+  static Batch read(ByteReader in) {
+    return new Batch(
+        in.readRaw(KEY_DIGEST_BYTES), in.readLong(), PeerTotals.read(in), in.readBytes());
+  }
+
+  byte[] encode() {
+    ByteWriter out = new ByteWriter(rows.length + 1024);
+    out.writeRaw(keyDigest, 0, KEY_DIGEST_BYTES).writeLong(bodyDigest);
+    PeerTotals.write(totals, out);
+    return out.writeBytes(rows).toArray();
+  }
+
+  static void writeAccount(ByteWriter rows, int bank, byte[] name, int nameLength) {
+    rows.writeByte(nameLength + 1).writeByte(bank).writeRaw(name, 0, nameLength);
+  }
+
+  void forEachRow(RowVisitor visitor) {
+    ByteReader in = new ByteReader(rows);
+    Decimal amount = new Decimal();
+    while (in.remaining() > 0) {
+      int payerFrom = in.position() + 1;
+      in.skip(in.readByte());
+      int payerTo = in.position();
+      in.skip(in.readByte());
+      int payeeTo = in.position();
+      amount.read(in);
+      visitor.visit(payerFrom, payerTo, payerTo + 1, payeeTo, amount);
+    }
+  }
+
+  int ownedRows() {
+    return (int) totals.stream().mapToLong(PeerTotals::ownedRows).sum();
+  }
+
+  int mirroredRows() {
+    return (int) totals.stream().mapToLong(PeerTotals::mirroredRows).sum();
+  }
+
+  BigDecimal ownedAmount() {
+    return totals.stream().map(PeerTotals::ownedAmount).reduce(BigDecimal.ZERO, BigDecimal::add);
+  }
+}

@@ -1,0 +1,107 @@
+package org.crosscut.ledger;
+
+import java.math.BigDecimal;
+import java.util.BitSet;
+import java.util.List;
+import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.ledger.store.Decimal;
+import org.crosscut.ledger.store.Dictionary;
+import org.crosscut.ledger.store.PairStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot whose pairs the store has pinned under its round's number. In a checkpoint:
+ *
+ * <pre>
+ * Cut = round:varint position:varint windowStart:varint transfers:varint amount:Decimal
+ *       totals:List accounts:varint
+ * </pre>
+ */
+final class Cut implements Snapshot {
+  /** What a cut says about itself. */
+  record Header(
+      long round,
+      long position,
+      long windowStart,
+      long transfers,
+      BigDecimal amount,
+      List<PeerTotals> totals) {}
+
+  private final Header header;
+  private final Accounts accounts;
+  private final PairStore pairs;
+  private @Nullable List<BitSet> mirroredPayees;
+
+  Cut(Header header, Accounts accounts, PairStore pairs) {
+    this.header = header;
+    this.accounts = accounts;
+    this.pairs = pairs;
+  }
+
+  static Cut read(ByteReader in, Dictionary names, PairStore pairs) {
+    Header header =
+        new Header(
+            in.readVarLong(),
+            in.readVarLong(),
+            in.readVarLong(),
+            in.readVarLong(),
+            Decimal.readValue(in),
+            PeerTotals.read(in));
+    return new Cut(header, new Accounts(names, in.readVarInt()), pairs);
+  }
+
+  void write(ByteWriter out) {
+    out.writeVarLong(round()).writeVarLong(position()).writeVarLong(windowStart());
+    Decimal.writeValue(out.writeVarLong(transfers()), amount());
+    PeerTotals.write(totals(), out);
+    out.writeVarInt(accounts.size());
+  }
+
+  long round() {
+    return header.round();
+  }
+
+  @Override
+  public long position() {
+    return header.position();
+  }
+
+  @Override
+  public long windowStart() {
+    return header.windowStart();
+  }
+
+  @Override
+  public long transfers() {
+    return header.transfers();
+  }
+
+  @Override
+  public BigDecimal amount() {
+    return header.amount();
+  }
+
+  @Override
+  public List<PeerTotals> totals() {
+    return header.totals();
+  }
+
+  @Override
+  public Accounts accounts() {
+    return accounts;
+  }
+
+  @Override
+  public byte[] shard(int shard) {
+    return Shards.encode(pairs, round(), shard);
+  }
+
+  @Override
+  public synchronized BitSet mirroredPayees(int payerBank) {
+    if (mirroredPayees == null) {
+      mirroredPayees = Shards.mirroredPayees(pairs, round(), totals().size());
+    }
+    return (BitSet) mirroredPayees.get(payerBank).clone();
+  }
+}

@@ -1,0 +1,91 @@
+package org.crosscut.ledger;
+
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import org.crosscut.ledger.store.Decimal;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import org.crosscut.net.raft.Unavailable;
+
+/**
+ * Takes clients' batches into a bank's log. Any number of threads may submit at once, and each does
+ * its own parsing, so the one thread that applies the log has little left to do.
+ */
+public final class Intake {
+  public static final int MAX_BATCH_BYTES = 4_000_000;
+  public static final int MAX_LINE_CHARS = 65_536;
+  public static final int MAX_ACCOUNT_BYTES = 128;
+  public static final int MAX_KEY_CHARS = 255;
+
+  /** Batches in progress may hold this much CSV; more are turned away before they are parsed. */
+  static final int ROOM_BYTES = 48_000_000;
+
+  /** A small batch counts as this large, which bounds the number of waiting threads. */
+  private static final int LEAST_CHARGE_BYTES = 8_000;
+
+  private final Members members;
+  private final GroupCommit log;
+  private final Semaphore room = new Semaphore(ROOM_BYTES);
+
+  /** {@code append} commits an entry and yields what {@link Ledger#apply} returned for it. */
+  public Intake(List<String> banks, int bank, Function<byte[], CompletableFuture<byte[]>> append) {
+    this(banks, bank, append, InstantSource.system());
+  }
+
+  /** Entries are stamped by {@code clock}, and keys and the window age by those stamps alone. */
+  public Intake(
+      List<String> banks,
+      int bank,
+      Function<byte[], CompletableFuture<byte[]>> append,
+      InstantSource clock) {
+    members = new Members(banks, bank);
+    log = new GroupCommit(append, clock);
+  }
+
+  /** Why an account id would be refused, as the end of a sentence about it; empty if it is fine. */
+  public static Optional<String> accountProblem(String id) {
+    return Optional.ofNullable(BatchParser.accountProblem(id.getBytes(UTF_8).length));
+  }
+
+  /** Why an amount would be refused, as the end of a sentence about it; empty if it is fine. */
+  public static Optional<String> amountProblem(String amount) {
+    return Optional.ofNullable(Amounts.read(amount, new Decimal()));
+  }
+
+  /**
+   * Saves all of a batch or none of it, and returns once it is committed. The same key and body
+   * again give the same receipt and save nothing.
+   *
+   * @throws BadBatch if the key or a row is wrong
+   * @throws TooLarge if the batch is over {@link #MAX_BATCH_BYTES}
+   * @throws KeyConflict if the key has saved another body
+   * @throws Unavailable if the node is overloaded or the log fails; the batch may yet be saved
+   */
+  public Receipt submit(String key, byte[] csv) {
+    if (key.isBlank() || key.length() > MAX_KEY_CHARS) {
+      throw new BadBatch(
+          "a batch needs an Idempotency-Key of 1 to " + MAX_KEY_CHARS + " characters");
+    }
+    if (csv.length > MAX_BATCH_BYTES) {
+      throw new TooLarge();
+    }
+    int charge = Math.max(csv.length, LEAST_CHARGE_BYTES);
+    if (!room.tryAcquire(charge)) {
+      throw new Unavailable("too many batches are in progress; send this one again shortly");
+    }
+    try {
+      Batch batch = BatchParser.parse(members, key, csv);
+      
+      Verdict verdict = log.commit(batch.encode());
+      if (verdict.bodyDigest() != batch.bodyDigest()) {
+        throw new KeyConflict(verdict.receipt().position());
+      }
+      return verdict.receipt();
+    } finally {
+      room.release(charge);
+    }
+  }
+}

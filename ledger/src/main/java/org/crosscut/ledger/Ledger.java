@@ -1,0 +1,140 @@
+package org.crosscut.ledger;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.crosscut.graph.Aborted;
+import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.ledger.store.Scratch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One bank's transfers, as a deterministic state machine over its log.
+ *
+ * <p>The log's apply thread makes every call that changes it, in log order. Any thread may call
+ * {@link #snapshot}, {@link #heldRounds} and {@link #totals}. A new ledger is empty: after a
+ * restart, the log restores the last checkpoint and applies the entries after it.
+ */
+public final class Ledger implements AutoCloseable {
+  private static final int MEMTABLE_ROWS = 1 << 18;
+
+  private final Path scratchFolder;
+  private final Members members;
+  private final int memtableRows;
+  private volatile LedgerState state;
+
+  /** {@code folder} must be on the file system that holds the checkpoints. */
+  public Ledger(Path folder, List<String> banks, int bank) {
+    this(folder, banks, bank, MEMTABLE_ROWS);
+  }
+
+  Ledger(Path folder, List<String> banks, int bank, int memtableRows) {
+    this.scratchFolder = folder.resolve("ledger-scratch");
+    this.members = new Members(banks, bank);
+    this.memtableRows = memtableRows;
+    this.state = emptyState();
+  }
+
+  /** Applies an entry that an {@link Intake} appended, and returns the reply that it awaits. */
+  public byte[] apply(long position, byte[] entry) {
+    Entry decoded = Entry.decode(entry);
+    ByteWriter reply = new ByteWriter();
+    try {
+      for (Batch batch : decoded.batches()) {
+        state.apply(position, decoded.timeMillis(), batch).write(reply);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return reply.toArray();
+  }
+
+  /**
+   * Holds the present state as the round's snapshot, across checkpoints and restarts, until {@link
+   * #release}. A round that is already held keeps its first cut. All arguments must come from the
+   * log, so that every voter sees the same.
+   *
+   * @param windowDays the age at which published transfers leave the graph and the disk; 0 for
+   *     never
+   */
+  public void cut(long round, long position, long timeMillis, int windowDays) {
+    if (windowDays < 0) {
+      throw new IllegalArgumentException("windowDays must be >= 0, got " + windowDays);
+    }
+    state.cut(round, position, timeMillis, windowDays);
+  }
+
+  /** The round's snapshot; {@link Aborted} if it is not cut yet or has been released. */
+  public Snapshot snapshot(long round) {
+    Snapshot snapshot = state.snapshot(round);
+    if (snapshot == null) {
+      throw new Aborted("this node holds no cut for round " + round);
+    }
+    return snapshot;
+  }
+
+  /** The rounds that have been cut and not released, in ascending order. */
+  public List<Long> heldRounds() {
+    return state.heldRounds();
+  }
+
+  public void release(long round) {
+    state.release(round);
+  }
+
+  /** The transfers up to this round's cut may now expire. Valid before or after its release. */
+  public void published(long round) {
+    state.published(round);
+  }
+
+  /** The totals as of the last applied batch: one for each bank, in order. */
+  public List<PeerTotals> totals() {
+    return state.totals();
+  }
+
+  /** Links or writes immutable files into the folder. Making them durable is the caller's job. */
+  public void checkpoint(Path folder) {
+    try {
+      state.checkpoint(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot checkpoint the ledger in " + folder, e);
+    }
+  }
+
+  /** Replaces all state by a checkpoint's, checking every byte of it; null means empty. */
+  public void restore(@Nullable Path folder) {
+    state.close();
+    LedgerState restored = emptyState();
+    try {
+      if (folder != null) {
+        restored.restore(folder);
+      }
+      state = restored;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot restore the ledger from " + folder, e);
+    } finally {
+      if (state != restored) {
+        restored.close();
+      }
+    }
+  }
+
+  /** Waits for background saving and merging to finish. */
+  public void settle() {
+    state.settle();
+  }
+
+  @Override
+  public void close() {
+    state.close();
+  }
+
+  private LedgerState emptyState() {
+    try {
+      return new LedgerState(members, new Scratch(scratchFolder), memtableRows);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot prepare " + scratchFolder, e);
+    }
+  }
+}

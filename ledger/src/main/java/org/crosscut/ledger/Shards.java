@@ -1,0 +1,93 @@
+package org.crosscut.ledger;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Parallel;
+import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.graph.codec.Envelope;
+import org.crosscut.ledger.store.Decimal;
+import org.crosscut.ledger.store.PairStore;
+import org.crosscut.ledger.store.Run;
+import org.crosscut.ledger.store.Sums;
+
+/**
+ * How pairs are divided, and one division on its way from a voter to a worker. Version 1:
+ *
+ * <pre>
+ * Shard = Envelope(shard:varint run:bytes*)    the worker adds the runs up
+ * </pre>
+ *
+ * <p>With S shards, an owned pair lies in partition payer % S of the store under the key (payer /
+ * S, payee). Mirrors are summed by payee and paying bank alone, in partition S + payee % S under
+ * (bank, payee / S), and are never part of a shard.
+ */
+public final class Shards {
+  private static final String FORMAT = "crosscut.shard";
+  private static final int VERSION = 1;
+  private static final int COUNT = Snapshot.SHARDS;
+
+  private Shards() {}
+
+  /** The shard's pairs with a positive sum, from payer to payee, in ascending order of both. */
+  public static EdgeList decode(byte[] bytes, Weighting weighting) {
+    ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
+    int shard = in.readVarInt();
+    List<byte[]> runs = new ArrayList<>();
+    while (in.remaining() > 0) {
+      runs.add(in.readBytes());
+    }
+    Sums sums = new Sums(runs);
+    EdgeList edges = new EdgeList(sums.sizeBound());
+    while (sums.next()) {
+      if (sums.amount().signum() > 0) {
+        int payer = Run.major(sums.key()) * COUNT + shard;
+        edges.add(payer, Run.minor(sums.key()), weighting.of(sums.amount(), sums.count()));
+      }
+    }
+    return edges;
+  }
+
+  static byte[] encode(PairStore pairs, long pin, int shard) {
+    List<byte[]> runs = pairs.runs(pin, Objects.checkIndex(shard, COUNT));
+    ByteWriter out = new ByteWriter(runs.stream().mapToInt(run -> run.length + 10).sum());
+    out.writeVarInt(shard);
+    runs.forEach(out::writeBytes);
+    return Envelope.seal(FORMAT, VERSION, out.toArray());
+  }
+
+  static void addOwned(PairStore pairs, int payer, int payee, Decimal amount) {
+    pairs.add(payer % COUNT, Run.key(payer / COUNT, payee), amount);
+  }
+
+  static void addMirror(PairStore pairs, int payerBank, int payee, Decimal amount) {
+    pairs.add(COUNT + payee % COUNT, Run.key(payerBank, payee / COUNT), amount);
+  }
+
+  /** For each paying bank, the payees whose mirrors have a positive sum. */
+  static List<BitSet> mirroredPayees(PairStore pairs, long pin, int banks) {
+    List<BitSet> payees = Stream.generate(BitSet::new).limit(banks).toList();
+    Parallel.forEach(
+        COUNT,
+        shard -> {
+          Sums sums = new Sums(pairs.runs(pin, COUNT + shard));
+          long[] keys = new long[sums.sizeBound()];
+          int found = 0;
+          while (sums.next()) {
+            if (sums.amount().signum() > 0) {
+              keys[found++] = sums.key();
+            }
+          }
+          synchronized (payees) {
+            for (int i = 0; i < found; i++) {
+              payees.get(Run.major(keys[i])).set(Run.minor(keys[i]) * COUNT + shard);
+            }
+          }
+        });
+    return payees;
+  }
+}

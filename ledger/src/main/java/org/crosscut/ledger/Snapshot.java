@@ -1,0 +1,44 @@
+package org.crosscut.ledger;
+
+import java.math.BigDecimal;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A bank's ledger at one cut. It is the same on every voter and safe for any thread. Once the cut
+ * is released, or the ledger restored or closed, reading its pairs throws {@link
+ * org.crosscut.graph.Aborted}.
+ */
+public interface Snapshot {
+  int SHARDS = 256;
+
+  /** The cut's place in the log. */
+  long position();
+
+  /** The lowest position whose transfers are still in the graph; 0 until some have expired. */
+  long windowStart();
+
+  /** The rows that this bank owns, from the window's start to the cut. */
+  long transfers();
+
+  /** Their exact sum. */
+  BigDecimal amount();
+
+  Accounts accounts();
+
+  /**
+   * The owned pairs whose payer's number is {@code shard} modulo {@link #SHARDS}, for {@link
+   * Shards#decode}. It costs the voter only a copy. The bytes may differ from voter to voter; what
+   * they decode to does not.
+   */
+  byte[] shard(int shard);
+
+  /**
+   * The own accounts whose mirrors from {@code payerBank} have a positive sum. It is a good guess
+   * at that bank's ghosts here, and no more.
+   */
+  BitSet mirroredPayees(int payerBank);
+
+  /** One for each bank, in order. */
+  List<PeerTotals> totals();
+}

@@ -1,0 +1,97 @@
+package org.crosscut.ledger.store;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.function.IntFunction;
+import java.util.zip.CRC32C;
+import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.graph.codec.Envelope;
+import org.crosscut.graph.codec.FormatException;
+
+/**
+ * Numbered blocks that can be read, and checked, one at a time.
+ *
+ * <pre>
+ * BlockFile = block{count} Envelope(Index) indexBytes:u32    the envelope has the format's name
+ * Index     = count:varint (length:varint crc32c:u32){count}
+ * </pre>
+ */
+public final class BlockFile {
+  private final String name;
+  private final MemorySegment bytes;
+  private final long[] starts;
+  private final int[] checksums;
+
+  /** Checks the index. Each block is checked whenever it is read. */
+  public BlockFile(String name, int version, MemorySegment bytes) {
+    this.name = name;
+    this.bytes = bytes;
+    long indexEnd = bytes.byteSize() - Integer.BYTES;
+    long indexStart = indexEnd - new ByteReader(copy(indexEnd, bytes.byteSize())).readInt();
+    ByteReader index = Envelope.read(name, version, copy(indexStart, indexEnd));
+    checksums = new int[index.readVarInt()];
+    starts = new long[checksums.length + 1];
+    for (int block = 0; block < checksums.length; block++) {
+      starts[block + 1] = starts[block] + index.readVarInt();
+      checksums[block] = index.readInt();
+    }
+    if (starts[checksums.length] != indexStart) {
+      throw new FormatException(
+          "%s should hold %d bytes of blocks, found %d"
+              .formatted(name, starts[checksums.length], indexStart));
+    }
+  }
+
+  /** Asks for each block once, in order, so that only one need be in memory. */
+  public static void write(
+      String name, int version, int count, IntFunction<byte[]> blocks, OutputStream out)
+      throws IOException {
+    ByteWriter index = new ByteWriter().writeVarInt(count);
+    for (int number = 0; number < count; number++) {
+      byte[] block = blocks.apply(number);
+      index.writeVarInt(block.length).writeInt(checksum(block));
+      out.write(block);
+    }
+    byte[] sealed = Envelope.seal(name, version, index.toArray());
+    out.write(sealed);
+    out.write(new ByteWriter().writeInt(sealed.length).toArray());
+  }
+
+  /** A whole file, mapped for as long as the arena lives. */
+  public static MemorySegment map(Path file, Arena arena) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+    }
+  }
+
+  public int count() {
+    return checksums.length;
+  }
+
+  public byte[] block(int number) {
+    byte[] block = copy(starts[number], starts[number + 1]);
+    if (checksum(block) != checksums[number]) {
+      throw new FormatException(name + " is damaged: block " + number + " fails its checksum");
+    }
+    return block;
+  }
+
+  private byte[] copy(long from, long to) {
+    if (from < 0 || from > to) {
+      throw new FormatException(name + " is damaged or cut short: its index is missing");
+    }
+    return bytes.asSlice(from, to - from).toArray(ValueLayout.JAVA_BYTE);
+  }
+
+  private static int checksum(byte[] block) {
+    CRC32C crc = new CRC32C();
+    crc.update(block);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,27 @@
+package org.crosscut.ledger.store;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import org.crosscut.graph.Hashing;
+
+/** A seeded hash of short byte strings. Not cryptographic. Label tables on disk depend on it. */
+public final class ByteHash {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private ByteHash() {}
+
+  public static long of(long seed, byte[] bytes, int from, int to) {
+    long hash = seed;
+    int at = from;
+    for (; at + Long.BYTES <= to; at += Long.BYTES) {
+      hash = Hashing.mix(hash, (long) WORDS.get(bytes, at));
+    }
+    long tail = 1;
+    for (; at < to; at++) {
+      tail = tail << Byte.SIZE | (bytes[at] & 0xff);
+    }
+    return Hashing.mix(hash, tail);
+  }
+}

@@ -1,0 +1,129 @@
+package org.crosscut.ledger.store;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.stream.LongStream;
+import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.graph.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable register for one exact number, units x 10^-scale. It allocates nothing while the units
+ * fit a long, and carries on in a {@link BigDecimal} when they do not.
+ *
+ * <pre>
+ * Decimal = head:u8 (units:zigzag | units:bytes)    bytes are two's complement, big-endian
+ * head    = bits 0-5 scale + 29, bit 6 set if the units are bytes, bit 7 a flag of the caller's
+ * </pre>
+ */
+public final class Decimal {
+  public static final int MIN_SCALE = -29;
+  public static final int MAX_SCALE = 34;
+
+  private static final int SCALE_BITS = 0x3f;
+  private static final int WIDE_BIT = 0x40;
+  private static final int FLAG_BIT = 0x80;
+  private static final long[] TENS = LongStream.iterate(1, ten -> ten * 10).limit(19).toArray();
+
+  private long units;
+  private int scale;
+  private @Nullable BigDecimal wide;
+
+  public Decimal set(long newUnits, int newScale) {
+    units = newUnits;
+    scale = newScale;
+    wide = null;
+    return this;
+  }
+
+  public Decimal set(BigDecimal value) {
+    if (value.scale() < MIN_SCALE || value.scale() > MAX_SCALE) {
+      throw new IllegalArgumentException("scale out of range: " + value.scale());
+    }
+    BigInteger unscaled = value.unscaledValue();
+    set(unscaled.longValue(), value.scale());
+    if (unscaled.bitLength() >= Long.SIZE) {
+      wide = value;
+    }
+    return this;
+  }
+
+  public void set(Decimal other) {
+    units = other.units;
+    scale = other.scale;
+    wide = other.wide;
+  }
+
+  public void add(Decimal other) {
+    int common = Math.max(scale, other.scale);
+    if (fitsHalfALongAt(common) && other.fitsHalfALongAt(common)) {
+      set(units * TENS[common - scale] + other.units * TENS[common - other.scale], common);
+    } else {
+      set(toBigDecimal().add(other.toBigDecimal()));
+    }
+  }
+
+  private boolean fitsHalfALongAt(int newScale) {
+    return wide == null
+        && newScale - scale < TENS.length
+        && Math.abs((double) units * TENS[newScale - scale]) < 0x1p61;
+  }
+
+  public int signum() {
+    return wide == null ? Long.signum(units) : wide.signum();
+  }
+
+  public BigDecimal toBigDecimal() {
+    return wide == null ? BigDecimal.valueOf(units, scale) : wide;
+  }
+
+  /** The nearest double. Voters may hold one sum at different scales, and must agree on this. */
+  public double doubleValue() {
+    boolean exactOperands =
+        wide == null && scale >= 0 && scale < TENS.length && Math.abs((double) units) < 0x1p53;
+    return exactOperands ? (double) units / TENS[scale] : toBigDecimal().doubleValue();
+  }
+
+  public void write(ByteWriter out, boolean flag) {
+    out.writeByte((scale - MIN_SCALE) | (wide == null ? 0 : WIDE_BIT) | (flag ? FLAG_BIT : 0));
+    if (wide == null) {
+      out.writeSignedVarLong(units);
+    } else {
+      out.writeBytes(wide.unscaledValue().toByteArray());
+    }
+  }
+
+  /** Takes the next number from {@code in} and returns its flag. */
+  public boolean read(ByteReader in) {
+    int head = in.readByte();
+    int newScale = (head & SCALE_BITS) + MIN_SCALE;
+    if ((head & WIDE_BIT) == 0) {
+      set(in.readSignedVarLong(), newScale);
+    } else {
+      set(new BigDecimal(new BigInteger(in.readBytes()), newScale));
+    }
+    return (head & FLAG_BIT) != 0;
+  }
+
+  public static void writeValue(ByteWriter out, BigDecimal value) {
+    new Decimal().set(value).write(out, false);
+  }
+
+  public static BigDecimal readValue(ByteReader in) {
+    Decimal value = new Decimal();
+    value.read(in);
+    return value.toBigDecimal();
+  }
+
+  boolean isWide() {
+    return wide != null;
+  }
+
+  long units() {
+    return units;
+  }
+
+  int scale() {
+    return scale;
+  }
+}

@@ -1,0 +1,113 @@
+package org.crosscut.ledger.store;
+
+import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.graph.codec.Packed;
+
+/**
+ * Sums in ascending order of key, each key once. The segment or shard that holds a run gives it its
+ * version and checksum.
+ *
+ * <pre>
+ * Run = size:varint Sum{size}
+ * Sum = keyGap:varint amount:Decimal [count:zigzag]    the count follows if the Decimal's flag is set
+ * </pre>
+ *
+ * <p>The count is the number of positive rows less the number of negative ones. Where it is left
+ * out it is the amount's sign, as it is for a single row.
+ */
+public final class Run {
+  private static final int MINOR_BITS = 31;
+  static final int MAJOR_BITS = 23;
+  static final int KEY_BITS = MAJOR_BITS + MINOR_BITS;
+
+  private Run() {}
+
+  /** Keys sort by {@code major}, which is below 2^23, and then by {@code minor}. */
+  public static long key(int major, int minor) {
+    return (long) major << MINOR_BITS | minor;
+  }
+
+  public static int major(long key) {
+    return (int) (key >>> MINOR_BITS);
+  }
+
+  public static int minor(long key) {
+    return (int) key & Integer.MAX_VALUE;
+  }
+
+  static int size(byte[] run) {
+    return new ByteReader(run).readVarInt();
+  }
+
+  /** Takes rows in order of key and adds up those that share one. */
+  static final class Writer {
+    private final ByteWriter out;
+    private final Decimal sum = new Decimal();
+    private long count;
+    private long key = -1;
+    private long writtenKey;
+    private int size;
+
+    Writer(int expectedRows) {
+      out = new ByteWriter(8 * expectedRows);
+    }
+
+    void add(long rowKey, Decimal amount, long rowCount) {
+      if (rowKey == key) {
+        sum.add(amount);
+        count += rowCount;
+      } else {
+        writeSum();
+        key = rowKey;
+        sum.set(amount);
+        count = rowCount;
+      }
+    }
+
+    byte[] finish() {
+      writeSum();
+      return Packed.join(new ByteWriter().writeVarInt(size).toArray(), out.toArray());
+    }
+
+    private void writeSum() {
+      // Only a sum that no later row could tell from an absent one may go: voters merge at
+      // different moments and must still agree.
+      if (count == 0 && sum.signum() == 0) {
+        return;
+      }
+      boolean spellCount = count != sum.signum();
+      sum.write(out.writeVarLong(key - writtenKey), spellCount);
+      if (spellCount) {
+        out.writeSignedVarLong(count);
+      }
+      writtenKey = key;
+      size++;
+    }
+  }
+
+  /** A position in one run. */
+  static final class Reader {
+    final Decimal amount = new Decimal();
+    long key;
+    long count;
+    int remaining;
+    private final ByteReader in;
+
+    Reader(byte[] run) {
+      in = new ByteReader(run);
+      remaining = in.readVarInt();
+    }
+
+    boolean next() {
+      if (remaining == 0) {
+        in.expectEnd();
+        return false;
+      }
+      remaining--;
+      key += in.readVarLong();
+      count = amount.read(in) ? in.readSignedVarLong() : amount.signum();
+      return true;
+    }
+  }
+}

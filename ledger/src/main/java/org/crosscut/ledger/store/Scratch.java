@@ -1,0 +1,42 @@
+package org.crosscut.ledger.store;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+
+/**
+ * A flat folder of files that are written once. Nothing in it outlives the process: the state that
+ * counts is the last checkpoint, whose files are links to these, and the log after it.
+ */
+public final class Scratch {
+  private final Path folder;
+
+  /** Creates the folder, or empties it. */
+  public Scratch(Path folder) throws IOException {
+    this.folder = Files.createDirectories(folder);
+    try (DirectoryStream<Path> leftovers = Files.newDirectoryStream(folder)) {
+      for (Path file : leftovers) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  /** A name that no other voter and no earlier run has used: equal names mean equal bytes. */
+  Path newFile(String extension) {
+    return folder.resolve(UUID.randomUUID() + "." + extension);
+  }
+
+  /** Links a checkpoint's file in, so that it survives the checkpoint's deletion. */
+  Path adopt(Path checkpoint, String name) throws IOException {
+    return Files.createLink(folder.resolve(name), checkpoint.resolve(name));
+  }
+
+  /** Links a file into a checkpoint and returns its name there. */
+  static String share(Path file, Path checkpoint) throws IOException {
+    String name = file.getFileName().toString();
+    Files.createLink(checkpoint.resolve(name), file);
+    return name;
+  }
+}
