@@ -1,13 +1,14 @@
 package org.crosscut.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
-import org.crosscut.ledger.store.Decimal;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import org.crosscut.ledger.store.Decimal;
 import org.crosscut.net.raft.Unavailable;
 
 /**
@@ -78,7 +79,7 @@ public final class Intake {
     }
     try {
       Batch batch = BatchParser.parse(members, key, csv);
-      
+
       Verdict verdict = log.commit(batch.encode());
       if (verdict.bodyDigest() != batch.bodyDigest()) {
         throw new KeyConflict(verdict.receipt().position());

@@ -14,18 +14,21 @@ import org.crosscut.graph.codec.ByteWriter;
 record Verdict(long bodyDigest, Receipt receipt) {
   static Verdict read(ByteReader in) {
     return new Verdict(
-        in.readLong(), new Receipt(in.readVarLong(), in.readVarInt(), in.readVarInt(), in.readBoolean()));
+        in.readLong(),
+        new Receipt(in.readVarLong(), in.readVarInt(), in.readVarInt(), in.readBoolean()));
   }
 
   ByteWriter write(ByteWriter out) {
     return out.writeLong(bodyDigest)
         .writeVarLong(receipt.position())
         .writeVarInt(receipt.owned())
-        .writeVarInt(receipt.mirrored()).writeBoolean(receipt.replayed());
-}
+        .writeVarInt(receipt.mirrored())
+        .writeBoolean(receipt.replayed());
+  }
 
-/** What later batches with the same key are told. */
-Verdict replayed() {
-return new Verdict(bodyDigest, new Receipt(receipt.position(), receipt.owned(), receipt.mirrored(), true));
-}
+  /** What later batches with the same key are told. */
+  Verdict replayed() {
+    return new Verdict(
+        bodyDigest, new Receipt(receipt.position(), receipt.owned(), receipt.mirrored(), true));
+  }
 }

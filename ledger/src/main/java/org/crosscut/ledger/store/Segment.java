@@ -108,6 +108,7 @@ final class Segment {
   }
 
   /** Reads every block, so that damage is found now and not in the middle of a round. */
+  @SuppressWarnings("MustBeClosedChecker") // delete() closes the arena.
   private void map() throws IOException {
     Arena arena = Arena.ofShared();
     try {
