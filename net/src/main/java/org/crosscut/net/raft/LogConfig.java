@@ -87,7 +87,12 @@ public record LogConfig(
     return electionTimeout.dividedBy(8);
   }
 
-  /** The silence after which a voter stops claiming to lead, or to be caught up. */
+  /** The silence after which a leader stops counting on a follower. */
+  Duration leadTimeout() {
+    return electionTimeout.multipliedBy(2);
+  }
+
+  /** Longer than any election. After this much silence a follower may have fallen behind. */
   Duration contactTimeout() {
     return electionTimeout.multipliedBy(3);
   }
@@ -96,8 +101,8 @@ public record LogConfig(
     return freeBytes.getAsLong() >= floorBytes;
   }
 
-  /** Below this reserve the log writes nothing, because a failed write stops Ratis. */
-  boolean hasRoomForControl() {
-    return freeBytes.getAsLong() >= floorBytes / 8;
+  /** Whether a write leaves the last eighth of the floor, which keeps elections possible. */
+  boolean hasRoomForControl(long bytes) {
+    return freeBytes.getAsLong() - bytes >= floorBytes / 8;
   }
 }

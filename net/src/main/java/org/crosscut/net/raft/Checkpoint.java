@@ -1,0 +1,72 @@
+package org.crosscut.net.raft;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.graph.codec.Envelope;
+import org.crosscut.graph.codec.FormatException;
+import org.crosscut.net.files.ContentName;
+
+/**
+ * The manifest of the files that hold a machine's state at one position. It is all that Ratis sees
+ * of a snapshot. Version 1:
+ *
+ * <pre>
+ * Checkpoint = Envelope("checkpoint") of term:varlong index:signed-varlong count:varint Part{count}
+ * Part       = path:string bytes:varlong sha256:string     the path is relative and stays inside
+ * </pre>
+ */
+record Checkpoint(TermIndex position, List<Part> parts) implements SnapshotInfo {
+  record Part(String path, long bytes, String contentName) {
+    Part {
+      ContentName.check(contentName);
+      if (Path.of(path).isAbsolute() || Path.of(path).normalize().startsWith("..")) {
+        throw new FormatException("a checkpoint's file lies outside its folder: " + path);
+      }
+    }
+  }
+
+  long bytes() {
+    return parts.stream().mapToLong(Part::bytes).sum();
+  }
+
+  Optional<Part> withContent(String contentName) {
+    return parts.stream().filter(part -> part.contentName.equals(contentName)).findAny();
+  }
+
+  byte[] encode() {
+    ByteWriter out = Positions.write(new ByteWriter(), position).writeVarInt(parts.size());
+    for (Part part : parts) {
+      out.writeString(part.path).writeVarLong(part.bytes).writeString(part.contentName);
+    }
+    return Envelope.seal("checkpoint", 1, out.toArray());
+  }
+
+  static Checkpoint decode(byte[] bytes) {
+    ByteReader in = Envelope.read("checkpoint", 1, bytes);
+    TermIndex position = Positions.read(in);
+    List<Part> parts = new ArrayList<>();
+    for (int left = in.readVarInt(); left > 0; left--) {
+      parts.add(new Part(in.readString(), in.readVarLong(), in.readString()));
+    }
+    in.expectEnd();
+    return new Checkpoint(position, List.copyOf(parts));
+  }
+
+  @Override
+  public TermIndex getTermIndex() {
+    return position;
+  }
+
+  /** None, because Ratis must not ship them: it would buffer them, unsynced and unresumable. */
+  @Override
+  public List<FileInfo> getFiles() {
+    return List.of();
+  }
+}

@@ -1,0 +1,125 @@
+package org.crosscut.net.raft;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.crosscut.net.files.ContentName;
+import org.crosscut.net.files.Disk;
+import org.crosscut.net.files.FileCopy;
+
+/**
+ * Brings a checkpoint to a voter whose next entry has been purged. An empty {@code raft.checkpoint}
+ * call returns the latest manifest and lends that checkpoint to the caller. Files arrive in {@code
+ * incoming/} under their content names, so a copy resumes after a crash, from another voter, or
+ * toward a newer checkpoint.
+ */
+final class CheckpointCopy {
+  private record Loan(Checkpoint checkpoint, long usedNanos) {}
+
+  private final LogConfig config;
+  private final Peers peers;
+  private final Checkpoints checkpoints;
+  private final Path incoming;
+  private final FileCopy files;
+  private final Map<String, Loan> loans = new ConcurrentHashMap<>();
+
+  CheckpointCopy(LogConfig config, Peers peers, Checkpoints checkpoints, Consumer<Path> onDamage) {
+    this.config = config;
+    this.peers = peers;
+    this.checkpoints = checkpoints;
+    incoming = config.folder().resolve("incoming");
+    files = new FileCopy(peers.rpc(), "raft.checkpoint", this::findLent, onDamage);
+    peers.serve("raft.checkpoint", (voter, _) -> lend(voter).encode());
+  }
+
+  /**
+   * The checkpoints that others still need, along with the log after them. A loan ends when its
+   * borrower's log has passed it, or when the borrower has long been silent.
+   */
+  Collection<Checkpoint> onLoan(ToLongFunction<String> matchIndex) {
+    Duration patience = config.contactTimeout().multipliedBy(10);
+    loans.forEach((voter, loan) -> {
+      if (matchIndex.applyAsLong(voter) >= loan.checkpoint.getIndex()
+          || System.nanoTime() - loan.usedNanos > patience.toNanos()) {
+        loans.remove(voter, loan);
+      }
+    });
+    return loans.values().stream().map(Loan::checkpoint).toList();
+  }
+
+  /** Makes a voter's latest checkpoint ours, unless it ends by {@code appliedIndex}. */
+  boolean copyFrom(String voter, long appliedIndex, BooleanSupplier cancelled) throws IOException {
+    Checkpoint wanted =
+        Checkpoint.decode(
+            peers.ask(voter, "raft.checkpoint", Peers.EMPTY, config.contactTimeout()));
+    if (wanted.getIndex() <= appliedIndex) return false;
+    dropLeftovers(wanted);
+    for (Checkpoint.Part part : wanted.parts()) obtain(voter, part, cancelled);
+    Path draft = checkpoints.startDraft();
+    for (Checkpoint.Part part : wanted.parts()) {
+      Path file = draft.resolve(part.path());
+      Files.createDirectories(Disk.parent(file));
+      Files.createLink(file, incoming.resolve(part.contentName()));
+    }
+    checkpoints.publishDraft(wanted);
+    discardIncoming();
+    return true;
+  }
+
+  /** Gives up any unfinished copy. */
+  void discardIncoming() throws IOException {
+    Disk.deleteTree(incoming);
+  }
+
+  private void dropLeftovers(Checkpoint wanted) throws IOException {
+    Set<Path> useful = new HashSet<>();
+    for (Checkpoint.Part part : wanted.parts()) {
+      useful.add(incoming.resolve(part.contentName()));
+      useful.add(incoming.resolve(part.contentName() + ".part"));
+    }
+    for (Path file : Disk.list(Disk.createFolder(incoming))) {
+      if (!useful.contains(file)) Files.delete(file);
+    }
+  }
+
+  private void obtain(String voter, Checkpoint.Part part, BooleanSupplier cancelled)
+      throws IOException {
+    String name = part.contentName();
+    Path target = incoming.resolve(name);
+    if (ContentName.matches(target, name)) return;
+    Files.deleteIfExists(target);
+    Checkpoint own = checkpoints.latest();
+    Checkpoint.Part same = own == null ? null : own.withContent(name).orElse(null);
+    if (own != null && same != null && ContentName.matches(checkpoints.fileOf(own, same), name)) {
+      Files.createLink(target, checkpoints.fileOf(own, same));
+    } else if (config.hasRoomForControl(part.bytes())) {
+      files.fetch(voter, name, target, cancelled);
+    } else {
+      throw new IOException("the disk has no room for a file of " + part.bytes() + " bytes");
+    }
+  }
+
+  private Checkpoint lend(String voter) throws IOException {
+    Checkpoint latest = checkpoints.latest();
+    if (latest == null) throw new IOException(config.self() + " has no checkpoint");
+    loans.put(voter, new Loan(latest, System.nanoTime()));
+    return latest;
+  }
+
+  private Path findLent(String voter, String name) throws IOException {
+    Loan loan =
+        loans.computeIfPresent(voter, (_, old) -> new Loan(old.checkpoint, System.nanoTime()));
+    Checkpoint.Part part = loan == null ? null : loan.checkpoint.withContent(name).orElse(null);
+    if (loan == null || part == null) throw new IOException("that checkpoint is no longer on loan");
+    return checkpoints.fileOf(loan.checkpoint, part);
+  }
+}

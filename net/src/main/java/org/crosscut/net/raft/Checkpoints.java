@@ -1,0 +1,128 @@
+package org.crosscut.net.raft;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.crosscut.net.files.ContentName;
+import org.crosscut.net.files.Disk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A voter's checkpoints on disk. One thread writes, and any may read.
+ *
+ * <pre>
+ * INDEX/manifest   a {@link Checkpoint}; the index has 19 digits
+ * INDEX/files/     the machine's files
+ * draft/           the same, until every byte is durable
+ * </pre>
+ */
+final class Checkpoints {
+  private final Path folder;
+  private final Path draft;
+  private volatile @Nullable Checkpoint latest;
+
+  Checkpoints(LogConfig config) throws IOException {
+    folder = Disk.createFolder(config.folder().resolve("checkpoints"));
+    draft = folder.resolve("draft");
+  }
+
+  @Nullable Checkpoint latest() {
+    return latest;
+  }
+
+  TermIndex position() {
+    Checkpoint checkpoint = latest;
+    return checkpoint == null ? Positions.NONE : checkpoint.position();
+  }
+
+  Path fileOf(Checkpoint checkpoint, Checkpoint.Part part) {
+    return folderOf(checkpoint).resolve("files").resolve(part.path());
+  }
+
+  /** Checks every byte of the newest checkpoint, then gives it to the machine. */
+  void restore(Machine machine) throws IOException {
+    latest = null;
+    List<Path> found =
+        Disk.list(folder).stream()
+            .filter(child -> String.valueOf(child.getFileName()).matches("\\d{19}"))
+            .toList();
+    if (found.isEmpty()) {
+      machine.restore(null);
+      return;
+    }
+    Checkpoint checkpoint =
+        Checkpoint.decode(Files.readAllBytes(found.getLast().resolve("manifest")));
+    Optional<Checkpoint.Part> damaged =
+        checkpoint.parts().parallelStream()
+            .filter(part -> !ContentName.matches(fileOf(checkpoint, part), part.contentName()))
+            .findFirst();
+    if (damaged.isPresent()) {
+      throw new IOException(fileOf(checkpoint, damaged.get()) + " is missing or damaged");
+    }
+    machine.restore(Files.createDirectories(found.getLast().resolve("files")));
+    latest = checkpoint;
+  }
+
+  /** An empty folder for the files of the next checkpoint. */
+  Path startDraft() throws IOException {
+    Disk.deleteTree(draft);
+    return Files.createDirectories(draft.resolve("files"));
+  }
+
+  /** The manifest of the draft. Files linked from the latest checkpoint are not read again. */
+  Checkpoint describeDraft(TermIndex position) throws IOException {
+    Map<Path, String> known = new HashMap<>();
+    Checkpoint previous = latest;
+    Path files = draft.resolve("files");
+    if (previous != null) {
+      for (Checkpoint.Part part : previous.parts()) {
+        Path file = files.resolve(part.path());
+        if (Files.exists(file) && Files.isSameFile(file, fileOf(previous, part))) {
+          known.put(file, part.contentName());
+        }
+      }
+    }
+    List<Checkpoint.Part> parts = new ArrayList<>();
+    for (Path file : tree(files)) {
+      if (Files.isDirectory(file)) continue;
+      String name = known.containsKey(file) ? known.get(file) : ContentName.of(file);
+      parts.add(new Checkpoint.Part(files.relativize(file).toString(), Files.size(file), name));
+    }
+    return new Checkpoint(position, List.copyOf(parts));
+  }
+
+  /** Makes the draft durable, and then the latest checkpoint. */
+  void publishDraft(Checkpoint checkpoint) throws IOException {
+    Files.write(draft.resolve("manifest"), checkpoint.encode());
+    for (Path path : tree(draft)) Disk.sync(path);
+    Disk.publish(draft, folderOf(checkpoint));
+    latest = checkpoint;
+  }
+
+  /** Deletes all but the latest checkpoint and those in use. */
+  void sweep(Collection<Checkpoint> inUse) throws IOException {
+    List<Path> unused = new ArrayList<>(Disk.list(folder));
+    inUse.forEach(checkpoint -> unused.remove(folderOf(checkpoint)));
+    Checkpoint newest = latest;
+    if (newest != null) unused.remove(folderOf(newest));
+    for (Path path : unused) Disk.deleteTree(path);
+  }
+
+  private Path folderOf(Checkpoint checkpoint) {
+    String digits = Long.toString(checkpoint.getIndex());
+    return folder.resolve("0".repeat(19 - digits.length()) + digits);
+  }
+
+  private static List<Path> tree(Path folder) throws IOException {
+    try (var paths = Files.walk(folder)) {
+      return paths.sorted().toList();
+    }
+  }
+}

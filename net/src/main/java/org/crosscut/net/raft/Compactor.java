@@ -1,0 +1,69 @@
+package org.crosscut.net.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.crosscut.net.files.Disk;
+
+/** Decides when to take a checkpoint, and how much of the log to delete behind it. */
+final class Compactor {
+  /** So little log is not worth a checkpoint until it has been idle several times as long. */
+  private static final long SMALL_BACKLOG_BYTES = 16 << 10;
+
+  /** A failed checkpoint restarts the voter, which must then get some work done. */
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(30);
+
+  private final LogConfig config;
+  private final Machine machine;
+  private final Checkpoints checkpoints;
+  private final CheckpointCopy copy;
+  private final AtomicBoolean requested = new AtomicBoolean();
+  private long earliestNanos = System.nanoTime();
+
+  Compactor(LogConfig config, Machine machine, Checkpoints checkpoints, CheckpointCopy copy) {
+    this.config = config;
+    this.machine = machine;
+    this.checkpoints = checkpoints;
+    this.copy = copy;
+  }
+
+  void request() {
+    requested.set(true);
+  }
+
+  void step(Replica replica) throws IOException, InterruptedException {
+    if (isDue(replica.applier())) {
+      requested.set(false);
+      earliestNanos = System.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
+      replica.applier().checkpointInto(checkpoints);
+      earliestNanos = System.nanoTime();
+      copy.discardIncoming();
+    }
+    Collection<Checkpoint> onLoan = copy.onLoan(replica.followers()::matchIndex);
+    checkpoints.sweep(onLoan);
+    Checkpoint latest = checkpoints.latest();
+    if (latest == null) return;
+    long needed = replica.followers().reachedByAllInContact();
+    for (Checkpoint lent : onLoan) needed = Math.min(needed, lent.getIndex());
+    boolean spare = needed < latest.getIndex() && canAffordLog(latest);
+    replica.purge(spare ? needed : latest.getIndex());
+  }
+
+  private boolean isDue(Applier applier) {
+    long backlogBytes = applier.backlogBytes();
+    if (backlogBytes == 0 || System.nanoTime() - earliestNanos < 0) return false;
+    long patienceNanos =
+        config.checkpointIdle().toNanos() * (backlogBytes < SMALL_BACKLOG_BYTES ? 6 : 1);
+    boolean idle = applier.idleNanos() > patienceNanos && !machine.busy();
+    return (idle || requested.get() || backlogBytes >= config.checkpointBytes())
+        && config.hasRoomForControl(0);
+  }
+
+  /** Log is kept for a slow follower while that is cheaper than sending it a checkpoint. */
+  private boolean canAffordLog(Checkpoint latest) throws IOException {
+    long limitBytes = Math.max(4 * config.checkpointBytes(), latest.bytes());
+    return config.hasRoomForData()
+        && Disk.bytesUnder(RatisSettings.logFolder(config)) <= limitBytes;
+  }
+}

@@ -1,0 +1,104 @@
+package org.crosscut.net.raft;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Properties;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.crosscut.net.files.Disk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of a stopped Ratis server, as found. Finding changes nothing, so that damage can wait
+ * for the other voters, or for an operator, before {@link #repair} gives anything up.
+ *
+ * @param kept the intact entries that continue the checkpoint
+ * @param last where they end, or the checkpoint if there are none
+ * @param damage why entries that were once durable are not among them
+ */
+record LogFiles(
+    Path folder, long term, List<Segment.Prefix> kept, TermIndex last, @Nullable String damage) {
+  private static final String VOTE_FILE = "raft-meta";
+
+  static LogFiles inspect(Path folder, TermIndex checkpoint) throws IOException {
+    List<Segment> segments = segments(folder);
+    long covered = checkpoint.getIndex();
+    List<Segment.Prefix> kept = new ArrayList<>();
+    TermIndex last = checkpoint;
+    String damage = null;
+    for (int i = 0; i < segments.size() && damage == null; i++) {
+      Segment segment = segments.get(i);
+      long nextFirst = i + 1 < segments.size() ? segments.get(i + 1).first() : Segment.OPEN;
+      if (nextFirst <= covered) continue;
+      if (segment.first() > covered && segment.first() != last.getIndex() + 1) {
+        damage = "%s does not continue entry %d".formatted(segment.file(), last.getIndex());
+        break;
+      }
+      Segment.Prefix prefix = segment.scan(covered);
+      // A copied checkpoint can overtake entries that were never committed. It voids them all.
+      if (prefix.sought() != null && !prefix.sought().equals(checkpoint)) break;
+      if (prefix.last().getIndex() > last.getIndex()) {
+        kept.add(prefix);
+        last = prefix.last();
+      }
+      if (prefix.damaged() && Math.min(segment.namedLast(), nextFirst - 1) > covered) {
+        damage = "%s is damaged at byte %d".formatted(segment.file(), prefix.bytes());
+      }
+    }
+    return new LogFiles(folder, Math.max(readTerm(folder), last.getTerm()), kept, last, damage);
+  }
+
+  /**
+   * Leaves only the kept entries, durably, for Ratis to start on in {@code newTerm}. The term's
+   * vote is recorded as spent, since a forgotten one may have been cast.
+   */
+  void repair(long newTerm, String self) throws IOException {
+    Disk.createFolder(folder);
+    List<Segment> dropped = segments(folder);
+    kept.forEach(prefix -> dropped.remove(prefix.segment()));
+    // Last first: whatever a crash leaves is then found the same way again.
+    for (Segment segment : dropped.reversed()) Files.delete(segment.file());
+    for (Segment.Prefix prefix : kept) {
+      Path file = prefix.segment().file();
+      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        channel.truncate(prefix.bytes());
+      }
+      // Also syncs what a killed process left in the page cache, which Ratis takes for durable.
+      Disk.publish(file, prefix.closedFile());
+    }
+    // Ratis's note of the members may name an entry that is gone. The members never change.
+    Files.deleteIfExists(folder.resolve(VOTE_FILE + ".conf"));
+    Properties vote = new Properties();
+    vote.setProperty("term", Long.toString(newTerm));
+    vote.setProperty("votedFor", self);
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    vote.store(text, null);
+    Disk.write(folder.resolve(VOTE_FILE), text.toByteArray());
+  }
+
+  private static List<Segment> segments(Path folder) throws IOException {
+    List<Segment> segments = new ArrayList<>();
+    for (Path file : Disk.list(folder)) Segment.named(file).ifPresent(segments::add);
+    segments.sort(Comparator.comparingLong(Segment::first));
+    return segments;
+  }
+
+  /** A missing or unreadable term is no loss: the survey finds one at least as high. */
+  private static long readTerm(Path folder) throws IOException {
+    try {
+      Properties vote = new Properties();
+      vote.load(new ByteArrayInputStream(Files.readAllBytes(folder.resolve(VOTE_FILE))));
+      return Long.parseLong(vote.getProperty("term", ""));
+    } catch (NoSuchFileException | IllegalArgumentException unreadable) {
+      return 0;
+    }
+  }
+}

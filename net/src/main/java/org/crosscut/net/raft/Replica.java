@@ -1,0 +1,289 @@
+package org.crosscut.net.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.crosscut.net.files.Disk;
+import org.crosscut.net.raft.Report.Standing;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a Ratis server, from a repaired disk until it is closed or fails. */
+final class Replica implements AutoCloseable {
+  static final int MAX_PENDING_BYTES = 64 << 20;
+  static final int MIN_ENTRY_COST_BYTES = 16 << 10;
+  private static final Duration DISK_TIMEOUT = Duration.ofMinutes(1);
+
+  private final LogConfig config;
+  private final TermIndex floor;
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private final Followers followers;
+  private final Applier applier;
+  private final Transport transport;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final ClientId client = ClientId.randomId();
+  private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
+
+  /** Held while a leader's entries are stored, so that all earlier ones are durable by then. */
+  private final ReentrantLock storing = new ReentrantLock();
+
+  private final Contact contact;
+  private volatile boolean closing;
+
+  /** Starts the server. The machine must be in the checkpoint's state. */
+  Replica(
+      LogConfig config,
+      Peers peers,
+      Machine machine,
+      @Nullable Checkpoint restored,
+      TermIndex floor)
+      throws IOException {
+    this.config = config;
+    this.floor = floor;
+    contact = new Contact(config);
+    followers = new Followers(config, this::fail);
+    applier = new Applier(machine, restored, RatisSettings.logFolder(config), this::fail);
+    transport = new Transport(config, peers, floor, followers);
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(config.self()))
+            .setGroup(RatisSettings.group(config))
+            .setProperties(RatisSettings.properties(config))
+            .setParameters(transport.asParameters())
+            .setStateMachine(applier)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(RatisSettings.GROUP);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  Applier applier() {
+    return applier;
+  }
+
+  Followers followers() {
+    return followers;
+  }
+
+  Contact contact() {
+    return contact;
+  }
+
+  long term() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  void fail(Throwable cause) {
+    failure.compareAndSet(null, cause);
+  }
+
+  /** Throws if this run cannot go on. */
+  void checkHealth() throws IOException {
+    Throwable cause = failure.get();
+    if (cause != null) throw new IOException(cause.toString(), cause);
+    if (!running()) throw new IOException("Ratis has stopped");
+  }
+
+  boolean isLeader() {
+    return running() && division.getInfo().isLeaderReady() && followers.inContact();
+  }
+
+  Optional<String> leader() {
+    if (isLeader()) return Optional.of(config.self());
+    if (!running() || !division.getInfo().isFollower() || !contact.leaderSeemsAlive()) {
+      return Optional.empty();
+    }
+    return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
+  }
+
+  /** Whether the log holds all that this voter may ever have acknowledged. */
+  boolean whole() {
+    return Positions.reaches(last(), floor);
+  }
+
+  Report report() {
+    long term = term();
+    boolean leading = division.getInfo().isLeader() && term == term();
+    Standing standing = leading ? Standing.LEADING : whole() ? Standing.WHOLE : Standing.UNPROVEN;
+    return new Report(term, last(), standing);
+  }
+
+  /**
+   * Appends as the leader.
+   *
+   * @throws NotSubmitted if the entry is sure not to be in the log
+   */
+  CompletableFuture<byte[]> submit(ByteString entry) throws IOException {
+    if (!isLeader()) throw new NotSubmitted(config.self() + " does not lead");
+    int costBytes = Math.max(entry.size(), MIN_ENTRY_COST_BYTES);
+    if (!pendingBytes.tryAcquire(costBytes)) throw new NotSubmitted("the log is overloaded");
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(server.getId())
+            .setGroupId(RatisSettings.GROUP)
+            .setCallId(CallId.getAndIncrement())
+            .setMessage(Message.valueOf(entry))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    try {
+      // The server would only pass this on to its division, through another thread.
+      return ((RaftClientAsynchronousProtocol) division)
+          .submitClientRequestAsync(request)
+          .whenComplete((_, _) -> pendingBytes.release(costBytes))
+          .thenApply(this::resultOf);
+    } catch (IOException | RuntimeException e) {
+      pendingBytes.release(costBytes);
+      throw e;
+    }
+  }
+
+  /**
+   * A position that covers every entry acknowledged before this call. Ratis's own read index skips
+   * the majority check while the commit index stands still, as a deposed leader's does.
+   */
+  TermIndex confirmCommitted() throws InterruptedException {
+    long term = term();
+    if (isLeader()) {
+      long index = division.getRaftLog().getLastCommittedIndex();
+      if (followers.confirmLeadership() && term == term()) return TermIndex.valueOf(term, index);
+    }
+    throw new NotSubmitted(config.self() + " does not lead");
+  }
+
+  byte[] onVote(byte[] body) throws IOException {
+    RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(body);
+    transport.checkCandidate(request);
+    byte[] reply = server.requestVote(request).toByteArray();
+    // Ratis renames its vote into place, but does not sync the name.
+    if (!request.getPreVote()) Disk.sync(RatisSettings.logFolder(config));
+    return reply;
+  }
+
+  byte[] onEntries(byte[] body) throws IOException, InterruptedException {
+    AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(body);
+    int count = request.getEntriesCount();
+    if (count == 0 && !request.hasPreviousLog()) return store(request).toByteArray();
+    if (count > 0 && !config.hasRoomForControl(body.length)) {
+      throw new IOException("the disk of " + config.self() + " is full");
+    }
+    if (!storing.tryLock(config.heartbeat().toNanos(), TimeUnit.NANOSECONDS)) {
+      throw new IOException(config.self() + " is still storing earlier entries");
+    }
+    try {
+      checkHealth();
+      return store(request).toByteArray();
+    } finally {
+      storing.unlock();
+    }
+  }
+
+  /** Deletes the log up to an index that the latest checkpoint covers. */
+  void purge(long index) throws IOException, InterruptedException {
+    RaftLog log = division.getRaftLog();
+    if (log.getLastEntryTermIndex() == null || log.getStartIndex() > index) return;
+    awaitDisk(log.purge(index));
+    if (last().getIndex() != index) return;
+    // Ratis never purges its open segment, except after installing a snapshot. That drops queued
+    // writes, so shut out both sources of them: the leader's requests and this voter's own.
+    CompletableFuture<Long> emptied;
+    storing.lock();
+    try {
+      synchronized (division) {
+        if (last().getIndex() != index || log.getFlushIndex() != index) return;
+        emptied = log.onSnapshotInstalled(index);
+      }
+    } finally {
+      storing.unlock();
+    }
+    awaitDisk(emptied);
+  }
+
+  @Override
+  public void close() throws IOException {
+    closing = true;
+    applier.stop();
+    // Closing waits for the thread that applies, which spins for good if it fails after that.
+    RaftLog log = division.getRaftLog();
+    await(() ->
+        applier.offeredIndex() >= log.getLastCommittedIndex() || !division.getInfo().isAlive());
+    server.close();
+    // If Ratis had begun to close by itself, the call above did not wait.
+    await(() -> division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSED);
+  }
+
+  private boolean running() {
+    return !closing
+        && failure.get() == null
+        && division.getInfo().isAlive()
+        && division.getRaftLog().isOpened();
+  }
+
+  private TermIndex last() {
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    if (last != null) return last;
+    SnapshotInfo checkpoint = applier.getLatestSnapshot();
+    return checkpoint == null ? Positions.NONE : checkpoint.getTermIndex();
+  }
+
+  private AppendEntriesReplyProto store(AppendEntriesRequestProto request)
+      throws IOException, InterruptedException {
+    AppendEntriesReplyProto reply = awaitDisk(server.appendEntriesAsync(request));
+    if (reply.getResult() != AppendResult.NOT_LEADER) contact.heard();
+    return reply;
+  }
+
+  private <T> T awaitDisk(CompletableFuture<T> write) throws IOException, InterruptedException {
+    try {
+      return write.get(DISK_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      // Entries may now be in memory but not on disk, and a retry would acknowledge them.
+      fail(e);
+      throw new IOException("cannot write the log: " + e, e);
+    }
+  }
+
+  private byte[] resultOf(RaftClientReply reply) {
+    if (reply.isSuccess()) return reply.getMessage().getContent().toByteArray();
+    throw new Unavailable(config.self() + " stopped leading before the entry was committed");
+  }
+
+  private static void await(BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + DISK_TIMEOUT.toNanos();
+    while (!condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+    }
+  }
+}

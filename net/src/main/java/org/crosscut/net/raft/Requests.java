@@ -1,0 +1,187 @@
+package org.crosscut.net.raft;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.apache.ratis.util.JavaUtils.unwrapCompletionException;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.net.rpc.RpcException;
+import org.crosscut.net.socket.Threads;
+
+/**
+ * Takes appends and read barriers to the leader, wherever it is. A request waits out an election,
+ * but an entry that may have reached a log is never sent again.
+ *
+ * <pre>
+ * raft.append, raft.control   the entry  →  the machine's reply
+ * raft.committed              empty      →  term:varlong index:signed-varlong
+ * </pre>
+ */
+final class Requests {
+  enum Kind {
+    DATA("raft.append"),
+    CONTROL("raft.control"),
+    BARRIER("raft.committed");
+
+    private final String method;
+
+    Kind(String method) {
+      this.method = method;
+    }
+  }
+
+  /** For a leader that stays in contact but does not finish. One that is lost fails much sooner. */
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final long RETRY_NANOS = Duration.ofMillis(10).toNanos();
+
+  private final LogConfig config;
+  private final Peers peers;
+  private final Voter voter;
+  private final Executor afterRetryPause =
+      CompletableFuture.delayedExecutor(RETRY_NANOS, NANOSECONDS, Threads.POOL);
+
+  Requests(LogConfig config, Peers peers, Voter voter) {
+    this.config = config;
+    this.peers = peers;
+    this.voter = voter;
+    for (Kind kind : Kind.values()) {
+      peers.serve(kind.method, (_, body) -> send(kind, body, voter.running(), config.self()).get());
+    }
+  }
+
+  /** The result fails only with {@link Unavailable}, and never completes on a thread of Ratis's. */
+  CompletableFuture<byte[]> submit(Kind kind, byte[] body) {
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    attempt(kind, body, deadlineNanos(), result);
+    return result;
+  }
+
+  /** Returns once this voter has applied all that was acknowledged before the call. */
+  void awaitCurrent() {
+    try {
+      byte[] reply = submit(Kind.BARRIER, Peers.EMPTY).get();
+      TermIndex committed = Positions.read(new ByteReader(reply));
+      if (!voter.running().applier().awaitApplied(committed, deadlineNanos())) {
+        throw new Unavailable(config.self() + " is catching up");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("interrupted while waiting for the log", e);
+    } catch (ExecutionException e) {
+      throw unavailable(Objects.requireNonNull(e.getCause()));
+    } catch (NotSubmitted e) {
+      throw unavailable(e);
+    }
+  }
+
+  private long deadlineNanos() {
+    return System.nanoTime() + config.electionTimeout().multipliedBy(5).toNanos();
+  }
+
+  private void attempt(
+      Kind kind, byte[] body, long deadlineNanos, CompletableFuture<byte[]> result) {
+    CompletableFuture<byte[]> sent;
+    try {
+      Replica replica = voter.running();
+      String leader =
+          replica
+              .leader()
+              .orElseThrow(() -> new NotSubmitted("no majority of voters is reachable"));
+      sent = send(kind, body, replica, leader);
+    } catch (IOException | RuntimeException e) {
+      sent = CompletableFuture.failedFuture(e);
+    }
+    var _ =
+        sent.whenCompleteAsync(
+            (reply, failure) -> {
+              if (failure == null) {
+                result.complete(reply);
+              } else if (canRetry(kind, unwrapCompletionException(failure))
+                  && System.nanoTime() - deadlineNanos < 0) {
+                afterRetryPause.execute(() -> attempt(kind, body, deadlineNanos, result));
+              } else {
+                result.completeExceptionally(unavailable(unwrapCompletionException(failure)));
+              }
+            },
+            Threads.POOL);
+  }
+
+  private CompletableFuture<byte[]> send(Kind kind, byte[] body, Replica replica, String leader)
+      throws IOException {
+    checkRoom(kind, body.length);
+    CompletableFuture<byte[]> sent;
+    if (!leader.equals(config.self())) {
+      sent = peers.call(leader, kind.method, body, COMMIT_TIMEOUT);
+      var _ =
+          sent.whenComplete((_, failure) -> {
+            if (failure instanceof RpcException e && !e.remote()) replica.contact().doubtLeader();
+          });
+    } else if (kind == Kind.BARRIER) {
+      sent = CompletableFuture.supplyAsync(() -> confirm(replica), Threads.POOL);
+    } else {
+      sent = replica.submit(UnsafeByteOperations.unsafeWrap(body));
+    }
+    watch(sent, replica, leader, System.nanoTime() + COMMIT_TIMEOUT.toNanos());
+    return sent;
+  }
+
+  private void checkRoom(Kind kind, int bytes) {
+    boolean room =
+        switch (kind) {
+          case DATA -> config.hasRoomForData();
+          case CONTROL -> config.hasRoomForControl(bytes);
+          case BARRIER -> true;
+        };
+    if (!room) throw new Unavailable("the disk of " + config.self() + " is nearly full");
+  }
+
+  /** Gives a request up once its leader is gone. A paused one would keep the connection open. */
+  private void watch(
+      CompletableFuture<byte[]> sent, Replica replica, String leader, long deadlineNanos) {
+    Runnable check =
+        () -> {
+          if (sent.isDone()) return;
+          if (!replica.leader().equals(Optional.of(leader))) {
+            sent.completeExceptionally(new Unavailable("the leader was lost before it answered"));
+          } else if (System.nanoTime() - deadlineNanos > 0) {
+            sent.completeExceptionally(new Unavailable("the leader could not commit in time"));
+          } else {
+            watch(sent, replica, leader, deadlineNanos);
+          }
+        };
+    CompletableFuture.delayedExecutor(config.heartbeat().toNanos(), NANOSECONDS, Runnable::run)
+        .execute(check);
+  }
+
+  private boolean canRetry(Kind kind, Throwable failure) {
+    return !voter.isClosed()
+        && (kind == Kind.BARRIER
+            || failure instanceof NotSubmitted
+            || (failure instanceof RpcException e
+                && e.remoteType().equals(NotSubmitted.class.getSimpleName())));
+  }
+
+  private static byte[] confirm(Replica replica) {
+    try {
+      return Positions.write(new ByteWriter(), replica.confirmCommitted()).toArray();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CompletionException(e);
+    }
+  }
+
+  private static Unavailable unavailable(Throwable cause) {
+    return new Unavailable(String.valueOf(cause.getMessage()), cause);
+  }
+}

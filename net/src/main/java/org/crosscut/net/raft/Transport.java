@@ -1,0 +1,152 @@
+package org.crosscut.net.raft;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * Ratis's way out: the site's own calls, in place of a gRPC server. There is thus no second port,
+ * and no administrative call for a certificate to open.
+ *
+ * <pre>
+ * raft.vote      RequestVoteRequestProto    →  RequestVoteReplyProto
+ * raft.entries   AppendEntriesRequestProto  →  AppendEntriesReplyProto
+ * raft.behind    empty: the callee needs the caller's checkpoint  →  empty
+ * </pre>
+ */
+final class Transport implements ServerFactory, RaftServerRpc {
+  static final String VOTE = "raft.vote";
+  static final String ENTRIES = "raft.entries";
+  static final String BEHIND = "raft.behind";
+
+  /** Ratis makes this by reflection, and it hands back the transport from the parameters. */
+  public static final class Type implements RpcType {
+    public Type() {}
+
+    @Override
+    public String name() {
+      return Type.class.getName();
+    }
+
+    @Override
+    public RpcFactory newFactory(Parameters parameters) {
+      return parameters.getNonNull(name(), Transport.class);
+    }
+  }
+
+  private final LogConfig config;
+  private final Peers peers;
+  private final TermIndex floor;
+  private final Followers followers;
+
+  Transport(LogConfig config, Peers peers, TermIndex floor, Followers followers) {
+    this.config = config;
+    this.peers = peers;
+    this.floor = floor;
+    this.followers = followers;
+  }
+
+  Parameters asParameters() {
+    Parameters parameters = new Parameters();
+    parameters.put(new Type().name(), this, Transport.class);
+    return parameters;
+  }
+
+  /** Refuses a candidate, this voter included, that may lack an entry which it acknowledged. */
+  void checkCandidate(RequestVoteRequestProto request) throws IOException {
+    TermIndex last = TermIndex.valueOf(request.getCandidateLastEntry());
+    if (!Positions.reaches(last, floor)) {
+      throw new IOException("the candidate's log ends at " + last + ", before " + floor);
+    }
+  }
+
+  CompletableFuture<byte[]> send(RaftPeerId to, String method, byte[] body, Duration timeout) {
+    return peers.call(to.toString(), method, body, timeout);
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    checkCandidate(request);
+    String voter = request.getServerRequest().getReplyId().toStringUtf8();
+    byte[] reply = peers.ask(voter, VOTE, request.toByteArray(), config.electionTimeout());
+    // Ratis ignores the votes of empty logs. The floor covers that case, and lets them count.
+    return RequestVoteReplyProto.parseFrom(reply).toBuilder().clearLastEntry().build();
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
+    Appender appender = new Appender(server, leader, follower, config, this, followers);
+    followers.add(appender);
+    return appender;
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+    throw new UnsupportedOperationException("Appender sends its own entries");
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+    throw new UnsupportedOperationException("followers copy checkpoints themselves");
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(
+      StartLeaderElectionRequestProto request) {
+    throw new UnsupportedOperationException("leadership is never handed over");
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new Type();
+  }
+
+  /** Only for Ratis's messages: it listens nowhere. */
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  }
+
+  // The site's Rpc owns the connections, so the rest have nothing to do.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> added) {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception e, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,266 @@
+package org.crosscut.net.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.crosscut.net.raft.Report.Standing;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A voter's life cycle, on one thread. Every kind of recovery takes the path of an ordinary start.
+ *
+ * <pre>
+ * load     check the disk, changing nothing, and restore the machine     → survey
+ * survey   wait for {@link Survey}'s verdict; skipped if this process
+ *          has had one and the disk is still intact                      → repair
+ * repair   drop what is torn or damaged, and raise the term              → serve
+ * serve    run a {@link Replica}, and compact its log                    → load, on any failure,
+ *                                       after copying a checkpoint, or when an operator overrules
+ * </pre>
+ */
+final class Voter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+  private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(5);
+
+  private record Found(LogFiles files, @Nullable String damage) {}
+
+  private final LogConfig config;
+  private final Machine machine;
+  private final Peers peers;
+  private final VoterFolder folder;
+  private final Checkpoints checkpoints;
+  private final CheckpointCopy copy;
+  private final Compactor compactor;
+  private final Surveyor surveyor;
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final AtomicReference<@Nullable String> checkpointSource = new AtomicReference<>();
+  private @Nullable Thread thread;
+  private volatile @Nullable Replica replica;
+  private volatile @Nullable Report stoppedReport;
+  private volatile String waitingFor = "starting";
+  private volatile long knownTerm;
+
+  /** From the last survey. It outlives a replica, but not the process. */
+  private @Nullable TermIndex floor;
+
+  Voter(LogConfig config, Machine machine, Peers peers, VoterFolder folder) throws IOException {
+    this.config = config;
+    this.machine = machine;
+    this.peers = peers;
+    this.folder = folder;
+    checkpoints = new Checkpoints(config);
+    copy =
+        new CheckpointCopy(
+            config, peers, checkpoints, file -> fail(new IOException(file + " is damaged")));
+    compactor = new Compactor(config, machine, checkpoints, copy);
+    surveyor = new Surveyor(config, peers, this::report);
+    peers.serve(Transport.VOTE, (_, body) -> running().onVote(body));
+    peers.serve(Transport.ENTRIES, (_, body) -> running().onEntries(body));
+    peers.serve(
+        Transport.BEHIND,
+        (leader, _) -> {
+          running().contact().lapse();
+          checkpointSource.set(leader);
+          return Peers.EMPTY;
+        });
+  }
+
+  /** Loads the disk, and does the rest in the background. {@code onTick} must not block. */
+  void start(Consumer<Replica> onTick) throws IOException {
+    Found found = load();
+    if (found.damage != null && config.others().isEmpty() && !folder.overruled()) {
+      throw new IOException(
+          found.damage
+              + ", and this site has no other voter to copy from. Nothing was changed: restore the"
+              + " folder from a backup, or overrule to go on with what is intact");
+    }
+    thread =
+        Thread.ofPlatform().daemon().name("voter-" + config.self()).start(() -> run(found, onTick));
+  }
+
+  @Nullable Replica replica() {
+    return replica;
+  }
+
+  /** The replica, which must be serving. */
+  Replica running() {
+    Replica current = replica;
+    if (current == null) throw new NotSubmitted(waitingFor);
+    return current;
+  }
+
+  /** Why there is no replica. */
+  String waitingFor() {
+    return waitingFor;
+  }
+
+  long term() {
+    Replica current = replica;
+    return current == null ? knownTerm : current.term();
+  }
+
+  void requestCheckpoint() {
+    compactor.request();
+  }
+
+  void fail(Throwable cause) {
+    Replica current = replica;
+    if (current != null) current.fail(cause);
+  }
+
+  boolean isClosed() {
+    return closed.getCount() == 0;
+  }
+
+  @Override
+  public void close() throws IOException {
+    closed.countDown();
+    try {
+      if (thread != null) thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      folder.close();
+    }
+  }
+
+  private void run(Found first, Consumer<Replica> onTick) {
+    Duration backoff = config.heartbeat();
+    for (Found found = first; !isClosed(); found = null) {
+      long beganNanos = System.nanoTime();
+      try {
+        Found current = found == null ? load() : found;
+        TermIndex admitted = awaitAdmission(current);
+        if (admitted != null) serve(current.files, admitted, onTick);
+      } catch (IOException | InterruptedException | RuntimeException | Error e) {
+        waitingFor = "recovering from " + e;
+        LOG.warn("{} failed, and will reload its disk", config.self(), e);
+        boolean repeated = System.nanoTime() - beganNanos < LONGEST_BACKOFF.toNanos();
+        backoff = repeated ? backoff.multipliedBy(2) : config.heartbeat();
+        if (backoff.compareTo(LONGEST_BACKOFF) > 0) backoff = LONGEST_BACKOFF;
+        pause(backoff);
+      }
+    }
+    waitingFor = "the node is stopping";
+    stoppedReport = null;
+  }
+
+  private Found load() throws IOException {
+    String damage = null;
+    try {
+      checkpoints.restore(machine);
+    } catch (IOException | RuntimeException e) {
+      // A machine that has no room to work in says nothing about its checkpoint.
+      if (!config.hasRoomForControl(0)) throw e;
+      damage =
+          "the checkpoint in %s cannot be restored: %s".formatted(config.folder(), e.getMessage());
+      machine.restore(null);
+    }
+    LogFiles files = LogFiles.inspect(RatisSettings.logFolder(config), checkpoints.position());
+    if (damage == null) damage = files.damage();
+    if (damage != null) LOG.warn("{}: {}", config.self(), damage);
+    knownTerm = Math.max(knownTerm, files.term());
+    stoppedReport =
+        new Report(knownTerm, files.last(), damage == null ? Standing.UNPROVEN : Standing.DAMAGED);
+    return new Found(files, damage);
+  }
+
+  /** Returns the floor, or null if closed first. */
+  private @Nullable TermIndex awaitAdmission(Found found) throws IOException {
+    for (; !isClosed(); pause(config.heartbeat())) {
+      if (!config.hasRoomForControl(0)) {
+        announce("the disk is full");
+        continue;
+      }
+      if (floor != null && found.damage == null) return floor;
+      boolean overruled = folder.overruled();
+      switch (surveyor.survey(report(), overruled).verdict()) {
+        case Survey.Wait(String reason) -> announce(reason);
+        case Survey.Admit(long term, TermIndex surveyed) -> {
+          if (overruled) LOG.warn("{} was overruled, and goes on from {}", config.self(), surveyed);
+          if (found.damage != null && surveyed.equals(Positions.NONE)) {
+            throw new IOException(
+                "no voter has anything intact, so nothing was deleted: " + found.damage);
+          }
+          folder.clearOverrule();
+          knownTerm = term;
+          floor = surveyed;
+          return surveyed;
+        }
+      }
+    }
+    return null;
+  }
+
+  private void serve(LogFiles files, TermIndex admitted, Consumer<Replica> onTick)
+      throws IOException, InterruptedException {
+    waitingFor = "starting";
+    stoppedReport = null;
+    checkpoints.sweep(List.of());
+    files.repair(knownTerm, config.self());
+    checkpointSource.set(null);
+    Replica current = new Replica(config, peers, machine, checkpoints.latest(), admitted);
+    try (current) {
+      replica = current;
+      for (; !isClosed(); pause(config.heartbeat())) {
+        current.checkHealth();
+        onTick.accept(current);
+        if (isOverruled(current) || copiedCheckpoint(current)) return;
+        compactor.step(current);
+      }
+    } finally {
+      knownTerm = Math.max(knownTerm, current.term());
+      replica = null;
+    }
+  }
+
+  /** An order lowers a floor that only a lost voter could meet, and is otherwise void. */
+  private boolean isOverruled(Replica current) throws IOException {
+    if (!folder.overruled()) return false;
+    if (current.whole()) {
+      folder.clearOverrule();
+      return false;
+    }
+    floor = null;
+    return true;
+  }
+
+  private boolean copiedCheckpoint(Replica current) {
+    String source = checkpointSource.getAndSet(null);
+    if (source == null) return false;
+    try {
+      long appliedIndex = current.applier().getLastAppliedTermIndex().getIndex();
+      if (!copy.copyFrom(source, appliedIndex, this::isClosed)) return false;
+      LOG.info("{} copied checkpoint {} from {}", config.self(), checkpoints.position(), source);
+      return true;
+    } catch (IOException e) {
+      announce("cannot copy a checkpoint yet: " + e.getMessage());
+      return false;
+    }
+  }
+
+  private Report report() {
+    Report stopped = stoppedReport;
+    return stopped != null ? stopped : running().report();
+  }
+
+  private void announce(String reason) {
+    if (!reason.equals(waitingFor)) LOG.info("{}: {}", config.self(), reason);
+    waitingFor = reason;
+  }
+
+  private void pause(Duration time) {
+    try {
+      var _ = closed.await(time.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      closed.countDown();
+    }
+  }
+}

@@ -1,0 +1,19 @@
+/**
+ * A site's replicated log. Apache Ratis elects, commits and writes the log; this package carries
+ * its messages over the site's {@code Rpc}, and adds what Raft takes for granted: that a voter's
+ * disk still holds what the voter promised.
+ *
+ * <ul>
+ *   <li>For callers: {@code ReplicatedLog}, {@code Machine}, {@code LogConfig}, {@code
+ *       Unavailable}. {@code Requests} takes appends and read barriers to the leader.
+ *   <li>Recovery: {@code Voter} is the life cycle. {@code VoterFolder}, {@code LogFiles} and {@code
+ *       Segment} check and repair the disk. {@code Survey} decides from the voters' {@code Report}s
+ *       when one may rejoin, and {@code Surveyor} collects them.
+ *   <li>Ratis: {@code Replica} is one run of its server, set up by {@code RatisSettings}. {@code
+ *       Applier}, {@code Transport} and {@code Appender} are its plug-ins. {@code Followers} is
+ *       what a leader knows of the others.
+ *   <li>Compaction: {@code Compactor} decides when. {@code Checkpoint} is a manifest, {@code
+ *       Checkpoints} their folder, and {@code CheckpointCopy} brings one to a lagging voter.
+ * </ul>
+ */
+package org.crosscut.net.raft;

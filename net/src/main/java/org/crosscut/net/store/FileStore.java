@@ -1,0 +1,248 @@
+package org.crosscut.net.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.crosscut.net.files.ContentName;
+import org.crosscut.net.files.Disk;
+import org.crosscut.net.files.FileCopy;
+import org.crosscut.net.raft.Unavailable;
+import org.crosscut.net.rpc.Rpc;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Immutable files on a site's voters, named by {@link ContentName}. A name means one content for
+ * good, so copies need no agreement: any voter's verified copy will do. Calls, each with a name in
+ * UTF-8 as its body:
+ *
+ * <pre>
+ * store.has    fails unless the file is there
+ * store.pull   returns once the callee has a durable copy of the caller's file
+ * </pre>
+ */
+public final class FileStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FileStore.class);
+  private static final Duration DEFAULT_GRACE = Duration.ofMinutes(1);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final long SLOWEST_BYTES_PER_SECOND = 5 << 20;
+  private static final byte[] DONE = {};
+
+  private final Path folder;
+  private final List<String> others;
+  private final int majority;
+  private final Rpc rpc;
+  private final Duration grace;
+  private final FileCopy copy;
+  private final List<Object> locks = Stream.generate(Object::new).limit(64).toList();
+
+  /** The modification time that each file had when its content was last checked. */
+  private final Map<Path, FileTime> verified = new ConcurrentHashMap<>();
+
+  private final Map<Path, Long> unwantedSinceNanos = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService sweeper =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("file-store").factory());
+  private volatile @Nullable Set<String> retained;
+
+  /** Opens a voter's store, with a minute of grace for files that are not retained. */
+  public FileStore(Path folder, String self, List<String> voters, Rpc rpc) throws IOException {
+    this(folder, self, voters, rpc, DEFAULT_GRACE);
+  }
+
+  /** {@code grace} must cover the time from a {@link #put} until its name is retained. */
+  public FileStore(Path folder, String self, List<String> voters, Rpc rpc, Duration grace)
+      throws IOException {
+    this.folder = Disk.createFolder(folder);
+    this.rpc = rpc;
+    this.grace = grace;
+    others = voters.stream().filter(voter -> !voter.equals(self)).toList();
+    majority = voters.size() / 2 + 1;
+    copy = new FileCopy(rpc, "store", (_, name) -> fileOf(name), verified::remove);
+    rpc.handle(
+        "store.has",
+        (_, name) -> {
+          if (!Files.exists(fileOf(new String(name, UTF_8)))) throw new IOException("no such file");
+          return DONE;
+        });
+    rpc.handle(
+        "store.pull",
+        (peer, name) -> {
+          save(new String(name, UTF_8), pullFrom(peer));
+          return DONE;
+        });
+    long periodNanos = Math.min(grace.toNanos(), TimeUnit.SECONDS.toNanos(1));
+    var _ = sweeper.scheduleWithFixedDelay(this::sweep, 0, periodNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /**
+   * Returns the content's name once it is durable on a majority of voters.
+   *
+   * @throws Unavailable if it is not
+   */
+  public String put(byte[] content) {
+    String name = ContentName.of(content);
+    try {
+      save(name, (_, file) -> Disk.write(file, content));
+    } catch (IOException e) {
+      throw new Unavailable("cannot store a file: " + e.getMessage(), e);
+    }
+    Duration timeout = CALL_TIMEOUT.plusSeconds(content.length / SLOWEST_BYTES_PER_SECOND);
+    if (!askOthers("store.pull", name, timeout, majority - 1, _ -> true)) {
+      throw new Unavailable("cannot store a file on a majority of voters");
+    }
+    return name;
+  }
+
+  /**
+   * The local file with that content, copied from another voter if missing or damaged. The content
+   * is checked on first use, and again if the file was modified.
+   *
+   * @throws Unavailable if no reachable voter has it
+   */
+  public Path get(String name) {
+    Path file = fileOf(name);
+    if (isIntact(name, file)
+        || askOthers("store.has", name, CALL_TIMEOUT, 1, peer -> tryPull(peer, name))) {
+      return file;
+    }
+    throw new Unavailable("no reachable voter has an intact copy of the file " + name);
+  }
+
+  /**
+   * Sets the files to keep. In the background, missing ones are fetched, and all others are deleted
+   * after the grace time. Call it only with a current list; before the first call all is kept.
+   */
+  public void retain(Set<String> names) {
+    names.forEach(ContentName::check);
+    retained = Set.copyOf(names);
+  }
+
+  @Override
+  public void close() {
+    sweeper.shutdownNow();
+    sweeper.close();
+  }
+
+  private interface Writer {
+    void write(String name, Path file) throws IOException;
+  }
+
+  private Writer pullFrom(String peer) {
+    return (name, file) -> copy.fetch(peer, name, file, sweeper::isShutdown);
+  }
+
+  private void save(String name, Writer writer) throws IOException {
+    Path file = fileOf(name);
+    synchronized (lockOf(file)) {
+      unwantedSinceNanos.remove(file);
+      if (isIntact(name, file)) return;
+      writer.write(name, file);
+      verified.put(file, Files.getLastModifiedTime(file));
+    }
+  }
+
+  private boolean tryPull(String peer, String name) {
+    try {
+      save(name, pullFrom(peer));
+      return true;
+    } catch (IOException e) {
+      LOG.warn("{}", e.getMessage());
+      return false;
+    }
+  }
+
+  private boolean isIntact(String name, Path file) {
+    try {
+      FileTime modified = Files.getLastModifiedTime(file);
+      if (modified.equals(verified.get(file))) return true;
+      if (!ContentName.matches(file, name)) return false;
+      verified.put(file, modified);
+      return true;
+    } catch (IOException missing) {
+      return false;
+    }
+  }
+
+  /** Calls all other voters at once, until {@code needed} have answered and been accepted. */
+  private boolean askOthers(
+      String method, String name, Duration timeout, int needed, Predicate<String> accept) {
+    BlockingQueue<Optional<String>> answers = new LinkedBlockingQueue<>();
+    for (String peer : others) {
+      var _ =
+          rpc.call(peer, method, name.getBytes(UTF_8), timeout)
+              .handle((reply, _) -> answers.add(Optional.ofNullable(reply).map(_ -> peer)));
+    }
+    int accepted = 0;
+    try {
+      for (int left = others.size(); left > 0 && accepted < needed; left--) {
+        if (answers.take().filter(accept).isPresent()) accepted++;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return accepted >= needed;
+  }
+
+  private void sweep() {
+    Set<String> names = retained;
+    if (names == null) return;
+    try {
+      List<Path> files = Disk.list(folder);
+      unwantedSinceNanos.keySet().retainAll(Set.copyOf(files));
+      for (Path file : files) {
+        if (names.contains(nameOf(file))) unwantedSinceNanos.remove(file);
+        else deleteAfterGrace(file);
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot delete old files in {}: {}", folder, e.toString());
+    }
+    for (String name : names) {
+      try {
+        get(name);
+      } catch (Unavailable e) {
+        LOG.debug("will try again: {}", e.getMessage());
+      }
+    }
+  }
+
+  private void deleteAfterGrace(Path file) throws IOException {
+    synchronized (lockOf(file)) {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - unwantedSinceNanos.computeIfAbsent(file, _ -> nowNanos) > grace.toNanos()) {
+        Files.deleteIfExists(file);
+        verified.remove(file);
+      }
+    }
+  }
+
+  private Path fileOf(String name) {
+    return folder.resolve(ContentName.check(name));
+  }
+
+  /** Unfinished files carry a suffix, and share the name and lock of the finished one. */
+  private static String nameOf(Path file) {
+    return String.valueOf(file.getFileName()).replaceFirst("\\..*", "");
+  }
+
+  private Object lockOf(Path file) {
+    return locks.get(Math.floorMod(nameOf(file).hashCode(), locks.size()));
+  }
+}
