@@ -1,0 +1,15 @@
+package org.crosscut.spectral.sparsify;
+
+import org.crosscut.graph.EdgeList;
+
+/**
+ * A thinned share. All but {@code kept} are the same on every rank.
+ *
+ * @param kept this rank's part of the kept edges, each once, from the lower global id to the
+ *     higher, with weights that are exact steps of the weight code
+ * @param error the largest relative change of the quadratic form that measurement found
+ * @param boundedEdges the boundary pairs, kept or not, that were sampled on the strength of a
+ *     peer's resistance class. The measurement takes that class on trust.
+ * @param repairs how many samples were measured and rejected before this one
+ */
+public record Sample(EdgeList kept, double error, long boundedEdges, int repairs) {}

@@ -1,0 +1,177 @@
+package org.crosscut.spectral.sparsify;
+
+import java.util.Arrays;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Graph;
+
+/**
+ * Finds sets of vertices that hang on by little, at any scale of weights, and a spanning forest.
+ *
+ * <p>Two vertices that a cut of weight W separates have a resistance of at least 1/W. The candidate
+ * sets are the trees of Bor&#367;vka's algorithm after each of its rounds. It prefers heavy edges
+ * whose ends the slow modes do not tell apart, so a weak set tends to be whole before an edge out
+ * of it is taken. Only sums of positive weights are used, so nothing cancels: a cut of 1e-15 is
+ * found as surely as any other.
+ */
+final class WeakCuts {
+  static final byte OPEN = 0;
+  static final byte INSIDE = 1;
+  static final byte FOREST = 2;
+
+  /** Above this conductance, a set adds nothing to its members' local resistances. */
+  private static final double WEAK_CONDUCTANCE = 0.5;
+
+  private static final int NO_KEY = Integer.MIN_VALUE;
+
+  private final Graph graph;
+  private final double[] degree;
+  private final float[] slow;
+  private final byte[] state;
+  private final double allEntries;
+
+  /** By slot: the resistance of the weakest set so far that holds the vertex. */
+  private final float[] weakest;
+
+  /** By slot: the same, among sets that hold at most half of the graph's entries. */
+  private final float[] toBulk;
+
+  /** By slot: the key of the edge by which the vertex's last set left. */
+  private final int[] takenKey;
+
+  // By owned vertex: its edges that leave its set, and the best of them.
+  private final double[] leaving;
+  private final int[] bestKey;
+  private final int[] bestName;
+
+  private Sets sets;
+
+  private WeakCuts(Graph graph, double[] degree, float[] slow) {
+    this.graph = graph;
+    this.degree = degree;
+    this.slow = slow;
+    this.state = new byte[graph.entries()];
+    this.allEntries = Collectives.sum(graph.team(), (double) graph.entries());
+    this.weakest = new float[graph.slots()];
+    this.toBulk = new float[graph.slots()];
+    this.takenKey = new int[graph.slots()];
+    this.leaving = new double[graph.owned()];
+    this.bestKey = new int[graph.owned()];
+    this.bestName = new int[graph.owned()];
+    this.sets = Sets.singletons(graph);
+  }
+
+  /**
+   * Collective.
+   *
+   * @param slow each entry's resistance in the slow modes, which is raised to that of the weakest
+   *     cut found between its ends
+   */
+  static WeakCuts findInPlace(Graph graph, double[] degree, float[] slow) {
+    WeakCuts cuts = new WeakCuts(graph, degree, slow);
+    for (int level = 0; ; level++) {
+      Sweep.rows(graph, cuts::scan);
+      if (level > 0) {
+        cuts.weighSets();
+      }
+      if (!cuts.mergeSets()) {
+        return cuts;
+      }
+    }
+  }
+
+  /** For each entry, {@link #FOREST} or {@link #INSIDE}. Ties can add to the forest. */
+  byte[] state() {
+    return state;
+  }
+
+  /** Infinite outside the component, if there is one, that holds most of the entries. */
+  float[] toBulk() {
+    return toBulk;
+  }
+
+  /** Closes the entries that the last merge put inside a set, and ranks the others. */
+  private void scan(int v) {
+    int[] target = graph.target();
+    float[] weight = graph.weight();
+    int[] set = sets.numberOfSlot();
+    double out = 0;
+    int best = NO_KEY;
+    int name = -1;
+    for (int e = graph.start()[v], end = graph.start()[v + 1]; e < end; e++) {
+      if (state[e] != OPEN) {
+        continue;
+      }
+      int u = target[e];
+      // A float's bits are nearly its logarithm, so this ranks by weight / slow without overflow.
+      int key = Float.floatToRawIntBits(weight[e]) - Float.floatToRawIntBits(slow[e]);
+      if (set[u] == set[v]) {
+        state[e] = key == takenKey[v] || key == takenKey[u] ? FOREST : INSIDE;
+        slow[e] = Math.max(slow[e], Math.max(weakest[v], weakest[u]));
+      } else {
+        out += weight[e];
+        if (key >= best) {
+          name = Math.max(key == best ? name : -1, sets.name(set[u]));
+          best = key;
+        }
+      }
+    }
+    leaving[v] = out;
+    bestKey[v] = best;
+    bestName[v] = name;
+  }
+
+  private void weighSets() {
+    int[] set = sets.numberOfSlot();
+    double[] cutHere = new double[sets.count()];
+    double[] volumeHere = new double[sets.count()];
+    double[] entriesHere = new double[sets.count()];
+    for (int v = 0; v < graph.owned(); v++) {
+      cutHere[set[v]] += leaving[v];
+      volumeHere[set[v]] += degree[v];
+      entriesHere[set[v]] += graph.start()[v + 1] - graph.start()[v];
+    }
+    double[] cut = sets.sum(cutHere);
+    double[] volume = sets.sum(volumeHere);
+    double[] entries = sets.sum(entriesHere);
+    Sweep.upTo(
+        graph.slots(),
+        slot -> {
+          int s = set[slot];
+          double weakness = Math.max(0, 1 - cut[s] / volume[s] / WEAK_CONDUCTANCE);
+          float resistance =
+              cut[s] > 0 ? (float) (weakness * weakness / cut[s]) : Float.POSITIVE_INFINITY;
+          weakest[slot] = Math.max(weakest[slot], resistance);
+          if (2 * entries[s] <= allEntries) {
+            toBulk[slot] = Math.max(toBulk[slot], resistance);
+          }
+        });
+  }
+
+  /** Each set takes its best edge; ties go to the higher name, which rules out cycles. */
+  private boolean mergeSets() {
+    int[] set = sets.numberOfSlot();
+    int[] keyHere = new int[sets.count()];
+    Arrays.fill(keyHere, NO_KEY);
+    long open = 0;
+    for (int v = 0; v < graph.owned(); v++) {
+      keyHere[set[v]] = Math.max(keyHere[set[v]], bestKey[v]);
+      open |= bestName[v] >= 0 ? 1 : 0;
+    }
+    if (Collectives.max(graph.team(), open) == 0) {
+      return false;
+    }
+    int[] key = sets.max(keyHere);
+    int[] partnerHere = new int[sets.count()];
+    Arrays.fill(partnerHere, -1);
+    for (int v = 0; v < graph.owned(); v++) {
+      if (bestKey[v] == key[set[v]]) {
+        partnerHere[set[v]] = Math.max(partnerHere[set[v]], bestName[v]);
+      }
+    }
+    int[] partner = sets.max(partnerHere);
+    Sweep.upTo(partner.length, s -> partner[s] = partner[s] < 0 ? sets.name(s) : partner[s]);
+    Sweep.upTo(graph.slots(), slot -> takenKey[slot] = key[set[slot]]);
+    sets = sets.merge(partner);
+    return true;
+  }
+}
