@@ -1,0 +1,256 @@
+package org.crosscut.net.gateway;
+
+import static org.crosscut.net.TestNetwork.await;
+import static org.crosscut.net.TestNetwork.randomBytes;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.crosscut.graph.Aborted;
+import org.crosscut.net.TestNetwork;
+import org.crosscut.net.link.LinkControl;
+import org.crosscut.net.socket.Threads;
+import org.crosscut.net.tls.Credentials;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class GatewayTest {
+  private static final byte[] UPLOAD = randomBytes(3_000_000, 1);
+
+  @TempDir Path folder;
+
+  @Test
+  void messagesStripedOverLanesArriveWholeEvenBeforeTheAttemptIsOpen() throws IOException {
+    try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1, 1)) {
+      AttemptCourier bank = sites.leader(0).open(1, 1);
+      bank.send(2, "upload", UPLOAD);
+      bank.send(2, "empty", new byte[0]);
+      await("it arrives", () -> sites.leader(2).meter().received(0) > UPLOAD.length);
+
+      AttemptCourier hub = sites.leader(2).open(1, 1);
+      assertArrayEquals(new byte[0], hub.receive(0, "empty"));
+      assertArrayEquals(UPLOAD, hub.receive(0, "upload"));
+      hub.send(0, "labels", UPLOAD);
+      assertArrayEquals(UPLOAD, bank.receive(2, "labels"));
+    }
+  }
+
+  @Test
+  void theMeterAgreesWithTheLinkProcessAndItsTimeline() throws IOException {
+    try (Sites sites = new Sites(folder, 0, 1, 1)) {
+      LinkControl link = sites.control(Sites.TOKEN);
+      sites.leader(0).open(1, 1).send(1, "upload", UPLOAD);
+      sites.leader(1).open(1, 1).receive(0, "upload");
+
+      long observed = link.sent(0, 1);
+      assertTrue(observed > UPLOAD.length && observed < 1.01 * UPLOAD.length, "" + observed);
+      await("both ends agree", () -> sameCount(sites, link, 0, 1) && sameCount(sites, link, 1, 0));
+      long total = observed + link.sent(1, 0);
+      sites.restartLink();
+      assertEquals(total, link.bytesBetween(Instant.EPOCH, Instant.now()), 0.01 * total);
+      assertEquals(0, link.bytesBetween(Instant.EPOCH, Instant.now().minusSeconds(3600)));
+    }
+  }
+
+  @Test
+  void aBrokenConnectionResumesWhereItStopped() throws IOException {
+    try (Sites sites = new Sites(folder, 16, 1, 1)) {
+      Meter meter = sites.leader(1).meter();
+      sites.leader(0).open(1, 1).send(1, "upload", UPLOAD);
+      await("a third has come", () -> meter.received(0) > UPLOAD.length / 3);
+      sites.restartLink();
+      assertArrayEquals(UPLOAD, sites.leader(1).open(1, 1).receive(0, "upload"));
+      assertTrue(meter.received(0) < 1.1 * UPLOAD.length, "received " + meter.received(0));
+    }
+  }
+
+  @Test
+  void aCutIsSilentThenNoticedAndHealingDelivers() throws IOException {
+    try (Sites sites = new Sites(folder, 0, 1, 1, 1)) {
+      LinkControl link = sites.control(Sites.TOKEN);
+      link.cut(1);
+      assertEquals(List.of(1), link.cutSites());
+      sites.leader(1).open(1, 1).send(2, "upload", UPLOAD);
+      Sites.awaitReachable(sites.leader(2), 1, false);
+      Sites.awaitReachable(sites.leader(1), 0, false);
+      assertTrue(sites.leader(2).reachable(0), "an idle link that is whole stays up");
+      assertTrue(sites.leader(2).meter().received(1) < UPLOAD.length / 100);
+
+      link.heal(1);
+      assertArrayEquals(UPLOAD, sites.leader(2).open(1, 1).receive(1, "upload"));
+    }
+  }
+
+  @Test
+  void aSignalOvertakesBulkData() throws Exception {
+    try (Sites sites = new Sites(folder, 1, 1, 1)) {
+      Meter meter = sites.leader(1).meter();
+      BlockingQueue<byte[]> heard = signalsAt(sites.leader(1));
+      sites.leader(0).open(1, 1).send(1, "upload", UPLOAD);
+      await("the link is busy", () -> meter.received(0) > 20_000);
+      sites.leader(0).signal(1, new byte[] {5});
+      assertArrayEquals(new byte[] {5}, heard.take());
+      assertTrue(meter.received(0) < UPLOAD.length / 10, "received " + meter.received(0));
+    }
+  }
+
+  @Test
+  void aLaterAttemptSendsAHeldBodyAsItsHashEvenFromANewLeader() throws Exception {
+    try (Sites sites = new Sites(folder, Sites.DIRECT, 2, 1)) {
+      Gateway hub = sites.leader(1);
+      sites.leader(0).open(1, 1).send(1, "upload", UPLOAD);
+      hub.open(1, 1).receive(0, "upload");
+      Gateway successor = promote(sites, hub);
+      BlockingQueue<byte[]> heard = signalsAt(successor);
+      AttemptCourier second = hub.open(1, 2);
+      hub.signal(0, new byte[0]);
+      heard.take();
+
+      byte[] changed = UPLOAD.clone();
+      changed[changed.length - 1]++;
+      AttemptCourier bank = successor.open(1, 2);
+      bank.send(1, "same", UPLOAD.clone());
+      bank.send(1, "changed", changed);
+      assertArrayEquals(UPLOAD, second.receive(0, "same"));
+      assertArrayEquals(changed, second.receive(0, "changed"));
+      assertTrue(hub.meter().received(0) < 2.1 * UPLOAD.length);
+    }
+  }
+
+  @Test
+  void anOldLeaderThatWakesIsNotHeard() throws Exception {
+    try (Sites sites = new Sites(folder, Sites.DIRECT, 2, 1)) {
+      Gateway hub = sites.leader(1);
+      Gateway successor = promote(sites, hub);
+      BlockingQueue<byte[]> heard = signalsAt(hub);
+
+      sites.leader(0).signal(1, new byte[] {1});
+      sites.leader(0).open(1, 1).send(1, "upload", UPLOAD);
+      await("the old leader's bytes arrive", () -> hub.meter().received(0) > UPLOAD.length);
+      successor.signal(1, new byte[] {2});
+      successor.open(1, 1).send(1, "upload", new byte[] {2});
+
+      assertArrayEquals(new byte[] {2}, heard.take());
+      assertArrayEquals(new byte[] {2}, hub.open(1, 1).receive(0, "upload"));
+      assertTrue(heard.isEmpty());
+    }
+  }
+
+  @Test
+  void whatWasSentToALeaderThatDiedReachesItsSuccessor() throws IOException {
+    try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 2)) {
+      sites.leader(0).open(1, 1).send(1, "upload", UPLOAD);
+      sites.leader(1).open(1, 1).receive(0, "upload");
+      sites.leader(1).close();
+      Sites.awaitReachable(sites.leader(0), 1, false);
+      sites.voter(1, 1).setActive(true, 2);
+      assertArrayEquals(UPLOAD, sites.voter(1, 1).open(1, 1).receive(0, "upload"));
+    }
+  }
+
+  @Test
+  void losingTheLeadWakesReceiversAndNoAttemptOpensTwice() throws IOException {
+    try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1)) {
+      Gateway gateway = sites.leader(0);
+      AttemptCourier courier = gateway.open(1, 1);
+      var waiting =
+          CompletableFuture.supplyAsync(
+              () -> assertThrows(Aborted.class, () -> courier.receive(1, "labels")), Threads.POOL);
+      gateway.setActive(false, 2);
+      assertEquals("this site's leader changed", waiting.join().getMessage());
+      assertThrows(Aborted.class, () -> courier.send(1, "upload", UPLOAD));
+      assertThrows(Aborted.class, () -> gateway.open(1, 2));
+      gateway.setActive(true, 3);
+      assertThrows(Aborted.class, () -> gateway.open(1, 1));
+    }
+  }
+
+  @Test
+  void aSiteAtAnothersAddressIsNotTakenForIt() throws IOException {
+    try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1, 1)) {
+      sites.leader(0).close();
+      var right = sites.addresses();
+      var swapped = List.of(right.get(0), right.get(2), right.get(1));
+      GatewayConfig config = new GatewayConfig(TestNetwork.ANY_PORT, swapped, null, null);
+      try (Gateway misled = new Gateway(config, Credentials.load(folder.resolve("0-0")))) {
+        misled.setActive(true, 2);
+        // More than the handshakes of one try, so that try has been refused.
+        await("it has tried twice", () -> misled.meter().received(1) > 4_000);
+        assertFalse(misled.reachable(1) || misled.reachable(2));
+      }
+    }
+  }
+
+  @Test
+  void theCaptureHoldsWhatCrossed() throws Exception {
+    try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1)) {
+      BlockingQueue<byte[]> heard = signalsAt(sites.leader(1));
+      sites.leader(0).signal(1, new byte[] {9});
+      heard.take();
+      sites.leader(0).open(4, 2).send(1, "upload", UPLOAD);
+      sites.leader(1).open(4, 2).receive(0, "upload");
+      sites.leader(0).close();
+
+      List<Capture.Entry> entries =
+          Capture.read(sites.capture(0, 0)).stream()
+              .filter(entry -> !entry.topic().equals(Capture.GATEWAY))
+              .toList();
+      assertEquals(
+          List.of("true 1 0 0 (signal)", "true 1 4 2 upload"),
+          entries.stream().map(GatewayTest::describe).toList());
+      assertArrayEquals(UPLOAD, entries.getLast().body());
+    }
+  }
+
+  @Test
+  void theLinkProcessObeysOnlyItsToken() throws IOException {
+    try (Sites sites = new Sites(folder, 0, 1, 1)) {
+      assertThrows(IOException.class, () -> sites.control("guess").cut(0));
+      assertThrows(IOException.class, () -> sites.control(Sites.TOKEN).cut(2));
+      assertEquals(List.of(), sites.control(Sites.TOKEN).cutSites());
+    }
+  }
+
+  /** Makes voter 1 the leader of site 0 without telling voter 0, as if that one were paused. */
+  private static Gateway promote(Sites sites, Gateway witness) throws InterruptedException {
+    BlockingQueue<byte[]> heard = signalsAt(witness);
+    Gateway successor = sites.voter(0, 1);
+    Sites.awaitReachable(successor, 1, true);
+    successor.setActive(true, 2);
+    successor.signal(1, new byte[0]);
+    heard.take();
+    return successor;
+  }
+
+  private static BlockingQueue<byte[]> signalsAt(Gateway gateway) {
+    BlockingQueue<byte[]> heard = new LinkedBlockingQueue<>();
+    gateway.onSignal((_, body) -> heard.add(body));
+    return heard;
+  }
+
+  private static boolean sameCount(Sites sites, LinkControl link, int from, int to) {
+    try {
+      long observed = link.sent(from, to);
+      return sites.leader(from).meter().sent(to) == observed
+          && sites.leader(to).meter().received(from) == observed;
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static String describe(Capture.Entry entry) {
+    return "%s %d %d %d %s"
+        .formatted(entry.sent(), entry.site(), entry.round(), entry.attempt(), entry.topic());
+  }
+}

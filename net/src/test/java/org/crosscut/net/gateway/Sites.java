@@ -1,0 +1,108 @@
+package org.crosscut.net.gateway;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.crosscut.net.TestNetwork;
+import org.crosscut.net.link.LinkConfig;
+import org.crosscut.net.link.LinkControl;
+import org.crosscut.net.link.LinkProcess;
+import org.jspecify.annotations.Nullable;
+
+/** The gateways of several sites on loopback. Voter 0 of each starts as its leader, in term 1. */
+final class Sites implements AutoCloseable {
+  /** In place of a rate: dial directly, with no link process. */
+  static final double DIRECT = -1;
+
+  static final String TOKEN = "test";
+
+  private final Path folder;
+  private final double megabitsPerSecond;
+  private final List<List<InetSocketAddress>> addresses = new ArrayList<>();
+  private final Gateway[][] gateways;
+  private @Nullable LinkProcess link;
+
+  Sites(Path folder, double megabitsPerSecond, int... votersOfEachSite) throws IOException {
+    this.folder = folder;
+    this.megabitsPerSecond = megabitsPerSecond;
+    TestNetwork network = new TestNetwork(folder, votersOfEachSite);
+    gateways = new Gateway[votersOfEachSite.length][];
+    for (int voters : votersOfEachSite) {
+      addresses.add(new ArrayList<>(Collections.nCopies(voters, TestNetwork.ANY_PORT)));
+    }
+    if (megabitsPerSecond != DIRECT) link = startLink(0);
+    // A site dials only later ones, so from the last backwards every port can be the kernel's pick.
+    for (int site = gateways.length - 1; site >= 0; site--) {
+      gateways[site] = new Gateway[votersOfEachSite[site]];
+      for (int voter = 0; voter < votersOfEachSite[site]; voter++) {
+        GatewayConfig config =
+            new GatewayConfig(
+                TestNetwork.ANY_PORT,
+                addresses,
+                link == null ? null : link.address(),
+                capture(site, voter));
+        gateways[site][voter] = new Gateway(config, network.credentials(site, voter));
+        addresses.get(site).set(voter, gateways[site][voter].address());
+      }
+      leader(site).setActive(true, 1);
+    }
+    for (int site = 0; site < gateways.length; site++) {
+      for (int other = 0; other < gateways.length; other++) {
+        if (other != site) awaitReachable(leader(site), other, true);
+      }
+    }
+  }
+
+  static void awaitReachable(Gateway from, int site, boolean reachable) {
+    TestNetwork.await(
+        "site " + site + " is reachable: " + reachable, () -> from.reachable(site) == reachable);
+  }
+
+  Gateway leader(int site) {
+    return voter(site, 0);
+  }
+
+  Gateway voter(int site, int voter) {
+    return gateways[site][voter];
+  }
+
+  List<List<InetSocketAddress>> addresses() {
+    return addresses;
+  }
+
+  Path capture(int site, int voter) {
+    return folder.resolve("capture" + site + "-" + voter);
+  }
+
+  LinkControl control(String token) {
+    return new LinkControl(runningLink().address(), token);
+  }
+
+  /** Breaks every connection and loses all that is in flight. */
+  void restartLink() throws IOException {
+    int port = runningLink().address().getPort();
+    runningLink().close();
+    link = startLink(port);
+  }
+
+  @Override
+  public void close() {
+    for (Gateway[] site : gateways) {
+      for (Gateway gateway : site) gateway.close();
+    }
+    if (link != null) link.close();
+  }
+
+  private LinkProcess runningLink() {
+    if (link == null) throw new IllegalStateException("these sites dial directly");
+    return link;
+  }
+
+  private LinkProcess startLink(int port) throws IOException {
+    return LinkProcess.start(
+        new LinkConfig(port, TOKEN, addresses, megabitsPerSecond, folder.resolve("timeline")));
+  }
+}

@@ -1,0 +1,148 @@
+package org.crosscut.net.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.crosscut.net.TestNetwork.PATIENCE;
+import static org.crosscut.net.TestNetwork.randomBytes;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.crosscut.net.TestNetwork;
+import org.crosscut.net.socket.Listener;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class RpcTest {
+  private static final byte[] EMPTY = {};
+
+  private final CountDownLatch release = new CountDownLatch(1);
+  private TestNetwork network;
+  private Rpc caller;
+  private Rpc server;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    network = new TestNetwork(folder, 2, 2);
+    List<Rpc> site = network.startSite(0, 2);
+    caller = site.get(0);
+    server = site.get(1);
+    server.handle("echo", (_, body) -> body);
+    server.handle(
+        "hang",
+        (_, body) -> {
+          release.await();
+          return body;
+        });
+  }
+
+  @AfterEach
+  void stop() {
+    release.countDown();
+    caller.close();
+    server.close();
+  }
+
+  @Test
+  void concurrentCallsOfAnySizeGetTheirOwnReplies() {
+    List<byte[]> bodies =
+        IntStream.range(0, 24).mapToObj(i -> randomBytes((1 << i) - 1, i)).toList();
+    for (int pass = 0; pass < 2; pass++) {
+      var replies = bodies.stream().map(body -> call("echo", body)).toList();
+      for (int i = 0; i < bodies.size(); i++) {
+        assertArrayEquals(bodies.get(i), replies.get(i).join());
+      }
+    }
+  }
+
+  @Test
+  void theHandlerLearnsTheCallerFromItsCertificate() {
+    server.handle("who", (from, _) -> from.getBytes(UTF_8));
+    assertEquals("0-0", new String(call("who", EMPTY).join(), UTF_8));
+  }
+
+  @Test
+  void aHandlersFailureReachesTheCaller() {
+    server.handle(
+        "fail",
+        (_, _) -> {
+          throw new IllegalStateException("no room");
+        });
+    RpcException failure = failureOf(call("fail", EMPTY));
+    assertEquals("IllegalStateException", failure.remoteType());
+    assertEquals("no room", failure.getMessage());
+    assertTrue(failureOf(call("unknown", EMPTY)).remote());
+  }
+
+  @Test
+  void aStuckCallHoldsUpNoOtherAndItsLateReplyReachesNoOne() {
+    var stuck = caller.call("0-1", "hang", new byte[] {1}, Duration.ofSeconds(1));
+    assertArrayEquals(new byte[] {2}, call("echo", new byte[] {2}).join());
+    assertFalse(failureOf(stuck).remote());
+    release.countDown();
+    assertArrayEquals(new byte[] {3}, call("echo", new byte[] {3}).join());
+  }
+
+  @Test
+  void aPausedNodeCostsOnlyTheTimeout() throws IOException {
+    try (Listener neverAccepts = new Listener(TestNetwork.ANY_PORT)) {
+      caller.setAddress("0-1", neverAccepts.address());
+      var call = caller.call("0-1", "echo", new byte[8 << 20], Duration.ofMillis(200));
+      assertEquals("0-1 did not answer echo in 200 ms", failureOf(call).getMessage());
+    }
+  }
+
+  @Test
+  void callsFailWhileANodeIsDownAndWorkOnceItIsBack() throws IOException {
+    call("echo", EMPTY).join();
+    InetSocketAddress address = server.address();
+    var interrupted = call("hang", EMPTY);
+    server.close();
+    assertFalse(failureOf(interrupted).remote());
+    assertFalse(failureOf(call("echo", EMPTY)).remote());
+
+    server = new Rpc("0-1", address, Map.of(), network.credentials(0, 1));
+    server.handle("echo", (_, body) -> body);
+    assertArrayEquals(new byte[] {7}, call("echo", new byte[] {7}).join());
+  }
+
+  @Test
+  void anotherSitesNodeCannotCall() throws IOException {
+    try (Rpc outsider = network.startSite(1, 1).getFirst()) {
+      outsider.setAddress("0-1", server.address());
+      assertFalse(failureOf(outsider.call("0-1", "echo", EMPTY, PATIENCE)).remote());
+    }
+  }
+
+  @Test
+  void aCallNeverGoesToTheWrongNode() {
+    caller.setAddress("0-2", server.address());
+    RpcException failure = failureOf(caller.call("0-2", "echo", EMPTY, PATIENCE));
+    assertTrue(failure.toString().contains("0-1 answered"), failure.toString());
+  }
+
+  private CompletableFuture<byte[]> call(String method, byte[] body) {
+    return caller.call("0-1", method, body, PATIENCE);
+  }
+
+  private static RpcException failureOf(CompletableFuture<byte[]> call) {
+    return assertInstanceOf(
+        RpcException.class, assertThrows(CompletionException.class, call::join).getCause());
+  }
+}
