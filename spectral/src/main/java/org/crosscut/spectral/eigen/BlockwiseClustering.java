@@ -9,7 +9,7 @@ import org.crosscut.graph.Team;
 import org.crosscut.spectral.dense.Matrix;
 import org.crosscut.spectral.dense.SymmetricEigen;
 import org.crosscut.spectral.kmeans.KMeans;
-import org.crosscut.spectral.kmeans.Seeds;
+import org.crosscut.spectral.kmeans.PivotSeeds;
 
 /**
  * Spectral clustering of a graph of aggregates, at a cost linear in its nodes.
@@ -48,7 +48,7 @@ final class BlockwiseClustering {
             int[] nodes = blocks[block];
             Matrix basis = modes[block].vectors().rowRange(0, count).transposed();
             double[] weight = Arrays.stream(nodes).mapToDouble(node -> volume[node]).toArray();
-            int[] seeds = Seeds.byPivoting(Team.SOLO, basis);
+            int[] seeds = PivotSeeds.choose(Team.SOLO, basis);
             int[] local = KMeans.cluster(Team.SOLO, basis.unitRows(), weight, seeds);
             for (int row = 0; row < nodes.length; row++) {
               label[nodes[row]] = firstLabel[block] + local[row];

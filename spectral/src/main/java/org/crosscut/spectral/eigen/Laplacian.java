@@ -1,6 +1,7 @@
 package org.crosscut.spectral.eigen;
 
-import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorSpecies;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
 import org.crosscut.spectral.dense.Matrix;
@@ -10,23 +11,29 @@ import org.crosscut.spectral.dense.Matrix;
  * panels: a few columns with a row for each slot, narrow enough to stay in cache.
  */
 final class Laplacian {
-  private static final int PANEL_COLUMNS = 16;
+  private static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED;
+  private static final int PANEL_COLUMNS = Matrix.FAST_WIDTH;
   private static final int ROWS_PER_TASK = 1024;
 
   private final Graph graph;
-  private final double[] inverseRootDegree;
+
+  /** The entries off the diagonal, in the order of the graph's edges. */
+  private final double[] entries;
 
   Laplacian(Graph graph) {
     this.graph = graph;
     double[] degrees = graph.degrees();
-    inverseRootDegree = new double[graph.slots()];
+    graph.refresh(degrees);
+    entries = new double[graph.entries()];
     for (int vertex = 0; vertex < graph.owned(); vertex++) {
       if (!(degrees[vertex] > 0)) {
         throw new IllegalArgumentException("vertex " + graph.globalId(vertex) + " has no edge");
       }
-      inverseRootDegree[vertex] = 1 / Math.sqrt(degrees[vertex]);
+      for (int edge = graph.start()[vertex]; edge < graph.start()[vertex + 1]; edge++) {
+        double scale = Math.sqrt(degrees[vertex] * degrees[graph.target()[edge]]);
+        entries[edge] = -graph.weight()[edge] / scale;
+      }
     }
-    graph.refresh(inverseRootDegree);
   }
 
   /** Computes a panel from the panel it is given, which it may overwrite, and a panel of zeros. */
@@ -60,48 +67,33 @@ final class Laplacian {
 
   /** Sets {@code other} to scale (M - shift) {@code panel} - {@code other}. Collective. */
   void recur(double scale, double shift, Matrix panel, Matrix other) {
-    refresh(panel);
+    graph.refresh(panel.data(), PANEL_COLUMNS);
     Parallel.forRange(
         graph.owned(),
         ROWS_PER_TASK,
         (from, to) -> {
-          double[] sum = new double[PANEL_COLUMNS];
-          double[] in = panel.data();
-          double[] out = other.data();
           for (int vertex = from; vertex < to; vertex++) {
-            sumNeighbours(vertex, in, sum);
-            for (int column = 0; column < PANEL_COLUMNS; column++) {
-              int at = vertex * PANEL_COLUMNS + column;
-              double image = (1 - shift) * in[at] - inverseRootDegree[vertex] * sum[column];
-              out[at] = scale * image - out[at];
+            for (int column = 0; column < PANEL_COLUMNS; column += 2 * SPECIES.length()) {
+              recur(vertex, column, scale, shift, panel.data(), other.data());
             }
           }
         });
   }
 
-  private void refresh(Matrix panel) {
-    double[] values = new double[graph.team().size() == 1 ? 0 : graph.slots()];
-    for (int column = 0; column < PANEL_COLUMNS && graph.team().size() > 1; column++) {
-      for (int slot = 0; slot < graph.owned(); slot++) {
-        values[slot] = panel.get(slot, column);
-      }
-      graph.refresh(values);
-      for (int slot = graph.owned(); slot < graph.slots(); slot++) {
-        panel.set(slot, column, values[slot]);
-      }
-    }
-  }
-
-  private void sumNeighbours(int vertex, double[] panel, double[] sum) {
+  /** One vertex's part of the recurrence, for two vectors' worth of columns. */
+  private void recur(int vertex, int column, double scale, double shift, double[] in, double[] out) {
+    int lanes = SPECIES.length();
     int[] target = graph.target();
-    float[] weight = graph.weight();
-    Arrays.fill(sum, 0);
-    for (int edge = graph.start()[vertex]; edge < graph.start()[vertex + 1]; edge++) {
-      double factor = weight[edge] * inverseRootDegree[target[edge]];
-      int row = target[edge] * PANEL_COLUMNS;
-      for (int column = 0; column < PANEL_COLUMNS; column++) {
-        sum[column] += factor * panel[row + column];
-      }
+    int at = vertex * PANEL_COLUMNS + column;
+    DoubleVector left = DoubleVector.fromArray(SPECIES, in, at).mul(1 - shift);
+    DoubleVector right = DoubleVector.fromArray(SPECIES, in, at + lanes).mul(1 - shift);
+    for (int edge = graph.start()[vertex], end = graph.start()[vertex + 1]; edge < end; edge++) {
+      DoubleVector factor = DoubleVector.broadcast(SPECIES, entries[edge]);
+      int row = target[edge] * PANEL_COLUMNS + column;
+      left = DoubleVector.fromArray(SPECIES, in, row).fma(factor, left);
+      right = DoubleVector.fromArray(SPECIES, in, row + lanes).fma(factor, right);
     }
+    left.mul(scale).sub(DoubleVector.fromArray(SPECIES, out, at)).intoArray(out, at);
+    right.mul(scale).sub(DoubleVector.fromArray(SPECIES, out, at + lanes)).intoArray(out, at + lanes);
   }
 }

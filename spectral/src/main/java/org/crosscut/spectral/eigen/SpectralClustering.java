@@ -9,7 +9,9 @@ import org.crosscut.graph.Refusal;
 import org.crosscut.graph.Team;
 import org.crosscut.spectral.dense.Matrix;
 import org.crosscut.spectral.kmeans.KMeans;
-import org.crosscut.spectral.kmeans.Seeds;
+import org.crosscut.graph.Hashing;
+import org.crosscut.spectral.kmeans.GreedySeeds;
+import org.crosscut.spectral.kmeans.PivotSeeds;
 
 /** Bottom eigenvectors, then k-means. Both calls return exactly k non-empty clusters. */
 public final class SpectralClustering {
@@ -23,6 +25,9 @@ public final class SpectralClustering {
   private static final int EXACT_NODES = 512;
 
   private static final int BLOCK_NODES = 128;
+
+  /** Pivoting spends a seed on each eigenvector, and so halves a ring that has two low ones. Random starts seldom do, and gain most in the embedding weighted by degree. */
+  private static final int RANDOM_STARTS = 6;
 
   private SpectralClustering() {}
 
@@ -44,8 +49,7 @@ public final class SpectralClustering {
   }
 
   /**
-   * Clusters by the true eigenvectors, in both usual embeddings, and keeps the result with the
-   * lower mean conductance: unit rows (Ng, Jordan and Weiss), or rows divided by the root of the
+   * Clusters by the true eigenvectors, from several starts in both usual embeddings, and keeps the result with the lowest normalized cut. The embeddings are unit rows (Ng, Jordan and Weiss), or rows divided by the root of the
    * degree and weighted by the degree (Shi and Malik). Collective.
    *
    * @param graph with at least k vertices, none of them isolated
@@ -60,16 +64,30 @@ public final class SpectralClustering {
               + " use the multilevel method");
     }
     Matrix vectors = Eigensolver.bottom(graph, k, TOLERANCE, seed).vectors();
-    int[] seeds = Seeds.byPivoting(team, vectors);
     double[] degrees = Arrays.copyOf(graph.degrees(), graph.owned());
     double[] ones = new double[graph.owned()];
     Arrays.fill(ones, 1);
     double[] inverseRoots = Arrays.stream(degrees).map(degree -> 1 / Math.sqrt(degree)).toArray();
+    int[] pivots = PivotSeeds.choose(team, vectors);
 
-    int[] byAngle = withHalo(graph, KMeans.cluster(team, vectors.unitRows(), ones, seeds));
-    int[] byWalk =
-        withHalo(graph, KMeans.cluster(team, vectors.scaledRows(inverseRoots), degrees, seeds));
-    return normalizedCut(graph, byAngle, k) <= normalizedCut(graph, byWalk, k) ? byAngle : byWalk;
+    int[] best = new int[0];
+    double lowest = Double.POSITIVE_INFINITY;
+    for (boolean byAngle : new boolean[] {true, false}) {
+      Matrix points = byAngle ? vectors.unitRows() : vectors.scaledRows(inverseRoots);
+      double[] weight = byAngle ? ones : degrees;
+      for (int start = 0; start <= (byAngle ? 1 : RANDOM_STARTS); start++) {
+        int[] seeds =
+            start == 0 ? pivots : GreedySeeds.choose(team, points, weight, k, Hashing.mix(seed, start));
+        int[] label = Arrays.copyOf(KMeans.cluster(team, points, weight, seeds), graph.slots());
+        graph.refresh(label);
+        double score = normalizedCut(graph, label, k);
+        if (score < lowest) {
+          lowest = score;
+          best = label;
+        }
+      }
+    }
+    return best;
   }
 
   /**
@@ -89,12 +107,6 @@ public final class SpectralClustering {
             ? new int[][] {IntStream.range(0, nodes).toArray()}
             : StrongBlocks.of(graph, BLOCK_NODES);
     return new BlockwiseClustering(graph, volume, blocks).cluster(k);
-  }
-
-  private static int[] withHalo(Graph graph, int[] owned) {
-    int[] label = Arrays.copyOf(owned, graph.slots());
-    graph.refresh(label);
-    return label;
   }
 
   /** The sum over clusters of cut / volume. */

@@ -8,6 +8,9 @@ import org.crosscut.spectral.dense.Matrix;
 
 /** Lloyd's iteration for weighted points. Every cluster ends with at least one. */
 public final class KMeans {
+  /** Marks a seed that is a row of another rank. */
+  public static final int ELSEWHERE = -1;
+
   private static final int MAX_STEPS = 100;
   private static final int ROWS_PER_TASK = 128;
 
@@ -29,7 +32,7 @@ public final class KMeans {
    * The cluster of each of this rank's points. Collective.
    *
    * @param weight positive, for each point
-   * @param seeds one distinct point for each cluster, as {@link Seeds} gives them
+   * @param seeds one distinct point for each cluster: its row on this rank, or {@link #ELSEWHERE}
    */
   public static int[] cluster(Team team, Matrix points, double[] weight, int[] seeds) {
     KMeans means = new KMeans(team, points, weight, seeds);
@@ -123,7 +126,7 @@ public final class KMeans {
   }
 
   private void pinSeed(int cluster, int[] label) {
-    if (seeds[cluster] != Seeds.ELSEWHERE) {
+    if (seeds[cluster] != ELSEWHERE) {
       label[seeds[cluster]] = cluster;
     }
   }

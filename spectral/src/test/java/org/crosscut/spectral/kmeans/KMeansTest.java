@@ -35,6 +35,6 @@ class KMeansTest {
       basis.set(row, 0, 0.1);
     }
     basis.set(100, 1, 1);
-    assertArrayEquals(new int[] {100, 0}, Seeds.byPivoting(Team.SOLO, basis));
+    assertArrayEquals(new int[] {100, 0}, PivotSeeds.choose(Team.SOLO, basis));
   }
 }

@@ -1,30 +1,30 @@
 package org.crosscut.spectral.kmeans;
 
+import static org.crosscut.spectral.kmeans.KMeans.ELSEWHERE;
+
 import java.util.Arrays;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Team;
 import org.crosscut.spectral.dense.Matrix;
 
-/** The points from which k-means starts. */
-public final class Seeds {
-  /** Marks a seed that is a row of another rank. */
-  public static final int ELSEWHERE = -1;
-
+/**
+ * Seeds by column-pivoted QR: Damle, Minden and Ying, "Simple, direct and efficient multi-way
+ * spectral clustering". Rows of one cluster are nearly parallel, so each cluster gets one seed
+ * however small it is. Nothing is random.
+ */
+public final class PivotSeeds {
   private static final int ROWS_PER_TASK = 2048;
 
-  private Seeds() {}
+  private PivotSeeds() {}
 
   /**
-   * Picks as many rows as {@code basis} has columns, each the furthest from the span of those
-   * before it. This is column-pivoted QR of the transpose: Damle, Minden and Ying, "Simple, direct
-   * and efficient multi-way spectral clustering". Rows of one cluster are nearly parallel, so each
-   * cluster gets one seed however small it is. Collective.
+   * Picks as many rows as {@code basis} has columns, each the furthest from the span of those before it. Collective.
    *
    * @param basis this rank's rows of a matrix with orthonormal columns
-   * @return for each seed, its row on this rank, or {@link #ELSEWHERE}
+   * @return for each seed, its row on this rank, or {@link KMeans#ELSEWHERE}
    */
-  public static int[] byPivoting(Team team, Matrix basis) {
+  public static int[] choose(Team team, Matrix basis) {
     int k = basis.columns();
     double[] remaining = new double[basis.rows()];
     Arrays.setAll(remaining, basis::squaredLength);
