@@ -33,6 +33,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "  crosscut help ingest"
     },
     subcommands = {
+      GenerateCommand.class,
       HelpCommand.class,
     })
 public final class Main {

@@ -81,7 +81,8 @@ final class Laplacian {
   }
 
   /** One vertex's part of the recurrence, for two vectors' worth of columns. */
-  private void recur(int vertex, int column, double scale, double shift, double[] in, double[] out) {
+  private void recur(
+      int vertex, int column, double scale, double shift, double[] in, double[] out) {
     int lanes = SPECIES.length();
     int[] target = graph.target();
     int at = vertex * PANEL_COLUMNS + column;
@@ -94,6 +95,9 @@ final class Laplacian {
       right = DoubleVector.fromArray(SPECIES, in, row + lanes).fma(factor, right);
     }
     left.mul(scale).sub(DoubleVector.fromArray(SPECIES, out, at)).intoArray(out, at);
-    right.mul(scale).sub(DoubleVector.fromArray(SPECIES, out, at + lanes)).intoArray(out, at + lanes);
+    right
+        .mul(scale)
+        .sub(DoubleVector.fromArray(SPECIES, out, at + lanes))
+        .intoArray(out, at + lanes);
   }
 }

@@ -5,12 +5,12 @@ import java.util.Locale;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Refusal;
 import org.crosscut.graph.Team;
 import org.crosscut.spectral.dense.Matrix;
-import org.crosscut.spectral.kmeans.KMeans;
-import org.crosscut.graph.Hashing;
 import org.crosscut.spectral.kmeans.GreedySeeds;
+import org.crosscut.spectral.kmeans.KMeans;
 import org.crosscut.spectral.kmeans.PivotSeeds;
 
 /** Bottom eigenvectors, then k-means. Both calls return exactly k non-empty clusters. */
@@ -26,7 +26,10 @@ public final class SpectralClustering {
 
   private static final int BLOCK_NODES = 128;
 
-  /** Pivoting spends a seed on each eigenvector, and so halves a ring that has two low ones. Random starts seldom do, and gain most in the embedding weighted by degree. */
+  /**
+   * Pivoting spends a seed on each eigenvector, and so halves a ring that has two low ones. Random
+   * starts seldom do, and gain most in the embedding weighted by degree.
+   */
   private static final int RANDOM_STARTS = 6;
 
   private SpectralClustering() {}
@@ -49,8 +52,9 @@ public final class SpectralClustering {
   }
 
   /**
-   * Clusters by the true eigenvectors, from several starts in both usual embeddings, and keeps the result with the lowest normalized cut. The embeddings are unit rows (Ng, Jordan and Weiss), or rows divided by the root of the
-   * degree and weighted by the degree (Shi and Malik). Collective.
+   * Clusters by the true eigenvectors, from several starts in both usual embeddings, and keeps the
+   * result with the lowest normalized cut. The embeddings are unit rows (Ng, Jordan and Weiss), or
+   * rows divided by the root of the degree and weighted by the degree (Shi and Malik). Collective.
    *
    * @param graph with at least k vertices, none of them isolated
    * @return a label for each slot
@@ -77,7 +81,9 @@ public final class SpectralClustering {
       double[] weight = byAngle ? ones : degrees;
       for (int start = 0; start <= (byAngle ? 1 : RANDOM_STARTS); start++) {
         int[] seeds =
-            start == 0 ? pivots : GreedySeeds.choose(team, points, weight, k, Hashing.mix(seed, start));
+            start == 0
+                ? pivots
+                : GreedySeeds.choose(team, points, weight, k, Hashing.mix(seed, start));
         int[] label = Arrays.copyOf(KMeans.cluster(team, points, weight, seeds), graph.slots());
         graph.refresh(label);
         double score = normalizedCut(graph, label, k);

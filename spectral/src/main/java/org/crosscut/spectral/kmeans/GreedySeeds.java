@@ -126,7 +126,8 @@ public final class GreedySeeds {
         (from, to) -> {
           for (int row = from; row < to; row++) {
             for (int trial = 0; trial < TRIALS; trial++) {
-              double distance = squaredLength[row] + triedLength[trial] - 2 * result.get(row, trial);
+              double distance =
+                  squaredLength[row] + triedLength[trial] - 2 * result.get(row, trial);
               double after = weight[row] * Math.max(distance, LEAST_DISTANCE);
               result.set(row, trial, Math.min(cost[row], after));
             }

@@ -19,7 +19,8 @@ public final class PivotSeeds {
   private PivotSeeds() {}
 
   /**
-   * Picks as many rows as {@code basis} has columns, each the furthest from the span of those before it. Collective.
+   * Picks as many rows as {@code basis} has columns, each the furthest from the span of those
+   * before it. Collective.
    *
    * @param basis this rank's rows of a matrix with orthonormal columns
    * @return for each seed, its row on this rank, or {@link KMeans#ELSEWHERE}

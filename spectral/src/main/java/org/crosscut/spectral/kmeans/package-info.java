@@ -3,7 +3,8 @@
  *
  * <ul>
  *   <li>{@link org.crosscut.spectral.kmeans.KMeans}: Lloyd's iteration, with no empty cluster.
- *   <li>{@link org.crosscut.spectral.kmeans.PivotSeeds} and {@link org.crosscut.spectral.kmeans.GreedySeeds}: two ways to start it.
+ *   <li>{@link org.crosscut.spectral.kmeans.PivotSeeds} and {@link
+ *       org.crosscut.spectral.kmeans.GreedySeeds}: two ways to start it.
  * </ul>
  */
 package org.crosscut.spectral.kmeans;

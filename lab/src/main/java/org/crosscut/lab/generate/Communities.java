@@ -1,0 +1,130 @@
+package org.crosscut.lab.generate;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.crosscut.graph.Hashing;
+
+/**
+ * Communities of uneven size, as consecutive ranges of accounts, and each bank's communities as a
+ * consecutive range of those. An account's activity follows from its place in its range, so drawing
+ * one needs no table of accounts.
+ */
+final class Communities {
+  private static final double SIZE_SPREAD = 0.5;
+
+  /** The share of a community's accounts that are not at its home bank. */
+  private static final double AWAY_SHARE = 0.05;
+
+  /**
+   * Activity has a Pareto tail of index 1.8: the account at place p has p^(-1/1.8). Summed, that is
+   * p to this power.
+   */
+  private static final double CUMULATIVE_POWER = 1 - 1 / 1.8;
+
+  /** Places start here, not at 0, which keeps the busiest account near its typical size. */
+  private static final double FIRST_PLACE = 0.5;
+
+  private final int[] start;
+  private final double[] leastDraw;
+  private final int[] home;
+
+  /** The first community of each bank, and the count at the end. */
+  private final int[] firstOfBank;
+
+  private final long seed;
+
+  /** Gives each bank a number of communities in proportion to its share. */
+  Communities(int accounts, int count, double[] bankShares, long seed) {
+    this.seed = seed;
+    SplittableRandom random = new SplittableRandom(seed);
+    double[] sizes = new double[count];
+    Arrays.setAll(sizes, _ -> StrictMath.exp(SIZE_SPREAD * random.nextGaussian()));
+    start = apportion(accounts - count, sizes);
+    Arrays.setAll(start, community -> start[community] + community);
+    leastDraw = new double[count];
+    Arrays.setAll(
+        leastDraw,
+        community ->
+            StrictMath.pow(FIRST_PLACE / (size(community) + FIRST_PLACE), CUMULATIVE_POWER));
+    firstOfBank = apportion(count, bankShares);
+    home = new int[count];
+    for (int bank = 0; bank < bankShares.length; bank++) {
+      Arrays.fill(home, firstOfBank[bank], firstOfBank[bank + 1], bank);
+    }
+  }
+
+  int count() {
+    return home.length;
+  }
+
+  int of(int account) {
+    int found = Arrays.binarySearch(start, account);
+    return found >= 0 ? found : -found - 2;
+  }
+
+  /** Each account's bank: its community's home, or for a few the community's one other bank. */
+  byte[] banks() {
+    int banks = firstOfBank.length - 1;
+    byte[] bankOf = new byte[start[count()]];
+    for (int community = 0; community < count(); community++) {
+      int step = 1 + Math.floorMod(Hashing.mix(seed, community, 0), Math.max(1, banks - 1));
+      int away = (home[community] + step) % banks;
+      for (int account = start[community]; account < start[community + 1]; account++) {
+        boolean isAway = Hashing.unit(Hashing.mix(seed, account, 1)) < AWAY_SHARE;
+        bankOf[account] = (byte) (isAway ? away : home[community]);
+      }
+    }
+    return bankOf;
+  }
+
+  /** A community, in proportion to size. */
+  int any(SplittableRandom random) {
+    return among(0, count(), random);
+  }
+
+  /** A community with the same home bank, in proportion to size. */
+  int atSameBank(int community, SplittableRandom random) {
+    return among(firstOfBank[home[community]], firstOfBank[home[community] + 1], random);
+  }
+
+  /** A community in the same family of {@code familySize} consecutive ones. */
+  int inSameFamily(int community, int familySize, SplittableRandom random) {
+    int first = community - community % familySize;
+    return among(first, Math.min(count(), first + familySize), random);
+  }
+
+  /** A member, in proportion to activity. */
+  int member(int community, SplittableRandom random) {
+    double draw = random.nextDouble(leastDraw[community], 1);
+    // The inverse of the cumulative power is 2.25. Square roots are exact on every machine.
+    double fraction = draw * draw * Math.sqrt(Math.sqrt(draw));
+    int place = (int) (fraction * (size(community) + FIRST_PLACE) - FIRST_PLACE);
+    return start[community] + Math.clamp(place, 0, size(community) - 1);
+  }
+
+  /** One of the less active half of all accounts. */
+  int quietAccount(SplittableRandom random) {
+    int community = any(random);
+    return start[community] + random.nextInt(size(community) / 2, size(community));
+  }
+
+  private int size(int community) {
+    return start[community + 1] - start[community];
+  }
+
+  private int among(int first, int end, SplittableRandom random) {
+    return of(random.nextInt(start[first], start[end]));
+  }
+
+  /** The offsets that cut {@code total} into parts in proportion to {@code shares}. */
+  private static int[] apportion(int total, double[] shares) {
+    double sum = Arrays.stream(shares).sum();
+    int[] offsets = new int[shares.length + 1];
+    double running = 0;
+    for (int part = 0; part < shares.length; part++) {
+      running += shares[part];
+      offsets[part + 1] = (int) Math.round(total * running / sum);
+    }
+    return offsets;
+  }
+}

@@ -1,0 +1,97 @@
+package org.crosscut.lab.generate;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.crosscut.graph.Hashing;
+
+/**
+ * Accounts, numbered from 0, and the rules for their transfers. It takes one byte an account,
+ * however many transfers there are.
+ *
+ * @param bankOf each account's bank
+ * @param clusterOf each account's planted cluster, or {@link #UNPLANTED}
+ * @param rings the planted clusters that are rings
+ * @param seed of the transfers
+ */
+public record Dataset(
+    int banks,
+    byte[] bankOf,
+    IntUnaryOperator clusterOf,
+    Map<Integer, RingShape> rings,
+    List<Flow> flows,
+    long seed) {
+  public static final int UNPLANTED = -1;
+
+  /** Keeps a chunk of ordinary transfers within one ingest batch. */
+  private static final int DRAWS_PER_CHUNK = 50_000;
+
+  /** Coprime with ten, so multiplying by it permutes the ten-digit numbers. */
+  private static final long NUMBER_STEP = 3_141_592_653L;
+
+  public int accounts() {
+    return bankOf.length;
+  }
+
+  public List<String> bankNames() {
+    return IntStream.range(0, banks).mapToObj(bank -> "bank" + bank).toList();
+  }
+
+  /** The account's id at its bank. Its order says nothing of its cluster. */
+  public static String accountName(int account) {
+    CsvRows text = new CsvRows();
+    text.accountName(account);
+    return text.toString();
+  }
+
+  static long accountNumber(int account) {
+    return (account + 1L) * NUMBER_STEP % 10_000_000_000L;
+  }
+
+  /** The number of parts that {@link #transfers} can make independently. */
+  public int chunks() {
+    return flows.stream().mapToInt(Dataset::chunks).sum();
+  }
+
+  /** Makes one chunk's transfers. */
+  public void transfers(int chunk, Flow.Sink sink) {
+    SplittableRandom random = new SplittableRandom(Hashing.mix(seed, chunk));
+    int within = chunk;
+    int index = 0;
+    while (within >= chunks(flows.get(index))) {
+      within -= chunks(flows.get(index++));
+    }
+    Flow flow = flows.get(index);
+    long first = (long) within * DRAWS_PER_CHUNK;
+    for (long draw = first; draw < Math.min(flow.draws(), first + DRAWS_PER_CHUNK); draw++) {
+      flow.rule().draw(draw, random, sink);
+    }
+  }
+
+  /** This dataset with more accounts. The functions take an index among the new ones. */
+  Dataset withAccounts(int count, IntUnaryOperator bank, IntUnaryOperator cluster) {
+    int first = accounts();
+    byte[] all = Arrays.copyOf(bankOf, first + count);
+    for (int index = 0; index < count; index++) {
+      all[first + index] = (byte) bank.applyAsInt(index);
+    }
+    IntUnaryOperator joined =
+        account ->
+            account < first ? clusterOf.applyAsInt(account) : cluster.applyAsInt(account - first);
+    return new Dataset(banks, all, joined, rings, flows, seed);
+  }
+
+  Dataset withFlow(long draws, Flow.Rule rule) {
+    List<Flow> all = new ArrayList<>(flows);
+    all.add(new Flow(draws, rule));
+    return new Dataset(banks, bankOf, clusterOf, rings, all, seed);
+  }
+
+  private static int chunks(Flow flow) {
+    return Math.toIntExact(Math.ceilDiv(flow.draws(), DRAWS_PER_CHUNK));
+  }
+}

@@ -1,0 +1,150 @@
+package org.crosscut.lab.generate;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.crosscut.graph.Hashing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds a payments graph with k planted clusters: communities that sit mostly at one bank, with
+ * heavy-tailed activity and amounts, and small rings that move large sums across banks. The same
+ * seed gives the same accounts and clusters, whatever the number of transfers or the night.
+ */
+public final class Payments {
+  /** Of the transfers that leave their community, the share that stays with its home bank. */
+  private static final double SAME_BANK_SHARE = 0.6;
+
+  /** With families, the share of a community's own transfers that goes to the wider family. */
+  private static final double FAMILY_SHARE = 0.25;
+
+  private final int accounts;
+  private final int k;
+  private final long seed;
+  private int banks = 9;
+  private @Nullable Integer rings;
+  private double mixing = 0.2;
+  private Amounts amounts = Amounts.USUAL;
+  private int night;
+  private int familySize = 1;
+  private boolean hashedBanks;
+
+  final long transfers;
+  List<RingShape> shapes = List.of(RingShape.WEB);
+  double[] bankShares = equalShares(banks);
+
+  /** A tenth of the k clusters are rings. */
+  public Payments(int accounts, long transfers, int k, long seed) {
+    require(k >= 1 && k <= accounts, "k must be from 1 to the number of accounts, got " + k);
+    require(transfers >= 0, "the number of transfers cannot be " + transfers);
+    this.accounts = accounts;
+    this.transfers = transfers;
+    this.k = k;
+    this.seed = seed;
+  }
+
+  public Payments banks(int count) {
+    require(count >= 1 && count <= 64, "there must be 1 to 64 banks, got " + count);
+    banks = count;
+    return bankShares(equalShares(count));
+  }
+
+  /** Sets the number of rings. The communities stay as they are, so k no longer counts both. */
+  public Payments rings(int count) {
+    require(count >= 0, "the number of rings cannot be " + count);
+    rings = count;
+    return this;
+  }
+
+  /** The shapes that the rings take in turn. */
+  public Payments shapes(List<RingShape> inTurn) {
+    require(!inTurn.isEmpty(), "rings need at least one shape");
+    shapes = List.copyOf(inTurn);
+    return this;
+  }
+
+  /** The share of transfers that leave their community. */
+  public Payments mixing(double share) {
+    require(share >= 0 && share <= 1, "mixing must be from 0 to 1, got " + share);
+    mixing = share;
+    return this;
+  }
+
+  public Payments amounts(Amounts distribution) {
+    amounts = distribution;
+    return this;
+  }
+
+  /** Another night's transfers among the same accounts. The first night is 0. */
+  public Payments night(int number) {
+    night = number;
+    return this;
+  }
+
+  /** The first banks' shares of the communities. Any banks after those have no accounts. */
+  Payments bankShares(double... shares) {
+    bankShares = shares;
+    return this;
+  }
+
+  /** Nests communities in families of this many. */
+  Payments families(int size) {
+    familySize = size;
+    return this;
+  }
+
+  /** Deals accounts to banks at random. */
+  Payments hashedBanks() {
+    hashedBanks = true;
+    return this;
+  }
+
+  public Dataset build() {
+    Communities communities = communities();
+    byte[] bankOf = communities.banks();
+    for (int account = 0; hashedBanks && account < accounts; account++) {
+      bankOf[account] = (byte) Math.floorMod(Hashing.mix(seed, account, 2), banks);
+    }
+    Flow ordinary = new Flow(transfers, (_, random, sink) -> pay(communities, random, sink));
+    Dataset base =
+        new Dataset(
+            banks, bankOf, communities::of, Map.of(), List.of(ordinary), Hashing.mix(seed, night));
+    return Rings.plant(base, communities, this, new SplittableRandom(~seed));
+  }
+
+  Communities communities() {
+    return new Communities(accounts, k - k / 10, bankShares, seed);
+  }
+
+  int ringCount() {
+    return rings == null ? k / 10 : rings;
+  }
+
+  static double[] equalShares(int count) {
+    double[] shares = new double[count];
+    Arrays.fill(shares, 1);
+    return shares;
+  }
+
+  private void pay(Communities communities, SplittableRandom random, Flow.Sink sink) {
+    int from = communities.any(random);
+    int to = from;
+    double kind = random.nextDouble();
+    if (kind < mixing * SAME_BANK_SHARE) {
+      to = communities.atSameBank(from, random);
+    } else if (kind < mixing) {
+      to = communities.any(random);
+    } else if (familySize > 1 && random.nextDouble() < FAMILY_SHARE) {
+      to = communities.inSameFamily(from, familySize, random);
+    }
+    sink.transfer(
+        communities.member(from, random), communities.member(to, random), amounts.draw(random));
+  }
+
+  private static void require(boolean holds, String message) {
+    if (!holds) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+}
