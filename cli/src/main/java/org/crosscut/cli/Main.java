@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.crosscut.client.Failure;
@@ -33,6 +34,21 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "  crosscut help ingest"
     },
     subcommands = {
+      DemoCommand.class,
+      RunCommand.class,
+      UpCommand.class,
+      DownCommand.class,
+      StatusCommand.class,
+      IngestCommand.class,
+      RoundCommand.class,
+      ExportCommand.class,
+      StartCommand.class,
+      LinkCommand.class,
+      ReplaceCommand.class,
+      OverruleCommand.class,
+      RotateTokenCommand.class,
+      HostsCommand.class,
+      NodeCommand.class,
       GenerateCommand.class,
       HelpCommand.class,
     })
@@ -42,12 +58,14 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // Numbers read the same in every message, whatever the machine's language.
+    Locale.setDefault(Locale.ROOT);
     System.exit(commandLine().execute(arguments));
   }
 
   /** The whole command line, whose {@code execute} returns the exit code. */
   public static CommandLine commandLine() {
-    return new CommandLine(new Main())
+    return Converters.register(new CommandLine(new Main()))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler((problem, _) -> reportUsage(problem))

@@ -8,10 +8,12 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import org.crosscut.client.input.InputOptions.Skip;
+import org.crosscut.ledger.Intake;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of one table into transfers, or says what is wrong with them. */
@@ -72,7 +74,18 @@ final class RowReader {
               .formatted(holder, fromBank, toBank));
     }
     String value = convert(amounts.read(amount), field(row, Column.CURRENCY).strip());
-    return new Transfer(from, account(fromAccount), to, account(toAccount), value);
+    Transfer transfer = new Transfer(from, account(fromAccount), to, account(toAccount), value);
+    // What a bank would refuse must show now, while nothing has been sent.
+    require("account", transfer.fromAccount(), Intake.accountProblem(transfer.fromAccount()));
+    require("account", transfer.toAccount(), Intake.accountProblem(transfer.toAccount()));
+    require("amount", amount, Intake.amountProblem(value));
+    return transfer;
+  }
+
+  private static void require(String what, String value, Optional<String> problem) {
+    if (problem.isPresent()) {
+      throw new BadInput("the " + what + " " + show(value) + " " + problem.get() + ".");
+    }
   }
 
   InputFile.Summary finish(long transfers) {

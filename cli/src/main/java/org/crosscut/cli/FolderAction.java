@@ -1,0 +1,21 @@
+package org.crosscut.cli;
+
+import java.nio.file.Path;
+import org.crosscut.client.cluster.LocalCluster;
+import org.crosscut.client.cluster.LocalCluster.Lifetime;
+import org.crosscut.client.http.ClusterClient;
+import picocli.CommandLine.Parameters;
+
+/** A command whose first argument is a cluster's folder. */
+abstract class FolderAction extends Action {
+  @Parameters(index = "0", paramLabel = "DIR", description = "The cluster's folder.")
+  Path folder;
+
+  final LocalCluster localCluster() {
+    return LocalCluster.at(folder, Lifetime.DETACHED);
+  }
+
+  final ClusterClient client() {
+    return ClusterClient.open(folder);
+  }
+}

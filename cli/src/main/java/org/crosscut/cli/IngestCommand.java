@@ -1,0 +1,59 @@
+package org.crosscut.cli;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.crosscut.client.http.ClusterClient;
+import org.crosscut.client.ingest.Ingest;
+import org.crosscut.client.input.TransferInput;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "ingest",
+    description = {
+      "Checks transfers, and then sends them to their banks.",
+      "Running it again resumes, and doubles nothing."
+    },
+    footer = {
+      "  crosscut ingest demo-cluster transfers/",
+      "  crosscut ingest demo-cluster all-banks.csv.gz --rates EUR=1,USD=0.92",
+      "  crosscut ingest demo-cluster export.csv --bank north --decimal comma \\",
+      "      --columns from_account=IBAN,to_bank=BIC,to_account=Payee"
+    })
+final class IngestCommand extends FolderAction {
+
+  @Parameters(
+      index = "1",
+      paramLabel = "INPUT",
+      description =
+          "A folder with a BANK.csv for each bank, or one file. Also .tsv, .gz, .parquet.")
+  private Path input;
+
+  @Option(
+      names = "--load-id",
+      paramLabel = "ID",
+      description = "Makes this a new load, even of transfers that were sent before.")
+  private String loadId = "";
+
+  @Mixin private InputFlags flags;
+
+  @Override
+  void run(Terminal terminal) {
+    try (ClusterClient cluster = client()) {
+      TransferInput transfers = TransferInput.open(input, flags.options(), cluster.banks());
+      if (!Files.isDirectory(input)) {
+        transfers
+            .files()
+            .getFirst()
+            .holder()
+            .ifPresent(bank ->
+                terminal.note(
+                    "%s is %s's own file, and goes only there."
+                        .formatted(input, cluster.banks().get(bank))));
+      }
+      Steps.ingest(cluster, Ingest.check(transfers, loadId, terminal), terminal);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package org.crosscut.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.util.List;
+import org.crosscut.client.Failure;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.site.NodeConfig.Policy;
+import org.crosscut.site.NodeConfig.Schedule;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What operators choose for a cluster. An option that is left out keeps its earlier value. */
+final class PolicyFlags {
+  private static final List<String> WEIGHTS = List.of("amount", "count", "log");
+  private static final Duration RETRY = Duration.ofMinutes(10);
+
+  @Option(
+      names = "--weights",
+      paramLabel = "KIND",
+      description = "An edge's weight: by amount (the default), count or log (of the amount).")
+  private @Nullable String weights;
+
+  @Option(
+      names = "--window-days",
+      paramLabel = "N",
+      description = "Transfers leave the graph and the disk after N days. Default: 0, never.")
+  private @Nullable Integer windowDays;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "N",
+      description = "How many clusterings stay readable. Default: 7.")
+  private @Nullable Integer keep;
+
+  @Option(
+      names = "--schedule",
+      paramLabel = "HH:MM",
+      description = "Run a round every day at this time. Needs --schedule-k.")
+  private @Nullable LocalTime at;
+
+  @Option(names = "--schedule-k", paramLabel = "K", description = "The k of scheduled rounds.")
+  private @Nullable Integer scheduledK;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "The schedule's time zone, such as Europe/Amsterdam. Default: this machine's.")
+  private @Nullable ZoneId zone;
+
+  @Option(
+      names = "--retry-after",
+      paramLabel = "TIME",
+      description = "When to ask again for a scheduled round that was refused. Default: 10m.")
+  private @Nullable Duration retryAfter;
+
+  @Option(names = "--no-schedule", description = "Remove the schedule.")
+  private boolean noSchedule;
+
+  Policy applyTo(Policy old) {
+    if (weights != null && !WEIGHTS.contains(weights)) {
+      throw new Failure("--weights must be amount, count or log, got " + weights + ".");
+    }
+    if (keep != null && keep < 1) {
+      throw new Failure("--keep must be at least 1, got " + keep + ".");
+    }
+    return new Policy(
+        requireNonNullElse(keep, old.keptClusterings()),
+        requireNonNullElse(weights, old.weights()),
+        window(old.window()),
+        noSchedule ? null : schedule(old.schedule()));
+  }
+
+  private @Nullable String window(@Nullable String old) {
+    if (windowDays == null) {
+      return old;
+    }
+    if (windowDays < 0) {
+      throw new Failure("--window-days cannot be negative, got " + windowDays + ".");
+    }
+    return windowDays == 0 ? null : "P" + windowDays + "D";
+  }
+
+  private @Nullable Schedule schedule(@Nullable Schedule old) {
+    if (old == null && at == null && scheduledK == null && zone == null && retryAfter == null) {
+      return null;
+    }
+    if (old == null && (at == null || scheduledK == null)) {
+      throw new Failure("a schedule needs both --schedule HH:MM and --schedule-k K.");
+    }
+    Schedule base =
+        requireNonNullElse(
+            old, new Schedule("", ZoneId.systemDefault().getId(), 1, RETRY.toString()));
+    int k = requireNonNullElse(scheduledK, base.k());
+    if (k < 1 || k > RoundSpec.MOST_CLUSTERS) {
+      throw new Failure(
+          "--schedule-k must be from 1 to %d, got %d.".formatted(RoundSpec.MOST_CLUSTERS, k));
+    }
+    if (retryAfter != null && retryAfter.isZero()) {
+      throw new Failure("--retry-after must be above zero.");
+    }
+    return new Schedule(
+        at == null ? base.at() : at.toString(),
+        zone == null ? base.zone() : zone.getId(),
+        k,
+        retryAfter == null ? base.retryAfter() : retryAfter.toString());
+  }
+}

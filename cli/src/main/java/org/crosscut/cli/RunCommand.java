@@ -1,0 +1,82 @@
+package org.crosscut.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.crosscut.client.Failure;
+import org.crosscut.client.cluster.ClusterSpec;
+import org.crosscut.client.cluster.LocalCluster;
+import org.crosscut.client.cluster.TemporaryCluster;
+import org.crosscut.client.cluster.Topology;
+import org.crosscut.client.http.RoundRequest;
+import org.crosscut.client.ingest.Ingest;
+import org.crosscut.client.input.TransferInput;
+import org.crosscut.protocol.Manifest;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "run",
+    description = {
+      "Clusters INPUT on a temporary local cluster: up, ingest, round, export and down."
+    },
+    footer = {
+      "  crosscut run transfers/ --k 100 --out result/",
+      "  crosscut run transfers.csv.gz --k 2000 --out result/ --wan --audit"
+    })
+final class RunCommand extends Action {
+
+  @Parameters(
+      index = "0",
+      paramLabel = "INPUT",
+      description =
+          "A folder with a BANK.csv for each bank, or one file. Also .tsv, .gz, .parquet.")
+  private Path input;
+
+  @Mixin private RoundFlags round;
+  @Mixin private ExportFlags export;
+  @Mixin private ClusterFlags shape;
+  @Mixin private InputFlags reading;
+
+  @Option(
+      names = "--load-id",
+      paramLabel = "ID",
+      description = "Makes this a new load, even of transfers that were sent before.")
+  private String loadId = "";
+
+  @Override
+  void run(Terminal terminal) throws IOException {
+    RoundRequest request = round.request();
+    List<String> banks = shape.banks();
+    TransferInput transfers =
+        banks == null ? discover() : TransferInput.open(input, reading.options(), banks);
+    ClusterSpec spec = shape.applyTo(ClusterSpec.of(transfers.banks(), 1));
+    Ingest checked = Ingest.check(transfers, loadId, terminal);
+    // An OUT that cannot be made should show before the work, not after it.
+    Files.createDirectories(export.out);
+    try (TemporaryCluster temporary = new TemporaryCluster()) {
+      LocalCluster cluster = temporary.cluster();
+      Steps.up(cluster, spec, terminal);
+      Steps.ingest(cluster.client(), checked, terminal);
+      Manifest manifest = Steps.round(cluster.client(), request, terminal);
+      export.export(cluster.client(), manifest.id(), spec.audit(), terminal);
+    }
+  }
+
+  private TransferInput discover() {
+    TransferInput transfers = TransferInput.open(input, reading.options());
+    int banks = transfers.banks().size();
+    if (banks == 0) {
+      throw new Failure(input + " holds no transfers.");
+    }
+    if (banks > Topology.MOST_BANKS) {
+      throw new Failure(
+          "%s names %,d banks, but a cluster has at most %d. Choose the members with --banks, and add --skip outsiders."
+              .formatted(input, banks, Topology.MOST_BANKS));
+    }
+    return transfers;
+  }
+}

@@ -1,0 +1,105 @@
+package org.crosscut.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.crosscut.client.Failure;
+import org.crosscut.client.cluster.Link;
+import org.crosscut.client.cluster.LocalCluster;
+import org.crosscut.client.http.ClusterClient;
+import org.crosscut.client.http.ClusterFile;
+import org.crosscut.client.http.NodeStatus;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    description = {"Shows each node's health."},
+    footer = {"  crosscut status demo-cluster", "  crosscut status demo-cluster --check || alert"})
+final class StatusCommand extends FolderAction {
+
+  private static final String READY = "ready";
+
+  @Option(names = "--check", description = "Fail unless every node is ready and hears every site.")
+  private boolean check;
+
+  @Override
+  void run(Terminal terminal) {
+    try (LocalCluster local = localCluster();
+        ClusterClient cluster = client()) {
+      boolean isLocal = cluster.file().link() != null;
+      Map<String, Optional<NodeStatus>> statuses = cluster.statuses();
+      Columns table = new Columns("SITE", "NODE", "ROLE", "STATE", "PID", "URL", "NOTES");
+      int healthy = 0;
+      for (ClusterFile.Node node : cluster.file().nodes()) {
+        String site = cluster.file().siteOf(node.name());
+        Optional<NodeStatus> own = statuses.getOrDefault(node.name(), Optional.empty());
+        boolean stopped = isLocal && !local.isRunning(node.name());
+        String state = stopped ? "stopped" : state(site, node, own, statuses);
+        table.add(
+            site,
+            node.name(),
+            role(node, own),
+            state,
+            stopped || node.pid() == null ? "-" : node.pid(),
+            Objects.requireNonNullElse(node.url(), "-"),
+            own.map(StatusCommand::notes).orElse(""));
+        boolean hearsAll = own.map(status -> status.unreachable().isEmpty()).orElse(true);
+        healthy += state.equals(READY) && hearsAll ? 1 : 0;
+      }
+      table.print(terminal);
+      if (isLocal) {
+        printLink(local, terminal);
+      }
+      int nodes = cluster.file().nodes().size();
+      terminal.print("%d of %d nodes are healthy.", healthy, nodes);
+      if (check && healthy < nodes) {
+        throw new Failure("the cluster is not healthy.");
+      }
+    }
+  }
+
+  private static String role(ClusterFile.Node node, Optional<NodeStatus> own) {
+    if (node.url() == null) {
+      return "worker";
+    }
+    return own.filter(NodeStatus::leads).isPresent() ? "leader" : "voter";
+  }
+
+  /** A worker serves no HTTP, so its leader speaks for it. */
+  private static String state(
+      String site,
+      ClusterFile.Node node,
+      Optional<NodeStatus> own,
+      Map<String, Optional<NodeStatus>> all) {
+    if (node.url() != null) {
+      return own.map(status -> status.ready() ? READY : "not ready").orElse("silent");
+    }
+    boolean seen =
+        all.values().stream()
+            .flatMap(Optional::stream)
+            .anyMatch(status -> status.site().equals(site) && status.vouchesFor(node.name()));
+    return seen ? READY : "silent";
+  }
+
+  private static String notes(NodeStatus status) {
+    List<String> notes = new ArrayList<>();
+    if (status.stale()) {
+      notes.add("stale");
+    }
+    if (!status.unreachable().isEmpty()) {
+      notes.add("cannot reach " + String.join(", ", status.unreachable()));
+    }
+    return String.join("; ", notes);
+  }
+
+  private static void printLink(LocalCluster local, Terminal terminal) {
+    if (!local.isRunning(Link.NAME)) {
+      terminal.print("The link process is stopped.");
+    } else {
+      local.link().cutSites().forEach(site -> terminal.print("%s is cut off.", site));
+    }
+  }
+}

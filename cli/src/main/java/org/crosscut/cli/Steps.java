@@ -1,0 +1,61 @@
+package org.crosscut.cli;
+
+import org.crosscut.client.cluster.ClusterSpec;
+import org.crosscut.client.cluster.LocalCluster;
+import org.crosscut.client.http.ClusterClient;
+import org.crosscut.client.http.RoundRequest;
+import org.crosscut.client.ingest.Ingest;
+import org.crosscut.protocol.Manifest;
+
+/** The steps that {@code run} and {@code demo} share with single commands, and what each says. */
+final class Steps {
+  private Steps() {}
+
+  static void up(LocalCluster cluster, ClusterSpec spec, Terminal terminal) {
+    long start = System.nanoTime();
+    cluster.up(spec, terminal);
+    terminal.print(
+        "%s and the hub are up: %d nodes, in %.1f s.",
+        spec.banks().size() == 1 ? "1 bank" : spec.banks().size() + " banks",
+        spec.nodes(),
+        secondsSince(start));
+  }
+
+  static void ingest(ClusterClient cluster, Ingest checked, Terminal terminal) {
+    long start = System.nanoTime();
+    Ingest.Totals totals = checked.send(cluster);
+    long rows = totals.owned() + totals.mirrored();
+    if (rows > 0 && totals.savedBefore() == rows) {
+      terminal.print(
+          "All %,d transfers are already saved. To add them once more, give a new --load-id.",
+          totals.owned());
+      return;
+    }
+    terminal.print(
+        "Saved %,d transfers and %,d mirrors in %.1f s.%s",
+        totals.owned(),
+        totals.mirrored(),
+        secondsSince(start),
+        totals.savedBefore() == 0
+            ? ""
+            : " Of these, %,d were already saved.".formatted(totals.savedBefore()));
+  }
+
+  static Manifest round(ClusterClient cluster, RoundRequest request, Terminal terminal) {
+    Manifest manifest = cluster.round(request, terminal);
+    terminal.print(
+        "Published clustering %d: %,d accounts, k = %,d, in %.1f s.",
+        manifest.id(), manifest.vertices(), manifest.k(), manifest.seconds().total());
+    Manifest.Bytes bytes = manifest.bytes();
+    terminal.print(
+        "Sites sent each other %,d bytes: %.1f an account, and %.0f%% of the bound.",
+        bytes.total(),
+        (double) bytes.total() / manifest.vertices(),
+        100.0 * bytes.total() / bytes.bound());
+    return manifest;
+  }
+
+  private static double secondsSince(long nanos) {
+    return (System.nanoTime() - nanos) / 1e9;
+  }
+}

@@ -1,0 +1,46 @@
+package org.crosscut.client.cluster;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** The command that runs a local cluster's process with this JVM's own JDK and class path. */
+final class Jvm {
+  private Jvm() {}
+
+  /**
+   * @param first options that lead the command, where even a shortened process listing shows them
+   * @param last options that override the usual ones, as {@code CROSSCUT_NODE_OPTS} does in turn
+   */
+  static List<String> command(List<String> first, List<String> last, List<String> arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(first);
+    command.addAll(nodeOptions());
+    command.addAll(last);
+    String extra = System.getenv().getOrDefault("CROSSCUT_NODE_OPTS", "").strip();
+    if (!extra.isEmpty()) {
+      command.addAll(List.of(extra.split("\\s+")));
+    }
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.add(ProcessMain.class.getName());
+    command.addAll(arguments);
+    return command;
+  }
+
+  private static List<String> nodeOptions() {
+    try (InputStream file = Objects.requireNonNull(Jvm.class.getResourceAsStream("node.options"))) {
+      return new String(file.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package org.crosscut.client.cluster;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Folders;
+import org.crosscut.client.http.ClusterFile;
+import org.crosscut.site.NodeConfig.Address;
+
+/**
+ * {@code local.json}: this record as JSON. A local cluster's configuration follows from it.
+ *
+ * @param basePort the start of its {@link PortBlock}
+ * @param linkToken the secret that commands the link process
+ */
+record LocalSettings(ClusterSpec spec, int basePort, String linkToken) {
+  private static final String NAME = "local.json";
+
+  static boolean exist(Path folder) {
+    return Files.exists(folder.resolve(NAME));
+  }
+
+  static LocalSettings read(Path folder) {
+    if (!exist(folder)) {
+      throw new Failure(
+          ClusterFile.read(folder).link() == null
+              ? folder + " describes real hosts, whose nodes are run with 'crosscut node'."
+              : folder + " has lost its " + NAME + ".");
+    }
+    return Folders.readJson(folder.resolve(NAME), LocalSettings.class);
+  }
+
+  void write(Path folder) {
+    Folders.writeJson(folder.resolve(NAME), this);
+  }
+
+  Topology topology() {
+    return Topology.onLoopback(spec, PortBlock.firstNodePort(basePort));
+  }
+
+  Address link() {
+    return new Address(Topology.LOOPBACK, PortBlock.linkPort(basePort));
+  }
+
+  ClusterFolder.Settings shared() {
+    return new ClusterFolder.Settings(Topology.LOOPBACK, null, link(), spec.audit(), spec.policy());
+  }
+}

@@ -1,0 +1,62 @@
+package org.crosscut.client.cluster;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import org.crosscut.site.NodeConfig;
+import org.slf4j.LoggerFactory;
+
+/** Where a node's or link's process begins: {@code ProcessMain node|link PATH}. */
+public final class ProcessMain {
+  /** Set on a process that must end when its standard input does, as when its parent dies. */
+  static final String OWNED_PROPERTY = "crosscut.owned";
+
+  private ProcessMain() {}
+
+  public static void main(String[] arguments) {
+    if (Boolean.getBoolean(OWNED_PROPERTY)) {
+      Thread.ofPlatform().daemon().name("parent-watch").start(ProcessMain::haltWithParent);
+    }
+    try {
+      Path path = Path.of(arguments[1]);
+      serve(arguments[0].equals(Link.NAME) ? Link.start(path) : startNode(path));
+    } catch (Exception failure) {
+      // The last line is the one that the starting command shows.
+      LoggerFactory.getLogger(ProcessMain.class).error("Cannot start", failure);
+      System.err.println(failure);
+      System.exit(1);
+    }
+  }
+
+  /** Runs a node until the process is told to end. */
+  public static void runNode(Path configFile) throws IOException, InterruptedException {
+    serve(startNode(configFile));
+  }
+
+  private static AutoCloseable startNode(Path configFile) throws IOException {
+    NodeConfig config = NodeConfig.read(configFile);
+    throw new IOException("this build has no node for " + config.site());
+  }
+
+  private static void serve(AutoCloseable service) throws InterruptedException {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> close(service), "shutdown"));
+    Thread.currentThread().join();
+  }
+
+  private static void close(AutoCloseable service) {
+    try {
+      service.close();
+    } catch (Exception failure) {
+      LoggerFactory.getLogger(ProcessMain.class).warn("Did not stop cleanly", failure);
+    }
+  }
+
+  private static void haltWithParent() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException failure) {
+      LoggerFactory.getLogger(ProcessMain.class).warn("Lost the pipe from the parent", failure);
+    }
+    Runtime.getRuntime().halt(1);
+  }
+}

@@ -1,0 +1,139 @@
+package org.crosscut.client.http;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
+import org.crosscut.protocol.Manifest;
+import org.crosscut.site.NodeConfig;
+import tools.jackson.databind.JsonNode;
+
+/** Talks to all sites of a cluster, local or not. Thread-safe. */
+public final class ClusterClient implements AutoCloseable {
+  /** Outlasts an election at the hub, yet leaves a refusal well inside its promised 15 s. */
+  private static final Duration ROUND_REQUEST_PATIENCE = Duration.ofSeconds(4);
+
+  private static final Duration ROUND_POLL = Duration.ofMillis(100);
+  private static final Duration FIGURES_PATIENCE = Duration.ofSeconds(10);
+  private static final int NOT_FOUND = 404;
+
+  private final Path folder;
+  private final ClusterFile file;
+  private final Map<String, SiteClient> sites = new ConcurrentHashMap<>();
+
+  private ClusterClient(Path folder, ClusterFile file) {
+    this.folder = folder;
+    this.file = file;
+  }
+
+  /** Reads {@code folder}'s cluster.json. No site is contacted yet. */
+  public static ClusterClient open(Path folder) {
+    return new ClusterClient(folder, ClusterFile.read(folder));
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  public ClusterFile file() {
+    return file;
+  }
+
+  public List<String> banks() {
+    return file.banks();
+  }
+
+  public SiteClient site(String name) {
+    return sites.computeIfAbsent(name, _ -> new SiteClient(folder, name, file.site(name)));
+  }
+
+  public SiteClient hub() {
+    return site(NodeConfig.HUB);
+  }
+
+  /** Every voter's health, by name and in order; empty for one that does not answer. */
+  public Map<String, Optional<NodeStatus>> statuses() {
+    List<String> voters =
+        file.sites().values().stream()
+            .flatMap(site -> site.nodes().stream().map(ClusterFile.Node::name))
+            .toList();
+    List<Optional<NodeStatus>> answers =
+        Tasks.map(voters, node -> site(file.siteOf(node)).status(node));
+    Map<String, Optional<NodeStatus>> statuses = new LinkedHashMap<>();
+    voters.forEach(node -> statuses.put(node, answers.get(statuses.size())));
+    return statuses;
+  }
+
+  /**
+   * Runs a round to its end.
+   *
+   * @return the manifest, as the hub has it
+   * @throws Failure with the reason, if the round is refused
+   */
+  public Manifest round(RoundRequest request, Reporter reporter) {
+    return awaitRound(startRound(request), reporter);
+  }
+
+  /** Asks for a round and returns its id. */
+  public long startRound(RoundRequest request) {
+    Reply reply = hub().send(Request.postJson("/v1/rounds", request), ROUND_REQUEST_PATIENCE);
+    if (!reply.succeeded()) {
+      throw new Failure("the round was refused: " + reply.detail());
+    }
+    return reply.json().path("id").asLong();
+  }
+
+  /** Waits for a round that has been started, and returns or throws as {@link #round} does. */
+  public Manifest awaitRound(long id, Reporter reporter) {
+    while (true) {
+      JsonNode round = hub().send(Request.get("/v1/rounds/" + id)).orFail().json();
+      switch (round.path("state").asString()) {
+        case "published" -> {
+          return finishedManifest(id);
+        }
+        case "refused" ->
+            throw new Failure("round " + id + " was refused: " + round.path("reason").asString());
+        default ->
+            reporter.progress("Round " + id + ": " + round.path("stage").asString("running"));
+      }
+      Tasks.sleep(ROUND_POLL);
+    }
+  }
+
+  /** The id of the newest clustering that the hub has committed. */
+  public long latestId() {
+    Reply reply = hub().send(Request.get("/v1/clusterings/latest"));
+    if (reply.status() == NOT_FOUND) {
+      throw new Failure("no clustering has been published yet. Run 'crosscut round' first.");
+    }
+    return reply.orFail().as(Manifest.class).id();
+  }
+
+  /** The hub's manifest, after a short wait for the figures that are added after the commit. */
+  public Manifest finishedManifest(long id) {
+    Tasks.await(FIGURES_PATIENCE, () -> manifest(NodeConfig.HUB, id).finishedAt() != null);
+    return manifest(NodeConfig.HUB, id);
+  }
+
+  /** A site's manifest of a committed clustering, waiting for the site to hear of the commit. */
+  public Manifest manifest(String site, long id) {
+    Request request = Request.get("/v1/clusterings/" + id);
+    Reply reply = site(site).send(request);
+    if (reply.status() == NOT_FOUND) {
+      Tasks.await(FIGURES_PATIENCE, () -> site(site).send(request).status() != NOT_FOUND);
+      reply = site(site).send(request);
+    }
+    return reply.orFail().as(Manifest.class);
+  }
+
+  @Override
+  public void close() {
+    sites.values().forEach(SiteClient::close);
+  }
+}

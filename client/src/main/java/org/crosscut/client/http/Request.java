@@ -1,0 +1,37 @@
+package org.crosscut.client.http;
+
+import java.time.Duration;
+import java.util.Map;
+import org.crosscut.protocol.Json;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One HTTP call, apart from its node and token.
+ *
+ * @param path from {@code /v1}, already escaped
+ * @param body makes it a POST
+ * @param timeout how long one node may take to begin its reply
+ */
+public record Request(
+    String path, Map<String, String> headers, byte @Nullable [] body, Duration timeout) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  public static Request get(String path) {
+    return new Request(path, Map.of(), null, TIMEOUT);
+  }
+
+  public static Request postJson(String path, Object value) {
+    return new Request(
+        path, Map.of("Content-Type", "application/json"), Json.write(value), TIMEOUT);
+  }
+
+  /** A batch of transfers: CSV with its header. */
+  public static Request transfers(String key, byte[] csv) {
+    return new Request(
+        "/v1/transfers", Map.of("Content-Type", "text/csv", "Idempotency-Key", key), csv, TIMEOUT);
+  }
+
+  public Request withTimeout(Duration other) {
+    return new Request(path, headers, body, other);
+  }
+}

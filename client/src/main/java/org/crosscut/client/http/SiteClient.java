@@ -1,0 +1,226 @@
+package org.crosscut.client.http;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodySubscriber;
+import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpTimeoutException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Tasks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Talks to one site. It stays with a node while that node answers, and moves on when it does not.
+ * Thread-safe.
+ */
+public final class SiteClient implements AutoCloseable {
+  /** Long enough for an election, or for a site's only node to restart. */
+  public static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration DOWNLOAD_TIMEOUT = Duration.ofMinutes(30);
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(25);
+  private static final Duration LONGEST_PAUSE = Duration.ofMillis(400);
+  private static final int UNAVAILABLE = 503;
+
+  private final String site;
+  private final String token;
+  private final Map<String, String> urls = new LinkedHashMap<>();
+  private final List<String> nodes;
+  private final HttpClient http;
+  private final AtomicInteger preferred = new AtomicInteger();
+
+  /**
+   * @param folder the cluster's, against which a relative certificate path is resolved
+   */
+  public SiteClient(Path folder, String site, ClusterFile.Site entry) {
+    this.site = site;
+    token = entry.token();
+    entry.nodes().forEach(node -> urls.put(node.name(), String.valueOf(node.url())));
+    nodes = List.copyOf(urls.keySet());
+    http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(CONNECT_TIMEOUT)
+            .sslContext(trusting(folder.resolve(entry.ca())))
+            .build();
+  }
+
+  private static SSLContext trusting(Path certificate) {
+    try (InputStream pem = Files.newInputStream(certificate)) {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      store.setCertificateEntry(
+          "site", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(store);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context;
+    } catch (IOException | GeneralSecurityException e) {
+      throw new Failure("cannot read the certificate " + certificate + " (" + e + ").", e);
+    }
+  }
+
+  public String site() {
+    return site;
+  }
+
+  /** The names of the nodes that answer HTTP. */
+  public List<String> nodes() {
+    return nodes;
+  }
+
+  /** Asks one node, once. After an exception, a POST may or may not have taken effect. */
+  public Reply ask(String node, Request request) throws IOException {
+    return exchange(node, request, null);
+  }
+
+  /** {@link #send(Request, Duration)} with the usual {@link #PATIENCE}. */
+  public Reply send(Request request) {
+    return send(request, PATIENCE);
+  }
+
+  /**
+   * Asks node after node, each at least once, until one gives an answer other than 503. The request
+   * must be safe to repeat.
+   *
+   * @return that answer, or a 503 if there was nothing better within {@code patience}
+   * @throws Failure if no node answered at all
+   */
+  public Reply send(Request request, Duration patience) {
+    return retry(request, null, patience);
+  }
+
+  /** Like {@link #send(Request)}, but a successful reply's body replaces {@code file}. */
+  public Reply download(String path, Path file) {
+    return retry(Request.get(path), file, PATIENCE);
+  }
+
+  /** A node's health; empty if it does not answer. */
+  public Optional<NodeStatus> status(String node) {
+    try {
+      Reply reply = ask(node, Request.get("/v1/status").withTimeout(STATUS_TIMEOUT));
+      return reply.status() == UNAVAILABLE
+          ? Optional.empty()
+          : Optional.of(reply.orFail().as(NodeStatus.class));
+    } catch (IOException silent) {
+      return Optional.empty();
+    }
+  }
+
+  /** The node that says that it leads. Later requests go there first, which saves them a hop. */
+  public Optional<String> findLeader() {
+    Optional<String> leader =
+        nodes.stream().filter(node -> status(node).filter(NodeStatus::leads).isPresent()).findAny();
+    leader.ifPresent(node -> preferred.set(nodes.indexOf(node)));
+    return leader;
+  }
+
+  private Reply retry(Request request, @Nullable Path file, Duration patience) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    Duration pause = FIRST_PAUSE;
+    while (true) {
+      Reply unavailable = null;
+      String silence = "";
+      int first = preferred.get();
+      for (int step = 0; step < nodes.size(); step++) {
+        int index = (first + step) % nodes.size();
+        try {
+          Reply reply = exchange(nodes.get(index), request, file);
+          if (reply.status() != UNAVAILABLE) {
+            preferred.compareAndSet(first, index);
+            return reply;
+          }
+          unavailable = reply;
+        } catch (IOException e) {
+          silence = urls.get(nodes.get(index)) + ": " + describe(e);
+        }
+      }
+      if (System.nanoTime() - deadline > 0) {
+        if (unavailable == null) {
+          throw new Failure("no node of %s answers (%s). See 'status'.".formatted(site, silence));
+        }
+        return unavailable;
+      }
+      Tasks.sleep(pause);
+      pause = pause.compareTo(LONGEST_PAUSE) < 0 ? pause.multipliedBy(2) : pause;
+    }
+  }
+
+  private Reply exchange(String node, Request request, @Nullable Path file) throws IOException {
+    HttpRequest.Builder builder =
+        HttpRequest.newBuilder(URI.create(urls.get(node) + request.path()))
+            .timeout(request.timeout())
+            .header("Authorization", "Bearer " + token);
+    request.headers().forEach(builder::header);
+    if (request.body() != null) {
+      builder.POST(HttpRequest.BodyPublishers.ofByteArray(request.body()));
+    }
+    CompletableFuture<HttpResponse<byte[]>> pending =
+        http.sendAsync(builder.build(), head -> bodyOf(head.statusCode(), file));
+    // The request's own timeout ends with the headers, and a node can stall after them.
+    Duration limit = file == null ? request.timeout().multipliedBy(2) : DOWNLOAD_TIMEOUT;
+    try {
+      HttpResponse<byte[]> response = pending.get(limit.toMillis(), TimeUnit.MILLISECONDS);
+      return new Reply(node, response.statusCode(), response.headers(), response.body());
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } catch (TimeoutException e) {
+      throw new HttpTimeoutException("the reply stalled");
+    } catch (InterruptedException e) {
+      throw Tasks.interrupted(e);
+    } finally {
+      pending.cancel(true);
+    }
+  }
+
+  private static BodySubscriber<byte[]> bodyOf(int status, @Nullable Path file) {
+    if (file == null || status / 100 != 2) {
+      return BodySubscribers.ofByteArray();
+    }
+    return BodySubscribers.mapping(
+        BodySubscribers.ofFile(
+            file,
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.TRUNCATE_EXISTING),
+        _ -> new byte[0]);
+  }
+
+  private static String describe(IOException failure) {
+    return failure instanceof ConnectException || failure.getMessage() == null
+        ? "cannot connect"
+        : failure.getMessage();
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+}

@@ -1,0 +1,75 @@
+package org.crosscut.client.ingest;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.crosscut.client.input.Transfer;
+
+/**
+ * Cuts the rows for one bank into batches of plain CSV.
+ *
+ * <p>Idempotency keys name these batches. Changing their text or where they end would make a load
+ * that an earlier version began look new, and so double it.
+ */
+final class Batcher {
+  /** At three bytes a character, this still fits the largest batch that a bank takes. */
+  private static final int BATCH_CHARS = 1_000_000;
+
+  private final List<String> banks;
+  private final Consumer<Batch> sink;
+  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+  private final CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(bytes);
+  private long rowsBefore;
+  private int rows;
+  private int chars;
+
+  /** Rows {@code firstRow} to {@code firstRow + rows - 1} of a bank's, counted from 1. */
+  record Batch(long firstRow, int rows, byte[] csv) {}
+
+  Batcher(List<String> banks, Consumer<Batch> sink) {
+    this.banks = banks;
+    this.sink = sink;
+  }
+
+  void add(Transfer transfer) {
+    if (rows == 0) {
+      csv.writeRecord("from_bank", "from_account", "to_bank", "to_account", "amount");
+    }
+    String[] fields = {
+      banks.get(transfer.fromBank()),
+      transfer.fromAccount(),
+      banks.get(transfer.toBank()),
+      transfer.toAccount(),
+      transfer.amount()
+    };
+    csv.writeRecord(fields);
+    rows++;
+    for (String field : fields) {
+      chars += field.length() + 1;
+    }
+    if (chars >= BATCH_CHARS) {
+      flush();
+    }
+  }
+
+  /** Ends the current batch, if it has any rows. */
+  void flush() {
+    if (rows == 0) {
+      return;
+    }
+    try {
+      csv.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    sink.accept(new Batch(rowsBefore + 1, rows, bytes.toByteArray()));
+    bytes.reset();
+    rowsBefore += rows;
+    rows = 0;
+    chars = 0;
+  }
+}
