@@ -1,0 +1,134 @@
+package org.crosscut.bank.round;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.IntFunction;
+import org.crosscut.bank.align.Aligner;
+import org.crosscut.bank.align.Alignment;
+import org.crosscut.bank.align.OrderKey;
+import org.crosscut.graph.Aborted;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Progress;
+import org.crosscut.graph.Team;
+import org.crosscut.ledger.Accounts;
+import org.crosscut.ledger.LabelTable;
+import org.crosscut.ledger.Snapshot;
+import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.protocol.stage.Kept;
+import org.crosscut.protocol.stage.LastingTeam;
+import org.crosscut.protocol.wire.Parcels;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One bank node's part in one round: build the share, align, sparsify, upload, refine and score.
+ *
+ * <p>It is called once an attempt. A new attempt waits here until the last one has left, and reuses
+ * each stage's result whose inputs are the same. A {@code Refusal} is thrown on every rank.
+ */
+public final class BankRound {
+  private final RoundSpec spec;
+  private final int bank;
+  private final LastingTeam team = new LastingTeam();
+  private final Kept<Share> keptShare = new Kept<>();
+  private final Sparsifying sparsifying;
+
+  public BankRound(RoundSpec spec, int bank) {
+    this.spec = spec;
+    this.bank = bank;
+    this.sparsifying = new Sparsifying(spec, bank);
+  }
+
+  /**
+   * Runs one attempt as rank 0.
+   *
+   * @param shards decodes one shard of the snapshot; called from several threads
+   * @param secret the bank's lasting secret, from which each round's pseudonyms follow
+   */
+  public synchronized BankResult lead(
+      Team attemptTeam,
+      Courier attemptCourier,
+      Snapshot snapshot,
+      IntFunction<EdgeList> shards,
+      byte[] secret,
+      @Nullable LabelTable previous,
+      Progress progress) {
+    team.renew(attemptTeam);
+    Courier courier = new Parcels(attemptCourier);
+    Accounts accounts = snapshot.accounts();
+
+    progress.stage("build");
+    long seed = OrderKey.derive(secret, "share", spec.round()).seed();
+    Share share =
+        share(shards, snapshot.position(), new Share.Names(accounts, spec.hub(), bank, seed));
+
+    progress.stage("resistances");
+    Seating seating = alignWhilePreparing(courier, snapshot, share, secret);
+    Post post = new Post(spec, bank, snapshot.position(), courier, seating);
+
+    progress.stage("sample");
+    sparsifying.upload(share, post);
+
+    progress.stage("solve at hub");
+    IntFunction<byte[]> name = row -> seating.name(accounts, row);
+    byte[] audit = spec.audit() ? AuditPseudonyms.encode(seating.rows(), name) : null;
+    Post.Labels assigned = post.receiveLabels();
+
+    progress.stage("refine");
+    int[] labels = Refining.lead(share, spec.seed(), post, assigned);
+
+    progress.stage("score at hub");
+    byte[] table = LabelTable.encode(labels.length, name, labels, null, new EdgeList());
+    return new BankResult(table, courier.receive(spec.hub(), Outcome.TOPIC), audit);
+  }
+
+  /** Runs one attempt as any other rank. */
+  public synchronized void assist(Team attemptTeam, IntFunction<EdgeList> shards) {
+    team.renew(attemptTeam);
+    Share share = share(shards, null, null);
+    sparsifying.begin(share);
+    sparsifying.upload(share, null);
+    Refining.assist(share, spec.seed());
+  }
+
+  private Share share(
+      IntFunction<EdgeList> shards, @Nullable Long cut, Share.@Nullable Names names) {
+    return keptShare.get(
+        team,
+        cut,
+        () -> {
+          sparsifying.dropResistances();
+          return Share.build(team, shards, names);
+        });
+  }
+
+  /** Alignment is mostly waiting for other banks, so the resistances are estimated meanwhile. */
+  private Seating alignWhilePreparing(
+      Courier courier, Snapshot snapshot, Share share, byte[] secret) {
+    FutureTask<Seating> seating =
+        new FutureTask<>(() -> {
+          BitSet live = new BitSet();
+          Arrays.stream(share.numbering().account()).forEach(live::set);
+          Alignment alignment = Aligner.run(courier, spec, bank, snapshot, live, secret);
+          return Seating.of(share.numbering(), alignment, snapshot.accounts().size());
+        });
+    Thread.ofPlatform().daemon().name("align").start(seating);
+    try {
+      sparsifying.begin(share);
+      return seating.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      throw new IllegalStateException("alignment failed", e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Aborted("interrupted", e);
+    } finally {
+      seating.cancel(true);
+    }
+  }
+}

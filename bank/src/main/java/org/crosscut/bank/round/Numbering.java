@@ -1,0 +1,99 @@
+package org.crosscut.bank.round;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.crosscut.bank.align.HashOrder;
+import org.crosscut.graph.Partition;
+import org.crosscut.ledger.Accounts;
+
+/**
+ * The vertices of a bank's share: its own accounts block by block, then its ghosts bank by bank.
+ * Within those they stand in hash order, so the numbering, and all that is drawn from it, is the
+ * same whatever mirrors have added to the dictionary. Only rank 0 holds it.
+ *
+ * @param account each vertex's dictionary id
+ * @param blockStarts each block's first vertex, then the number of own vertices. Block 0 is the
+ *     rest: accounts in no neighbourhood worth naming. The others are in order of falling size.
+ * @param ghostStarts each bank's first ghost, then the number of vertices
+ */
+record Numbering(int[] account, int[] blockStarts, int[] ghostStarts) {
+  static final Numbering NONE = new Numbering(new int[0], new int[0], new int[0]);
+
+  /** Naming a smaller block costs more bits than it saves. */
+  private static final int SMALLEST_BLOCK = 16;
+
+  /** {@code degree} and {@code neighbourhood} are by dictionary id. */
+  static Numbering of(
+      Accounts accounts, int banks, int[] degree, int[] neighbourhood, IntUnaryOperator hash) {
+    Int2IntOpenHashMap blockOf = blocks(neighbourhood);
+    int blocks = blockOf.size() + 1;
+    int[] live = IntStream.range(0, degree.length).filter(id -> degree[id] > 0).toArray();
+    int[] sorted = HashOrder.sort(live, hash, accounts::name);
+    int[] group = new int[degree.length];
+    Arrays.parallelSetAll(
+        group,
+        id ->
+            neighbourhood[id] == Neighbourhoods.NONE
+                ? blocks + accounts.bank(id)
+                : blockOf.get(neighbourhood[id]));
+    int[] starts = new int[blocks + banks + 1];
+    for (int id : live) {
+      starts[group[id] + 1]++;
+    }
+    Arrays.parallelPrefix(starts, Integer::sum);
+    int[] next = starts.clone();
+    int[] account = new int[live.length];
+    for (int id : sorted) {
+      account[next[group[id]]++] = id;
+    }
+    return new Numbering(
+        account,
+        Arrays.copyOf(starts, blocks + 1),
+        Arrays.copyOfRange(starts, blocks, starts.length));
+  }
+
+  /** The block of each neighbourhood that is large enough; the map gives 0 for the others. */
+  private static Int2IntOpenHashMap blocks(int[] neighbourhood) {
+    Int2IntOpenHashMap sizes = new Int2IntOpenHashMap();
+    for (int label : neighbourhood) {
+      if (label != Neighbourhoods.NONE) {
+        sizes.addTo(label, 1);
+      }
+    }
+    Int2IntOpenHashMap blockOf = new Int2IntOpenHashMap();
+    sizes
+        .keySet()
+        .intStream()
+        .filter(label -> sizes.get(label) >= SMALLEST_BLOCK)
+        .mapToLong(label -> (long) -sizes.get(label) << Integer.SIZE | label)
+        .sorted()
+        .forEachOrdered(key -> blockOf.put((int) key, blockOf.size() + 1));
+    return blockOf;
+  }
+
+  /** The vertex of each of the dictionary's {@code size} ids, or -1. */
+  int[] vertexOfAccount(int size) {
+    int[] vertex = new int[size];
+    Arrays.fill(vertex, -1);
+    for (int v = 0; v < account.length; v++) {
+      vertex[account[v]] = v;
+    }
+    return vertex;
+  }
+
+  /** Ranges with about equal numbers of edges, since an own account has many and a ghost few. */
+  Partition balance(int[] degree, int ranks) {
+    long total = Arrays.stream(degree).asLongStream().sum() + account.length;
+    int[] starts = new int[ranks + 1];
+    long work = 0;
+    for (int rank = 1, v = 0; rank < ranks; starts[rank++] = v) {
+      while (work < total * rank / ranks) {
+        work += degree[account[v++]] + 1;
+      }
+    }
+    starts[ranks] = account.length;
+    return new Partition(starts);
+  }
+}

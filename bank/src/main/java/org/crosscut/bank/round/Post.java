@@ -1,0 +1,141 @@
+package org.crosscut.bank.round;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.crosscut.graph.Parallel;
+import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.stage.Tables;
+import org.crosscut.protocol.wire.Assignment;
+import org.crosscut.protocol.wire.ClusterSums;
+import org.crosscut.protocol.wire.GhostClasses;
+import org.crosscut.protocol.wire.GhostLabels;
+import org.crosscut.protocol.wire.LabelChanges;
+import org.crosscut.protocol.wire.Upload;
+import org.crosscut.protocol.wire.UploadHeader;
+import org.crosscut.spectral.sparsify.Sparsifier;
+
+/**
+ * Everything that leaves a bank after alignment, in the order sent. Rank 0 has one for each
+ * attempt. It speaks of seats, and never sees an account's name or a raw edge.
+ */
+record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating) {
+
+  /** What the peers answered: each ghost's class, by vertex, and each bank's cut. */
+  record Answers(int[] classes, List<Long> cuts) {}
+
+  /** The hub's clustering: its message, with labels and holds extended to all seats. */
+  record Labels(int limit, byte[] totals, int[] labels, int[] holds) {}
+
+  /** By vertex, how many peers pay it. */
+  int[] payingBanks() {
+    int[] count = new int[seating.seats()];
+    for (int[] rows : seating.paidRows()) {
+      for (int row : rows) {
+        count[row]++;
+      }
+    }
+    return seating.toVertices(count);
+  }
+
+  /** Tells each peer the classes of the accounts that it pays, and learns those of the ghosts. */
+  Answers swapClasses(int[] classOfVertex) {
+    int[] bySeat = new int[seating.seats()];
+    Arrays.fill(bySeat, Sparsifier.NO_CLASS);
+    seating.toSeatsInPlace(classOfVertex, bySeat);
+    sendToPeers(
+        GhostClasses.TOPIC,
+        peer -> new GhostClasses(cut, Tables.select(bySeat, seating.paidRows()[peer])).encode());
+    Long[] cuts = new Long[spec.hub()];
+    cuts[bank] = cut;
+    byte[][] arrived = receiveFromPeers(peer -> courier.receive(peer, GhostClasses.TOPIC));
+    forEachPeer(peer -> {
+      GhostClasses answer = GhostClasses.decode(arrived[peer], ghosts(peer));
+      System.arraycopy(answer.classes(), 0, bySeat, seating.ghostStarts()[peer], ghosts(peer));
+      cuts[peer] = answer.cut();
+    });
+    return new Answers(seating.toVertices(bySeat), List.of(cuts));
+  }
+
+  Upload.Sealed seal(
+      List<Long> cuts, Map<String, Double> errors, byte[] roster, List<byte[]> pages) {
+    List<UploadHeader.Peer> peers =
+        IntStream.range(0, spec.hub())
+            .mapToObj(peer ->
+                new UploadHeader.Peer(
+                    cuts.get(peer), ghosts(peer), seating.paidRows()[peer].length))
+            .toList();
+    return Upload.seal(
+        spec.round(), bank, new UploadHeader(seating.rows(), peers, errors), roster, pages);
+  }
+
+  void upload(Upload.Sealed upload) {
+    courier.send(spec.hub(), Upload.TOPIC, upload.index());
+    if (Upload.open(upload.index(), spec.round(), bank).needsGoAhead(spec)) {
+      courier.receive(spec.hub(), Upload.GO_AHEAD_TOPIC);
+    }
+    for (int number = 0; number < upload.parts().size(); number++) {
+      courier.send(spec.hub(), Upload.partTopic(number), upload.parts().get(number));
+    }
+  }
+
+  Labels receiveLabels() {
+    Assignment own =
+        Assignment.decode(courier.receive(spec.hub(), Assignment.TOPIC), seating.blockStarts());
+    int[] labels = Arrays.copyOf(own.labels(), seating.seats());
+    int[] starts = seating.ghostStarts();
+    byte[][] arrived =
+        receiveFromPeers(peer -> courier.receive(spec.hub(), GhostLabels.topic(peer)));
+    forEachPeer(peer ->
+        GhostLabels.decode(arrived[peer], own.limit(), labels, starts[peer], starts[peer + 1]));
+    return new Labels(own.limit(), own.totals(), labels, Arrays.copyOf(own.holds(), labels.length));
+  }
+
+  /** Tells the peers and the hub which accounts moved. Both arrays are by seat. */
+  void sendChanges(int[] before, int[] after) {
+    sendToPeers(
+        LabelChanges.TOPIC,
+        peer -> {
+          int[] rows = seating.paidRows()[peer];
+          return LabelChanges.encode(
+              Tables.select(before, rows), Tables.select(after, rows), spec.k());
+        });
+    byte[] own = LabelChanges.encode(before, Arrays.copyOf(after, seating.rows()), spec.k());
+    courier.send(spec.hub(), LabelChanges.TOPIC, own);
+  }
+
+  /** Brings the ghosts' labels, which are by seat, up to date. */
+  void receiveChangesInPlace(int[] labels) {
+    int[] starts = seating.ghostStarts();
+    byte[][] arrived = receiveFromPeers(peer -> courier.receive(peer, LabelChanges.TOPIC));
+    forEachPeer(peer ->
+        LabelChanges.applyInPlace(arrived[peer], spec.k(), labels, starts[peer], starts[peer + 1]));
+  }
+
+  void sendSums(ClusterSums sums, int limit) {
+    courier.send(spec.hub(), ClusterSums.TOPIC, sums.encode(limit));
+  }
+
+  private int ghosts(int peer) {
+    return seating.ghostStarts()[peer + 1] - seating.ghostStarts()[peer];
+  }
+
+  private void sendToPeers(String topic, IntFunction<byte[]> message) {
+    forEachPeer(peer -> courier.send(peer, topic, message.apply(peer)));
+  }
+
+  /** Waits on this thread, so that the pool's threads only ever compute. */
+  private byte[][] receiveFromPeers(IntFunction<byte[]> receive) {
+    byte[][] arrived = new byte[spec.hub()][];
+    Arrays.setAll(arrived, peer -> peer == bank ? new byte[0] : receive.apply(peer));
+    return arrived;
+  }
+
+  private void forEachPeer(IntConsumer action) {
+    Parallel.forEach(spec.hub() - 1, i -> action.accept(i < bank ? i : i + 1));
+  }
+}

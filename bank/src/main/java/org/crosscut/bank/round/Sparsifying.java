@@ -1,0 +1,137 @@
+package org.crosscut.bank.round;
+
+import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
+import java.util.List;
+import java.util.Map;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Hashing;
+import org.crosscut.graph.Team;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.stage.Kept;
+import org.crosscut.protocol.stage.Tables;
+import org.crosscut.protocol.wire.Upload;
+import org.crosscut.protocol.wire.UploadHeader;
+import org.crosscut.spectral.sparsify.Prepared;
+import org.crosscut.spectral.sparsify.Sample;
+import org.crosscut.spectral.sparsify.Sparsifier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * From a share to its upload: resistances, classes, the sample and its coding. All collective.
+ *
+ * <p>Rank 0 keeps the classes and the sealed upload. While it lives, a later attempt sends the very
+ * same bytes, even from another team, so the peers and the hub can keep their own work too.
+ */
+final class Sparsifying {
+  private static final int[] NOTHING = new int[0];
+  private static final Upload.Sealed NO_UPLOAD = new Upload.Sealed(new byte[0], List.of());
+
+  private final RoundSpec spec;
+  private final long seed;
+  private final Kept<Prepared> keptPrepared = new Kept<>();
+  private final Kept<int[]> keptClasses = new Kept<>();
+  private final Kept<Upload.Sealed> keptUpload = new Kept<>();
+
+  Sparsifying(RoundSpec spec, int bank) {
+    this.spec = spec;
+    this.seed = Hashing.mix(spec.seed(), bank);
+  }
+
+  /** Does the work that needs no peer, unless an earlier attempt has made it needless. */
+  void begin(Share share) {
+    if (!keptUpload.isHeldAtRankZero(share.graph().team())) {
+      prepared(share);
+    }
+  }
+
+  /** Frees the resistances, which refer to the share and are the bulk of this stage's memory. */
+  void dropResistances() {
+    keptPrepared.drop();
+  }
+
+  /** {@code post} is null except at rank 0. */
+  void upload(Share share, @Nullable Post post) {
+    Team team = share.graph().team();
+    int[] payingBanks = post == null ? NOTHING : post.payingBanks();
+    int[] classes =
+        keptClasses.getAtRankZero(
+            team,
+            post == null ? null : List.of(post.cut(), IntBuffer.wrap(payingBanks)),
+            NOTHING,
+            () -> classes(share, payingBanks));
+    if (post == null) {
+      keptUpload.getAtRankZero(
+          team,
+          null,
+          NO_UPLOAD,
+          () -> {
+            pages(share, sample(share, NOTHING), null);
+            return NO_UPLOAD;
+          });
+    } else {
+      post.upload(sealed(share, post, classes));
+    }
+    dropResistances();
+  }
+
+  private Upload.Sealed sealed(Share share, Post post, int[] classes) {
+    Seating seating = post.seating();
+    Post.Answers answers = post.swapClasses(classes);
+    byte[] roster = seating.roster().encode();
+    List<Object> inputs =
+        List.of(
+            answers.cuts(),
+            IntBuffer.wrap(answers.classes()),
+            IntBuffer.wrap(seating.seatOfVertex()),
+            ByteBuffer.wrap(roster));
+    return keptUpload.getAtRankZero(
+        share.graph().team(),
+        inputs,
+        NO_UPLOAD,
+        () -> {
+          Sample sample = sample(share, answers.classes());
+          Map<String, Double> errors =
+              Map.of(
+                  UploadHeader.MEASURED,
+                  sample.error(),
+                  "bounded_pairs",
+                  (double) sample.boundedEdges(),
+                  "repairs",
+                  (double) sample.repairs());
+          return post.seal(answers.cuts(), errors, roster, pages(share, sample, seating));
+        });
+  }
+
+  private Prepared prepared(Share share) {
+    return keptPrepared.get(
+        share.graph().team(),
+        null,
+        () -> Sparsifier.prepare(share.graph(), share.ghostStarts(), spec.epsilon(), seed));
+  }
+
+  private int[] classes(Share share, int[] payingBanks) {
+    byte[] classes = prepared(share).classes(Tables.toOwnedBytes(share.graph(), payingBanks));
+    return Collectives.gather(share.graph().team(), Tables.widen(classes));
+  }
+
+  private Sample sample(Share share, int[] classes) {
+    return prepared(share).sample(Tables.toOwnedBytes(share.graph(), classes));
+  }
+
+  private static List<byte[]> pages(Share share, Sample sample, @Nullable Seating seating) {
+    Graph graph = share.graph();
+    Team team = graph.team();
+    int[] seat =
+        Collectives.scatter(
+            team, graph.partition(), seating == null ? NOTHING : seating.seatOfVertex());
+    Tables.lookUpInPlace(team, graph.partition(), seat, List.of(sample.kept()), EdgeList::from);
+    Tables.lookUpInPlace(team, graph.partition(), seat, List.of(sample.kept()), EdgeList::to);
+    int[] blockStarts =
+        Collectives.broadcast(team, seating == null ? NOTHING : seating.blockStarts());
+    int seats = (int) Collectives.max(team, seating == null ? 0L : seating.seats());
+    return Pages.encode(team, sample.kept(), blockStarts, seats);
+  }
+}

@@ -1,0 +1,16 @@
+/**
+ * A bank's side of a round, with no socket or disk. {@link org.crosscut.bank.round.BankRound} runs
+ * the stages:
+ *
+ * <ol>
+ *   <li>{@code Share} builds the graph of owned pairs over the team, in a {@code Numbering} that
+ *       keeps {@code Neighbourhoods} together.
+ *   <li>{@code Seating} joins that numbering to the one agreed with the peers.
+ *   <li>{@code Sparsifying} samples the share, and {@code Pages} codes the sample.
+ *   <li>{@code Refining} improves the hub's labels on raw edges, and sums each cluster.
+ * </ol>
+ *
+ * <p>After alignment, all that leaves the bank goes through {@code Post}. {@link
+ * org.crosscut.bank.round.AuditPseudonyms} keeps what an audit needs.
+ */
+package org.crosscut.bank.round;

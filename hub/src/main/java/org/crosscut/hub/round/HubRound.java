@@ -1,0 +1,150 @@
+package org.crosscut.hub.round;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Progress;
+import org.crosscut.graph.Team;
+import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.outcome.ClusterTable;
+import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.protocol.stage.Kept;
+import org.crosscut.protocol.stage.LastingTeam;
+import org.crosscut.protocol.stage.Relay;
+import org.crosscut.protocol.wire.ClusterSums;
+import org.crosscut.protocol.wire.Parcels;
+import org.crosscut.protocol.wire.Upload;
+import org.crosscut.spectral.Solution;
+import org.crosscut.spectral.Solver;
+import org.crosscut.spectral.refine.ClusterTotals;
+import org.crosscut.spectral.refine.Holds;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One hub node's part in one round: merge, solve, send labels down, check, and send the outcome.
+ *
+ * <p>All ranks run the same steps, and only rank 0 has a courier. A new attempt waits here until
+ * the last one has left, and reuses the merged graph and its solution if the uploads and the team
+ * are the same. A {@code Refusal} is thrown on every rank.
+ */
+public final class HubRound {
+  private final RoundSpec spec;
+  private final LastingTeam team = new LastingTeam();
+  private final Kept<Merged> keptMerged = new Kept<>();
+  private final Kept<Solution> keptSolution = new Kept<>();
+
+  public HubRound(RoundSpec spec) {
+    this.spec = spec;
+  }
+
+  /** Runs one attempt as rank 0. */
+  public synchronized HubResult lead(
+      Team attemptTeam, Courier courier, @Nullable Outcome previous, Progress progress) {
+    return Objects.requireNonNull(run(attemptTeam, new Parcels(courier), progress));
+  }
+
+  /** Runs one attempt as any other rank. */
+  public synchronized void assist(Team attemptTeam) {
+    run(attemptTeam, null, Progress.NONE);
+  }
+
+  private @Nullable HubResult run(Team attemptTeam, @Nullable Courier courier, Progress progress) {
+    team.renew(attemptTeam);
+    progress.stage("sparsify");
+    Layout layout = admit(courier);
+    List<Upload.Stamp> stamps = layout.uploads().stream().map(Upload::stamp).toList();
+
+    progress.stage("merge");
+    Merged merged = keptMerged.get(team, stamps, () -> merge(courier, layout));
+    Graph graph = merged.graph();
+    int[] accounts = new int[graph.owned()];
+    Arrays.fill(accounts, 1);
+    int k = spec.k();
+    Solution solution =
+        keptSolution.get(
+            team,
+            stamps,
+            () -> Solver.solve(graph, accounts, k, spec.method(), spec.seed(), progress));
+    int limit = k + solution.islands();
+
+    progress.stage("labels");
+    LabelPost post = new LabelPost(merged, solution.label());
+    post.send(
+        courier,
+        limit,
+        ClusterTotals.measure(graph, accounts, solution.label(), k).encode(),
+        Holds.measure(graph, solution.label(), k, merged.boundary()));
+
+    progress.stage("refine at banks");
+    int[] label = post.receiveChanges(courier, k);
+    ClusterTotals kept = ClusterTotals.measure(graph, accounts, label, k);
+
+    progress.stage("score");
+    ClusterTable table = courier == null ? null : receiveSums(courier, limit);
+    Relay.checkAtRankZero(
+        team,
+        () -> Promises.checkClusters(spec, layout.vertices(), Objects.requireNonNull(table), kept));
+    return courier == null || table == null
+        ? null
+        : conclude(courier, merged, new Outcome(k, table));
+  }
+
+  /** Reads the uploads' indexes, and refuses a round that they already show cannot succeed. */
+  private Layout admit(@Nullable Courier courier) {
+    List<byte[]> indexes = courier == null ? List.of() : fromEachBank(courier, Upload.TOPIC);
+    Layout layout = Layout.of(spec.round(), Relay.broadcast(team, indexes));
+    Promises.checkUploads(spec, layout);
+    long memoryBytes = Collectives.sum(team, Runtime.getRuntime().maxMemory());
+    Solver.checkFeasible(layout.vertices(), spec.k(), spec.method(), memoryBytes);
+    for (int bank = 0; courier != null && bank < layout.banks(); bank++) {
+      if (layout.upload(bank).needsGoAhead(spec)) {
+        courier.send(bank, Upload.GO_AHEAD_TOPIC, new byte[0]);
+      }
+    }
+    return layout;
+  }
+
+  private Merged merge(@Nullable Courier courier, Layout layout) {
+    keptSolution.drop();
+    List<byte[]> audit = new ArrayList<>();
+    Merge.Source source =
+        (bank, number) -> {
+          byte[] part = Objects.requireNonNull(courier).receive(bank, Upload.partTopic(number));
+          if (spec.audit()) {
+            audit.add(part);
+          }
+          return part;
+        };
+    Merge merge = Merge.read(team, layout, source);
+    return new Merged(layout, merge.build(team), merge.rosters(), merge.boundary(), audit);
+  }
+
+  private ClusterTable receiveSums(Courier courier, int limit) {
+    List<byte[]> sums = fromEachBank(courier, ClusterSums.TOPIC);
+    return ClusterTable.of(
+        limit, sums.stream().map(sum -> ClusterSums.decode(sum, limit)).toList());
+  }
+
+  private HubResult conclude(Courier courier, Merged merged, Outcome outcome) {
+    byte[] encoded = outcome.encode();
+    Layout layout = merged.layout();
+    for (int bank = 0; bank < layout.banks(); bank++) {
+      courier.send(bank, Outcome.TOPIC, encoded);
+    }
+    return new HubResult(
+        encoded,
+        layout.vertices(),
+        layout.uploads().stream().mapToLong(upload -> upload.stamp().cut()).toArray(),
+        layout.uploads().stream().map(upload -> upload.header().errors()).toList(),
+        spec.audit() ? AuditGraph.encode(spec, layout.indexes(), merged.audit()) : null);
+  }
+
+  private List<byte[]> fromEachBank(Courier courier, String topic) {
+    return IntStream.range(0, spec.hub()).mapToObj(bank -> courier.receive(bank, topic)).toList();
+  }
+}

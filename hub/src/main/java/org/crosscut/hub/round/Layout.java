@@ -1,0 +1,127 @@
+package org.crosscut.hub.round;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.crosscut.graph.Partition;
+import org.crosscut.graph.Refusal;
+import org.crosscut.graph.codec.FormatException;
+import org.crosscut.protocol.wire.Upload;
+import org.crosscut.protocol.wire.UploadHeader.Peer;
+
+/**
+ * How the banks' uploads fit together. Every rank derives the same layout from their indexes.
+ *
+ * <p>A vertex's id is its row, counted on through the banks in order. A <em>ticket</em> numbers a
+ * ghost: all lists of ghosts stand end to end, by the payee's bank and then the payer's. Each bank
+ * has one rank as its <em>keeper</em>, which reads its roster and so can turn tickets into ids.
+ */
+final class Layout {
+  private static final int MOST_IDS = Integer.MAX_VALUE - 8;
+
+  private final List<byte[]> indexes;
+  private final List<Upload> uploads;
+  private final int[] firstVertex;
+  private final int[] firstTicket;
+
+  private Layout(long round, List<byte[]> indexes) {
+    int banks = indexes.size();
+    this.indexes = indexes;
+    this.uploads =
+        IntStream.range(0, banks)
+            .mapToObj(bank -> Upload.open(indexes.get(bank), round, bank))
+            .toList();
+    this.firstVertex =
+        starts("accounts", uploads.stream().mapToInt(upload -> upload.header().vertices()));
+    this.firstTicket =
+        starts(
+            "accounts paid from other banks",
+            IntStream.range(0, banks * banks).map(list -> peer(list / banks, list % banks).paid()));
+  }
+
+  /** Throws {@link FormatException} unless all uploads were made against the same cuts. */
+  static Layout of(long round, List<byte[]> indexes) {
+    Layout layout = new Layout(round, indexes);
+    for (int payer = 0; payer < layout.banks(); payer++) {
+      for (int payee = 0; payee < layout.banks(); payee++) {
+        layout.requireAgreement(payer, payee);
+      }
+    }
+    return layout;
+  }
+
+  private void requireAgreement(int payer, int payee) {
+    Peer seen = peer(payer, payee);
+    long cut = upload(payee).stamp().cut();
+    int paid = peer(payee, payer).paid();
+    if (seen.cut() != cut || seen.ghosts() != paid) {
+      throw new FormatException(
+          "bank %d built on %d ghosts of bank %d at cut %d, but that bank uploaded %d at cut %d"
+              .formatted(payer, seen.ghosts(), payee, seen.cut(), paid, cut));
+    }
+  }
+
+  private static int[] starts(String what, IntStream counts) {
+    long[] ends = counts.asLongStream().toArray();
+    Arrays.parallelPrefix(ends, Long::sum);
+    if (ends[ends.length - 1] > MOST_IDS) {
+      throw new Refusal(
+          "the graph has %d %s; the hub can number %d"
+              .formatted(ends[ends.length - 1], what, MOST_IDS));
+    }
+    return IntStream.rangeClosed(0, ends.length).map(i -> i == 0 ? 0 : (int) ends[i - 1]).toArray();
+  }
+
+  private Peer peer(int sender, int about) {
+    return upload(sender).header().peers().get(about);
+  }
+
+  int banks() {
+    return uploads.size();
+  }
+
+  Upload upload(int bank) {
+    return uploads.get(bank);
+  }
+
+  List<Upload> uploads() {
+    return uploads;
+  }
+
+  /** The uploads' indexes, as they arrived. */
+  List<byte[]> indexes() {
+    return indexes;
+  }
+
+  int vertices() {
+    return firstVertex[banks()];
+  }
+
+  int firstVertex(int bank) {
+    return firstVertex[bank];
+  }
+
+  int bankOf(int vertex) {
+    return new Partition(firstVertex).owner(vertex);
+  }
+
+  int firstTicket(int payee, int payer) {
+    return firstTicket[payee * banks() + payer];
+  }
+
+  /** Banks dealt to their keepers. Rank 0, which has the courier to serve, gets the fewest. */
+  Partition keepers(int ranks) {
+    return Partition.even(banks(), ranks);
+  }
+
+  /** Vertices dealt to their banks' keepers. */
+  Partition verticesByKeeper(int ranks) {
+    return new Partition(Arrays.stream(keepers(ranks).starts()).map(this::firstVertex).toArray());
+  }
+
+  /** Tickets dealt to the keepers of their payees' banks. */
+  Partition ticketsByKeeper(int ranks) {
+    return new Partition(
+        Arrays.stream(keepers(ranks).starts()).map(bank -> firstTicket(bank, 0)).toArray());
+  }
+}

@@ -1,0 +1,31 @@
+package org.crosscut.protocol.stage;
+
+import org.crosscut.graph.Team;
+
+/**
+ * Stands for the team of whichever attempt is running, so that a graph built in one attempt can
+ * work in the next. {@link Kept} checks that the ranks are still the ones that built it.
+ */
+public final class LastingTeam implements Team {
+  private Team current = Team.SOLO;
+
+  /** Called between attempts, when no thread is using the last team. */
+  public void renew(Team team) {
+    current = team;
+  }
+
+  @Override
+  public int rank() {
+    return current.rank();
+  }
+
+  @Override
+  public int size() {
+    return current.size();
+  }
+
+  @Override
+  public byte[][] exchange(byte[][] toEachRank) {
+    return current.exchange(toEachRank);
+  }
+}

@@ -1,0 +1,74 @@
+package org.crosscut.protocol.stage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Refusal;
+import org.crosscut.graph.Team;
+import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.graph.codec.ByteWriter;
+
+/** Moves lists of messages to and from rank 0. Its own are not copied. All are collective. */
+public final class Relay {
+  private Relay() {}
+
+  /** At rank 0, every rank's messages in rank order; elsewhere, none. */
+  public static List<byte[]> gather(Team team, List<byte[]> messages) {
+    List<byte[]> all = new ArrayList<>(team.rank() == 0 ? messages : List.of());
+    for (byte[] bundle :
+        Collectives.gather(team, bundle(team.rank() == 0 ? List.of() : messages))) {
+      all.addAll(unbundle(bundle));
+    }
+    return all;
+  }
+
+  /** Those of rank 0's messages, in order, for whose place {@code rankOf} names this rank. */
+  public static List<byte[]> scatter(Team team, List<byte[]> messages, IntUnaryOperator rankOf) {
+    List<List<byte[]>> byRank = new ArrayList<>();
+    for (int rank = 0; rank < team.size(); rank++) {
+      byRank.add(new ArrayList<>());
+    }
+    for (int place = 0; team.rank() == 0 && place < messages.size(); place++) {
+      byRank.get(rankOf.applyAsInt(place)).add(messages.get(place));
+    }
+    List<byte[]> own = byRank.set(0, List.of());
+    byte[][] received = team.exchange(byRank.stream().map(Relay::bundle).toArray(byte[][]::new));
+    return team.rank() == 0 ? own : unbundle(received[0]);
+  }
+
+  /** Rank 0's messages. */
+  public static List<byte[]> broadcast(Team team, List<byte[]> messages) {
+    return unbundle(Collectives.broadcast(team, bundle(messages)));
+  }
+
+  /** Runs a check on rank 0. If it throws a {@link Refusal}, every rank throws one like it. */
+  public static void checkAtRankZero(Team team, Runnable check) {
+    ByteWriter verdict = new ByteWriter();
+    try {
+      if (team.rank() == 0) {
+        check.run();
+      }
+    } catch (Refusal refusal) {
+      verdict.writeString(String.valueOf(refusal.getMessage()));
+    }
+    byte[] reason = Collectives.broadcast(team, verdict.toArray());
+    if (reason.length > 0) {
+      throw new Refusal(new ByteReader(reason).readString());
+    }
+  }
+
+  private static byte[] bundle(List<byte[]> messages) {
+    ByteWriter out = new ByteWriter();
+    messages.forEach(out::writeBytes);
+    return out.toArray();
+  }
+
+  private static List<byte[]> unbundle(byte[] bundle) {
+    List<byte[]> messages = new ArrayList<>();
+    for (ByteReader in = new ByteReader(bundle); in.remaining() > 0; ) {
+      messages.add(in.readBytes());
+    }
+    return messages;
+  }
+}

@@ -1,0 +1,115 @@
+package org.crosscut.protocol.stage;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Parallel;
+import org.crosscut.graph.Partition;
+import org.crosscut.graph.Remote;
+import org.crosscut.graph.Team;
+
+/** Tables of one number for each id, of which each rank holds a range. Collective unless stated. */
+public final class Tables {
+  private static final int GRAIN = 1 << 16;
+
+  private Tables() {}
+
+  /** Rank 0's table of all the graph's vertices, as this rank's values by slot. */
+  public static int[] toSlots(Graph graph, int[] table) {
+    int[] owned = Collectives.scatter(graph.team(), graph.partition(), table);
+    int[] bySlot = Arrays.copyOf(owned, graph.slots());
+    graph.refresh(bySlot);
+    return bySlot;
+  }
+
+  /** Rank 0's table of small numbers for all the graph's vertices, by owned vertex. */
+  public static byte[] toOwnedBytes(Graph graph, int[] table) {
+    int[] owned = Collectives.scatter(graph.team(), graph.partition(), table);
+    byte[] bytes = new byte[owned.length];
+    for (int v = 0; v < bytes.length; v++) {
+      bytes[v] = (byte) owned[v];
+    }
+    return bytes;
+  }
+
+  /** The bytes as numbers from 0 to 255. Not collective. */
+  public static int[] widen(byte[] bytes) {
+    int[] values = new int[bytes.length];
+    Arrays.setAll(values, i -> bytes[i] & 0xff);
+    return values;
+  }
+
+  /** At rank 0, the table of all the graph's vertices, from every rank's values by slot. */
+  public static int[] fromSlots(Graph graph, int[] bySlot) {
+    return Collectives.gather(graph.team(), Arrays.copyOf(bySlot, graph.owned()));
+  }
+
+  /** This rank's range under partition {@code to}, of a table now held under {@code from}. */
+  public static int[] move(Team team, Partition from, Partition to, int[] owned) {
+    int first = from.first(team.rank());
+    int count = from.count(team.rank());
+    int[][] slices = new int[team.size()][];
+    Arrays.setAll(
+        slices,
+        rank ->
+            Arrays.copyOfRange(
+                owned,
+                Math.clamp((long) to.first(rank) - first, 0, count),
+                Math.clamp((long) to.first(rank + 1) - first, 0, count)));
+    return join(Arrays.asList(Collectives.exchange(team, slices)));
+  }
+
+  /** Replaces one end of every edge with the table's entry for it. */
+  public static void lookUpInPlace(
+      Team team,
+      Partition partition,
+      int[] owned,
+      List<EdgeList> lists,
+      Function<EdgeList, int[]> end) {
+    if (team.size() == 1) {
+      Parallel.forEach(
+          lists.size(), i -> lookUpHere(owned, end.apply(lists.get(i)), lists.get(i).size()));
+      return;
+    }
+    int[] ids =
+        join(lists.stream().map(list -> Arrays.copyOf(end.apply(list), list.size())).toList());
+    int[] values = new Remote(team, partition, ids).fetch(owned);
+    int next = 0;
+    for (EdgeList list : lists) {
+      System.arraycopy(values, next, end.apply(list), 0, list.size());
+      next += list.size();
+    }
+  }
+
+  private static void lookUpHere(int[] table, int[] ids, int count) {
+    Parallel.forRange(
+        count,
+        GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
+            ids[i] = table[ids[i]];
+          }
+        });
+  }
+
+  /** The table's entries at the given places. Not collective. */
+  public static int[] select(int[] table, int[] places) {
+    int[] values = places.clone();
+    lookUpHere(table, values, values.length);
+    return values;
+  }
+
+  /** The arrays, end to end. Not collective. */
+  public static int[] join(List<int[]> parts) {
+    int[] joined = new int[Math.toIntExact(parts.stream().mapToLong(part -> part.length).sum())];
+    int next = 0;
+    for (int[] part : parts) {
+      System.arraycopy(part, 0, joined, next, part.length);
+      next += part.length;
+    }
+    return joined;
+  }
+}

@@ -1,0 +1,186 @@
+package org.crosscut.protocol.wire;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.crosscut.graph.Parallel;
+import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.graph.codec.Envelope;
+import org.crosscut.graph.codec.FormatException;
+import org.crosscut.protocol.RoundSpec;
+
+/**
+ * The index of one bank's sparsifier, and the only way to open its parts. Part 0 is the {@link
+ * Roster} and part i + 1 is {@link EdgePage} i.
+ *
+ * <pre>
+ * Index    = Envelope("upload", 1, Stamp contents:bytes)
+ * contents = {@link UploadHeader Header} (length:varint sha256:bytes)*       one pair a part
+ * Part     = Envelope("upload-part", 1, Stamp number:varint body:bytes)
+ * Stamp    = round:varint bank:varint cut:varint hash:bytes      hash = SHA-256 of contents
+ * </pre>
+ *
+ * <p>The hash covers every part's body, and every part repeats it. So a part from another round,
+ * bank, cut or attempt, or in another place, fails on read.
+ */
+public final class Upload {
+  /** The topic of the index. */
+  public static final String TOPIC = "upload";
+
+  /** The hub's answer to an upload that {@link #needsGoAhead}. */
+  public static final String GO_AHEAD_TOPIC = "go-ahead";
+
+  private static final String PART = "upload-part";
+
+  private final Stamp stamp;
+  private final UploadHeader header;
+  private final int[] lengths;
+  private final byte[][] hashes;
+
+  /** Whose graph this is, and of which moment. */
+  public record Stamp(long round, int bank, long cut, String hash) {
+    private ByteWriter write() {
+      ByteWriter out = new ByteWriter().writeVarLong(round).writeVarInt(bank).writeVarLong(cut);
+      return out.writeBytes(HexFormat.of().parseHex(hash));
+    }
+
+    private static Stamp read(ByteReader in) {
+      return new Stamp(in.readVarLong(), in.readVarInt(), in.readVarLong(), hex(in.readBytes()));
+    }
+  }
+
+  /** An upload as it crosses the link. */
+  public record Sealed(byte[] index, List<byte[]> parts) {}
+
+  private Upload(Stamp stamp, byte[] contents) {
+    ByteReader in = new ByteReader(contents);
+    this.stamp = stamp;
+    this.header = UploadHeader.read(in);
+    this.lengths = new int[1 + EdgePage.count(header.vertices())];
+    this.hashes = new byte[lengths.length][];
+    for (int number = 0; number < lengths.length; number++) {
+      lengths[number] = in.readVarInt();
+      hashes[number] = in.readBytes();
+    }
+    in.expectEnd();
+  }
+
+  public static Sealed seal(
+      long round, int bank, UploadHeader header, byte[] roster, List<byte[]> pages) {
+    List<byte[]> bodies = new ArrayList<>(List.of(roster));
+    bodies.addAll(pages);
+    List<byte[]> hashes = Parallel.map(bodies.size(), number -> sha256(bodies.get(number)));
+    ByteWriter out = new ByteWriter();
+    header.write(out);
+    for (int number = 0; number < bodies.size(); number++) {
+      out.writeVarInt(bodies.get(number).length).writeBytes(hashes.get(number));
+    }
+    byte[] contents = out.toArray();
+    Stamp stamp = new Stamp(round, bank, header.peers().get(bank).cut(), hex(sha256(contents)));
+    return new Sealed(
+        Envelope.seal(TOPIC, 1, stamp.write().writeBytes(contents).toArray()),
+        Parallel.map(bodies.size(), number -> sealPart(stamp, number, bodies.get(number))));
+  }
+
+  private static byte[] sealPart(Stamp stamp, int number, byte[] body) {
+    return Envelope.seal(PART, 1, stamp.write().writeVarInt(number).writeBytes(body).toArray());
+  }
+
+  /** Reads an index, which must be this bank's for this round. */
+  public static Upload open(byte[] index, long round, int bank) {
+    ByteReader in = Envelope.read(TOPIC, 1, index);
+    Stamp stamp = Stamp.read(in);
+    byte[] contents = in.readBytes();
+    in.expectEnd();
+    requireStamp(new Stamp(round, bank, stamp.cut, hex(sha256(contents))), stamp);
+    Upload upload = new Upload(stamp, contents);
+    requireStamp(new Stamp(round, bank, upload.header.peers().get(bank).cut(), stamp.hash), stamp);
+    return upload;
+  }
+
+  public static String partTopic(int number) {
+    return TOPIC + "/" + number;
+  }
+
+  public Stamp stamp() {
+    return stamp;
+  }
+
+  public UploadHeader header() {
+    return header;
+  }
+
+  public int parts() {
+    return lengths.length;
+  }
+
+  public int partBytes(int number) {
+    return lengths[number];
+  }
+
+  public long bytes() {
+    return Arrays.stream(lengths).asLongStream().sum();
+  }
+
+  /**
+   * Whether the parts must wait for the hub, which alone knows the round's bound on traffic.
+   * Uploads within their own vertices' share of it cannot pass it together, so they go at once.
+   */
+  public boolean needsGoAhead(RoundSpec spec) {
+    long share = spec.boundBytes(header.vertices()) - spec.boundBytes(0);
+    return bytes() > share + RoundSpec.OVERHEAD_BYTES_A_BANK / 2;
+  }
+
+  /** Reads part 0. */
+  public Roster roster(byte[] part) {
+    Roster roster = Roster.decode(body(0, part));
+    int[] paid = Arrays.stream(roster.paidBy()).mapToInt(list -> list.length).toArray();
+    if (roster.vertices() != header.vertices()
+        || !Arrays.equals(
+            paid, header.peers().stream().mapToInt(UploadHeader.Peer::paid).toArray())) {
+      throw new FormatException("the roster of " + stamp + " disagrees with its header");
+    }
+    return roster;
+  }
+
+  /** Reads a part other than 0. */
+  public EdgePage page(int number, byte[] part) {
+    int targets = header.ghostStarts()[header.peers().size()];
+    return EdgePage.decode(body(number, part), number - 1, header.vertices(), targets);
+  }
+
+  private byte[] body(int number, byte[] part) {
+    ByteReader in = Envelope.read(PART, 1, part);
+    requireStamp(stamp, Stamp.read(in));
+    int found = in.readVarInt();
+    byte[] body = in.readBytes();
+    if (found != number || !Arrays.equals(sha256(body), hashes[number])) {
+      throw new FormatException(
+          "expected part %d of %s, found part %d with another hash"
+              .formatted(number, stamp, found));
+    }
+    return body;
+  }
+
+  private static void requireStamp(Stamp expected, Stamp found) {
+    if (!found.equals(expected)) {
+      throw new FormatException("expected an upload with " + expected + ", found " + found);
+    }
+  }
+
+  private static String hex(byte[] bytes) {
+    return HexFormat.of().formatHex(bytes);
+  }
+
+  private static byte[] sha256(byte[] bytes) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(bytes);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,20 @@
+/**
+ * The messages of a round, in the order sent. {@code docs/round.md} says who sends each.
+ *
+ * <ul>
+ *   <li>{@link org.crosscut.protocol.wire.GhostClasses}: bank to bank.
+ *   <li>{@link org.crosscut.protocol.wire.Upload}, with its {@link
+ *       org.crosscut.protocol.wire.UploadHeader}, {@link org.crosscut.protocol.wire.Roster} and
+ *       {@link org.crosscut.protocol.wire.EdgePage}s: bank to hub.
+ *   <li>{@link org.crosscut.protocol.wire.Assignment} and {@link
+ *       org.crosscut.protocol.wire.GhostLabels}: hub to bank.
+ *   <li>{@link org.crosscut.protocol.wire.LabelChanges}: bank to bank and to hub.
+ *   <li>{@link org.crosscut.protocol.wire.ClusterSums}: bank to hub.
+ * </ul>
+ *
+ * <p>All are numbers coded by {@link org.crosscut.protocol.wire.SymbolWriter}. In their grammars,
+ * {@code Symbols(...)} encloses such numbers, a {@code set} is a count and ascending gaps, and an
+ * {@code amount} is a step of a {@link org.crosscut.protocol.wire.LogScale}. {@link
+ * org.crosscut.protocol.wire.Parcels} cuts long messages into pieces.
+ */
+package org.crosscut.protocol.wire;
