@@ -48,7 +48,7 @@ final class Pages {
       int first = coders.first(rank);
       int pages = coders.count(rank);
       messages[rank] = new long[pages + 1 + Arrays.stream(next, first, first + pages).sum()];
-      messages[rank][0] = pages + 1;
+      messages[rank][0] = pages + 1L;
       for (int i = 0; i < pages; i++) {
         messages[rank][i + 1] = messages[rank][i] + next[first + i];
         next[first + i] = (int) messages[rank][i];
