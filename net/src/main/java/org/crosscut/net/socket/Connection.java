@@ -88,11 +88,13 @@ public final class Connection implements AutoCloseable {
     if (head.length > MAX_HEAD_BYTES) {
       throw new ProtocolException("a frame's head has " + head.length + " bytes");
     }
+    socket.cork();
     out.writeShort(head.length);
     out.writeInt(length);
     out.write(head);
     out.write(body, offset, length);
     out.flush();
+    socket.uncork();
   }
 
   /** Waits for the next frame, and refuses one with a longer body before allocating it. */

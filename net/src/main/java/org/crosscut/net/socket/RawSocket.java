@@ -1,6 +1,7 @@
 package org.crosscut.net.socket;
 
 import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.FilterInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -19,8 +20,8 @@ public final class RawSocket extends Socket {
   /** Short, so that a fresh try follows soon after a partition heals. */
   public static final int CONNECT_TIMEOUT_MILLIS = 2_500;
 
-  /** TLS reads a record's header and body apart; a buffer makes that one system call. */
-  private static final int READ_BUFFER_BYTES = 32 << 10;
+  /** TLS would otherwise make a system call for each 16 KB record, and two to read one. */
+  private static final int BUFFER_BYTES = 64 << 10;
 
   private static final int KEEPALIVE_SECONDS = 3;
   private static final int KEEPALIVE_PROBES = 5;
@@ -28,6 +29,8 @@ public final class RawSocket extends Socket {
   private final Tally sent = new Tally();
   private final Tally received = new Tally();
   private @Nullable InputStream input;
+  private @Nullable OutputStream output;
+  private volatile boolean corked;
 
   /** An unconnected socket. */
   public RawSocket() {
@@ -80,25 +83,41 @@ public final class RawSocket extends Socket {
               return count;
             }
           };
-      input = new BufferedInputStream(counted, READ_BUFFER_BYTES);
+      input = new BufferedInputStream(counted, BUFFER_BYTES);
     }
     return input;
   }
 
   @Override
-  public OutputStream getOutputStream() throws IOException {
-    return new FilterOutputStream(super.getOutputStream()) {
-      @Override
-      public void write(int value) throws IOException {
-        write(new byte[] {(byte) value});
-      }
+  public synchronized OutputStream getOutputStream() throws IOException {
+    if (output == null) {
+      OutputStream counted =
+          new FilterOutputStream(super.getOutputStream()) {
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+              out.write(bytes, offset, length);
+              sent.add(length);
+            }
+          };
+      output =
+          new BufferedOutputStream(counted, BUFFER_BYTES) {
+            @Override
+            public void flush() throws IOException {
+              if (!corked) super.flush();
+            }
+          };
+    }
+    return output;
+  }
 
-      @Override
-      public void write(byte[] bytes, int offset, int length) throws IOException {
-        out.write(bytes, offset, length);
-        sent.add(length);
-      }
-    };
+  /** While corked, flushes are ignored: TLS flushes after every record of a large frame. */
+  void cork() {
+    corked = true;
+  }
+
+  void uncork() throws IOException {
+    corked = false;
+    getOutputStream().flush();
   }
 
   /** Closes at once, which wakes any thread that is blocked on this socket. */
