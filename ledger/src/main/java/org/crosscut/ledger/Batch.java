@@ -4,7 +4,6 @@ import java.math.BigDecimal;
 import java.util.List;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
-import org.crosscut.ledger.store.Decimal;
 
 /**
  * A checked batch, with all the work done that does not need the ledger's state. The {@link Entry}
@@ -22,11 +21,6 @@ import org.crosscut.ledger.store.Decimal;
 record Batch(byte[] keyDigest, long bodyDigest, List<PeerTotals> totals, byte[] rows) {
   static final int KEY_DIGEST_BYTES = 12;
 
-  /** Receives each row. An account is the range of {@link #rows} that holds its bank and name. */
-  interface RowVisitor {
-    void visit(int payerFrom, int payerTo, int payeeFrom, int payeeTo, Decimal amount);
-  }
-
   static Batch read(ByteReader in) {
     return new Batch(
         in.readRaw(KEY_DIGEST_BYTES), in.readLong(), PeerTotals.read(in), in.readBytes());
@@ -41,20 +35,6 @@ record Batch(byte[] keyDigest, long bodyDigest, List<PeerTotals> totals, byte[] 
 
   static void writeAccount(ByteWriter rows, int bank, byte[] name, int nameLength) {
     rows.writeByte(nameLength + 1).writeByte(bank).writeRaw(name, 0, nameLength);
-  }
-
-  void forEachRow(RowVisitor visitor) {
-    ByteReader in = new ByteReader(rows);
-    Decimal amount = new Decimal();
-    while (in.remaining() > 0) {
-      int payerFrom = in.position() + 1;
-      in.skip(in.readByte());
-      int payerTo = in.position();
-      in.skip(in.readByte());
-      int payeeTo = in.position();
-      amount.read(in);
-      visitor.visit(payerFrom, payerTo, payerTo + 1, payeeTo, amount);
-    }
   }
 
   int ownedRows() {

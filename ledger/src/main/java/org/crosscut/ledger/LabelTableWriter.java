@@ -24,7 +24,7 @@ final class LabelTableWriter {
   /** A look-up copies, checks and scans one bucket. */
   private static final int ACCOUNTS_PER_BUCKET = 32;
 
-  private static final int GRAIN = 1 << 13;
+  private static final int GRAIN = 1 << 15;
 
   private final int count;
   private final IntFunction<byte[]> name;

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * One bank's transfers, as a deterministic state machine over its log.
  *
  * <p>The log's apply thread makes every call that changes it, in log order. Any thread may call
- * {@link #snapshot}, {@link #heldRounds} and {@link #totals}. A new ledger is empty: after a
- * restart, the log restores the last checkpoint and applies the entries after it.
+ * {@link #snapshot}, {@link #heldRounds}, {@link #compact} and {@link #totals}. A new ledger is
+ * empty: after a restart, the log restores the last checkpoint and applies the entries after it.
  */
 public final class Ledger implements AutoCloseable {
   private static final int MEMTABLE_ROWS = 1 << 18;
@@ -37,7 +37,7 @@ public final class Ledger implements AutoCloseable {
   }
 
   /** Applies an entry that an {@link Intake} appended, and returns the reply that it awaits. */
-  public byte[] apply(long position, byte[] entry) {
+  public synchronized byte[] apply(long position, byte[] entry) {
     Entry decoded = Entry.decode(entry);
     ByteWriter reply = new ByteWriter();
     try {
@@ -58,7 +58,7 @@ public final class Ledger implements AutoCloseable {
    * @param windowDays the age at which published transfers leave the graph and the disk; 0 for
    *     never
    */
-  public void cut(long round, long position, long timeMillis, int windowDays) {
+  public synchronized void cut(long round, long position, long timeMillis, int windowDays) {
     if (windowDays < 0) {
       throw new IllegalArgumentException("windowDays must be >= 0, got " + windowDays);
     }
@@ -79,12 +79,12 @@ public final class Ledger implements AutoCloseable {
     return state.heldRounds();
   }
 
-  public void release(long round) {
+  public synchronized void release(long round) {
     state.release(round);
   }
 
   /** The transfers up to this round's cut may now expire. Valid before or after its release. */
-  public void published(long round) {
+  public synchronized void published(long round) {
     state.published(round);
   }
 
@@ -94,7 +94,7 @@ public final class Ledger implements AutoCloseable {
   }
 
   /** Links or writes immutable files into the folder. Making them durable is the caller's job. */
-  public void checkpoint(Path folder) {
+  public synchronized void checkpoint(Path folder) {
     try {
       state.checkpoint(folder);
     } catch (IOException e) {
@@ -103,7 +103,7 @@ public final class Ledger implements AutoCloseable {
   }
 
   /** Replaces all state by a checkpoint's, checking every byte of it; null means empty. */
-  public void restore(@Nullable Path folder) {
+  public synchronized void restore(@Nullable Path folder) {
     state.close();
     LedgerState restored = emptyState();
     try {
@@ -120,13 +120,17 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
-  /** Waits for background saving and merging to finish. */
-  public void settle() {
-    state.settle();
+  /**
+   * Starts folding the newest rows into the rest, and says whether all folding is done. An idle log
+   * should poll this before it checkpoints: a checkpoint taken sooner would keep a merge's inputs
+   * on disk beside its output.
+   */
+  public synchronized boolean compact() {
+    return state.compact();
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     state.close();
   }
 

@@ -36,6 +36,7 @@ final class LedgerState implements AutoCloseable {
   private final Window window = new Window();
   private final KeyTable keys;
   private final PairStore pairs;
+  private final RowLoader loader;
   private final Map<Long, Cut> cuts = new ConcurrentSkipListMap<>();
   private volatile List<PeerTotals> totals;
 
@@ -44,6 +45,7 @@ final class LedgerState implements AutoCloseable {
     this.scratch = scratch;
     keys = new KeyTable(scratch);
     pairs = new PairStore(scratch, memtableRows);
+    loader = new RowLoader(members.self(), accounts, pairs);
     totals = IntStream.range(0, members.names().size()).mapToObj(PeerTotals::zero).toList();
   }
 
@@ -56,7 +58,7 @@ final class LedgerState implements AutoCloseable {
     if (window.add(position, timeMillis, batch.ownedRows(), batch.ownedAmount())) {
       pairs.startEpoch(position);
     }
-    addPairs(batch);
+    loader.load(batch.rows());
     List<PeerTotals> sums = new ArrayList<>(totals);
     batch.totals().forEach(more -> sums.set(more.bank(), sums.get(more.bank()).plus(more)));
     totals = List.copyOf(sums);
@@ -64,19 +66,6 @@ final class LedgerState implements AutoCloseable {
     Verdict verdict = new Verdict(batch.bodyDigest(), receipt);
     keys.add(batch.keyDigest(), verdict.replayed(), timeMillis);
     return verdict;
-  }
-
-  private void addPairs(Batch batch) {
-    byte[] rows = batch.rows();
-    batch.forEachRow((payerFrom, payerTo, payeeFrom, payeeTo, amount) -> {
-      int payerBank = rows[payerFrom];
-      if (payerBank == members.self()) {
-        int payer = accounts.intern(rows, payerFrom, payerTo);
-        Shards.addOwned(pairs, payer, accounts.intern(rows, payeeFrom, payeeTo), amount);
-      } else {
-        Shards.addMirror(pairs, payerBank, accounts.intern(rows, payeeFrom, payeeTo), amount);
-      }
-    });
   }
 
   void cut(long round, long position, long timeMillis, int windowDays) {
@@ -114,8 +103,8 @@ final class LedgerState implements AutoCloseable {
     return totals;
   }
 
-  void settle() {
-    pairs.settle();
+  boolean compact() {
+    return pairs.compact();
   }
 
   void checkpoint(Path folder) throws IOException {

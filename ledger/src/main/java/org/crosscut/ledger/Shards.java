@@ -30,6 +30,7 @@ public final class Shards {
   private static final String FORMAT = "crosscut.shard";
   private static final int VERSION = 1;
   private static final int COUNT = Snapshot.SHARDS;
+  private static final int MIRROR_SHARDS_PER_TASK = 64;
 
   private Shards() {}
 
@@ -53,7 +54,10 @@ public final class Shards {
   }
 
   static byte[] encode(PairStore pairs, long pin, int shard) {
-    List<byte[]> runs = pairs.runs(pin, Objects.checkIndex(shard, COUNT));
+    return encode(shard, pairs.runs(pin, Objects.checkIndex(shard, COUNT)));
+  }
+
+  static byte[] encode(int shard, List<byte[]> runs) {
     ByteWriter out = new ByteWriter(runs.stream().mapToInt(run -> run.length + 10).sum());
     out.writeVarInt(shard);
     runs.forEach(out::writeBytes);
@@ -71,23 +75,28 @@ public final class Shards {
   /** For each paying bank, the payees whose mirrors have a positive sum. */
   static List<BitSet> mirroredPayees(PairStore pairs, long pin, int banks) {
     List<BitSet> payees = Stream.generate(BitSet::new).limit(banks).toList();
-    Parallel.forEach(
+    Parallel.forRange(
         COUNT,
-        shard -> {
-          Sums sums = new Sums(pairs.runs(pin, COUNT + shard));
-          long[] keys = new long[sums.sizeBound()];
-          int found = 0;
-          while (sums.next()) {
-            if (sums.amount().signum() > 0) {
-              keys[found++] = sums.key();
-            }
+        MIRROR_SHARDS_PER_TASK,
+        (from, to) -> {
+          List<BitSet> found = Stream.generate(BitSet::new).limit(banks).toList();
+          for (int shard = from; shard < to; shard++) {
+            markPayees(new Sums(pairs.runs(pin, COUNT + shard)), shard, found);
           }
           synchronized (payees) {
-            for (int i = 0; i < found; i++) {
-              payees.get(Run.major(keys[i])).set(Run.minor(keys[i]) * COUNT + shard);
+            for (int bank = 0; bank < banks; bank++) {
+              payees.get(bank).or(found.get(bank));
             }
           }
         });
     return payees;
+  }
+
+  private static void markPayees(Sums mirrors, int shard, List<BitSet> payees) {
+    while (mirrors.next()) {
+      if (mirrors.amount().signum() > 0) {
+        payees.get(Run.major(mirrors.key())).set(Run.minor(mirrors.key()) * COUNT + shard);
+      }
+    }
   }
 }

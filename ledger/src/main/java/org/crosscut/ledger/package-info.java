@@ -8,6 +8,7 @@
  * <p><b>In the log's apply thread.</b> {@link org.crosscut.ledger.Ledger} is the deterministic
  * state machine. Its {@code LedgerState} is the accounts, the summed pairs, the {@code KeyTable}
  * that makes retries harmless, the {@link org.crosscut.ledger.PeerTotals} and the {@code Window}.
+ * {@code RowLoader} is its inner loop.
  *
  * <p><b>In a round.</b> A {@link org.crosscut.ledger.Snapshot} is the ledger at one cut: {@link
  * org.crosscut.ledger.Accounts}, and {@link org.crosscut.ledger.Shards} that any worker can turn

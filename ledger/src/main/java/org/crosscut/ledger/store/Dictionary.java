@@ -35,6 +35,10 @@ public final class Dictionary {
   private volatile Page[] pages = new Page[0];
   private int size;
 
+  /** Java has no prefetch, so loads stand in for it, and storing their sum keeps them alive. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetched;
+
   /** A record is known by its first {@code keyBytes} bytes, or by all if it has fewer. */
   public Dictionary(int keyBytes) {
     this.keyBytes = keyBytes;
@@ -49,8 +53,61 @@ public final class Dictionary {
 
   /** The number of the record with the same key, which is this record if there was none. */
   public int intern(byte[] source, int from, int to) {
+    return intern(ByteHash.of(seed, source, from, keyEnd(from, to)), source, from, to);
+  }
+
+  /**
+   * Interns records in order. Record i is the range of {@code source} from {@code ranges[2 * i]} to
+   * {@code ranges[2 * i + 1]}. A few hundred at a time are best.
+   *
+   * <p>A look-up is three cache misses, each waiting for the one before: slot, offset, bytes.
+   * Taking each step for all records before the next lets the processor overlap their misses.
+   */
+  public int[] internAll(byte[] source, int[] ranges, int count) {
+    long[] hashes = new long[count];
+    int[] ids = new int[count];
+    int[] starts = new int[count];
+    for (int i = 0; i < count; i++) {
+      hashes[i] =
+          ByteHash.of(seed, source, ranges[2 * i], keyEnd(ranges[2 * i], ranges[2 * i + 1]));
+    }
+    int touched = 0;
+    for (int i = 0; i < count; i++) {
+      long[] slots = stripes.get(stripeOf(hashes[i]));
+      touched += (int) slots[(int) hashes[i] & (slots.length - 1)];
+    }
+    for (int i = 0; i < count; i++) {
+      ids[i] = likelyId(hashes[i]);
+    }
+    if (size > 0) {
+      for (int i = 0; i < count; i++) {
+        starts[i] = pageOf(ids[i]).start(ids[i]);
+      }
+      for (int i = 0; i < count; i++) {
+        touched += pageOf(ids[i]).bytes()[starts[i]];
+      }
+    }
+    prefetched = touched;
+    for (int i = 0; i < count; i++) {
+      ids[i] = intern(hashes[i], source, ranges[2 * i], ranges[2 * i + 1]);
+    }
+    return ids;
+  }
+
+  /** The first record with this hash, or else record 0. */
+  private int likelyId(long hash) {
+    long[] slots = stripes.get(stripeOf(hash));
+    int mask = slots.length - 1;
+    for (int at = (int) hash & mask; slots[at] != 0; at = (at + 1) & mask) {
+      if ((int) (slots[at] >>> Integer.SIZE) == (int) hash) {
+        return (int) slots[at] - 1;
+      }
+    }
+    return 0;
+  }
+
+  private int intern(long hash, byte[] source, int from, int to) {
     int keyEnd = keyEnd(from, to);
-    long hash = ByteHash.of(seed, source, from, keyEnd);
     int id = find(hash, source, from, keyEnd, size);
     if (id >= 0) {
       return id;

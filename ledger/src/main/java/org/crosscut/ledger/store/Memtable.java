@@ -1,87 +1,100 @@
 package org.crosscut.ledger.store;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Recent rows in order of arrival. Adding one is three stores; all other work is left for later.
+ * Recent rows, unsorted, in one array for each partition. Adding a row is two stores, and each
+ * partition is later sorted by itself, inside the processor's nearest cache.
  */
 final class Memtable {
-  /** As a scale, it says that the units are an index into {@link #wideAmounts}. */
-  private static final int WIDE = Integer.MAX_VALUE;
-
   private static final long KEY_MASK = (1L << Run.KEY_BITS) - 1;
-  private static final long MINOR_MASK = Integer.MAX_VALUE;
 
-  private final LongArrayList keys = new LongArrayList();
-  private final LongArrayList units = new LongArrayList();
-  private final IntArrayList scales = new IntArrayList();
+  /** As a scale, it says that the units are an index into {@link #wideAmounts}. */
+  private static final int WIDE = Decimal.MAX_SCALE + 1;
+
+  /** Two longs a row: the scale above the key, then the units. */
+  private final long[][] rows = new long[PairStore.PARTITIONS][0];
+
+  private final int[] usedLongs = new int[PairStore.PARTITIONS];
   private final List<BigDecimal> wideAmounts = new ArrayList<>();
+  private int size;
 
   void add(int partition, long key, Decimal amount) {
-    keys.add((long) partition << Run.KEY_BITS | key);
-    if (amount.isWide()) {
-      units.add(wideAmounts.size());
-      scales.add(WIDE);
-      wideAmounts.add(amount.toBigDecimal());
-    } else {
-      units.add(amount.units());
-      scales.add(amount.scale());
+    int at = usedLongs[partition];
+    if (at == rows[partition].length) {
+      rows[partition] = Arrays.copyOf(rows[partition], 2 * at + 16);
     }
+    boolean wide = amount.isWide();
+    rows[partition][at] = (long) (wide ? WIDE : amount.scale()) << Run.KEY_BITS | key;
+    rows[partition][at + 1] = wide ? wideAmounts.size() : amount.units();
+    if (wide) {
+      wideAmounts.add(amount.toBigDecimal());
+    }
+    usedLongs[partition] = at + 2;
+    size++;
   }
 
   int size() {
-    return keys.size();
+    return size;
   }
 
-  /** One run for each partition. */
-  byte[][] toRuns() {
-    long[] order = sortedRows();
-    byte[][] runs = new byte[PairStore.PARTITIONS][];
+  /** Sorts and sums one partition. */
+  byte[] toRun(int partition) {
+    int used = usedLongs[partition];
+    long[] sorted = sort(Arrays.copyOf(rows[partition], used));
+    Run.Writer run = new Run.Writer(used / 2);
     Decimal amount = new Decimal();
-    int next = 0;
-    for (int partition = 0; partition < runs.length; partition++) {
-      Run.Writer run = new Run.Writer(order.length / runs.length);
-      for (; next < order.length && keyOf(order[next]) >>> Run.KEY_BITS == partition; next++) {
-        load(Run.minor(order[next]), amount);
-        run.add(keyOf(order[next]) & KEY_MASK, amount, amount.signum());
+    for (int at = 0; at < used; at += 2) {
+      int scale = (int) (sorted[at] >> Run.KEY_BITS);
+      if (scale == WIDE) {
+        amount.set(wideAmounts.get((int) sorted[at + 1]));
+      } else {
+        amount.set(sorted[at + 1], scale);
       }
-      runs[partition] = run.finish();
+      run.add(sorted[at] & KEY_MASK, amount, amount.signum());
     }
-    return runs;
+    return run.finish();
   }
 
-  /**
-   * Row numbers in the low halves, in order of key. A key and a row number do not fit one long, so
-   * rows are sorted by the key's upper half and then, within each tie, by its lower half.
-   */
-  private long[] sortedRows() {
-    long[] order = new long[size()];
-    Arrays.setAll(order, row -> keys.getLong(row) & ~MINOR_MASK | row);
-    Arrays.sort(order);
-    for (int from = 0, to = 0; from < order.length; from = to) {
-      int major = Run.major(order[from]);
-      for (; to < order.length && Run.major(order[to]) == major; to++) {
-        order[to] = Run.key(Run.minor(keyOf(order[to])), Run.minor(order[to]));
-      }
-      Arrays.sort(order, from, to);
+  /** Radix sort by key, lowest byte first, skipping bits that no key uses. */
+  private static long[] sort(long[] unsorted) {
+    long unsortedBits = 0;
+    for (int at = 0; at < unsorted.length; at += 2) {
+      unsortedBits |= unsorted[at] & KEY_MASK;
     }
-    return order;
+    long[] from = unsorted;
+    long[] to = new long[from.length];
+    while (unsortedBits != 0) {
+      int shift = Long.numberOfTrailingZeros(unsortedBits);
+      unsortedBits &= ~(0xffL << shift);
+      distribute(from, to, shift);
+      long[] spare = from;
+      from = to;
+      to = spare;
+    }
+    return from;
   }
 
-  private long keyOf(long ordered) {
-    return keys.getLong(Run.minor(ordered));
+  private static void distribute(long[] from, long[] to, int shift) {
+    int[] next = new int[257];
+    for (int at = 0; at < from.length; at += 2) {
+      next[digit(from[at], shift) + 1] += 2;
+    }
+    for (int digit = 1; digit < next.length; digit++) {
+      next[digit] += next[digit - 1];
+    }
+    for (int at = 0; at < from.length; at += 2) {
+      int digit = digit(from[at], shift);
+      to[next[digit]] = from[at];
+      to[next[digit] + 1] = from[at + 1];
+      next[digit] += 2;
+    }
   }
 
-  private void load(int row, Decimal into) {
-    if (scales.getInt(row) == WIDE) {
-      into.set(wideAmounts.get((int) units.getLong(row)));
-    } else {
-      into.set(units.getLong(row), scales.getInt(row));
-    }
+  private static int digit(long scaleAndKey, int shift) {
+    return (int) ((scaleAndKey & KEY_MASK) >>> shift) & 0xff;
   }
 }

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * be dropped whole. A <i>pin</i> holds the segments of one moment, which later merges leave alone.
  * How the sums are divided among segments depends on timing; what they add up to does not.
  *
- * <p>One thread writes, and any may call {@link #runs}. Its part of a checkpoint:
+ * <p>One thread at a time writes, and any may call {@link #runs}. Its part of a checkpoint:
  *
  * <pre>
  * Store = count:varint fileName:string{count} epochs:Lists pins:Lists
@@ -51,6 +50,7 @@ public final class PairStore implements AutoCloseable {
   private final ExecutorService saver = background("ledger-save");
   private final ExecutorService merger = background("ledger-merge");
   private final AtomicInteger waitingMemtables = new AtomicInteger();
+  private final AtomicInteger unfinishedTidies = new AtomicInteger();
   private final AtomicBoolean tidyScheduled = new AtomicBoolean();
   private volatile boolean closed;
   private Memtable memtable = new Memtable();
@@ -129,9 +129,12 @@ public final class PairStore implements AutoCloseable {
     }
   }
 
-  /** Waits until the background threads have nothing left to save, merge or delete. */
-  public void settle() {
-    CompletableFuture.runAsync(this::scheduleTidy, saver).thenRunAsync(() -> {}, merger).join();
+  /** Hands the memtable to the background threads, and says whether they have nothing to do. */
+  public boolean compact() {
+    if (!closed) {
+      sealMemtable();
+    }
+    return waitingMemtables.get() == 0 && unfinishedTidies.get() == 0;
   }
 
   public void checkpoint(Path folder, ByteWriter manifest) throws IOException {
@@ -181,6 +184,10 @@ public final class PairStore implements AutoCloseable {
   }
 
   private void sealMemtable() {
+    if (closed) {
+      // Above all, a checkpoint of a closed store must not pass for an empty one.
+      throw new IllegalStateException("the ledger is closed");
+    }
     if (memtable.size() == 0) {
       return;
     }
@@ -195,16 +202,18 @@ public final class PairStore implements AutoCloseable {
     }
     saver.execute(() -> {
       attempt("save a segment", segment::save);
-      waitingMemtables.decrementAndGet();
       scheduleTidy();
+      waitingMemtables.decrementAndGet();
     });
   }
 
   private void scheduleTidy() {
     if (!closed && tidyScheduled.compareAndSet(false, true)) {
+      unfinishedTidies.incrementAndGet();
       merger.execute(() -> {
         tidyScheduled.set(false);
         attempt("merge segments", this::tidy);
+        unfinishedTidies.decrementAndGet();
       });
     }
   }

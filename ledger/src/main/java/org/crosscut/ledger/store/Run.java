@@ -41,7 +41,7 @@ public final class Run {
   }
 
   /** Takes rows in order of key and adds up those that share one. */
-  static final class Writer {
+  public static final class Writer {
     private final ByteWriter out;
     private final Decimal sum = new Decimal();
     private long count;
@@ -49,11 +49,11 @@ public final class Run {
     private long writtenKey;
     private int size;
 
-    Writer(int expectedRows) {
+    public Writer(int expectedRows) {
       out = new ByteWriter(8 * expectedRows);
     }
 
-    void add(long rowKey, Decimal amount, long rowCount) {
+    public void add(long rowKey, Decimal amount, long rowCount) {
       if (rowKey == key) {
         sum.add(amount);
         count += rowCount;
@@ -65,7 +65,7 @@ public final class Run {
       }
     }
 
-    byte[] finish() {
+    public byte[] finish() {
       writeSum();
       return Packed.join(new ByteWriter().writeVarInt(size).toArray(), out.toArray());
     }

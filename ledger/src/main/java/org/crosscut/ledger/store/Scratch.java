@@ -1,10 +1,10 @@
 package org.crosscut.ledger.store;
 
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
+import org.crosscut.net.files.Disk;
 
 /**
  * A flat folder of files that are written once. Nothing in it outlives the process: the state that
@@ -15,12 +15,8 @@ public final class Scratch {
 
   /** Creates the folder, or empties it. */
   public Scratch(Path folder) throws IOException {
+    Disk.deleteTree(folder);
     this.folder = Files.createDirectories(folder);
-    try (DirectoryStream<Path> leftovers = Files.newDirectoryStream(folder)) {
-      for (Path file : leftovers) {
-        Files.delete(file);
-      }
-    }
   }
 
   /** A name that no other voter and no earlier run has used: equal names mean equal bytes. */

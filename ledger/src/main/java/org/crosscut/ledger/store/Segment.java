@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,8 @@ final class Segment {
 
   synchronized IntFunction<byte[]> sort() {
     if (unsorted != null) {
-      byte[][] sorted = unsorted.toRuns();
+      byte[][] sorted = new byte[PairStore.PARTITIONS][];
+      Arrays.setAll(sorted, unsorted::toRun);
       runs = partition -> sorted[partition];
       unsorted = null;
     }

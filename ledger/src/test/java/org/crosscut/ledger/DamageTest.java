@@ -1,0 +1,79 @@
+package org.crosscut.ledger;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.codec.FormatException;
+import org.crosscut.net.files.Disk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingConsumer;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every format of the ledger refuses bytes that are cut short or have one bit flipped. */
+class DamageTest {
+  private static final int TRIALS = 60;
+
+  @TempDir Path folder;
+
+  @Test
+  void everyFormatRefusesDamage() throws IOException {
+    try (Replica bank = new Replica(folder, 100)) {
+      bank.add("a,x,a,y,1.5", "a,x,b,y,1e20", "c,x,a,y,2");
+      byte[] shard = bank.cut(1, 0).shard(0);
+      refusesDamage("shard", shard, bytes -> Shards.decode(bytes, Weighting.AMOUNT));
+      refusesDamage("entry", bank.entries.getFirst(), bytes -> bank.ledger.apply(9, bytes));
+      refusesDamage(
+          "labels",
+          LabelTableTest.encode(LabelTableTest.labels(100), new EdgeList()),
+          DamageTest::readLabels);
+
+      Path checkpoint = bank.checkpoint();
+      Set<String> kinds = new TreeSet<>();
+      for (Path file : Disk.list(checkpoint)) {
+        String kind = file.toString().substring(file.toString().lastIndexOf('.') + 1);
+        kinds.add(kind);
+        byte[] whole = Files.readAllBytes(file);
+        refusesDamage(
+            kind,
+            whole,
+            bytes -> {
+              Disk.write(file, bytes);
+              bank.ledger.restore(checkpoint);
+            });
+        Disk.write(file, whole);
+      }
+      assertEquals(Set.of("manifest", "page", "segment"), kinds);
+      bank.ledger.restore(checkpoint);
+      assertEquals(
+          Map.of("x>a:y", 1.5f, "x>b:y", 1e20f),
+          Replica.edges(bank.ledger.snapshot(1), Weighting.AMOUNT));
+    }
+  }
+
+  private static void readLabels(byte[] bytes) {
+    LabelTable table = LabelTable.of(bytes);
+    table.forEach(label -> table.ring(label.candidate()));
+  }
+
+  private static void refusesDamage(String format, byte[] whole, ThrowingConsumer<byte[]> read) {
+    Random random = new Random(whole.length);
+    for (int trial = 0; trial < TRIALS; trial++) {
+      int at =
+          trial < 6 ? trial : trial < 12 ? whole.length - trial + 5 : random.nextInt(whole.length);
+      byte[] cut = Arrays.copyOf(whole, at);
+      assertThrows(FormatException.class, () -> read.accept(cut), format + " cut at " + at);
+      byte[] flipped = whole.clone();
+      flipped[at] ^= (byte) (1 << random.nextInt(8));
+      assertThrows(FormatException.class, () -> read.accept(flipped), format + " flipped at " + at);
+    }
+  }
+}

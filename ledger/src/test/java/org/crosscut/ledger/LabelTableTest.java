@@ -1,0 +1,90 @@
+package org.crosscut.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import de.siegmar.fastcsv.reader.CsvReader;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.ledger.LabelTable.Label;
+import org.crosscut.ledger.LabelTable.Pair;
+import org.crosscut.ledger.LabelTable.Ring;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LabelTableTest {
+  @TempDir Path folder;
+
+  static byte[] encode(List<Label> labels, EdgeList pairs) {
+    return LabelTable.encode(
+        labels.size(),
+        account -> labels.get(account).account().getBytes(UTF_8),
+        labels.stream().mapToInt(Label::cluster).toArray(),
+        labels.stream().mapToInt(Label::candidate).toArray(),
+        pairs);
+  }
+
+  static List<Label> labels(int count) {
+    List<String> forms = List.of("00", "Zoë ", "a,\"b\"\n", "#");
+    return IntStream.range(0, count)
+        .mapToObj(n -> new Label(forms.get(n % 4) + n, n % 300, n % 50 == 0 ? n % 7 : -1))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 33, 40_000})
+  void everyAccountIsFoundAndExportedOnce(int count) throws IOException {
+    List<Label> labels = labels(count);
+    Path file = Files.write(folder.resolve("labels"), encode(labels, new EdgeList()));
+    LabelTable table = LabelTable.open(file);
+    assertEquals(count, table.size());
+    labels.forEach(label -> assertEquals(Optional.of(label), table.find(label.account())));
+    assertEquals(-1, table.clusterOf("0".getBytes(UTF_8)));
+
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    table.writeCsv("a", out);
+    List<List<String>> rows = new ArrayList<>();
+    CsvReader.builder().ofCsvRecord(out.toString(UTF_8)).forEach(row -> rows.add(row.getFields()));
+    assertEquals(List.of("bank", "account", "cluster"), rows.removeFirst());
+    assertEquals(count, rows.size());
+    assertEquals(
+        Set.copyOf(labels.stream().map(l -> List.of("a", l.account(), "" + l.cluster())).toList()),
+        Set.copyOf(rows));
+  }
+
+  @Test
+  void theBytesSayNothingOfTheOrderGiven() {
+    List<Label> shuffled = new ArrayList<>(labels(5000));
+    Collections.shuffle(shuffled, new Random(1));
+    assertArrayEquals(encode(labels(5000), new EdgeList()), encode(shuffled, new EdgeList()));
+  }
+
+  @Test
+  void aRingHasItsMembersAndOnlyThePairsAmongThem() {
+    Label z = new Label("z", 1, 8);
+    Label m = new Label("m", 2, 8);
+    EdgeList pairs = new EdgeList();
+    pairs.add(0, 2, 5);
+    pairs.add(2, 0, 3);
+    pairs.add(0, 1, 9);
+    pairs.add(3, 2, 9);
+    LabelTable table =
+        LabelTable.of(encode(List.of(z, new Label("o", 1, 4), m, new Label("p", 1, -1)), pairs));
+    assertEquals(
+        new Ring(List.of(m, z), List.of(new Pair(0, 1, 3), new Pair(1, 0, 5))), table.ring(8));
+    assertEquals(new Ring(List.of(), List.of()), table.ring(5));
+  }
+}
