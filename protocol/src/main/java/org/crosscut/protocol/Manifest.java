@@ -1,8 +1,12 @@
 package org.crosscut.protocol;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.crosscut.protocol.wire.LogScale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +24,7 @@ public record Manifest(
     long seed,
     String method,
     int groupSize,
+    String weights,
     long vertices,
     boolean stale,
     Map<String, Cut> cuts,
@@ -37,7 +42,15 @@ public record Manifest(
    * @param amount their sum: exact at that bank, rounded elsewhere
    * @param windowStart the first position still in the graph, if the bank keeps a window
    */
-  public record Cut(long position, long transfers, BigDecimal amount, @Nullable Long windowStart) {}
+  public record Cut(long position, long transfers, BigDecimal amount, @Nullable Long windowStart) {
+    /** The cut as it may leave its bank. */
+    public Cut rounded() {
+      double size = LogScale.SUMS.round(amount.abs().doubleValue());
+      BigDecimal coarse = new BigDecimal(size * amount.signum(), new MathContext(6));
+      return new Cut(
+          position, transfers, coarse.setScale(Math.max(coarse.scale(), 0)), windowStart);
+    }
+  }
 
   /**
    * Traffic between sites during the round.
@@ -53,4 +66,44 @@ public record Manifest(
    * @param stages the hub's stages in the last attempt, in order
    */
   public record Seconds(double total, Map<String, Double> stages) {}
+
+  public Cut cutOf(String bank) {
+    return Objects.requireNonNull(cuts.get(bank), bank);
+  }
+
+  public Manifest withCut(String bank, Cut cut) {
+    Map<String, Cut> changed = new LinkedHashMap<>(cuts);
+    changed.put(bank, cut);
+    return with(stale, changed, bytes, seconds, finishedAt);
+  }
+
+  public Manifest withStale(boolean mark) {
+    return with(mark, cuts, bytes, seconds, finishedAt);
+  }
+
+  /** With the times and bytes that are known only after the commit. */
+  public Manifest finished(Bytes allBytes, Seconds allSeconds, Instant at) {
+    return with(stale, cuts, allBytes, allSeconds, at);
+  }
+
+  private Manifest with(
+      boolean mark, Map<String, Cut> newCuts, Bytes newBytes, Seconds time, @Nullable Instant at) {
+    return new Manifest(
+        id,
+        k,
+        epsilon,
+        seed,
+        method,
+        groupSize,
+        weights,
+        vertices,
+        mark,
+        newCuts,
+        errors,
+        attempts,
+        newBytes,
+        time,
+        requestedAt,
+        at);
+  }
 }

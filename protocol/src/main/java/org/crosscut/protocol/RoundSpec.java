@@ -9,6 +9,7 @@ import org.crosscut.graph.Method;
  * @param groupSize the least number of accounts that a vertex sent to the hub stands for
  * @param banks the members; a bank's site number is its place here, and the hub's is their count
  * @param audit whether sites keep what is needed to name the merged graph again
+ * @param weights one of {@link #WEIGHTS}: what a pair's transfers add up to
  */
 public record RoundSpec(
     long round,
@@ -18,8 +19,10 @@ public record RoundSpec(
     Method method,
     int groupSize,
     List<String> banks,
-    boolean audit) {
+    boolean audit,
+    String weights) {
   public static final double DEFAULT_EPSILON = 0.5;
+  public static final List<String> WEIGHTS = List.of("amount", "count", "log");
   public static final int MOST_CLUSTERS = 1 << 16;
 
   /** The Traffic promise's allowance for each bank, whatever the size of the graph. */
@@ -35,7 +38,23 @@ public record RoundSpec(
     if (groupSize < 1) {
       throw new IllegalArgumentException("the group size must be at least 1, got " + groupSize);
     }
+    if (!WEIGHTS.contains(weights)) {
+      throw new IllegalArgumentException("weights must be one of " + WEIGHTS + ", got " + weights);
+    }
     banks = List.copyOf(banks);
+  }
+
+  /** A round weighted by amount. */
+  public RoundSpec(
+      long round,
+      int k,
+      double epsilon,
+      long seed,
+      Method method,
+      int groupSize,
+      List<String> banks,
+      boolean audit) {
+    this(round, k, epsilon, seed, method, groupSize, banks, audit, "amount");
   }
 
   /** The hub's site number. */

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.crosscut.protocol.Json;
@@ -40,6 +41,9 @@ public record NodeConfig(
   public static final int VERSION = 1;
   public static final String HUB = "hub";
 
+  /** In the data folder: the replicated log. */
+  public static final String LOG_FOLDER = "log";
+
   /** In the key folder: random bytes, the same on all of a bank's voters and known to no other. */
   public static final String SECRET_FILE = "bank.secret";
 
@@ -64,7 +68,8 @@ public record NodeConfig(
    * What operators choose. All voters of a site must agree.
    *
    * @param keptClusterings how many published clusterings stay readable
-   * @param weights {@code amount}, {@code count} or {@code log}; all sites must agree
+   * @param weights at the hub, for rounds that name none: {@code amount}, {@code count} or {@code
+   *     log}
    * @param window at a bank, how long a transfer stays, as an ISO-8601 duration such as P30D
    * @param schedule at the hub, the nightly round
    */
@@ -72,7 +77,16 @@ public record NodeConfig(
       int keptClusterings, String weights, @Nullable String window, @Nullable Schedule schedule) {
     public static final Policy DEFAULT = new Policy(7, "amount", null, null);
 
+    /** The window in days, or 0 for none. */
+    public int windowDays() {
+      return window == null ? 0 : Math.toIntExact(Duration.parse(window).toDays());
+    }
+
     public Policy {
+      if (window != null && !window.matches("P[1-9]\\d{0,4}D")) {
+        throw new IllegalArgumentException(
+            "window must be whole days, such as P30D, got " + window);
+      }
       if (keptClusterings < 1) {
         throw new IllegalArgumentException("kept_clusterings must be at least 1");
       }

@@ -3,6 +3,8 @@ package org.crosscut.client.cluster;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import org.crosscut.bank.node.BankNode;
+import org.crosscut.hub.node.HubNode;
 import org.crosscut.site.NodeConfig;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +37,7 @@ public final class ProcessMain {
 
   private static AutoCloseable startNode(Path configFile) throws IOException {
     NodeConfig config = NodeConfig.read(configFile);
-    throw new IOException("this build has no node for " + config.site());
+    return config.site().equals(NodeConfig.HUB) ? HubNode.start(config) : BankNode.start(config);
   }
 
   private static void serve(AutoCloseable service) throws InterruptedException {

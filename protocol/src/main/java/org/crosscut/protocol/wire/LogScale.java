@@ -14,14 +14,25 @@ public record LogScale(int stepsAnOctave) {
     }
     out.put(context, amount == 0 ? 0 : 1);
     if (amount > 0) {
-      out.putSigned(context + 1, (int) Math.round(Math.log(amount) / Math.log(2) * stepsAnOctave));
+      out.putSigned(context + 1, step(amount));
     }
   }
 
   /** Reads what {@link #put} wrote under {@code context} and the context after it. */
   public double get(SymbolReader in, int context) {
-    return in.get(context) == 0
-        ? 0
-        : StrictMath.pow(2, (double) in.getSigned(context + 1) / stepsAnOctave);
+    return in.get(context) == 0 ? 0 : amount(in.getSigned(context + 1));
+  }
+
+  /** What the amount would be after {@link #put} and {@link #get}. */
+  public double round(double amount) {
+    return amount == 0 ? 0 : amount(step(amount));
+  }
+
+  private int step(double amount) {
+    return (int) Math.round(Math.log(amount) / Math.log(2) * stepsAnOctave);
+  }
+
+  private double amount(int step) {
+    return StrictMath.pow(2, (double) step / stepsAnOctave);
   }
 }

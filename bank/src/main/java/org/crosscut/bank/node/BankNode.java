@@ -1,0 +1,41 @@
+package org.crosscut.bank.node;
+
+import java.io.IOException;
+import org.crosscut.ledger.Intake;
+import org.crosscut.ledger.Ledger;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.http.Api;
+import org.crosscut.site.http.ClusteringRoutes;
+import org.crosscut.site.http.Shelf;
+import org.crosscut.site.http.StatusRoutes;
+import org.crosscut.site.node.Node;
+import org.crosscut.site.node.Voter;
+import org.crosscut.site.node.Worker;
+
+/** Starts a node of a bank. */
+public final class BankNode {
+  private BankNode() {}
+
+  public static Node start(NodeConfig config) throws IOException {
+    Node node = new Node(config);
+    ShardSource shards = new ShardSource(node);
+    Worker<BankWork> worker =
+        new Worker<>(
+            node, spec -> new BankWork(spec, config.siteNumber(), shards), BankWork::assist);
+    if (config.self().voter()) {
+      Ledger ledger =
+          node.own(new Ledger(node.path("ledger"), config.banks(), config.siteNumber()));
+      var voter = Voter.start(node, worker, new BankRole(config, ledger, worker));
+      shards.serve(ledger, voter.log()::reportDamage);
+      Api api = new Api(node);
+      Shelf shelf = new Shelf(voter);
+      StatusRoutes.add(api, voter);
+      ClusteringRoutes.add(api, shelf);
+      TransferRoutes.add(api, new Intake(config.banks(), config.siteNumber(), voter.log()::append));
+      new AccountRoutes(voter, shelf).add(api);
+      ReconciliationRoutes.add(api, voter, ledger);
+      api.start();
+    }
+    return node;
+  }
+}

@@ -1,0 +1,134 @@
+package org.crosscut.bank.node;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.crosscut.bank.round.BankResult;
+import org.crosscut.graph.Progress;
+import org.crosscut.graph.Team;
+import org.crosscut.ledger.LabelTable;
+import org.crosscut.ledger.Ledger;
+import org.crosscut.ledger.Snapshot;
+import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.Manifest;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.control.BankEvent;
+import org.crosscut.protocol.control.BankState;
+import org.crosscut.protocol.control.Decider;
+import org.crosscut.protocol.control.Participant;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.node.Role;
+import org.crosscut.site.node.RoundState;
+import org.crosscut.site.node.Tenure;
+import org.crosscut.site.node.Voter;
+import org.crosscut.site.node.Worker;
+import org.jspecify.annotations.Nullable;
+
+/** A bank's log, which orders transfers and cuts together, and its leader's computation. */
+final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
+  /** With fewer accounts to a worker, supersteps cost more than the work that they share. */
+  private static final int ACCOUNTS_A_WORKER = 60_000;
+
+  private final NodeConfig config;
+  private final Ledger ledger;
+  private final Worker<BankWork> worker;
+  private final byte[] secret;
+  private final RoundState<BankState> rounds = new RoundState<>(BankState.class, BankState.EMPTY);
+
+  BankRole(NodeConfig config, Ledger ledger, Worker<BankWork> worker) throws IOException {
+    this.config = config;
+    this.ledger = ledger;
+    this.worker = worker;
+    this.secret = Files.readAllBytes(Path.of(config.keys(), NodeConfig.SECRET_FILE));
+  }
+
+  @Override
+  public RoundState<BankState> rounds() {
+    return rounds;
+  }
+
+  @Override
+  public byte[] entry(BankEvent event) {
+    return new RoundEntry(System.currentTimeMillis(), config.policy().windowDays(), event).encode();
+  }
+
+  @Override
+  public byte[] apply(long index, byte[] entry) {
+    if (!RoundEntry.begins(entry)) {
+      return ledger.apply(index, entry);
+    }
+    RoundEntry logged = RoundEntry.decode(entry);
+    BankState before = rounds.get();
+    BankState after = before.apply(logged.event(), config.site());
+    long round = after.attempt().round();
+    if (after.open() && !before.open()) {
+      ledger.cut(round, index, logged.timeMillis(), logged.windowDays());
+    }
+    rounds.set(after);
+    if (after.latestAttempt().isAfter(before.latestAttempt())) {
+      ledger.published(round);
+    }
+    if (before.open() && !after.open()) {
+      ledger.release(round);
+    }
+    return new byte[0];
+  }
+
+  @Override
+  public void checkpoint(Path emptyFolder) throws IOException {
+    ledger.checkpoint(emptyFolder);
+    rounds.checkpoint(emptyFolder);
+  }
+
+  @Override
+  public void restore(@Nullable Path folder) throws IOException {
+    ledger.restore(folder);
+    rounds.restore(folder);
+  }
+
+  @Override
+  public boolean busy() {
+    return rounds.get().open();
+  }
+
+  @Override
+  public Decider<BankState> decider(
+      Tenure<BankState, BankEvent, Participant.Result> tenure, long nowMillis) {
+    return new Participant(
+        config.siteNumber(),
+        config.banks().size(),
+        tenure.id(),
+        config.policy().keptClusterings(),
+        tenure,
+        round -> ledger.snapshot(round).accounts().size(),
+        nowMillis);
+  }
+
+  @Override
+  public int usefulWorkers(long accounts) {
+    return Math.clamp(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER), 1, Snapshot.SHARDS);
+  }
+
+  @Override
+  public Participant.Result lead(
+      Voter<BankState, BankEvent, Participant.Result> voter,
+      RoundSpec spec,
+      Team team,
+      Courier courier,
+      Progress progress) {
+    Snapshot snapshot = ledger.snapshot(spec.round());
+    LabelTable previous =
+        voter
+            .state()
+            .latest()
+            .flatMap(c -> voter.recall(c.files().labels(), LabelTable::open))
+            .orElse(null);
+    BankWork work = worker.computation(spec);
+    BankResult result =
+        work.round().lead(team, courier, snapshot, work.shards(), secret, previous, progress);
+    Long windowStart = config.policy().window() == null ? null : snapshot.windowStart();
+    return new Participant.Result(
+        new Manifest.Cut(snapshot.position(), snapshot.transfers(), snapshot.amount(), windowStart),
+        voter.store(result.outcome(), result.labelTable(), result.auditPseudonyms()));
+  }
+}

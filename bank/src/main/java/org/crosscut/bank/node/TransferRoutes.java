@@ -1,0 +1,50 @@
+package org.crosscut.bank.node;
+
+import io.javalin.http.Context;
+import java.io.IOException;
+import org.crosscut.ledger.BadBatch;
+import org.crosscut.ledger.Intake;
+import org.crosscut.ledger.KeyConflict;
+import org.crosscut.ledger.Receipt;
+import org.crosscut.ledger.TooLarge;
+import org.crosscut.site.http.Api;
+import org.crosscut.site.http.ApiError;
+
+/** {@code POST /v1/transfers}. */
+final class TransferRoutes {
+  private record Reply(long position, int owned, int mirrored) {}
+
+  private TransferRoutes() {}
+
+  static void add(Api api, Intake intake) {
+    api.post("/v1/transfers", Api.INGEST, request -> submit(intake, request));
+  }
+
+  private static void submit(Intake intake, Context request) throws IOException {
+    String key = request.header("Idempotency-Key");
+    if (key == null) {
+      throw new ApiError(400, "send an Idempotency-Key header, so that a retry counts once");
+    }
+    try {
+      Receipt receipt = intake.submit(key, body(request));
+      if (receipt.replayed()) {
+        request.header("Idempotent-Replayed", "true");
+      }
+      Api.json(request, new Reply(receipt.position(), receipt.owned(), receipt.mirrored()));
+    } catch (BadBatch e) {
+      throw new ApiError(400, String.valueOf(e.getMessage()));
+    } catch (KeyConflict e) {
+      throw new ApiError(409, String.valueOf(e.getMessage()));
+    } catch (TooLarge e) {
+      throw new ApiError(413, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Reads at most one byte more than the intake accepts. */
+  private static byte[] body(Context request) throws IOException {
+    if (request.req().getContentLengthLong() > Intake.MAX_BATCH_BYTES) {
+      throw new TooLarge();
+    }
+    return request.bodyInputStream().readNBytes(Intake.MAX_BATCH_BYTES + 1);
+  }
+}

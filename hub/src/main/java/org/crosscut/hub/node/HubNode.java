@@ -1,0 +1,33 @@
+package org.crosscut.hub.node;
+
+import java.io.IOException;
+import org.crosscut.hub.round.HubRound;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.http.Api;
+import org.crosscut.site.http.ClusteringRoutes;
+import org.crosscut.site.http.Shelf;
+import org.crosscut.site.http.StatusRoutes;
+import org.crosscut.site.node.Node;
+import org.crosscut.site.node.Voter;
+import org.crosscut.site.node.Worker;
+
+/** Starts a node of the hub. */
+public final class HubNode {
+  private HubNode() {}
+
+  public static Node start(NodeConfig config) throws IOException {
+    Node node = new Node(config);
+    Worker<HubRound> worker = new Worker<>(node, HubRound::new, HubRound::assist);
+    if (config.self().voter()) {
+      var voter = Voter.start(node, worker, new HubRole(config, worker));
+      Api api = new Api(node);
+      Shelf shelf = new Shelf(voter);
+      RoundDesk desk = new RoundDesk(voter);
+      StatusRoutes.add(api, voter);
+      ClusteringRoutes.add(api, shelf);
+      HubRoutes.add(api, shelf, desk);
+      api.start();
+    }
+    return node;
+  }
+}

@@ -1,0 +1,118 @@
+package org.crosscut.hub.node;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.crosscut.graph.Progress;
+import org.crosscut.graph.Team;
+import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.hub.round.HubResult;
+import org.crosscut.hub.round.HubRound;
+import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.control.Coordinator;
+import org.crosscut.protocol.control.Decider;
+import org.crosscut.protocol.control.HubEvent;
+import org.crosscut.protocol.control.HubState;
+import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.http.Shelf;
+import org.crosscut.site.node.Role;
+import org.crosscut.site.node.RoundState;
+import org.crosscut.site.node.Tenure;
+import org.crosscut.site.node.Voter;
+import org.crosscut.site.node.Worker;
+import org.jspecify.annotations.Nullable;
+
+/** The hub's log, which holds only rounds, and its leader's computation. */
+final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
+  /** With fewer accounts to a worker, supersteps cost more than the work that they share. */
+  private static final int ACCOUNTS_A_WORKER = 400_000;
+
+  private final NodeConfig config;
+  private final Worker<HubRound> worker;
+  private final RoundState<HubState> rounds = new RoundState<>(HubState.class, HubState.EMPTY);
+
+  HubRole(NodeConfig config, Worker<HubRound> worker) {
+    this.config = config;
+    this.worker = worker;
+  }
+
+  @Override
+  public RoundState<HubState> rounds() {
+    return rounds;
+  }
+
+  @Override
+  public byte[] entry(HubEvent event) {
+    return RoundState.encode(event);
+  }
+
+  /** Replies whether the event took effect. */
+  @Override
+  public byte[] apply(long index, byte[] entry) {
+    HubState before = rounds.get();
+    HubState after = before.apply(RoundState.decode(entry, HubEvent.class));
+    rounds.set(after);
+    return new ByteWriter().writeBoolean(after.version() != before.version()).toArray();
+  }
+
+  @Override
+  public void checkpoint(Path emptyFolder) throws IOException {
+    rounds.checkpoint(emptyFolder);
+  }
+
+  @Override
+  public void restore(@Nullable Path folder) throws IOException {
+    rounds.restore(folder);
+  }
+
+  @Override
+  public Decider<HubState> decider(
+      Tenure<HubState, HubEvent, Coordinator.Result> tenure, long nowMillis) {
+    return new Coordinator(
+        config.banks(),
+        tenure.id(),
+        config.policy().keptClusterings(),
+        tenure,
+        InstantSource.system(),
+        nowMillis);
+  }
+
+  @Override
+  public int usefulWorkers(long accounts) {
+    return Math.toIntExact(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER));
+  }
+
+  @Override
+  public Coordinator.Result lead(
+      Voter<HubState, HubEvent, Coordinator.Result> voter,
+      RoundSpec spec,
+      Team team,
+      Courier courier,
+      Progress progress) {
+    Outcome previous =
+        voter
+            .state()
+            .latest()
+            .flatMap(
+                c -> voter.recall(c.files().outcome(), file -> Outcome.decode(Shelf.read(file))))
+            .orElse(null);
+    StageClock clock = new StageClock(progress);
+    HubResult result = worker.computation(spec).lead(team, courier, previous, clock);
+    Map<String, Map<String, Double>> errors = new LinkedHashMap<>();
+    for (int bank = 0; bank < spec.banks().size(); bank++) {
+      errors.put(spec.banks().get(bank), result.errors().get(bank));
+    }
+    Map<String, Double> stageSeconds = clock.stop();
+    return new Coordinator.Result(
+        result.vertices(),
+        LongStream.of(result.cutPositions()).boxed().toList(),
+        errors,
+        stageSeconds,
+        voter.store(result.outcome(), null, result.auditGraph()));
+  }
+}

@@ -1,0 +1,66 @@
+package org.crosscut.hub.node;
+
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.Map;
+import org.crosscut.hub.round.AuditGraph;
+import org.crosscut.protocol.Json;
+import org.crosscut.site.http.Api;
+import org.crosscut.site.http.ApiError;
+import org.crosscut.site.http.Shelf;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
+
+/** The calls that only the hub answers. */
+final class HubRoutes {
+  /** A misspelt field or a k of 2.5 must not quietly run some other round. */
+  private static final ObjectReader STRICT =
+      Json.MAPPER
+          .readerFor(RoundRequest.class)
+          .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .without(DeserializationFeature.ACCEPT_FLOAT_AS_INT);
+
+  private HubRoutes() {}
+
+  static void add(Api api, Shelf shelf, RoundDesk desk) {
+    api.post("/v1/rounds", Api.ADMIN, request -> open(desk, request));
+    api.get("/v1/rounds", Api.ANALYSIS_OR_ADMIN, r -> Api.json(r, Map.of("rounds", desk.rounds())));
+    api.get("/v1/rounds/{id}", Api.ANALYSIS_OR_ADMIN, request -> standing(desk, request));
+    api.get(Shelf.PATH + "/audit/sparsifier", Api.ADMIN, request -> sparsifier(shelf, request));
+  }
+
+  private static void open(RoundDesk desk, Context request) {
+    RoundRequest asked;
+    try {
+      asked = STRICT.readValue(request.bodyAsBytes());
+    } catch (JacksonException e) {
+      String field = e.getPath().isEmpty() ? "the body" : e.getPath().getLast().getPropertyName();
+      throw new ApiError(
+          400,
+          "cannot read %s: send a JSON object with k, and optionally epsilon, seed, method,"
+                  .formatted(field)
+              + " group_size and weights");
+    }
+    if (asked == null) {
+      throw new ApiError(400, "k, the number of clusters, is required");
+    }
+    long id = desk.open(asked, Api.caller(request).name());
+    Api.json(request.status(202), Map.of("id", id));
+  }
+
+  private static void standing(RoundDesk desk, Context request) {
+    String id = request.pathParam("id");
+    Api.json(
+        request,
+        desk.rounds().stream()
+            .filter(round -> Long.toString(round.id()).equals(id))
+            .findFirst()
+            .orElseThrow(() -> new ApiError(404, "the hub remembers no round " + id)));
+  }
+
+  private static void sparsifier(Shelf shelf, Context request) throws IOException {
+    byte[] kept = shelf.audit(request);
+    AuditGraph.writeCsv(kept, Api.csv(request));
+  }
+}

@@ -1,0 +1,142 @@
+package org.crosscut.hub.node;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.net.raft.Unavailable;
+import org.crosscut.protocol.Json;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.control.Coordinator;
+import org.crosscut.protocol.control.HubEvent;
+import org.crosscut.protocol.control.HubState;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.http.ApiError;
+import org.crosscut.site.node.Bulletin;
+import org.crosscut.site.node.RoundState;
+import org.crosscut.site.node.Voter;
+import org.jspecify.annotations.Nullable;
+
+/** Opens rounds and says how they stand. Any voter may be asked; only the leader opens one. */
+final class RoundDesk {
+  private static final String OPEN = "hub.open";
+  private static final Duration OPEN_LIMIT = Duration.ofSeconds(8);
+
+  /** The reply to {@code GET /v1/rounds/{id}}. A round is published once every bank serves it. */
+  record Standing(
+      long id,
+      String state,
+      @Nullable String reason,
+      @Nullable String stage,
+      Instant requestedAt,
+      String requestedBy,
+      @Nullable Instant endedAt) {
+    static Standing of(HubState.Ended round) {
+      String state = round.refusal() == null ? "published" : "refused";
+      return new Standing(
+          round.round(),
+          state,
+          round.refusal(),
+          null,
+          round.requestedAt(),
+          round.requestedBy(),
+          round.endedAt());
+    }
+  }
+
+  private record Ask(RoundRequest request, String by) {}
+
+  private record Answer(long round, int status, String detail) {}
+
+  private final Voter<HubState, HubEvent, Coordinator.Result> voter;
+  private final NodeConfig config;
+
+  RoundDesk(Voter<HubState, HubEvent, Coordinator.Result> voter) {
+    this.voter = voter;
+    this.config = voter.node().config();
+    voter.node().rpc().handle(OPEN, (_, body) -> Json.write(answer(Json.read(body, Ask.class))));
+  }
+
+  /** The new round's id. Throws {@link ApiError} or {@link Unavailable} with the cause. */
+  long open(RoundRequest request, String by) {
+    Ask ask = new Ask(request, by);
+    Answer answer = voter.tenure().isPresent() ? answer(ask) : forward(ask);
+    if (answer.round == 0) {
+      throw new ApiError(answer.status, answer.detail);
+    }
+    return answer.round;
+  }
+
+  private Answer forward(Ask ask) {
+    String leader =
+        voter.log().leader().orElseThrow(() -> new Unavailable("the hub has no leader"));
+    try {
+      byte[] reply = voter.node().rpc().call(leader, OPEN, Json.write(ask), OPEN_LIMIT).join();
+      return Json.read(reply, Answer.class);
+    } catch (CompletionException e) {
+      throw new Unavailable("the hub's leader does not answer");
+    }
+  }
+
+  private Answer answer(Ask ask) {
+    Instant at = Instant.now();
+    HubState state = voter.state();
+    RoundSpec spec;
+    try {
+      spec = ask.request.spec(state.attempt().round() + 1, config);
+    } catch (IllegalArgumentException e) {
+      return new Answer(0, 400, String.valueOf(e.getMessage()));
+    }
+    var tenure = voter.tenure();
+    Optional<Bulletin> told = voter.bulletin();
+    if (tenure.isEmpty() || told.isEmpty()) {
+      return new Answer(0, 503, "the hub has no leader");
+    }
+    if (state.current() != null) {
+      return new Answer(0, 409, "round " + state.attempt().round() + " is running");
+    }
+    List<String> unreachable =
+        told.get().health().unreachable().stream().map(config::siteName).toList();
+    if (!unreachable.isEmpty()) {
+      return new Answer(0, 503, "cannot reach " + String.join(", ", unreachable));
+    }
+    return log(new HubEvent.Requested(spec, at, ask.by, tenure.get().id()));
+  }
+
+  private Answer log(HubEvent.Requested event) {
+    try {
+      byte[] reply = voter.log().appendControl(RoundState.encode(event)).join();
+      return new ByteReader(reply).readBoolean()
+          ? new Answer(event.spec().round(), 202, "")
+          : new Answer(0, 409, "round " + event.spec().round() + " is running");
+    } catch (CompletionException e) {
+      return new Answer(0, 503, "the hub could not log the round; it may yet begin");
+    }
+  }
+
+  /** The rounds that the hub remembers, newest first. */
+  List<Standing> rounds() {
+    if (!voter.log().caughtUp()) {
+      throw new Unavailable("this node is catching up; ask another");
+    }
+    if (voter.tenure().isEmpty()) {
+      voter.tryToCatchUp();
+    }
+    HubState state = voter.state();
+    Stream<Standing> running =
+        Stream.ofNullable(state.current())
+            .map(round ->
+                new Standing(
+                    round.spec().round(),
+                    "running",
+                    null,
+                    voter.bulletin().map(told -> told.health().stage()).orElse(""),
+                    round.requestedAt(),
+                    round.requestedBy(),
+                    null));
+    return Stream.concat(running, state.ended().reversed().stream().map(Standing::of)).toList();
+  }
+}

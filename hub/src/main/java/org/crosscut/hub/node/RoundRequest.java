@@ -1,0 +1,40 @@
+package org.crosscut.hub.node;
+
+import static java.util.Objects.requireNonNullElse;
+
+import org.crosscut.graph.Method;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.site.NodeConfig;
+import org.jspecify.annotations.Nullable;
+
+/** The body of {@code POST /v1/rounds}. Only {@code k} is required. */
+record RoundRequest(
+    @Nullable Integer k,
+    @Nullable Double epsilon,
+    @Nullable Long seed,
+    @Nullable String method,
+    @Nullable Integer groupSize,
+    @Nullable String weights) {
+  private static final long DEFAULT_SEED = 1;
+
+  static RoundRequest withDefaults(int k) {
+    return new RoundRequest(k, null, null, null, null, null);
+  }
+
+  /** Throws {@link IllegalArgumentException} with the cause if a field is missing or wrong. */
+  RoundSpec spec(long round, NodeConfig config) {
+    if (k == null) {
+      throw new IllegalArgumentException("k, the number of clusters, is required");
+    }
+    return new RoundSpec(
+        round,
+        k,
+        requireNonNullElse(epsilon, RoundSpec.DEFAULT_EPSILON),
+        requireNonNullElse(seed, DEFAULT_SEED),
+        method == null ? Method.MULTILEVEL : Method.parse(method),
+        requireNonNullElse(groupSize, 1),
+        config.banks(),
+        config.audit(),
+        requireNonNullElse(weights, config.policy().weights()));
+  }
+}

@@ -1,0 +1,64 @@
+# Steering a round through failures
+
+## The problem
+
+Ten sites, each with a leader that can die at any moment, must agree on one cut for each bank,
+one result and one moment of publication. The failure to fear is a clustering of a graph that
+never existed: half of one try at the round and half of another. Links take up to 250 ms a round
+trip, so every phase also shows in the round's time.
+
+## Options
+
+| Design | One-way trips outside the computation | What a failure needs |
+|---|--:|---|
+| Commands and acknowledgments, with a phase that collects the cuts first | 6 | A retry rule and a recovery path for each message, at both ends |
+| An attempt number for each bank, voiding what depends on it | 4 | A record of who used what. Every bank depends on every other through resistance classes, so one new attempt voids nearly everything anyway |
+| **One attempt number for the round, and each side repeats its whole state** | 4 | Nothing new: the next heartbeat says it again |
+
+The first two were compared on paper only; the trips are counted, not measured.
+
+The hub repeats what it wants and each bank what it has. Neither message describes a change, so a
+lost, repeated or late one needs no code of its own, and a new leader starts from the log alone.
+
+Collecting the cuts first turned out to be needless. A bank's first marker for a round *is* its
+cut, whichever leader logs it, so a round's number already determines all nine cuts and a digest
+of them would add nothing to a message's stamp. Banks start on hearing of the round, a round trip
+sooner. The hub still compares the position stamped on each upload with the one that the bank
+reports before it commits.
+
+One attempt number seems wasteful, since one dead worker restarts all ten sites. It is not,
+because a site keeps each stage's result under a digest of its inputs, and a gateway sends only
+the hash of a message that the receiver already holds. Safety rests on the stamp alone, and the
+reuse is an optimization that cannot be wrong.
+
+## What the simulation found
+
+The deciders are pure, so 4,000 seeded schedules of two simulated minutes take seconds. The first
+run found two faults that had survived reading the code:
+
+1. **A deposed bank leader could discard committed labels.** Its view of the log was from before
+   the labels were prepared. It heard that the round was over, proposed closing it, and the log
+   took the entry, since followers forward appends. The hub had a clustering that the bank could
+   never serve. The check that nothing displaces committed labels was in the decider, where it
+   saw a stale state; it is now in the state machine too. The lesson is general: a decider's
+   check is advice, and only the guard on the event is a rule.
+2. **A new hub leader under-counted a round's bytes** if it took over just before the old
+   leader's commit landed, because it read the logged counts once. It now merges them at every
+   step.
+
+After both fixes, 40,000 schedules passed.
+
+## Time limits
+
+Stale within 10 s and refused within 15 s leave little room. Six seconds of silence mark a site
+unreachable, which leaves a heartbeat and a relay to the followers. Thirteen end a round: an
+election takes up to three, and a cut link of several seconds should only pause it. A new leader
+counts every site as unreachable until it has heard it. Otherwise an election in the middle of an
+outage would restart the six seconds. The price is a stale mark for about a second after each
+election.
+
+## Counting bytes across deaths
+
+A gateway that dies takes its counters with it, yet retries count against the bound. Both ends of
+a link count it, and the hub takes the larger figure, so one survivor is enough. The hub logs the
+counts with each new attempt in case the survivor dies later.

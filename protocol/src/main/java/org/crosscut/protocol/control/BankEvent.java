@@ -1,0 +1,27 @@
+package org.crosscut.protocol.control;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import org.crosscut.protocol.Manifest;
+
+/** A round's entry in a bank's log. {@link BankState} says when each takes effect. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
+@JsonSubTypes({
+  @JsonSubTypes.Type(BankEvent.Joined.class),
+  @JsonSubTypes.Type(BankEvent.Prepared.class),
+  @JsonSubTypes.Type(BankEvent.Served.class),
+  @JsonSubTypes.Type(BankEvent.Closed.class)
+})
+public sealed interface BankEvent {
+  /** Claims an attempt for a tenure. A round's first is its marker: its position is the cut. */
+  record Joined(AttemptId attempt, long tenure) implements BankEvent {}
+
+  /** The attempt's files are stored. */
+  record Prepared(AttemptId attempt, Participant.Result result) implements BankEvent {}
+
+  /** The hub has committed this manifest, or appended to it. */
+  record Served(Manifest manifest, int kept) implements BankEvent {}
+
+  /** The round is over, and the hub's newest clustering is from the attempt {@code published}. */
+  record Closed(long round, AttemptId published) implements BankEvent {}
+}

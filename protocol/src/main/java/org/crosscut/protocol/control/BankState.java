@@ -1,0 +1,92 @@
+package org.crosscut.protocol.control;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bank's replicated state for rounds. It takes these steps, and ignores any other event:
+ *
+ * <pre>
+ * closed           → joined    Joined, for a later round; this pins the cut
+ * joined, prepared → joined    Joined, for a later attempt at the same round
+ * joined           → prepared  Prepared, for the joined attempt
+ * prepared         → closed    Served, for the prepared attempt
+ * joined, prepared → closed    Closed, for this round, unless what is prepared was published
+ * any              → the same  Served, which appends times and bytes to the newest clustering
+ * </pre>
+ *
+ * @param attempt the newest that was joined
+ * @param tenure the one that may compute it
+ * @param open whether its round's cut is still pinned
+ */
+public record BankState(
+    long version,
+    AttemptId attempt,
+    long tenure,
+    boolean open,
+    Participant.@Nullable Result prepared,
+    List<Clustering> clusterings)
+    implements SiteState {
+  public static final BankState EMPTY = new BankState(0, AttemptId.NONE, 0, false, null, List.of());
+
+  @Override
+  public long newestRoundOver() {
+    boolean publishing =
+        latest().filter(c -> c.attempt().equals(attempt) && !c.finished()).isPresent();
+    return attempt.round() - (open || publishing ? 1 : 0);
+  }
+
+  @Override
+  public Set<String> files() {
+    Set<String> files = new HashSet<>(SiteState.super.files());
+    if (prepared != null) {
+      prepared.files().names().forEach(files::add);
+    }
+    return files;
+  }
+
+  /** The state after the event at the named bank: this very object if the event is ignored. */
+  public BankState apply(BankEvent event, String bank) {
+    return switch (event) {
+      case BankEvent.Joined e
+          when e.attempt().isAfter(attempt) && open == (e.attempt().round() == attempt.round()) ->
+          new BankState(version + 1, e.attempt(), e.tenure(), true, null, clusterings);
+      case BankEvent.Prepared e when open && prepared == null && e.attempt().equals(attempt) ->
+          new BankState(version + 1, attempt, tenure, true, e.result(), clusterings);
+      case BankEvent.Served e -> served(e, bank);
+      case BankEvent.Closed e when open && e.round() == attempt.round() && !owes(e.published()) ->
+          closed(clusterings);
+      default -> this;
+    };
+  }
+
+  /** Whether the hub has committed what is prepared here. Nothing may then displace it. */
+  boolean owes(AttemptId published) {
+    return prepared != null && published.equals(attempt);
+  }
+
+  private BankState served(BankEvent.Served e, String bank) {
+    AttemptId committed = new AttemptId(e.manifest().id(), e.manifest().attempts());
+    if (prepared != null && committed.equals(attempt)) {
+      Clustering first =
+          new Clustering(e.manifest().withCut(bank, prepared.cut()), prepared.files());
+      return closed(first.appendedTo(clusterings, e.kept()));
+    }
+    if (committed.equals(latestAttempt()) && e.manifest().finishedAt() != null) {
+      Clustering known = clusterings.getLast();
+      if (!known.finished()) {
+        Clustering complete =
+            new Clustering(e.manifest().withCut(bank, known.manifest().cutOf(bank)), known.files());
+        List<Clustering> kept = complete.appendedTo(clusterings, e.kept());
+        return new BankState(version + 1, attempt, tenure, open, prepared, kept);
+      }
+    }
+    return this;
+  }
+
+  private BankState closed(List<Clustering> kept) {
+    return new BankState(version + 1, attempt, tenure, false, null, kept);
+  }
+}

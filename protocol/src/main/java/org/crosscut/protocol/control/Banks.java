@@ -1,0 +1,75 @@
+package org.crosscut.protocol.control;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** What the hub's leader has heard from the banks. */
+final class Banks {
+  private final int count;
+  private final Hearing hearing;
+  private final TreeMap<Integer, Report> newest = new TreeMap<>();
+
+  Banks(int count, long nowMillis) {
+    this.count = count;
+    this.hearing = new Hearing(count, nowMillis);
+  }
+
+  void hear(int bank, Report report, long nowMillis) {
+    hearing.heard(bank, nowMillis);
+    Report known = newest.get(bank);
+    if (known == null
+        || known.tenure() != report.tenure()
+        || known.sequence() < report.sequence()) {
+      newest.put(bank, report);
+    }
+  }
+
+  Optional<Report> report(int bank) {
+    return Optional.ofNullable(newest.get(bank));
+  }
+
+  /** The reports of the banks that have joined exactly this attempt, by bank. */
+  TreeMap<Integer, Report> in(AttemptId attempt) {
+    TreeMap<Integer, Report> joined = new TreeMap<>(newest);
+    joined.values().removeIf(report -> !report.attempt().equals(attempt));
+    return joined;
+  }
+
+  /** The accounts that the banks know at the round's cuts, once each has told. */
+  OptionalLong accounts(long round) {
+    List<Report> cut = newest.values().stream().filter(r -> r.attempt().round() == round).toList();
+    return cut.size() < count
+        ? OptionalLong.empty()
+        : OptionalLong.of(cut.stream().mapToLong(Report::accounts).sum());
+  }
+
+  /** The banks that the hub, or a bank that the hub hears, cannot hear. */
+  List<Integer> unreachable(long nowMillis) {
+    return IntStream.range(0, count)
+        .filter(
+            bank -> hearing.unreachable(bank, nowMillis) || silenceAtPeers(bank, nowMillis) >= 0)
+        .boxed()
+        .toList();
+  }
+
+  /** The unreachable banks that have been silent for too long for a round to wait. */
+  List<Integer> out(long nowMillis) {
+    return IntStream.range(0, count)
+        .filter(bank ->
+            Math.max(hearing.silentMillis(bank, nowMillis), silenceAtPeers(bank, nowMillis))
+                > Timing.OUTAGE_MILLIS)
+        .boxed()
+        .toList();
+  }
+
+  private long silenceAtPeers(int bank, long nowMillis) {
+    return newest.entrySet().stream()
+        .filter(peer -> !hearing.unreachable(peer.getKey(), nowMillis))
+        .mapToLong(peer -> peer.getValue().silentMillis().getOrDefault(bank, -1L))
+        .max()
+        .orElse(-1);
+  }
+}

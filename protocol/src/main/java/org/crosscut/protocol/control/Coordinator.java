@@ -1,0 +1,316 @@
+package org.crosscut.protocol.control;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosscut.protocol.Manifest;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.control.HubState.Current;
+import org.crosscut.protocol.control.Report.Phase;
+import org.jspecify.annotations.Nullable;
+
+/** The hub leader's side of the round: it decides when to try again, publish or refuse. */
+public final class Coordinator implements Decider<HubState> {
+  /** A round that keeps failing has a cause that more attempts will not cure. */
+  public static final int MOST_ATTEMPTS = 12;
+
+  /** Kept back from the bound for each bank, for the manifests and reports after the commit. */
+  static final long COMMIT_BYTES_A_BANK = 24 << 10;
+
+  /**
+   * What the hub's computation yields.
+   *
+   * @param cutPositions by bank, as stamped on the uploads that were merged
+   */
+  public record Result(
+      long vertices,
+      List<Long> cutPositions,
+      Map<String, Map<String, Double>> errors,
+      Map<String, Double> stageSeconds,
+      Stored files) {}
+
+  private final List<String> names;
+  private final long tenure;
+  private final int keptClusterings;
+  private final Effects<HubEvent, Result> effects;
+  private final InstantSource clock;
+  private final Banks banks;
+  private final List<Pacer> directives;
+  private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
+  private AttemptId seenAttempt = AttemptId.NONE;
+  private long attemptSeenMillis;
+  private @Nullable ByteCounts meterAtStart;
+  private Traffic traffic = Traffic.NONE;
+
+  /** The clock gives the time of day, for the record only. */
+  public Coordinator(
+      List<String> names,
+      long tenure,
+      int keptClusterings,
+      Effects<HubEvent, Result> effects,
+      InstantSource clock,
+      long nowMillis) {
+    this.names = names;
+    this.tenure = tenure;
+    this.keptClusterings = keptClusterings;
+    this.effects = effects;
+    this.clock = clock;
+    this.banks = new Banks(names.size(), nowMillis);
+    this.directives =
+        Stream.generate(() -> new Pacer(Timing.HEARTBEAT_MILLIS)).limit(names.size()).toList();
+  }
+
+  @Override
+  public void hear(int site, Signal message, long nowMillis) {
+    if (message instanceof Report report) {
+      banks.hear(site, report, nowMillis);
+      if (report.bytes() != null && report.attempt().round() == seenAttempt.round()) {
+        traffic = traffic.with(new Traffic.Reading(site, report.tenure(), report.bytes()));
+      }
+    }
+  }
+
+  @Override
+  public void step(HubState state, long nowMillis) {
+    Current round = state.current();
+    if (round != null) {
+      follow(state.attempt(), round, nowMillis);
+      Optional<HubEvent> event =
+          state.open().isPresent()
+              ? advance(state.attempt(), round, nowMillis)
+              : finish(state, nowMillis);
+      if (event.isPresent() && proposals.due(state.version(), nowMillis)) {
+        effects.propose(event.get());
+      }
+    }
+    if (state.open().isEmpty()) {
+      effects.stop();
+    }
+    direct(state, nowMillis);
+  }
+
+  @Override
+  public Health health(HubState state, long nowMillis) {
+    List<Integer> unreachable = banks.unreachable(nowMillis);
+    boolean stale = state.refusedSincePublication() || !unreachable.isEmpty();
+    return new Health(stale, unreachable, stage(state));
+  }
+
+  private String stage(HubState state) {
+    if (state.current() == null) {
+      return "";
+    }
+    return switch (effects.work(state.attempt())) {
+      case Work.Running<?>(String stage) -> stage;
+      case Work.Idle<?> _ when state.open().isPresent() -> "cutting";
+      case Work.Lost<?> _ -> "starting again";
+      default -> "publishing";
+    };
+  }
+
+  private void follow(AttemptId attempt, Current round, long nowMillis) {
+    if (attempt.round() != seenAttempt.round() || meterAtStart == null) {
+      meterAtStart = effects.meter();
+      traffic = Traffic.NONE;
+    }
+    for (Traffic.Reading logged : round.traffic().readings()) {
+      traffic = traffic.with(logged);
+    }
+    if (!attempt.equals(seenAttempt)) {
+      seenAttempt = attempt;
+      attemptSeenMillis = nowMillis;
+    }
+    ByteCounts own = effects.meter().since(meterAtStart);
+    traffic = traffic.with(new Traffic.Reading(names.size(), tenure, own));
+  }
+
+  private Optional<HubEvent> advance(AttemptId attempt, Current round, long nowMillis) {
+    Map<Integer, Report> joined = banks.in(attempt);
+    Work<Result> work = effects.work(attempt);
+    Optional<String> refusal = refusal(round.spec(), joined, work, nowMillis);
+    if (refusal.isPresent()) {
+      return refuse(attempt, refusal.get());
+    }
+    Optional<String> loss = loss(round, joined, work);
+    if (loss.isPresent()) {
+      if (attempt.number() >= MOST_ATTEMPTS) {
+        return refuse(attempt, MOST_ATTEMPTS + " attempts failed, the last because " + loss.get());
+      }
+      return nowMillis - attemptSeenMillis < Timing.ATTEMPT_GAP_MILLIS
+          ? Optional.empty()
+          : Optional.of(new HubEvent.Retried(attempt.next(), tenure, traffic));
+    }
+    if (work instanceof Work.Idle) {
+      banks.accounts(attempt.round()).ifPresent(n -> effects.start(round.spec(), attempt, n));
+    }
+    if (work instanceof Work.Done<Result>(Result result)
+        && joined.size() == names.size()
+        && joined.values().stream().allMatch(report -> report.phase() == Phase.PREPARED)) {
+      return publish(attempt, round, result, joined);
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> refusal(
+      RoundSpec spec, Map<Integer, Report> joined, Work<Result> work, long nowMillis) {
+    List<Integer> out = banks.out(nowMillis);
+    if (!out.isEmpty()) {
+      return Optional.of(
+          "cannot reach " + String.join(", ", out.stream().map(names::get).toList()));
+    }
+    if (work instanceof Work.Refused<?>(String reason)) {
+      return Optional.of(reason);
+    }
+    // The banks' accounts are at least the vertices, so this stops only a round that is doomed.
+    OptionalLong accounts = banks.accounts(spec.round());
+    return firstIn(joined, Phase.REFUSED)
+        .or(() -> accounts.isEmpty() ? Optional.empty() : overBound(spec, accounts.getAsLong()));
+  }
+
+  private Optional<String> loss(Current round, Map<Integer, Report> joined, Work<Result> work) {
+    if (round.tenure() != tenure) {
+      return Optional.of("hub: its leader changed");
+    }
+    return work instanceof Work.Lost<?>(String cause)
+        ? Optional.of("hub: " + cause)
+        : firstIn(joined, Phase.LOST);
+  }
+
+  private Optional<String> firstIn(Map<Integer, Report> joined, Phase phase) {
+    return joined.entrySet().stream()
+        .filter(bank -> bank.getValue().phase() == phase)
+        .map(bank -> names.get(bank.getKey()) + ": " + bank.getValue().detail())
+        .findFirst();
+  }
+
+  private Optional<String> overBound(RoundSpec spec, long vertices) {
+    long needed = traffic.total(names.size() + 1) + COMMIT_BYTES_A_BANK * names.size();
+    long bound = spec.boundBytes(vertices);
+    return needed < bound
+        ? Optional.empty()
+        : Optional.of("the round needs %d bytes, and the bound is %d".formatted(needed, bound));
+  }
+
+  private Optional<HubEvent> refuse(AttemptId attempt, String reason) {
+    return Optional.of(new HubEvent.Refused(attempt.round(), reason, clock.instant()));
+  }
+
+  private Optional<HubEvent> publish(
+      AttemptId attempt, Current round, Result result, Map<Integer, Report> prepared) {
+    RoundSpec spec = round.spec();
+    Map<String, Manifest.Cut> cuts = new LinkedHashMap<>();
+    for (Map.Entry<Integer, Report> bank : prepared.entrySet()) {
+      Manifest.Cut cut = Objects.requireNonNull(bank.getValue().cut());
+      String name = names.get(bank.getKey());
+      if (cut.position() != result.cutPositions().get(bank.getKey())) {
+        return refuse(attempt, "the sparsifier of " + name + " is not from its cut");
+      }
+      cuts.put(name, cut);
+    }
+    Optional<String> over = overBound(spec, result.vertices());
+    if (over.isPresent()) {
+      return refuse(attempt, over.get());
+    }
+    Manifest manifest =
+        new Manifest(
+            spec.round(),
+            spec.k(),
+            spec.epsilon(),
+            spec.seed(),
+            spec.method().toString(),
+            spec.groupSize(),
+            spec.weights(),
+            result.vertices(),
+            false,
+            cuts,
+            result.errors(),
+            attempt.number(),
+            bytes(spec.boundBytes(result.vertices())),
+            seconds(round.requestedAt(), clock.instant(), result.stageSeconds()),
+            round.requestedAt(),
+            null);
+    Clustering clustering = new Clustering(manifest, result.files());
+    return Optional.of(new HubEvent.Published(clustering, keptClusterings, traffic));
+  }
+
+  /**
+   * A bank that has gone silent is not waited for: it will serve the clustering when it is back.
+   */
+  private Optional<HubEvent> finish(HubState state, long nowMillis) {
+    List<Integer> out = banks.out(nowMillis);
+    boolean served =
+        IntStream.range(0, names.size())
+            .allMatch(bank -> out.contains(bank) || isPast(bank, state.attempt()));
+    if (!served) {
+      return Optional.empty();
+    }
+    Manifest manifest = state.clusterings().getLast().manifest();
+    Instant now = clock.instant();
+    Manifest.Seconds seconds = seconds(manifest.requestedAt(), now, manifest.seconds().stages());
+    return Optional.of(
+        new HubEvent.Finished(manifest.finished(bytes(manifest.bytes().bound()), seconds, now)));
+  }
+
+  /**
+   * A bank whose only disk was replaced has nothing to serve, and must not hold up later rounds.
+   */
+  private boolean isPast(int bank, AttemptId committed) {
+    return banks
+        .report(bank)
+        .filter(r -> r.served().equals(committed) || r.attempt().equals(AttemptId.NONE))
+        .isPresent();
+  }
+
+  private Manifest.Bytes bytes(long bound) {
+    int sites = names.size() + 1;
+    Map<String, Long> sentBy = new LinkedHashMap<>();
+    for (int site = 0; site < sites; site++) {
+      sentBy.put(site < names.size() ? names.get(site) : "hub", traffic.sentBy(site, sites));
+    }
+    return new Manifest.Bytes(traffic.total(sites), null, bound, sentBy);
+  }
+
+  private static Manifest.Seconds seconds(Instant from, Instant to, Map<String, Double> stages) {
+    return new Manifest.Seconds(Duration.between(from, to).toMillis() / 1000.0, stages);
+  }
+
+  private void direct(HubState state, long nowMillis) {
+    Health health = health(state, nowMillis);
+    Object gist = List.of(state.version(), health.unreachable());
+    for (int bank = 0; bank < names.size(); bank++) {
+      if (directives.get(bank).due(gist, nowMillis)) {
+        effects.signal(
+            bank,
+            new Directive(
+                state.version(),
+                state.attempt(),
+                state.open().map(Current::spec).orElse(null),
+                state.latestAttempt(),
+                manifestFor(bank, state),
+                health.stale(),
+                health.unreachable()));
+      }
+    }
+  }
+
+  private @Nullable Manifest manifestFor(int bank, HubState state) {
+    Optional<Report> report = banks.report(bank);
+    if (report.isEmpty()) {
+      return null;
+    }
+    Report has = report.get();
+    return state
+        .latest()
+        .filter(c -> !c.attempt().equals(has.served()) || c.finished() != has.servedFinished())
+        .map(Clustering::manifest)
+        .orElse(null);
+  }
+}

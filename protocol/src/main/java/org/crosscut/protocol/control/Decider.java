@@ -1,0 +1,15 @@
+package org.crosscut.protocol.control;
+
+/**
+ * A leader's logic for one tenure. Called from one thread, with times from a monotonic clock.
+ *
+ * @param <S> the site's replicated state
+ */
+public interface Decider<S extends SiteState> {
+  void hear(int site, Signal message, long nowMillis);
+
+  /** Acts on the committed state and all that was heard. Call it on any change, and often. */
+  void step(S state, long nowMillis);
+
+  Health health(S state, long nowMillis);
+}

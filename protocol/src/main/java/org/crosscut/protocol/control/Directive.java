@@ -1,0 +1,25 @@
+package org.crosscut.protocol.control;
+
+import java.util.List;
+import org.crosscut.protocol.Manifest;
+import org.crosscut.protocol.RoundSpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the hub wants of a bank. All but the health comes from the hub's committed state.
+ *
+ * @param version of that state, which orders directives
+ * @param attempt the newest attempt at any round
+ * @param running that attempt's round, unless it has ended
+ * @param published the attempt that made the newest clustering
+ * @param manifest of that clustering, unless the bank is known to have it
+ */
+public record Directive(
+    long version,
+    AttemptId attempt,
+    @Nullable RoundSpec running,
+    AttemptId published,
+    @Nullable Manifest manifest,
+    boolean stale,
+    List<Integer> unreachable)
+    implements Signal {}

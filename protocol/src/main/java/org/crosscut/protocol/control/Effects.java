@@ -1,0 +1,31 @@
+package org.crosscut.protocol.control;
+
+import org.crosscut.protocol.RoundSpec;
+
+/**
+ * What a decider may see of its node and ask of it. No method blocks.
+ *
+ * @param <E> the site's events
+ * @param <R> what its computation yields
+ */
+public interface Effects<E, R> {
+  /** Tries to append the event to the site's log. It may be lost, or take effect much later. */
+  void propose(E event);
+
+  /** Sends a message that may be lost. */
+  void signal(int site, Signal message);
+
+  /** Begins the computation, calling off any other. {@code accounts} is a guide to its size. */
+  void start(RoundSpec spec, AttemptId attempt, long accounts);
+
+  /** Calls off any computation, and frees what was kept for its round. */
+  void stop();
+
+  Work<R> work(AttemptId attempt);
+
+  /** The newest version of the site's state that all its live voters have applied. */
+  long sharedVersion();
+
+  /** The bytes through this node's gateway since the process began. */
+  ByteCounts meter();
+}

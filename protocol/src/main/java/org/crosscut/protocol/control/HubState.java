@@ -1,0 +1,120 @@
+package org.crosscut.protocol.control;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.crosscut.protocol.RoundSpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The hub's replicated state. A round goes through these steps, and any other event is ignored:
+ *
+ * <pre>
+ * none      → open       Requested, with the next round's number
+ * open      → open       Retried, with the next attempt's number
+ * open      → committed  Published, by the running attempt
+ * open      → none       Refused
+ * committed → none       Finished
+ * </pre>
+ *
+ * @param attempt the newest attempt at any round
+ * @param current the round that is open or committed
+ * @param ended the latest rounds that are over, oldest first
+ */
+public record HubState(
+    long version,
+    AttemptId attempt,
+    @Nullable Current current,
+    List<Ended> ended,
+    List<Clustering> clusterings)
+    implements SiteState {
+  public static final HubState EMPTY = new HubState(0, AttemptId.NONE, null, List.of(), List.of());
+  private static final int ENDED_ROUNDS_KEPT = 1000;
+
+  /**
+   * A round in progress.
+   *
+   * @param tenure the one that may compute the running attempt
+   * @param traffic as last logged, for a later tenure to count on from
+   */
+  public record Current(
+      RoundSpec spec, Instant requestedAt, String requestedBy, long tenure, Traffic traffic) {}
+
+  /** A round that is over: published, unless it has a reason for its refusal. */
+  public record Ended(
+      long round,
+      Instant requestedAt,
+      String requestedBy,
+      Instant endedAt,
+      @Nullable String refusal) {}
+
+  /** The round that has been neither committed nor refused. */
+  public Optional<Current> open() {
+    return Optional.ofNullable(current).filter(_ -> !latestAttempt().equals(attempt));
+  }
+
+  @Override
+  public long newestRoundOver() {
+    return attempt.round() - (current == null ? 0 : 1);
+  }
+
+  /** Whether a round was refused since the last publication. */
+  public boolean refusedSincePublication() {
+    return !ended.isEmpty() && ended.getLast().round > latestAttempt().round();
+  }
+
+  /** The state after the event: this very object if the event is ignored. */
+  public HubState apply(HubEvent event) {
+    Current round = current;
+    if (round == null) {
+      return event instanceof HubEvent.Requested e ? requested(e) : this;
+    }
+    boolean open = open().isPresent();
+    return switch (event) {
+      case HubEvent.Retried e when open && e.attempt().equals(attempt.next()) ->
+          next(e.attempt(), claimed(round, e.tenure(), e.traffic()), clusterings);
+      case HubEvent.Published e when open && e.clustering().attempt().equals(attempt) ->
+          next(
+              attempt,
+              claimed(round, round.tenure, e.traffic()),
+              e.clustering().appendedTo(clusterings, e.kept()));
+      case HubEvent.Refused e when open && e.round() == attempt.round() ->
+          end(round, e.at(), e.reason(), clusterings);
+      case HubEvent.Finished e when !open && e.manifest().id() == attempt.round() ->
+          finished(round, e);
+      default -> this;
+    };
+  }
+
+  private HubState requested(HubEvent.Requested e) {
+    if (e.spec().round() != attempt.round() + 1) {
+      return this;
+    }
+    Current round = new Current(e.spec(), e.at(), e.by(), e.tenure(), Traffic.NONE);
+    return next(new AttemptId(e.spec().round(), 1), round, clusterings);
+  }
+
+  private HubState finished(Current round, HubEvent.Finished e) {
+    Clustering complete = new Clustering(e.manifest(), clusterings.getLast().files());
+    Instant at = Optional.ofNullable(e.manifest().finishedAt()).orElseThrow();
+    return end(round, at, null, complete.appendedTo(clusterings, clusterings.size()));
+  }
+
+  private static Current claimed(Current round, long tenure, Traffic traffic) {
+    return new Current(round.spec, round.requestedAt, round.requestedBy, tenure, traffic);
+  }
+
+  private HubState next(AttemptId newAttempt, Current round, List<Clustering> kept) {
+    return new HubState(version + 1, newAttempt, round, ended, kept);
+  }
+
+  private HubState end(Current round, Instant at, @Nullable String refusal, List<Clustering> kept) {
+    Ended last = new Ended(attempt.round(), round.requestedAt, round.requestedBy, at, refusal);
+    List<Ended> history =
+        Stream.concat(ended.stream(), Stream.of(last))
+            .skip(Math.max(0, ended.size() + 1 - ENDED_ROUNDS_KEPT))
+            .toList();
+    return new HubState(version + 1, attempt, null, history, kept);
+  }
+}

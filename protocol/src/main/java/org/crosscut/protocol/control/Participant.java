@@ -1,0 +1,199 @@
+package org.crosscut.protocol.control;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
+import org.crosscut.protocol.Manifest;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.control.Report.Phase;
+import org.jspecify.annotations.Nullable;
+
+/** A bank leader's side of the round: it brings the bank into line with the newest directive. */
+public final class Participant implements Decider<BankState> {
+  /** What a bank's computation yields. The cut's amount is exact. */
+  public record Result(Manifest.Cut cut, Stored files) {}
+
+  private final int bank;
+  private final int hub;
+  private final long tenure;
+  private final int keptClusterings;
+  private final Effects<BankEvent, Result> effects;
+  private final LongUnaryOperator accountsAtCut;
+  private final Hearing hearing;
+  private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
+  private final Pacer reports = new Pacer(Timing.HEARTBEAT_MILLIS);
+  private final Pacer pings = new Pacer(Timing.HEARTBEAT_MILLIS);
+  private @Nullable Directive directive;
+  private long sequence;
+  private long meteredRound;
+  private @Nullable ByteCounts meterAtStart;
+  private BankState shared = BankState.EMPTY;
+
+  /** {@code accountsAtCut} gives the number of accounts known at an open round's cut. */
+  public Participant(
+      int bank,
+      int banks,
+      long tenure,
+      int keptClusterings,
+      Effects<BankEvent, Result> effects,
+      LongUnaryOperator accountsAtCut,
+      long nowMillis) {
+    this.bank = bank;
+    this.hub = banks;
+    this.tenure = tenure;
+    this.keptClusterings = keptClusterings;
+    this.effects = effects;
+    this.accountsAtCut = accountsAtCut;
+    this.hearing = new Hearing(banks + 1, nowMillis);
+  }
+
+  @Override
+  public void hear(int site, Signal message, long nowMillis) {
+    if (site != hub) {
+      hearing.heard(site, nowMillis);
+    } else if (message instanceof Directive heard
+        && (directive == null || heard.version() >= directive.version())) {
+      hearing.heard(site, nowMillis);
+      directive = heard;
+      if (heard.running() != null && heard.attempt().round() != meteredRound) {
+        meteredRound = heard.attempt().round();
+        meterAtStart = effects.meter();
+      }
+    }
+  }
+
+  @Override
+  public void step(BankState state, long nowMillis) {
+    if (directive != null) {
+      compute(state, directive);
+      Optional<BankEvent> event = nextEvent(state, directive);
+      if (event.isPresent() && proposals.due(event.get(), nowMillis)) {
+        effects.propose(event.get());
+      }
+    }
+    if (effects.sharedVersion() >= state.version()) {
+      shared = state;
+    }
+    report(state, nowMillis);
+    if (pings.due(tenure, nowMillis)) {
+      for (int peer = 0; peer < hub; peer++) {
+        if (peer != bank) {
+          effects.signal(peer, new Signal.Ping());
+        }
+      }
+    }
+  }
+
+  @Override
+  public Health health(BankState state, long nowMillis) {
+    TreeSet<Integer> unreachable = new TreeSet<>(silentBanks(nowMillis).keySet());
+    boolean behind = true;
+    if (directive == null || hearing.unreachable(hub, nowMillis)) {
+      unreachable.add(hub);
+    } else {
+      unreachable.addAll(directive.unreachable());
+      unreachable.remove(bank);
+      behind = directive.stale() || directive.published().isAfter(state.latestAttempt());
+    }
+    String stage = effects.work(state.attempt()) instanceof Work.Running<?>(String s) ? s : "";
+    return new Health(behind || !unreachable.isEmpty(), List.copyOf(unreachable), stage);
+  }
+
+  private void compute(BankState state, Directive wanted) {
+    RoundSpec spec = wanted.running();
+    if (spec == null || !state.open()) {
+      effects.stop();
+    } else if (state.tenure() == tenure
+        && state.attempt().equals(wanted.attempt())
+        && state.prepared() == null
+        && effects.work(state.attempt()) instanceof Work.Idle) {
+      effects.start(spec, state.attempt(), accountsAtCut.applyAsLong(spec.round()));
+    }
+  }
+
+  private Optional<BankEvent> nextEvent(BankState state, Directive wanted) {
+    Manifest manifest = wanted.manifest();
+    if (state.owes(wanted.published())) {
+      return Optional.ofNullable(manifest).map(m -> new BankEvent.Served(m, keptClusterings));
+    }
+    long round = state.attempt().round();
+    long newest = wanted.attempt().round();
+    if (state.open() && (newest > round || (newest == round && wanted.running() == null))) {
+      return Optional.of(new BankEvent.Closed(round, wanted.published()));
+    }
+    if (wanted.running() != null && wanted.attempt().isAfter(state.attempt())) {
+      return Optional.of(new BankEvent.Joined(wanted.attempt(), tenure));
+    }
+    if (state.open()
+        && state.prepared() == null
+        && effects.work(state.attempt()) instanceof Work.Done<Result>(Result result)) {
+      return Optional.of(new BankEvent.Prepared(state.attempt(), result));
+    }
+    if (manifest != null
+        && manifest.finishedAt() != null
+        && wanted.published().equals(state.latestAttempt())
+        && !state.clusterings().getLast().finished()) {
+      return Optional.of(new BankEvent.Served(manifest, keptClusterings));
+    }
+    return Optional.empty();
+  }
+
+  private record Standing(Phase phase, String detail) {}
+
+  private Standing standing(BankState state) {
+    if (!state.open()) {
+      return new Standing(Phase.CLOSED, "");
+    }
+    if (state.prepared() != null) {
+      return new Standing(Phase.PREPARED, "");
+    }
+    if (state.tenure() != tenure) {
+      return new Standing(Phase.LOST, "its leader changed");
+    }
+    return switch (effects.work(state.attempt())) {
+      case Work.Lost<?>(String cause) -> new Standing(Phase.LOST, cause);
+      case Work.Refused<?>(String reason) -> new Standing(Phase.REFUSED, reason);
+      case Work.Running<?>(String stage) -> new Standing(Phase.WORKING, stage);
+      case Work.Idle<?> _, Work.Done<?> _ -> new Standing(Phase.WORKING, "");
+    };
+  }
+
+  private void report(BankState state, long nowMillis) {
+    Standing standing = standing(state);
+    Map<Integer, Long> silent = silentBanks(nowMillis);
+    Object gist = List.of(state.version(), shared.version(), standing.phase, silent.keySet());
+    if (!reports.due(gist, nowMillis)) {
+      return;
+    }
+    long round = state.attempt().round();
+    effects.signal(
+        hub,
+        new Report(
+            tenure,
+            ++sequence,
+            state.attempt(),
+            standing.phase,
+            standing.detail,
+            state.open() ? accountsAtCut.applyAsLong(round) : 0,
+            state.prepared() == null ? null : state.prepared().cut().rounded(),
+            shared.latestAttempt(),
+            shared.latest().map(Clustering::finished).orElse(false),
+            silent,
+            meterAtStart != null && meteredRound == round && state.newestRoundOver() < round
+                ? effects.meter().since(meterAtStart)
+                : null));
+  }
+
+  private Map<Integer, Long> silentBanks(long nowMillis) {
+    Map<Integer, Long> silent = new TreeMap<>();
+    for (int peer = 0; peer < hub; peer++) {
+      if (peer != bank && hearing.unreachable(peer, nowMillis)) {
+        silent.put(peer, hearing.silentMillis(peer, nowMillis));
+      }
+    }
+    return silent;
+  }
+}

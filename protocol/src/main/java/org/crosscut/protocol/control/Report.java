@@ -1,0 +1,44 @@
+package org.crosscut.protocol.control;
+
+import java.util.Map;
+import org.crosscut.protocol.Manifest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a bank has.
+ *
+ * @param sequence orders the reports of one tenure
+ * @param attempt the newest that the bank has joined
+ * @param detail the stage while working, and otherwise the cause or reason
+ * @param accounts how many accounts, its own and its payees, the bank knows at the cut
+ * @param cut once prepared; its amount is rounded
+ * @param served the attempt that made the newest clustering that all its live voters serve
+ * @param servedFinished whether that clustering's times and bytes have been appended
+ * @param silentMillis for each bank that it cannot hear, for how long
+ * @param bytes since this tenure learned of the attempt's round, while that is open here
+ */
+public record Report(
+    long tenure,
+    long sequence,
+    AttemptId attempt,
+    Phase phase,
+    String detail,
+    long accounts,
+    Manifest.@Nullable Cut cut,
+    AttemptId served,
+    boolean servedFinished,
+    Map<Integer, Long> silentMillis,
+    @Nullable ByteCounts bytes)
+    implements Signal {
+
+  /** How the attempt stands at the bank. */
+  public enum Phase {
+    WORKING,
+    /** The labels are stored and that is logged: the bank can serve them whatever fails next. */
+    PREPARED,
+    LOST,
+    REFUSED,
+    /** The round is over. */
+    CLOSED
+  }
+}

@@ -1,0 +1,31 @@
+package org.crosscut.protocol.control;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** What the replicated states of banks and hub have in common. */
+public interface SiteState {
+  /** The number of events that have taken effect. */
+  long version();
+
+  /** The newest round that needs no more computing at this site. */
+  long newestRoundOver();
+
+  /** The clusterings that are kept, oldest first. */
+  List<Clustering> clusterings();
+
+  default Optional<Clustering> latest() {
+    return clusterings().isEmpty() ? Optional.empty() : Optional.of(clusterings().getLast());
+  }
+
+  default AttemptId latestAttempt() {
+    return latest().map(Clustering::attempt).orElse(AttemptId.NONE);
+  }
+
+  /** The stored files that must not be deleted. */
+  default Set<String> files() {
+    return clusterings().stream().flatMap(c -> c.files().names()).collect(Collectors.toSet());
+  }
+}

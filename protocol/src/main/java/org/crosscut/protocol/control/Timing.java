@@ -1,0 +1,21 @@
+package org.crosscut.protocol.control;
+
+/** The protocol's time limits, and the promises that set them. */
+public final class Timing {
+  /** How often a site repeats itself when nothing changes. */
+  public static final long HEARTBEAT_MILLIS = 1000;
+
+  /** Silence that marks clusterings stale. The news needs the rest of the promised 10 s. */
+  public static final long UNREACHABLE_MILLIS = 6000;
+
+  /** Silence that ends a round: longer than an election, shorter than the promised 15 s. */
+  public static final long OUTAGE_MILLIS = 13_000;
+
+  /** How long a proposed event may stay unapplied before it is proposed again. */
+  static final long PROPOSE_AGAIN_MILLIS = 1000;
+
+  /** The least time between attempts, so that one fault seen by several sites costs one attempt. */
+  static final long ATTEMPT_GAP_MILLIS = 250;
+
+  private Timing() {}
+}

@@ -1,0 +1,16 @@
+/**
+ * The round as state machines, with no clock, socket or disk.
+ *
+ * <p>Each site has a replicated state ({@link org.crosscut.protocol.control.HubState}, {@link
+ * org.crosscut.protocol.control.BankState}) that only logged events change, and a pure decider that
+ * its leader runs ({@link org.crosscut.protocol.control.Coordinator}, {@link
+ * org.crosscut.protocol.control.Participant}). The hub keeps repeating what it wants, a {@link
+ * org.crosscut.protocol.control.Directive}, and each bank what it has, a {@link
+ * org.crosscut.protocol.control.Report}. Neither describes a change, so loss, repetition and
+ * reordering cost only time.
+ *
+ * <p>A <em>tenure</em> is one node's unbroken spell as leader, named by a random number. An attempt
+ * is computed by at most one tenure at each site, because the first to log its claim wins. A log
+ * may also receive events from a deposed leader, so every event is guarded and otherwise ignored.
+ */
+package org.crosscut.protocol.control;

@@ -1,0 +1,129 @@
+package org.crosscut.protocol.control;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.crosscut.protocol.Manifest;
+
+/**
+ * One check for each promise that the protocol carries, against a record kept apart from it.
+ * Sparsifier and Quality are carried by the computation, so here they are what {@link #oneSnapshot}
+ * and {@link #neverPartial} say: only whole results of one attempt are published.
+ */
+final class Invariants {
+  private final Simulation world;
+  private final Map<Long, List<Long>> acknowledgedAtRequest = new HashMap<>();
+  private final Set<String> computations = new HashSet<>();
+  private final Map<Integer, Long> newestServed = new HashMap<>();
+
+  Invariants(Simulation world) {
+    this.world = world;
+  }
+
+  void requested(long round) {
+    acknowledgedAtRequest.putIfAbsent(
+        round, world.banks.stream().map(bank -> bank.acknowledged).toList());
+  }
+
+  void computed(int site, AttemptId attempt) {
+    assertTrue(computations.add(site + " " + attempt), "OneComputationAnAttempt");
+  }
+
+  void sent(Signal message) {
+    if (message instanceof Report report && report.cut() != null) {
+      assertNotEquals(SimulatedBank.AMOUNT, report.cut().amount(), "RawEdgesStayHome");
+    }
+  }
+
+  void afterCommit() {
+    world.hub.state.latest().ifPresent(this::published);
+    world.banks.forEach(this::neverPartial);
+  }
+
+  private void published(Clustering clustering) {
+    saved(clustering.manifest());
+    oneSnapshot(clustering);
+    Manifest.Bytes bytes = clustering.manifest().bytes();
+    long oneAttempt = 2L * world.names.size() * Simulation.DATA_BYTES;
+    assertTrue(bytes.total() <= bytes.bound(), "BytesWithinBound");
+    assertTrue(bytes.total() >= oneAttempt, "BytesAreCounted");
+  }
+
+  private void saved(Manifest manifest) {
+    List<Long> acknowledged = Objects.requireNonNull(acknowledgedAtRequest.get(manifest.id()));
+    for (int bank = 0; bank < acknowledged.size(); bank++) {
+      long cut = manifest.cutOf(world.names.get(bank)).position();
+      assertTrue(cut >= acknowledged.get(bank), "CutsCoverAllAcknowledged");
+    }
+  }
+
+  private void oneSnapshot(Clustering clustering) {
+    List<String> uploads = List.of(clustering.files().outcome().split(" "));
+    for (SimulatedBank bank : world.banks) {
+      long cut = clustering.manifest().cutOf(world.names.get(bank.site)).position();
+      assertEquals(bank.cuts.get(clustering.manifest().id()), cut, "OneCutARound");
+      String stamp = cut + "@" + clustering.attempt() + "#";
+      assertTrue(uploads.get(bank.site).startsWith(stamp), "OneSnapshot");
+    }
+  }
+
+  /** A bank serves only what the hub committed, and holds whatever the hub has committed. */
+  private void neverPartial(SimulatedBank bank) {
+    List<Clustering> committed = world.hub.state.clusterings();
+    for (Clustering served : bank.state.clusterings()) {
+      assertTrue(
+          committed.stream()
+              .anyMatch(c ->
+                  c.attempt().equals(served.attempt())
+                      && c.files().outcome().equals(served.files().outcome())),
+          "NeverPartial");
+    }
+    if (!committed.isEmpty()) {
+      String outcome = committed.getLast().files().outcome();
+      assertTrue(bank.state.files().contains(outcome), "CommittedLabelsAreHeld");
+    }
+    long newest = bank.state.latestAttempt().round();
+    assertTrue(newest >= newestServed.getOrDefault(bank.site, 0L), "NeverGoesBack");
+    newestServed.put(bank.site, newest);
+  }
+
+  void nowAndThen() {
+    long now = world.time.now();
+    long longestCut =
+        IntStream.range(0, world.sites())
+            .mapToLong(site -> world.cutSince[site] < 0 ? 0 : now - world.cutSince[site])
+            .max()
+            .orElseThrow();
+    for (int site = 0; site < world.sites(); site++) {
+      boolean cutOff = world.cutSince[site] >= 0 && now - world.cutSince[site] > 10_000;
+      boolean knows = cutOff || (site == world.names.size() && longestCut > 10_000);
+      assertTrue(!knows || world.site(site).stale(), "StaleWithinTenSeconds");
+    }
+    List<HubState.Ended> ended = world.hub.state.ended();
+    if (!ended.isEmpty()
+        && ended.getLast().refusal() != null
+        && world.hub.state.current() == null) {
+      assertTrue(world.hub.stale(), "StaleAfterRefusal");
+    }
+  }
+
+  void afterCalm(long round) {
+    assertEquals(round, world.hub.state.ended().getLast().round(), "EveryRoundEnds");
+    assertNull(world.hub.state.ended().getLast().refusal(), "PublishesOnceHealed");
+    for (int site = 0; site < world.sites(); site++) {
+      assertEquals(round, world.site(site).state.latestAttempt().round(), "AllCatchUp");
+      assertTrue(world.site(site).state.clusterings().getLast().finished(), "AllCatchUp");
+      assertFalse(world.site(site).stale(), "FreshOnceHealed");
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package org.crosscut.protocol.control;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.crosscut.protocol.Json;
+import org.junit.jupiter.api.Test;
+
+/** To replay one schedule, add {@code -Dsimulation.first=SEED -Dsimulation.count=1}. */
+class RoundSimulationTest {
+  private static final long FIRST = Long.getLong("simulation.first", 0);
+  private static final long COUNT = Long.getLong("simulation.count", 4000);
+
+  @Test
+  void everyPromiseHoldsUnderEverySchedule() {
+    LongStream.range(FIRST, FIRST + COUNT).parallel().forEach(RoundSimulationTest::run);
+  }
+
+  @Test
+  void theSchedulesReachRetriesAndEachKindOfRefusal() {
+    List<HubState> ends = LongStream.range(0, 300).mapToObj(s -> run(s).hub.state).toList();
+    List<String> refusals =
+        ends.stream()
+            .flatMap(state -> state.ended().stream())
+            .map(HubState.Ended::refusal)
+            .filter(Objects::nonNull)
+            .toList();
+    assertTrue(refusals.stream().anyMatch(reason -> reason.startsWith("cannot reach")));
+    assertTrue(refusals.stream().anyMatch(reason -> reason.contains("the bound is")));
+    assertTrue(
+        ends.stream()
+            .flatMap(state -> state.clusterings().stream())
+            .anyMatch(clustering -> clustering.manifest().attempts() > 2));
+  }
+
+  @Test
+  void aSeedReplaysItsScheduleAndStatesSurviveStorage() {
+    Simulation simulation = run(7);
+    HubState hub = simulation.hub.state;
+    BankState bank = simulation.banks.getFirst().state;
+    assertEquals(hub, run(7).hub.state);
+    assertEquals(hub, Json.read(Json.write(hub), HubState.class));
+    assertEquals(bank, Json.read(Json.write(bank), BankState.class));
+  }
+
+  private static Simulation run(long seed) {
+    Simulation simulation = new Simulation(seed);
+    try {
+      simulation.run();
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError(
+          "seed " + seed + " failed at " + simulation.time.now() + " ms: " + e.getMessage(), e);
+    }
+    return simulation;
+  }
+}

@@ -1,0 +1,66 @@
+package org.crosscut.protocol.control;
+
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.crosscut.protocol.Manifest;
+
+/** A bank whose upload says who made it from what, and whose labels repeat what the hub merged. */
+final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participant.Result> {
+  static final BigDecimal AMOUNT = new BigDecimal("1234567.89");
+
+  final Map<Long, Long> cuts = new HashMap<>();
+  long position;
+  long acknowledged;
+
+  SimulatedBank(Simulation world, int site) {
+    super(world, site, BankState.EMPTY);
+  }
+
+  void ingest() {
+    if (leader() != null) {
+      acknowledged = ++position;
+    }
+  }
+
+  @Override
+  void commit(BankEvent event) {
+    BankState before = state;
+    state = before.apply(event, world.names.get(site));
+    position++;
+    if (state.open() && !before.open()) {
+      cuts.put(state.attempt().round(), position);
+    }
+    world.invariants.afterCommit();
+  }
+
+  @Override
+  Leader newLeader() {
+    return new BankLeader();
+  }
+
+  private final class BankLeader extends Leader {
+    private final Participant participant =
+        new Participant(site, world.names.size(), tenure, 3, this, _ -> world.vertices, time.now());
+
+    @Override
+    Decider<BankState> decider() {
+      return participant;
+    }
+
+    @Override
+    void compute(Map<Integer, String> data) {
+      long cut = Objects.requireNonNull(cuts.get(computing.round()));
+      int hub = world.names.size();
+      if (work.equals(new Work.Running<>("begun"))) {
+        work = new Work.Running<>("uploaded");
+        world.invariants.computed(site, computing);
+        world.send(this, site, hub, computing, cut + "@" + computing + "#" + tenure);
+      } else if (data.containsKey(hub)) {
+        Manifest.Cut exact = new Manifest.Cut(cut, cut, AMOUNT, null);
+        work = new Work.Done<>(new Participant.Result(exact, new Stored(data.get(hub), "", null)));
+      }
+    }
+  }
+}

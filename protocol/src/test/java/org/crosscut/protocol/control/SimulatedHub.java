@@ -1,0 +1,74 @@
+package org.crosscut.protocol.control;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.crosscut.graph.Method;
+import org.crosscut.protocol.RoundSpec;
+
+/** A hub whose result is the list of the uploads that it merged. */
+final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.Result> {
+  SimulatedHub(Simulation world) {
+    super(world, world.names.size(), HubState.EMPTY);
+  }
+
+  /** Asks for a round, as the HTTP call does: only if none is running and all are reachable. */
+  void request() {
+    Leader leader = leader();
+    if (leader != null
+        && state.current() == null
+        && leader.decider().health(state, time.now()).unreachable().isEmpty()) {
+      long round = state.attempt().round() + 1;
+      RoundSpec spec = new RoundSpec(round, 2, 0.5, 1, Method.MULTILEVEL, 1, world.names, false);
+      world.invariants.requested(round);
+      leader.propose(
+          new HubEvent.Requested(spec, Instant.ofEpochMilli(time.now()), "test", leader.tenure));
+    }
+  }
+
+  @Override
+  void commit(HubEvent event) {
+    state = state.apply(event);
+    world.invariants.afterCommit();
+  }
+
+  @Override
+  Leader newLeader() {
+    return new HubLeader();
+  }
+
+  private final class HubLeader extends Leader {
+    private final Coordinator coordinator =
+        new Coordinator(
+            world.names,
+            tenure,
+            Integer.MAX_VALUE,
+            this,
+            () -> Instant.ofEpochMilli(time.now()),
+            time.now());
+
+    @Override
+    Decider<HubState> decider() {
+      return coordinator;
+    }
+
+    @Override
+    void compute(Map<Integer, String> data) {
+      if (data.size() < site) {
+        return;
+      }
+      world.invariants.computed(site, computing);
+      List<String> uploads = List.copyOf(new TreeMap<>(data).values());
+      String merged = String.join(" ", uploads);
+      for (int bank = 0; bank < site; bank++) {
+        world.send(this, site, bank, computing, merged);
+      }
+      List<Long> cuts =
+          uploads.stream().map(u -> Long.valueOf(u.substring(0, u.indexOf('@')))).toList();
+      Stored files = new Stored(merged, null, null);
+      work =
+          new Work.Done<>(new Coordinator.Result(world.vertices, cuts, Map.of(), Map.of(), files));
+    }
+  }
+}

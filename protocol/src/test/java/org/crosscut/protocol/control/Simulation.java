@@ -1,0 +1,139 @@
+package org.crosscut.protocol.control;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Banks and a hub on a network that loses, delays, repeats and reorders, under random faults. */
+final class Simulation {
+  static final int DATA_BYTES = 30_000;
+
+  final Scheduler time;
+  final List<String> names;
+  final long vertices;
+  final List<SimulatedBank> banks;
+  final SimulatedHub hub;
+  final Invariants invariants = new Invariants(this);
+
+  /** For each site, since when it has been cut off, or -1. */
+  final long[] cutSince;
+
+  long tenures;
+  private final List<SimulatedSite<?, ?, ?>> all = new ArrayList<>();
+  private boolean stormy = true;
+
+  Simulation(long seed) {
+    time = new Scheduler(seed);
+    names = IntStream.range(0, time.between(1, 4)).mapToObj(i -> "bank" + i).toList();
+    // On the smaller graph, a few retries use up the byte bound.
+    vertices = time.chance(0.3) ? 100 : 1_000_000;
+    cutSince = new long[sites()];
+    Arrays.fill(cutSince, -1);
+    banks = IntStream.range(0, names.size()).mapToObj(i -> new SimulatedBank(this, i)).toList();
+    hub = new SimulatedHub(this);
+    all.addAll(banks);
+    all.add(hub);
+  }
+
+  int sites() {
+    return names.size() + 1;
+  }
+
+  SimulatedSite<?, ?, ?> site(int number) {
+    return all.get(number);
+  }
+
+  /** A minute of faults, then calm, in which a round must publish everywhere. */
+  void run() {
+    all.forEach(SimulatedSite::elect);
+    time.every(200, () -> all.forEach(SimulatedSite::tick));
+    time.every(170, () -> banks.forEach(SimulatedBank::ingest));
+    time.every(500, invariants::nowAndThen);
+    time.every(time.between(500, 6000), this::fault);
+    time.every(1300, () -> whileStormy(hub::request));
+    time.runFor(60_000);
+    stormy = false;
+    time.runFor(45_000);
+    long before = hub.state.attempt().round();
+    hub.request();
+    time.runFor(10_000);
+    invariants.afterCalm(before + 1);
+  }
+
+  private void whileStormy(Runnable action) {
+    if (stormy) {
+      action.run();
+    }
+  }
+
+  private void fault() {
+    if (!stormy) {
+      return;
+    }
+    int victim = time.between(0, sites() - 1);
+    SimulatedSite<?, ?, ?> site = site(victim);
+    switch (time.between(0, 5)) {
+      case 0, 1 -> site.loseLeader(0, time.between(300, 3000));
+      case 2 -> site.loseLeader(time.between(500, 20_000), time.between(300, 3000));
+      case 3, 4 -> site.leaders.forEach(leader -> leader.loseWorker());
+      default ->
+          cut(victim, time.chance(0.7) ? time.between(500, 5000) : time.between(5000, 25_000));
+    }
+  }
+
+  private void cut(int site, int millis) {
+    if (cutSince[site] < 0) {
+      cutSince[site] = time.now();
+      time.after(millis, () -> cutSince[site] = -1);
+    }
+  }
+
+  /** How many copies of a message arrive. */
+  int copies() {
+    return !stormy ? 1 : time.chance(0.08) ? 0 : time.chance(0.08) ? 2 : 1;
+  }
+
+  int delayMillis(int usual) {
+    return time.between(1, stormy && time.chance(0.03) ? 2500 : usual);
+  }
+
+  private boolean linked(int from, int to) {
+    return cutSince[from] < 0 && cutSince[to] < 0;
+  }
+
+  void signal(int from, int to, Signal message) {
+    invariants.sent(message);
+    for (int copies = linked(from, to) ? copies() : 0; copies > 0; copies--) {
+      time.after(
+          delayMillis(125),
+          () -> {
+            for (SimulatedSite<?, ?, ?>.Leader leader : List.copyOf(site(to).leaders)) {
+              leader.decider().hear(from, message, time.now());
+              leader.step();
+            }
+          });
+    }
+  }
+
+  /** Like a courier, tries until the message arrives or its attempt is called off. */
+  void send(
+      SimulatedSite<?, ?, ?>.Leader sender, int from, int to, AttemptId attempt, String data) {
+    time.after(
+        time.between(100, 1200),
+        () -> {
+          if (!site(from).leaders.contains(sender) || !sender.computing.equals(attempt)) {
+            return;
+          }
+          SimulatedSite<?, ?, ?>.Leader receiver = site(to).leader();
+          if (receiver == null || !linked(from, to)) {
+            send(sender, from, to, attempt, data);
+            return;
+          }
+          sender.sent[to] += DATA_BYTES;
+          receiver.received[from] += DATA_BYTES;
+          receiver.inbox.computeIfAbsent(attempt, _ -> new HashMap<>()).put(from, data);
+        });
+  }
+}

@@ -1,0 +1,57 @@
+package org.crosscut.site.http;
+
+import java.util.List;
+import java.util.Optional;
+import org.crosscut.protocol.control.SiteState;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.node.Bulletin;
+import org.crosscut.site.node.Voter;
+import org.jspecify.annotations.Nullable;
+
+/** A node's health. */
+public final class StatusRoutes {
+  /**
+   * The reply to {@code GET /v1/status}.
+   *
+   * @param ready whether this node has caught up and hears a leader
+   * @param leader that node's name
+   * @param unreachable other sites
+   * @param down this site's nodes that do not answer its leader
+   * @param stage of the running round at this site, or empty
+   */
+  public record Status(
+      String site,
+      String node,
+      boolean ready,
+      @Nullable String leader,
+      boolean stale,
+      List<String> unreachable,
+      List<String> down,
+      String stage,
+      @Nullable Long latest) {}
+
+  private StatusRoutes() {}
+
+  public static void add(Api api, Voter<?, ?, ?> voter) {
+    api.get("/v1/status", Api.ANY_TOKEN, request -> Api.json(request, status(voter)));
+  }
+
+  public static Status status(Voter<?, ?, ?> voter) {
+    NodeConfig config = voter.node().config();
+    SiteState state = voter.state();
+    Optional<Bulletin> told = voter.bulletin();
+    return new Status(
+        config.site(),
+        config.name(),
+        voter.log().caughtUp() && told.isPresent(),
+        voter.log().leader().orElse(null),
+        voter.stale(state),
+        told.stream()
+            .flatMap(b -> b.health().unreachable().stream())
+            .map(config::siteName)
+            .toList(),
+        told.map(Bulletin::down).orElse(List.of()),
+        told.map(b -> b.health().stage()).orElse(""),
+        state.latest().map(clustering -> clustering.manifest().id()).orElse(null));
+  }
+}

@@ -1,0 +1,27 @@
+package org.crosscut.site.node;
+
+import java.util.List;
+import org.crosscut.protocol.control.Health;
+import org.crosscut.site.NodeConfig;
+
+/**
+ * What a leader tells its site's nodes, on every change and several times a second.
+ *
+ * @param term the leader's; nodes ignore a deposed one
+ * @param version of its state for rounds
+ * @param latest the id of its newest clustering, or 0
+ * @param over the newest round that has ended, whose work need not be kept
+ * @param down the site's nodes that do not answer
+ */
+public record Bulletin(
+    long term, long version, long latest, long over, Health health, List<String> down) {
+  static final String METHOD = "site.bulletin";
+
+  /** The site's nodes that answer. */
+  public List<String> up(NodeConfig config) {
+    return config.members().stream()
+        .map(NodeConfig.Member::name)
+        .filter(name -> !down.contains(name))
+        .toList();
+  }
+}

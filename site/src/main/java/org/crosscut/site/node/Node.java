@@ -1,0 +1,112 @@
+package org.crosscut.site.node;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.crosscut.graph.Aborted;
+import org.crosscut.net.mesh.Mesh;
+import org.crosscut.net.rpc.Rpc;
+import org.crosscut.net.tls.Credentials;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.NodeConfig.Member;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's keys and connections to the rest of its site, and the parts that it must close. */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final NodeConfig config;
+  private final Credentials credentials;
+  private final Rpc rpc;
+  private final Mesh mesh;
+  private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+  private final Map<CompletableFuture<byte[]>, String> longCalls = new ConcurrentHashMap<>();
+  private volatile List<String> down = List.of();
+
+  public Node(NodeConfig config) throws IOException {
+    this.config = config;
+    credentials = Credentials.load(Path.of(config.keys()));
+    rpc =
+        own(
+            new Rpc(
+                config.name(),
+                new InetSocketAddress(config.bind(), config.self().rpcPort()),
+                config.members().stream()
+                    .collect(
+                        Collectors.toMap(
+                            Member::name, m -> new InetSocketAddress(m.host(), m.rpcPort()))),
+                credentials));
+    mesh = new Mesh(rpc);
+  }
+
+  /** Milliseconds on a clock that never jumps. */
+  static long monotonicMillis() {
+    return System.nanoTime() / 1_000_000;
+  }
+
+  public NodeConfig config() {
+    return config;
+  }
+
+  public Credentials credentials() {
+    return credentials;
+  }
+
+  public Rpc rpc() {
+    return rpc;
+  }
+
+  Mesh mesh() {
+    return mesh;
+  }
+
+  /** A call that may take long, but fails as soon as the leader finds the other node down. */
+  public CompletableFuture<byte[]> callUnlessDown(
+      String other, String method, byte[] body, Duration limit) {
+    CompletableFuture<byte[]> call = rpc.call(other, method, body, limit).copy();
+    longCalls.put(call, other);
+    failCallsTo(down);
+    return call.whenComplete((_, _) -> longCalls.remove(call));
+  }
+
+  /** Hears from the leader which nodes are down. */
+  void failCallsTo(List<String> nowDown) {
+    down = nowDown;
+    longCalls.forEach((call, other) -> {
+      if (nowDown.contains(other)) {
+        call.completeExceptionally(new Aborted(other + " does not answer"));
+      }
+    });
+  }
+
+  /** A path in this node's data folder. */
+  public Path path(String name) {
+    return Path.of(config.data(), name);
+  }
+
+  /** Has the part closed with the node, before all parts that were owned earlier. */
+  public synchronized <T extends AutoCloseable> T own(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!parts.isEmpty()) {
+      try {
+        parts.pop().close();
+      } catch (Exception e) {
+        LOG.warn("a part of the node did not close cleanly", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package org.crosscut.site.node;
+
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.crosscut.protocol.Json;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.control.AttemptId;
+import org.crosscut.protocol.control.ByteCounts;
+import org.crosscut.protocol.control.Effects;
+import org.crosscut.protocol.control.Signal;
+import org.crosscut.protocol.control.SiteState;
+import org.crosscut.protocol.control.Work;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's unbroken spell as its site's leader: the effects that its decider asks for. */
+public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
+  private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
+
+  private final Voter<S, E, R> voter;
+  private final long term;
+  private final long id = new SecureRandom().nextLong();
+  private final Crew crew;
+  private @Nullable Job<R> job;
+
+  Tenure(Voter<S, E, R> voter, long term) {
+    this.voter = voter;
+    this.term = term;
+    this.crew = new Crew(voter.node(), voter::wake);
+  }
+
+  public long id() {
+    return id;
+  }
+
+  long term() {
+    return term;
+  }
+
+  @Override
+  public long sharedVersion() {
+    return crew.sharedVersion(Node.monotonicMillis());
+  }
+
+  /** Gives up a computation whose team is no longer whole, and returns the nodes that are down. */
+  List<String> rollCall() {
+    List<String> down = crew.down();
+    if (job != null) {
+      job.leaveBehind(down);
+    }
+    return down;
+  }
+
+  void announce(Bulletin bulletin, long nowMillis) {
+    crew.announce(bulletin, nowMillis);
+  }
+
+  @Override
+  public void propose(E event) {
+    voter
+        .log()
+        .appendControl(voter.role().entry(event))
+        .exceptionally(e -> {
+          LOG.info("{} is not yet logged: {}", event.getClass().getSimpleName(), e.toString());
+          return new byte[0];
+        });
+  }
+
+  @Override
+  public void signal(int site, Signal message) {
+    voter.gateway().signal(site, Json.write(message));
+  }
+
+  @Override
+  public void start(RoundSpec spec, AttemptId attempt, long accounts) {
+    if (job != null) {
+      job.callOff("a newer attempt has begun");
+    }
+    Node node = voter.node();
+    Role<S, E, R> role = voter.role();
+    job =
+        new Job<>(
+            node, attempt, voter.gateway().open(attempt.round(), attempt.number()), voter::wake);
+    job.start(
+        term,
+        spec,
+        crew,
+        Math.max(node.config().voters().size(), role.usefulWorkers(accounts)),
+        (team, courier, progress) -> role.lead(voter, spec, team, courier, progress));
+  }
+
+  @Override
+  public void stop() {
+    if (job != null) {
+      job.callOff("the round is over");
+      voter.gateway().release(job.attempt().round());
+      job = null;
+    }
+  }
+
+  /** Calls off the computation because this node no longer leads. */
+  void end() {
+    if (job != null) {
+      job.callOff("this node no longer leads");
+    }
+  }
+
+  @Override
+  public Work<R> work(AttemptId attempt) {
+    return job != null && job.attempt().equals(attempt) ? job.work() : new Work.Idle<>();
+  }
+
+  @Override
+  public ByteCounts meter() {
+    var meter = voter.gateway().meter();
+    return new ByteCounts(bySite(meter::sent), bySite(meter::received));
+  }
+
+  private List<Long> bySite(IntToLongFunction count) {
+    int sites = voter.node().config().banks().size() + 1;
+    return IntStream.range(0, sites).mapToLong(count).boxed().toList();
+  }
+}

@@ -1,0 +1,257 @@
+package org.crosscut.site.node;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.graph.codec.FormatException;
+import org.crosscut.net.gateway.Gateway;
+import org.crosscut.net.gateway.GatewayConfig;
+import org.crosscut.net.raft.LogConfig;
+import org.crosscut.net.raft.ReplicatedLog;
+import org.crosscut.net.raft.Unavailable;
+import org.crosscut.net.socket.Threads;
+import org.crosscut.net.store.FileStore;
+import org.crosscut.protocol.Json;
+import org.crosscut.protocol.control.Decider;
+import org.crosscut.protocol.control.Signal;
+import org.crosscut.protocol.control.SiteState;
+import org.crosscut.protocol.control.Stored;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.NodeConfig.Address;
+import org.crosscut.site.NodeConfig.Member;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node that holds its site's log and stored files and, while it leads, runs its rounds. */
+public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+  private static final long TICK_MILLIS = 100;
+  private static final long TIDY_MILLIS = 2000;
+  private static final long BARRIER_MILLIS = 300;
+  private static final int MOST_WAITING_SIGNALS = 4096;
+
+  /** Longer than an election, and short enough for the stale mark to appear within 10 s. */
+  private static final long BULLETIN_LIFE_MILLIS = 2500;
+
+  private record Heard(int site, Signal signal, long atMillis) {}
+
+  private record Leading<S extends SiteState, E, R>(Tenure<S, E, R> tenure, Decider<S> decider) {}
+
+  private final Node node;
+  private final Worker<?> worker;
+  private final Role<S, E, R> role;
+  private final ReplicatedLog log;
+  private final FileStore files;
+  private final Gateway gateway;
+  private final BlockingQueue<Heard> heard = new ArrayBlockingQueue<>(MOST_WAITING_SIGNALS);
+  private final Semaphore wakeups = new Semaphore(0);
+  private volatile @Nullable Leading<S, E, R> leading;
+  private volatile boolean closed;
+  private long tidiedMillis;
+
+  private Voter(Node node, Worker<?> worker, Role<S, E, R> role) throws IOException {
+    this.node = node;
+    this.worker = worker;
+    this.role = role;
+    NodeConfig config = node.config();
+    List<String> voters = config.voters().stream().map(Member::name).toList();
+    files = node.own(new FileStore(node.path("files"), config.name(), voters, node.rpc()));
+    gateway = node.own(new Gateway(gatewayConfig(node), node.credentials()));
+    LogConfig logConfig = LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), voters);
+    log = node.own(ReplicatedLog.start(logConfig, role, node.rpc()));
+  }
+
+  /** Starts a voter that closes with the node. */
+  public static <S extends SiteState, E, R> Voter<S, E, R> start(
+      Node node, Worker<?> worker, Role<S, E, R> role) throws IOException {
+    Voter<S, E, R> voter = node.own(new Voter<>(node, worker, role));
+    role.rounds().onChange(voter::wake);
+    voter.gateway.onSignal(voter::receive);
+    node.rpc().handle(Bulletin.METHOD, (_, body) -> voter.follow(Json.read(body, Bulletin.class)));
+    Thread.ofPlatform().name("voter").start(voter::run);
+    return voter;
+  }
+
+  private static GatewayConfig gatewayConfig(Node node) {
+    NodeConfig config = node.config();
+    List<List<InetSocketAddress>> gateways =
+        IntStream.rangeClosed(0, config.banks().size())
+            .mapToObj(site -> config.gateways().getOrDefault(config.siteName(site), List.of()))
+            .map(addresses -> addresses.stream().map(Address::socket).toList())
+            .toList();
+    return new GatewayConfig(
+        new InetSocketAddress(config.bind(), config.self().gatewayPort()),
+        gateways,
+        config.link() == null ? null : config.link().socket(),
+        config.audit() ? node.path("link.capture") : null);
+  }
+
+  public Node node() {
+    return node;
+  }
+
+  public ReplicatedLog log() {
+    return log;
+  }
+
+  public FileStore files() {
+    return files;
+  }
+
+  public Gateway gateway() {
+    return gateway;
+  }
+
+  Role<S, E, R> role() {
+    return role;
+  }
+
+  public S state() {
+    return role.rounds().get();
+  }
+
+  /** Puts a clustering's files on a majority of the site's disks. */
+  public Stored store(byte[] outcome, byte @Nullable [] labels, byte @Nullable [] audit) {
+    CompletableFuture<String> outcomeName =
+        CompletableFuture.supplyAsync(() -> files.put(outcome), Threads.POOL);
+    String labelsName = labels == null ? null : files.put(labels);
+    String auditName = audit == null ? null : files.put(audit);
+    return new Stored(outcomeName.join(), labelsName, auditName);
+  }
+
+  /** Reads a file of an earlier clustering. A round can do without one that is lost. */
+  public <T> Optional<T> recall(@Nullable String name, Function<Path, T> reader) {
+    try {
+      return Optional.ofNullable(name).map(files::get).map(reader);
+    } catch (Unavailable | FormatException e) {
+      LOG.warn("going on without the previous clustering: {}", e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  /** This node's tenure, while it leads. */
+  public Optional<Tenure<S, E, R>> tenure() {
+    return Optional.ofNullable(leading).map(Leading::tenure);
+  }
+
+  /** What the leader said last, unless the site seems to have none. */
+  public Optional<Bulletin> bulletin() {
+    return worker.bulletin(BULLETIN_LIFE_MILLIS);
+  }
+
+  /** Whether what this node serves from the state may not be the consortium's newest. */
+  public boolean stale(SiteState state) {
+    return bulletin()
+        .map(told -> told.health().stale() || told.latest() > state.latestAttempt().round())
+        .orElse(true);
+  }
+
+  /** Catches up with the leader if that is quick; reads go on without a quorum. */
+  public void tryToCatchUp() {
+    CompletableFuture.runAsync(log::awaitCurrent, Threads.POOL)
+        .orTimeout(BARRIER_MILLIS, TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> null)
+        .join();
+  }
+
+  void wake() {
+    wakeups.release();
+  }
+
+  private void receive(int site, byte[] bytes) {
+    // Signals repeat, so one that finds the queue full is as good as lost on the link.
+    if (heard.offer(new Heard(site, Json.read(bytes, Signal.class), Node.monotonicMillis()))) {
+      wake();
+    }
+  }
+
+  /** Replies with the version that this voter serves; one that serves nothing holds nobody up. */
+  private byte[] follow(Bulletin bulletin) {
+    if (log.caughtUp() && bulletin.version() > state().version()) {
+      tryToCatchUp();
+    }
+    worker.hear(bulletin);
+    return new ByteWriter()
+        .writeVarLong(log.caughtUp() ? state().version() : Long.MAX_VALUE)
+        .toArray();
+  }
+
+  private void run() {
+    while (!closed) {
+      try {
+        if (wakeups.tryAcquire(TICK_MILLIS, TimeUnit.MILLISECONDS)) {
+          wakeups.drainPermits();
+        }
+        step(Node.monotonicMillis());
+      } catch (InterruptedException e) {
+        return;
+      } catch (RuntimeException | OutOfMemoryError e) {
+        LOG.error("a step of the round failed, and will be tried again", e);
+      }
+    }
+  }
+
+  private void step(long nowMillis) {
+    Leading<S, E, R> leader = updateLeadership(nowMillis);
+    for (Heard next = heard.poll(); next != null; next = heard.poll()) {
+      if (leader != null) {
+        leader.decider.hear(next.site, next.signal, next.atMillis);
+      }
+    }
+    S state = state();
+    if (leader != null) {
+      List<String> down = leader.tenure.rollCall();
+      Bulletin bulletin =
+          new Bulletin(
+              leader.tenure.term(),
+              state.version(),
+              state.latestAttempt().round(),
+              state.newestRoundOver(),
+              leader.decider.health(state, nowMillis),
+              down);
+      worker.hear(bulletin);
+      leader.tenure.announce(bulletin, nowMillis);
+      leader.decider.step(state, nowMillis);
+    }
+    if (nowMillis - tidiedMillis > TIDY_MILLIS && log.caughtUp()) {
+      tidiedMillis = nowMillis;
+      files.retain(state.files());
+    }
+  }
+
+  private @Nullable Leading<S, E, R> updateLeadership(long nowMillis) {
+    long term = log.term();
+    boolean leads = log.isLeader() && log.term() == term;
+    Leading<S, E, R> before = leading;
+    if (before != null && !(leads && before.tenure.term() == term)) {
+      LOG.info("no longer the leader");
+      leading = null;
+      before.tenure.end();
+      gateway.setActive(false, before.tenure.term());
+    }
+    if (leads && leading == null) {
+      LOG.info("the leader in term {}", term);
+      Tenure<S, E, R> tenure = new Tenure<>(this, term);
+      leading = new Leading<>(tenure, role.decider(tenure, nowMillis));
+      gateway.setActive(true, term);
+    }
+    return leading;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    wake();
+  }
+}

@@ -1,0 +1,15 @@
+/**
+ * The running node, for banks and hub alike: it gives the round's pure deciders their sockets,
+ * disks and threads.
+ *
+ * <ul>
+ *   <li>Every node has a {@link org.crosscut.site.node.Worker}, which computes when asked.
+ *   <li>A voter adds a {@link org.crosscut.site.node.Voter}: the log, stored files and a gateway.
+ *   <li>The leader adds a {@link org.crosscut.site.node.Tenure}, which runs the decider, keeps in
+ *       touch with its {@link org.crosscut.site.node.Crew}, and computes each attempt as a {@link
+ *       org.crosscut.site.node.Job}.
+ * </ul>
+ *
+ * <p>What differs between a bank and the hub is a {@link org.crosscut.site.node.Role}.
+ */
+package org.crosscut.site.node;
