@@ -127,7 +127,7 @@ final class RoundDesk {
     }
     HubState state = voter.state();
     Stream<Standing> running =
-        Stream.ofNullable(state.current())
+        Optional.ofNullable(state.current()).stream()
             .map(round ->
                 new Standing(
                     round.spec().round(),
