@@ -3,7 +3,6 @@ package org.crosscut.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.crosscut.client.Failure;
 import org.crosscut.lab.generate.Amounts;
 import org.crosscut.lab.generate.Dataset;
@@ -29,7 +28,7 @@ import picocli.CommandLine.Spec;
       "  crosscut generate tonight --transfers 30000 --night 1",
       "  crosscut generate hard --graph processors"
     })
-final class GenerateCommand implements Callable<Integer> {
+final class GenerateCommand extends Action {
   /** The options that a hard graph sets for itself. */
   private static final List<String> PAYMENTS_OPTIONS =
       List.of(
@@ -101,7 +100,7 @@ final class GenerateCommand implements Callable<Integer> {
   private @Nullable String only;
 
   @Override
-  public Integer call() throws IOException {
+  void run(Terminal terminal) throws IOException {
     int clusters = k == null ? HardGraph.k(accounts) : k;
     Dataset dataset = graph == null ? payments(clusters) : hardGraph(graph);
     if (only == null) {
@@ -112,8 +111,7 @@ final class GenerateCommand implements Callable<Integer> {
     } else {
       throw new Failure("--only must be one of " + String.join(", ", dataset.bankNames()));
     }
-    spec.commandLine().getOut().printf("Wrote %s. Cluster it with --k %d.%n", folder, clusters);
-    return 0;
+    terminal.print("Wrote %s. Cluster it with --k %d.", folder, clusters);
   }
 
   private Dataset payments(int clusters) {

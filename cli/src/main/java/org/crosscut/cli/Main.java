@@ -50,6 +50,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
       HostsCommand.class,
       NodeCommand.class,
       GenerateCommand.class,
+      CentralCommand.class,
+      VerifyCommand.class,
+      TableCommand.class,
       HelpCommand.class,
     })
 public final class Main {

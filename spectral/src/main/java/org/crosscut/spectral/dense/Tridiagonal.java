@@ -40,17 +40,17 @@ final class Tridiagonal {
       double[] reflection = rows[step];
       double[] along = new double[width];
       for (int row = step + 1; row < rows.length; row++) {
-        addScaled(along, reflection[row], strip[row], 0, width);
+        Vectors.addScaledInPlace(along, reflection[row], strip[row], 0, width);
       }
       for (int row = step + 1; row < rows.length; row++) {
-        addScaled(strip[row], -reflection[row], along, 0, width);
+        Vectors.addScaledInPlace(strip[row], -reflection[row], along, 0, width);
       }
     }
   }
 
   /** Turns {@code row[first..]} into the v that maps it onto its first axis; returns its image. */
   private static double makeReflection(double[] row, int first) {
-    double squaredLength = dot(row, row, first);
+    double squaredLength = Vectors.dot(row, row, first, row.length);
     if (squaredLength < 1e-280) {
       // Nothing to annihilate; as a reflection, so small a v is the identity.
       return 0;
@@ -75,32 +75,18 @@ final class Tridiagonal {
             size,
             (from, to, into) -> {
               for (int row = first + from; row < first + to; row++) {
-                addScaled(into, v[row], rows[row], first, size);
+                Vectors.addScaledInPlace(into, v[row], rows[row], first, size);
               }
             });
-    addScaled(w, -dot(v, w, first) / 2, v, first, size);
+    Vectors.addScaledInPlace(w, -Vectors.dot(v, w, first, size) / 2, v, first, size);
     Parallel.forRange(
         size - first,
         grain,
         (from, to) -> {
           for (int row = first + from; row < first + to; row++) {
-            addScaled(rows[row], -v[row], w, first, size);
-            addScaled(rows[row], -w[row], v, first, size);
+            Vectors.addScaledInPlace(rows[row], -v[row], w, first, size);
+            Vectors.addScaledInPlace(rows[row], -w[row], v, first, size);
           }
         });
-  }
-
-  private static double dot(double[] left, double[] right, int from) {
-    double sum = 0;
-    for (int at = from; at < left.length; at++) {
-      sum += left[at] * right[at];
-    }
-    return sum;
-  }
-
-  private static void addScaled(double[] into, double factor, double[] source, int from, int to) {
-    for (int at = from; at < to; at++) {
-      into[at] += factor * source[at];
-    }
   }
 }

@@ -24,7 +24,6 @@ final class InverseFilter {
 
   private static final double MIN_SHIFT = 1e-12;
   private static final double ENERGY_REDUCTION = 1e-5;
-  private static final int MAX_SOLVER_STEPS = 100;
 
   private final Graph graph;
   private final long seed;
@@ -45,7 +44,7 @@ final class InverseFilter {
     }
     Graph copy = whole;
     double shift = Math.max(RELATIVE_SHIFT * cutoff, MIN_SHIFT);
-    ApproximateCholesky factor = new ApproximateCholesky(copy, shift, seed);
+    LaplacianSolver solver = LaplacianSolver.byElimination(copy, copy, shift, seed);
     Team team = graph.team();
     Partition columns = Partition.even(vectors.columns(), team.size());
     Matrix own = ownColumns(residuals, columns);
@@ -55,7 +54,7 @@ final class InverseFilter {
         column -> {
           double[] right = new double[own.rows()];
           Arrays.setAll(right, row -> root[row] * own.get(row, column));
-          double[] solution = conjugateGradients(copy, shift, factor, right);
+          double[] solution = solver.solve(right, ENERGY_REDUCTION);
           for (int row = 0; row < own.rows(); row++) {
             own.set(row, column, root[row] * solution[row]);
           }
@@ -98,48 +97,6 @@ final class InverseFilter {
           .copyColumns(0, block, columns.first(rank), columns.count(rank));
     }
     return block;
-  }
-
-  private static double[] conjugateGradients(
-      Graph graph, double shift, ApproximateCholesky factor, double[] right) {
-    double[] solution = new double[right.length];
-    double[] residual = right.clone();
-    double[] direction = factor.solve(residual);
-    double energy = dot(residual, direction);
-    double wanted = ENERGY_REDUCTION * energy;
-    for (int step = 0; step < MAX_SOLVER_STEPS && energy > wanted; step++) {
-      double[] image = shiftedLaplacianTimes(graph, shift, direction);
-      double length = energy / dot(direction, image);
-      for (int row = 0; row < right.length; row++) {
-        solution[row] += length * direction[row];
-        residual[row] -= length * image[row];
-      }
-      double[] smoothed = factor.solve(residual);
-      double nextEnergy = dot(residual, smoothed);
-      for (int row = 0; row < right.length; row++) {
-        direction[row] = smoothed[row] + nextEnergy / energy * direction[row];
-      }
-      energy = nextEnergy;
-    }
-    return solution;
-  }
-
-  /** Takes differences first, so that a nearly constant x loses nothing to cancellation. */
-  private static double[] shiftedLaplacianTimes(Graph graph, double shift, double[] x) {
-    int[] start = graph.start();
-    int[] target = graph.target();
-    float[] weight = graph.weight();
-    double[] image = new double[x.length];
-    for (int vertex = 0; vertex < x.length; vertex++) {
-      for (int edge = start[vertex]; edge < start[vertex + 1]; edge++) {
-        image[vertex] += weight[edge] * (x[vertex] - x[target[edge]] + shift * x[vertex]);
-      }
-    }
-    return image;
-  }
-
-  private static double dot(double[] left, double[] right) {
-    return new Matrix(1, left.length, left).dot(0, right);
   }
 
   private static Graph copyToEveryRank(Graph graph) {
