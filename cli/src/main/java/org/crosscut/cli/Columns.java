@@ -1,5 +1,6 @@
 package org.crosscut.cli;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +13,10 @@ final class Columns {
     add((Object[]) headings);
   }
 
-  void add(Object... cells) {
+  /** An exact amount with no exponent, and no zeros that depend on how its parts were written. */
+static String plain(BigDecimal amount) { return amount.stripTrailingZeros().toPlainString(); }
+
+synchronized void add(Object... cells) {
     rows.add(Arrays.stream(cells).map(String::valueOf).toList());
   }
 

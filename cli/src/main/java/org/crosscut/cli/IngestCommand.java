@@ -28,7 +28,7 @@ final class IngestCommand extends FolderAction {
       index = "1",
       paramLabel = "INPUT",
       description =
-          "A folder with a BANK.csv for each bank, or one file. Also .tsv, .gz, .parquet.")
+          InputFlags.INPUT)
   private Path input;
 
   @Option(

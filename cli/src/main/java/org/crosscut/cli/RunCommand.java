@@ -33,7 +33,7 @@ final class RunCommand extends Action {
       index = "0",
       paramLabel = "INPUT",
       description =
-          "A folder with a BANK.csv for each bank, or one file. Also .tsv, .gz, .parquet.")
+          InputFlags.INPUT)
   private Path input;
 
   @Mixin private RoundFlags round;

@@ -59,12 +59,7 @@ public final class Ingest {
 
   private InputFile.Summary check(InputFile file) {
     InputFile.Summary summary = cut(file, fingerprints.stream().map(this::checker).toList());
-    summary
-        .skipped()
-        .forEach((kind, rows) ->
-            reporter.note(
-                "%s: skipped %,d of its rows (%s)."
-                    .formatted(file.path(), rows, kind.name().toLowerCase(Locale.ROOT))));
+    summary.noteSkipped(file.path(), reporter);
     return summary;
   }
 
@@ -127,11 +122,11 @@ public final class Ingest {
   /** Reads a file into batches, and gives each to the sink of the bank that it is for. */
   private InputFile.Summary cut(InputFile file, List<Consumer<Batch>> sinks) {
     List<Batcher> batchers = sinks.stream().map(sink -> new Batcher(input.banks(), sink)).toList();
-    int holder = file.holder().orElse(-1);
+    
     InputFile.Summary summary =
         file.read(transfer -> {
-          batchers.get(holder >= 0 ? holder : transfer.fromBank()).add(transfer);
-          if (holder < 0 && transfer.toBank() != transfer.fromBank()) {
+          if (file.owns(transfer)) { batchers.get(transfer.fromBank()).add(transfer); }
+ if (file.mirrors(transfer)) {
             batchers.get(transfer.toBank()).add(transfer);
           }
         });

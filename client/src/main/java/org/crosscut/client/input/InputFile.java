@@ -1,5 +1,7 @@
 package org.crosscut.client.input;
 
+import java.util.Locale;
+import org.crosscut.client.Reporter;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,12 +32,12 @@ public final class InputFile {
    * @param skipped the rows left out at the user's request
    * @param currency the one currency of its amounts; empty if unnamed or converted by rates
    */
-  public record Summary(long transfers, Map<Skip, Long> skipped, String currency) {}
-
-  /** Thrown by a sink that cannot take a transfer, to be reported with the file and line. */
-  public static RuntimeException badRow(String reason) {
-    return new BadInput(reason);
-  }
+  public record Summary(long transfers, Map<Skip, Long> skipped, String currency) {
+ /** Says how many rows were left out, so that none goes silently. */
+ public void noteSkipped(Path file, Reporter reporter) {
+    skipped.forEach((kind, rows) -> reporter.note("%s: skipped %,d of its rows (%s).".formatted(file, rows, kind.name().toLowerCase(Locale.ROOT))));
+ }
+}
 
   InputFile(Path path, InputOptions options, @Nullable String holderName, List<String> banks) {
     this.path = path;
@@ -57,6 +59,11 @@ public final class InputFile {
   /** Whether a row of this file adds weight, as opposed to being a payee's mirror. */
   public boolean owns(Transfer transfer) {
     return holderName == null || transfer.fromBank() == holder;
+  }
+
+  /** Whether a row of this file goes to its payee's bank as a mirror. */
+  public boolean mirrors(Transfer transfer) {
+    return transfer.toBank() != transfer.fromBank() && (holderName == null || !owns(transfer));
   }
 
   /**

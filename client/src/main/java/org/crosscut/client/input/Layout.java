@@ -110,7 +110,7 @@ final class Layout {
                     .filter(name -> !name.isEmpty())
                     .findFirst()
                     .map(BadInput::show)
-                    .orElse(missing.stream().map(c -> "for " + c).collect(joining(", "))),
+                    .orElse("for " + missing.stream().map(Column::toString).collect(joining(", "))),
                 show(IntStream.range(0, header.size()).toArray()),
                 missing.stream().map(column -> column + "=NAME").collect(joining(",")));
     Column bank = missing.contains(Column.FROM_BANK) ? Column.FROM_BANK : Column.TO_BANK;
@@ -118,7 +118,7 @@ final class Layout {
       return text;
     }
     return hasHolder
-        ? text + " If it is always the file's own bank, leave the name empty: " + bank + "="
+        ? text + " Give a bank that is always the file's own an empty name, as in " + bank + "=."
         : text + " If this is one bank's export that leaves out its own name, add --bank NAME.";
   }
 

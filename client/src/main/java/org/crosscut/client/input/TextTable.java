@@ -153,7 +153,14 @@ final class TextTable implements Table {
         row = Arrays.copyOf(row, 2 * index);
       }
       String field = new String(buffer, offset, length);
-      row[index] = quoted ? field : field.strip();
+      row[index] = quoted ? field : unpad(field);
+    }
+
+    /** Fixed-width exports pad with NUL too. The parser takes a quote after padding as text. */
+    private static String unpad(String field) {
+      String bare = field.trim().strip();
+      boolean quoted = bare.length() > 1 && bare.startsWith("\"") && bare.endsWith("\"");
+      return quoted ? bare.substring(1, bare.length() - 1).replace("\"\"", "\"") : bare;
     }
 
     @Override
