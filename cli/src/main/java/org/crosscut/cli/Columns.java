@@ -14,9 +14,11 @@ final class Columns {
   }
 
   /** An exact amount with no exponent, and no zeros that depend on how its parts were written. */
-static String plain(BigDecimal amount) { return amount.stripTrailingZeros().toPlainString(); }
+  static String plain(BigDecimal amount) {
+    return amount.stripTrailingZeros().toPlainString();
+  }
 
-synchronized void add(Object... cells) {
+  synchronized void add(Object... cells) {
     rows.add(Arrays.stream(cells).map(String::valueOf).toList());
   }
 

@@ -24,11 +24,7 @@ import picocli.CommandLine.Parameters;
     })
 final class IngestCommand extends FolderAction {
 
-  @Parameters(
-      index = "1",
-      paramLabel = "INPUT",
-      description =
-          InputFlags.INPUT)
+  @Parameters(index = "1", paramLabel = "INPUT", description = InputFlags.INPUT)
   private Path input;
 
   @Option(

@@ -15,7 +15,8 @@ import picocli.CommandLine.Option;
 
 /** The options of every command that reads an INPUT. */
 final class InputFlags {
- static final String INPUT = "A folder with a BANK.csv for each bank, or one file. Also .tsv, .gz, .parquet.";
+  static final String INPUT =
+      "A folder with a BANK.csv for each bank, or one file. Also .tsv, .gz, .parquet.";
 
   @Option(
       names = "--columns",

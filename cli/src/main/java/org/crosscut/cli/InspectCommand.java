@@ -73,19 +73,18 @@ final class InspectCommand extends Action {
       InputFile file, List<String> names, List<Tally> tallies, Columns sample, Terminal terminal) {
     int[] toShow = {rowsShown};
     InputFile.Summary summary =
-        file.read(
-            row -> {
-              count(file, row, tallies);
-              if (toShow[0] > 0) {
-                toShow[0]--;
-                sample.add(
-                    names.get(row.fromBank()),
-                    row.fromAccount(),
-                    names.get(row.toBank()),
-                    row.toAccount(),
-                    Columns.plain(new BigDecimal(row.amount())));
-              }
-            });
+        file.read(row -> {
+          count(file, row, tallies);
+          if (toShow[0] > 0) {
+            toShow[0]--;
+            sample.add(
+                names.get(row.fromBank()),
+                row.fromAccount(),
+                names.get(row.toBank()),
+                row.toAccount(),
+                Columns.plain(new BigDecimal(row.amount())));
+          }
+        });
     summary.noteSkipped(file.path(), terminal);
     return summary;
   }

@@ -13,7 +13,10 @@ import picocli.CommandLine.Option;
       "Compares what each payer's bank owns with what the payee's bank has mirrored.",
       "A difference means that a feed is late or broken."
     },
-    footer = {"  crosscut reconcile demo-cluster", "  crosscut reconcile demo-cluster --check || alert"})
+    footer = {
+      "  crosscut reconcile demo-cluster",
+      "  crosscut reconcile demo-cluster --check || alert"
+    })
 final class ReconcileCommand extends FolderAction {
   @Option(names = "--check", description = "Fail if any pair of banks differs.")
   private boolean check;

@@ -29,11 +29,7 @@ import picocli.CommandLine.Parameters;
     })
 final class RunCommand extends Action {
 
-  @Parameters(
-      index = "0",
-      paramLabel = "INPUT",
-      description =
-          InputFlags.INPUT)
+  @Parameters(index = "0", paramLabel = "INPUT", description = InputFlags.INPUT)
   private Path input;
 
   @Mixin private RoundFlags round;

@@ -6,8 +6,8 @@ import java.util.List;
 import org.crosscut.client.Tasks;
 
 /**
- * The transfers from one bank to another, as each of the two has them. Exact sums never cross a link
- * between sites, so only a client with both banks' tokens can put them side by side.
+ * The transfers from one bank to another, as each of the two has them. Exact sums never cross a
+ * link between sites, so only a client with both banks' tokens can put them side by side.
  */
 public record Reconciliation(
     String payer,

@@ -1,7 +1,6 @@
 package org.crosscut.client.ingest;
 
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -122,11 +121,13 @@ public final class Ingest {
   /** Reads a file into batches, and gives each to the sink of the bank that it is for. */
   private InputFile.Summary cut(InputFile file, List<Consumer<Batch>> sinks) {
     List<Batcher> batchers = sinks.stream().map(sink -> new Batcher(input.banks(), sink)).toList();
-    
+
     InputFile.Summary summary =
         file.read(transfer -> {
-          if (file.owns(transfer)) { batchers.get(transfer.fromBank()).add(transfer); }
- if (file.mirrors(transfer)) {
+          if (file.owns(transfer)) {
+            batchers.get(transfer.fromBank()).add(transfer);
+          }
+          if (file.mirrors(transfer)) {
             batchers.get(transfer.toBank()).add(transfer);
           }
         });

@@ -1,7 +1,5 @@
 package org.crosscut.client.input;
 
-import java.util.Locale;
-import org.crosscut.client.Reporter;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,12 +7,14 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.crosscut.client.Failure;
+import org.crosscut.client.Reporter;
 import org.crosscut.client.input.InputOptions.Skip;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +33,14 @@ public final class InputFile {
    * @param currency the one currency of its amounts; empty if unnamed or converted by rates
    */
   public record Summary(long transfers, Map<Skip, Long> skipped, String currency) {
- /** Says how many rows were left out, so that none goes silently. */
- public void noteSkipped(Path file, Reporter reporter) {
-    skipped.forEach((kind, rows) -> reporter.note("%s: skipped %,d of its rows (%s).".formatted(file, rows, kind.name().toLowerCase(Locale.ROOT))));
- }
-}
+    /** Says how many rows were left out, so that none goes silently. */
+    public void noteSkipped(Path file, Reporter reporter) {
+      skipped.forEach((kind, rows) ->
+          reporter.note(
+              "%s: skipped %,d of its rows (%s)."
+                  .formatted(file, rows, kind.name().toLowerCase(Locale.ROOT))));
+    }
+  }
 
   InputFile(Path path, InputOptions options, @Nullable String holderName, List<String> banks) {
     this.path = path;

@@ -48,7 +48,8 @@ class HostListTest {
     ClusterFolder second = make("second");
     for (ClusterFile.Node node : ClusterFile.read(first.path()).nodes()) {
       assertEquals(
-          Files.readString(first.config(node.name())), Files.readString(second.config(node.name())));
+          Files.readString(first.config(node.name())),
+          Files.readString(second.config(node.name())));
     }
     assertEquals("/srv/b-4", NodeConfig.read(first.config("b-4")).data());
     assertTrue(Files.exists(first.keys("b-3").resolve(NodeConfig.SECRET_FILE)));
@@ -77,7 +78,8 @@ class HostListTest {
 
   private ClusterFolder make(String name) {
     ClusterFolder folder = new ClusterFolder(scratch.resolve(name));
-    var settings = new ClusterFolder.Settings("127.0.0.1", "/srv", null, false, NodeConfig.Policy.DEFAULT);
+    var settings =
+        new ClusterFolder.Settings("127.0.0.1", "/srv", null, false, NodeConfig.Policy.DEFAULT);
     folder.make(HostList.parse(LIST, 3, 7400), settings);
     return folder;
   }

@@ -27,7 +27,8 @@ class CopiesTest {
     Copies.writeForSpreadsheets(folder);
     try (var rows = CsvFiles.rows(folder.resolve(Copies.SPREADSHEET_LABELS))) {
       assertEquals(
-          List.of("=\"007\"", "=\"=\"\"x\"\"&1\""), rows.stream().map(row -> row.getField(1)).toList());
+          List.of("=\"007\"", "=\"=\"\"x\"\"&1\""),
+          rows.stream().map(row -> row.getField(1)).toList());
     }
   }
 
@@ -39,7 +40,8 @@ class CopiesTest {
   }
 
   private List<String> firstRow(String name) throws IOException {
-    try (Stream<String[]> rows = ParquetReader.streamContentToStrings(folder.resolve(name).toFile())) {
+    try (Stream<String[]> rows =
+        ParquetReader.streamContentToStrings(folder.resolve(name).toFile())) {
       return List.of(rows.findFirst().orElseThrow());
     }
   }

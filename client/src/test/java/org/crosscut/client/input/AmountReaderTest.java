@@ -38,7 +38,8 @@ class AmountReaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1,234", "1,23,4", "1.2.3", "--5", "(5", "(-5)", "5 000 0", "0x10", "-", "5%"})
+  @ValueSource(
+      strings = {"1,234", "1,23,4", "1.2.3", "--5", "(5", "(-5)", "5 000 0", "0x10", "-", "5%"})
   void refusesTheRest(String text) {
     assertThrows(BadInput.class, () -> reader(null, false).read(text));
   }
@@ -70,7 +71,8 @@ class AmountReaderTest {
       boolean point = format.format(0.5).contains(".");
       AmountReader reader = reader(point ? DecimalMark.POINT : DecimalMark.COMMA, false);
       for (int draw = 0; draw < 500; draw++) {
-        BigDecimal amount = BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(4));
+        BigDecimal amount =
+            BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(4));
         String text = format.format(amount);
         assertEquals(0, amount.compareTo(new BigDecimal(reader.read(text))), tag + " " + text);
       }

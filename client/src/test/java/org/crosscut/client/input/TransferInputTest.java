@@ -92,7 +92,8 @@ class TransferInputTest {
               required binary from_bank (STRING); required binary from_account (STRING);
               required binary to_bank (STRING); required binary to_account (STRING);
               optional double unused;
-            }""");
+            }\
+            """);
     try (ParquetWriter<Transfer> writer =
         ParquetWriter.writeFile(
             schema,
@@ -166,14 +167,16 @@ class TransferInputTest {
 
   @Test
   void fillsInTheOwnBankOnlyOnceNoColumnCouldBeIt() throws IOException {
-    Path file = write("\"account_id\";\"bank_to\";\"account_to\";\"amount\"\n1;\"b\";\"08\";24.00\n");
+    Path file =
+        write("\"account_id\";\"bank_to\";\"account_to\";\"amount\"\n1;\"b\";\"08\";24.00\n");
     var accounts = Map.of(Column.FROM_ACCOUNT, "account_id", Column.TO_ACCOUNT, "account_to");
     assertRefused(file, own("a", accounts, Set.of()), "to_bank=NAME");
 
     var all = new EnumMap<>(accounts);
     all.put(Column.TO_BANK, "bank_to");
     assertRefused(file, own(null, all, Set.of()), "--bank NAME");
-    assertEquals(List.of(new Transfer(0, "1", 1, "08", "24.00")), read(file, own("a", all, Set.of())));
+    assertEquals(
+        List.of(new Transfer(0, "1", 1, "08", "24.00")), read(file, own("a", all, Set.of())));
   }
 
   @Test
@@ -213,7 +216,8 @@ class TransferInputTest {
     return new InputOptions(Map.of(), null, Map.of(), null, rates, Set.of(), UTF_8, false);
   }
 
-  private static InputOptions own(@Nullable String bank, Map<Column, String> columns, Set<Skip> skip) {
+  private static InputOptions own(
+      @Nullable String bank, Map<Column, String> columns, Set<Skip> skip) {
     return new InputOptions(columns, bank, Map.of(), null, Map.of(), skip, UTF_8, false);
   }
 
@@ -224,7 +228,8 @@ class TransferInputTest {
   }
 
   private static void assertRefused(Path file, InputOptions options, String... parts) {
-    String message = String.valueOf(assertThrows(Failure.class, () -> read(file, options)).getMessage());
+    String message =
+        String.valueOf(assertThrows(Failure.class, () -> read(file, options)).getMessage());
     for (String part : parts) {
       assertTrue(message.contains(part), message);
     }
