@@ -131,9 +131,10 @@ final class Appender extends LogAppenderBase {
     AppendEntriesReplyProto reply = exchange(request);
     switch (reply.getResult()) {
       case SUCCESS -> {
+        if (probing) getFollower().setNextIndex(next);
         probing = false;
         sentCommitIndex = request.getLeaderCommit();
-        getFollower().setNextIndex(next + entries.size());
+        getFollower().increaseNextIndex(next + entries.size());
         if (getFollower().updateMatchIndex(next + entries.size() - 1)) {
           getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         }
@@ -222,7 +223,8 @@ final class Appender extends LogAppenderBase {
       throws InvalidProtocolBufferException {
     AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(bytes);
     if (reply.getResult() == AppendResult.NOT_LEADER) {
-      onFollowerTerm(reply.getTerm());
+      // Not under the server's lock: a leader that steps down holds it while it waits for us.
+      getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
     } else {
       getFollower().updateLastRpcResponseTime();
       acceptedNanos.updateAndGet(old -> sentNanos - old > 0 ? sentNanos : old);

@@ -13,12 +13,16 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.crosscut.net.files.Disk;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Machine} as Ratis's state machine. After one failure it applies nothing more. */
 final class Applier extends BaseStateMachine {
+  /** The reply, by identity, once stopped. Ratis would log a trace for each failed entry. */
+  static final Message NOT_APPLIED = () -> ByteString.EMPTY;
+
   /** What an entry costs at a restart besides its bytes, so that tiny ones are bounded too. */
   private static final int ENTRY_OVERHEAD_BYTES = 512;
 
@@ -112,7 +116,7 @@ final class Applier extends BaseStateMachine {
     LogEntryProto entry = transaction.getLogEntry();
     machineLock.lock();
     try {
-      if (stopped) return CompletableFuture.failedFuture(new Unavailable("the log is stopping"));
+      if (stopped) return CompletableFuture.completedFuture(NOT_APPLIED);
       byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
       byte[] reply = machine.apply(entry.getIndex(), bytes);
       advance(entry.getTerm(), entry.getIndex(), bytes.length);
@@ -122,7 +126,7 @@ final class Applier extends BaseStateMachine {
       // Ratis would go on to the next entry, and this voter would differ from the others for good.
       stopped = true;
       onFailure.accept(e);
-      return CompletableFuture.failedFuture(e);
+      return CompletableFuture.completedFuture(NOT_APPLIED);
     } finally {
       offeredIndex = entry.getIndex();
       machineLock.unlock();

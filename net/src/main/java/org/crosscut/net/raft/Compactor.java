@@ -60,9 +60,12 @@ final class Compactor {
         && config.hasRoomForControl(0);
   }
 
-  /** Log is kept for a slow follower while that is cheaper than sending it a checkpoint. */
+  /**
+   * Whether to keep log for a live follower that lags. The limit is generous: one that is cut off
+   * from the log while it copies a checkpoint needs another, and may never catch up.
+   */
   private boolean canAffordLog(Checkpoint latest) throws IOException {
-    long limitBytes = Math.max(4 * config.checkpointBytes(), latest.bytes());
+    long limitBytes = Math.max(64 * config.checkpointBytes(), 2 * latest.bytes());
     return config.hasRoomForData()
         && Disk.bytesUnder(RatisSettings.logFolder(config)) <= limitBytes;
   }

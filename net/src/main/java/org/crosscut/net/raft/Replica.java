@@ -276,8 +276,10 @@ final class Replica implements AutoCloseable {
   }
 
   private byte[] resultOf(RaftClientReply reply) {
-    if (reply.isSuccess()) return reply.getMessage().getContent().toByteArray();
-    throw new Unavailable(config.self() + " stopped leading before the entry was committed");
+    if (reply.isSuccess() && !Applier.NOT_APPLIED.equals(reply.getMessage())) {
+      return reply.getMessage().getContent().toByteArray();
+    }
+    throw new Unavailable(config.self() + " stopped leading before it applied the entry");
   }
 
   private static void await(BooleanSupplier condition) {

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.crosscut.graph.codec.ByteReader;
@@ -43,11 +44,15 @@ final class Requests {
   /** For a leader that stays in contact but does not finish. One that is lost fails much sooner. */
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Each needs a connection. With no limit, one slow sync sets off a storm of handshakes. */
+  private static final int MAX_FORWARDS = 48;
+
   private static final long RETRY_NANOS = Duration.ofMillis(10).toNanos();
 
   private final LogConfig config;
   private final Peers peers;
   private final Voter voter;
+  private final Semaphore forwards = new Semaphore(MAX_FORWARDS);
   private final Executor afterRetryPause =
       CompletableFuture.delayedExecutor(RETRY_NANOS, NANOSECONDS, Threads.POOL);
 
@@ -122,11 +127,7 @@ final class Requests {
     checkRoom(kind, body.length);
     CompletableFuture<byte[]> sent;
     if (!leader.equals(config.self())) {
-      sent = peers.call(leader, kind.method, body, COMMIT_TIMEOUT);
-      var _ =
-          sent.whenComplete((_, failure) -> {
-            if (failure instanceof RpcException e && !e.remote()) replica.contact().doubtLeader();
-          });
+      sent = forward(kind, body, replica, leader);
     } else if (kind == Kind.BARRIER) {
       sent = CompletableFuture.supplyAsync(() -> confirm(replica), Threads.POOL);
     } else {
@@ -134,6 +135,18 @@ final class Requests {
     }
     watch(sent, replica, leader, System.nanoTime() + COMMIT_TIMEOUT.toNanos());
     return sent;
+  }
+
+  private CompletableFuture<byte[]> forward(
+      Kind kind, byte[] body, Replica replica, String leader) {
+    if (!forwards.tryAcquire()) throw new NotSubmitted("the log is overloaded");
+    CompletableFuture<byte[]> call = peers.call(leader, kind.method, body, COMMIT_TIMEOUT);
+    var _ =
+        call.whenComplete((_, failure) -> {
+          forwards.release();
+          if (failure instanceof RpcException e && !e.remote()) replica.contact().doubtLeader();
+        });
+    return call;
   }
 
   private void checkRoom(Kind kind, int bytes) {

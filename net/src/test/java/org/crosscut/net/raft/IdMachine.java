@@ -1,0 +1,64 @@
+package org.crosscut.net.raft;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.crosscut.net.TestNetwork;
+import org.crosscut.net.files.Disk;
+import org.crosscut.net.files.FileCopy;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the id that starts each entry, and replies with its place in that list. */
+final class IdMachine implements Machine {
+  /** Once this id is applied, checkpoints also link a file of several pieces. */
+  static final long BALLAST_ID = -1;
+
+  final AtomicBoolean failNextApply = new AtomicBoolean();
+  final AtomicBoolean failNextRestore = new AtomicBoolean();
+  private final List<Long> ids = new ArrayList<>();
+  private final Path ballast;
+
+  IdMachine(Path folder) throws IOException {
+    ballast = Files.createDirectories(folder).resolve("ballast");
+  }
+
+  static byte[] entry(long id, int bytes) {
+    return ByteBuffer.wrap(TestNetwork.randomBytes(bytes, id)).putLong(id).array();
+  }
+
+  synchronized List<Long> ids() {
+    return List.copyOf(ids);
+  }
+
+  @Override
+  public synchronized byte[] apply(long index, byte[] entry) {
+    // After the change, as a real failure may leave half of one behind.
+    ids.add(ByteBuffer.wrap(entry).getLong());
+    if (failNextApply.getAndSet(false)) throw new IllegalStateException("planted failure");
+    return ByteBuffer.allocate(Integer.BYTES).putInt(ids.size() - 1).array();
+  }
+
+  @Override
+  public synchronized void checkpoint(Path folder) throws IOException {
+    Files.write(folder.resolve("ids"), ids.stream().map(String::valueOf).toList());
+    if (!ids.contains(BALLAST_ID)) return;
+    if (!Files.exists(ballast)) {
+      Files.write(ballast, TestNetwork.randomBytes(2 * FileCopy.PIECE_BYTES + 1, 1));
+    }
+    Files.createLink(Files.createDirectory(folder.resolve("sub")).resolve("ballast"), ballast);
+  }
+
+  @Override
+  public synchronized void restore(@Nullable Path folder) throws IOException {
+    ids.clear();
+    Disk.deleteTree(ballast);
+    if (folder == null) return;
+    if (failNextRestore.getAndSet(false)) throw new IllegalStateException("planted failure");
+    Files.readAllLines(folder.resolve("ids")).forEach(line -> ids.add(Long.valueOf(line)));
+    if (ids.contains(BALLAST_ID)) Files.createLink(ballast, folder.resolve("sub/ballast"));
+  }
+}

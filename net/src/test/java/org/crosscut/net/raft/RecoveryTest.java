@@ -1,0 +1,214 @@
+package org.crosscut.net.raft;
+
+import static org.crosscut.net.TestNetwork.await;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.crosscut.net.TestNetwork;
+import org.crosscut.net.files.ContentName;
+import org.crosscut.net.raft.TestSite.Node;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Disks that come back old, empty, torn or damaged. */
+@Execution(ExecutionMode.CONCURRENT)
+class RecoveryTest {
+  @TempDir Path folder;
+
+  /** The control: Ratis with no floor elects the two voters that lack the second hundred. */
+  @Test
+  void withoutASurveyAnOldDiskLosesAcknowledgedEntries() throws Exception {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      List<Node> order = leaveEntriesOnTheFirstVoterAlone(site);
+      try (Replica first = startTrusting(order.get(1));
+          Replica second = startTrusting(order.get(2))) {
+        await("they elect a leader", () -> first.isLeader() || second.isLeader());
+        int survivors = order.get(first.isLeader() ? 1 : 2).machine.ids().size();
+        assertTrue(survivors <= site.acknowledged() - 100, survivors + " entries survived");
+      }
+    }
+  }
+
+  @Test
+  void anOldDiskWaitsForTheVoterThatHasWhatItForgot() throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      List<Node> order = leaveEntriesOnTheFirstVoterAlone(site);
+      order.get(1).start();
+      order.get(2).start();
+      ReplicatedLog old = order.get(1).log();
+      await(
+          "it names the absentee",
+          () -> old.status().endsWith("with " + order.getFirst().config.self()));
+      TestSite.refusal(old.append(IdMachine.entry(1000, 8)));
+      assertFalse(old.caughtUp());
+      site.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  void aSurveyedVoterElectsNobodyBelowItsFloor() throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      List<Node> order = leaveEntriesOnTheFirstVoterAlone(site);
+      // With no room it answers the survey, but can neither stand nor send its log.
+      order.getFirst().freeBytes.set(0);
+      for (Node node : order) node.start();
+      for (Node node : order.subList(1, 3)) {
+        await("it is admitted", () -> node.log().status().equals("waiting for a leader"));
+      }
+      TestSite.refusal(order.get(1).log().append(IdMachine.entry(1000, 8)));
+      order.getFirst().freeBytes.set(Long.MAX_VALUE);
+      site.assertNothingLost();
+    }
+  }
+
+  @Test
+  void anEmptiedFollowerAcknowledgesOnlyWhatItHoldsAgain() throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      List<Node> order = site.leaderFirst();
+      site.append(order.getFirst(), 20, 100);
+      order.get(1).wipe();
+      site.startAll();
+
+      // With the third voter gone, it takes in no entries, and so must count for none.
+      order.get(2).stop();
+      order.get(1).freeBytes.set(0);
+      CompletableFuture<byte[]> pending = order.getFirst().log().append(IdMachine.entry(1000, 8));
+      LockSupport.parkNanos(TestSite.ELECTION_TIMEOUT.toNanos());
+      assertTrue(!pending.isDone() || pending.isCompletedExceptionally());
+      order.get(1).freeBytes.set(Long.MAX_VALUE);
+      site.append(order.get(1), 1, 100);
+
+      order.getFirst().wipe();
+      site.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  void aSiteComesBackFromAPowerCutWithTornTails() throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      site.append(site.nodes.getFirst(), 50, 100);
+      site.nodes.forEach(Node::stop);
+      byte[] holed = TestNetwork.randomBytes(5000, 1);
+      Arrays.fill(holed, 0, 2000, (byte) 0);
+      List<byte[]> tails =
+          List.of(Arrays.copyOf(new byte[] {100, 8, 1, 16}, 4096), holed, new byte[] {-1});
+      for (Node node : site.nodes) {
+        Files.write(node.segments().getLast(), tails.get(node.number), StandardOpenOption.APPEND);
+        Files.write(RatisSettings.logFolder(node.config).resolve("raft-meta"), new byte[0]);
+      }
+      site.startAll().append(site.nodes.getLast(), 1, 100);
+      site.assertNothingLost();
+    }
+  }
+
+  @Test
+  void damageAndFailingMachinesEndInAFreshCopy() throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      Node victim = site.nodes.getFirst();
+      await("the ballast is in", () -> site.tryAppend(victim.log(), IdMachine.BALLAST_ID, 8));
+      site.assertNothingLost();
+      site.nodes.forEach(Node::compact);
+      site.append(victim, 20, 100);
+      site.assertNothingLost();
+
+      victim.stop();
+      TestSite.flipByte(victim.segments().getFirst(), 300);
+      site.startAll().assertNothingLost();
+
+      victim.stop();
+      TestSite.flipByte(victim.checkpoints().getFirst().resolve("files/ids"), 0);
+      site.startAll().assertNothingLost();
+
+      victim.machine.failNextRestore.set(true);
+      victim.machine.failNextApply.set(true);
+      site.append(site.nodes.getLast(), 5, 100);
+      site.assertNothingLost();
+      assertFalse(victim.machine.failNextRestore.get());
+    }
+  }
+
+  @Test
+  void theOnlyCopyIsNeverGivenUpWithoutAnOrder() throws IOException {
+    try (TestSite site = TestSite.started(folder, 1)) {
+      Node node = site.nodes.getFirst();
+      site.append(node, 20, 100);
+      node.stop();
+      Path segment = node.segments().getLast();
+      TestSite.flipByte(segment, (int) Files.size(segment) / 2);
+      String before = ContentName.of(segment);
+      Exception refused = assertThrows(IOException.class, node::start);
+      assertTrue(String.valueOf(refused.getMessage()).contains(segment + " is damaged"));
+      assertEquals(before, ContentName.of(segment));
+
+      node.stop();
+      ReplicatedLog.overrule(node.config.folder());
+      site.startAll();
+      assertEquals(List.of(0L, 1L, 2L), node.machine.ids().subList(0, 3));
+    }
+  }
+
+  @Test
+  void aLostMajorityWaitsForAnOperator() throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      site.append(site.nodes.getFirst(), 20, 100);
+      site.assertNothingLost();
+      site.nodes.forEach(Node::stop);
+      site.nodes.get(1).wipe();
+      site.nodes.get(2).wipe();
+      for (Node node : site.nodes) node.start();
+      for (Node node : site.nodes)
+        await("it refuses", () -> node.log().status().contains("overrule"));
+
+      site.nodes.get(2).stop();
+      for (Node node : site.nodes.subList(0, 2)) ReplicatedLog.overrule(node.config.folder());
+      site.append(site.nodes.get(1), 5, 100);
+      site.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  void oneOfFiveRejoinsWhileAnotherIsDown() throws IOException {
+    try (TestSite site = TestSite.started(folder, 5)) {
+      List<Node> order = site.leaderFirst();
+      order.get(4).stop();
+      site.append(order.getFirst(), 10, 100);
+      order.get(3).wipe();
+      order.get(3).start();
+      site.awaitReady();
+      site.assertNothingLost();
+    }
+  }
+
+  /** Of 200 entries, the last 100 are acknowledged by two voters, and one of those forgets them. */
+  private static List<Node> leaveEntriesOnTheFirstVoterAlone(TestSite site) throws IOException {
+    site.append(site.nodes.getFirst(), 100, 8);
+    site.nodes.get(1).backUp();
+    site.startAll();
+    site.nodes.get(2).stop();
+    site.append(site.nodes.getFirst(), 100, 8);
+    site.nodes.getFirst().stop();
+    site.nodes.get(1).restoreBackup();
+    return site.nodes;
+  }
+
+  private static Replica startTrusting(Node node) throws IOException {
+    node.machine.restore(null);
+    Peers peers = new Peers(node.listen(), node.config.voters());
+    Replica replica = new Replica(node.config, peers, node.machine, null, Positions.NONE);
+    peers.serve(Transport.VOTE, (_, body) -> replica.onVote(body));
+    peers.serve(Transport.ENTRIES, (_, body) -> replica.onEntries(body));
+    return replica;
+  }
+}

@@ -1,0 +1,130 @@
+package org.crosscut.net.raft;
+
+import static org.crosscut.net.TestNetwork.await;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.crosscut.net.files.Disk;
+import org.crosscut.net.raft.TestSite.Node;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class ReplicatedLogTest {
+  @TempDir Path folder;
+
+  @Test
+  void anyVoterAppendsAndTheLogOutlivesItsLeader() throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      for (Node node : site.nodes) site.append(node, 10, 100);
+      List<Node> order = site.leaderFirst();
+      site.append(order.get(1), 1, ReplicatedLog.MAX_ENTRY_BYTES);
+      byte[] tooLarge = new byte[ReplicatedLog.MAX_ENTRY_BYTES + 1];
+      assertThrows(IllegalArgumentException.class, () -> order.getFirst().log().append(tooLarge));
+
+      order.getFirst().stop();
+      site.append(order.get(2), 10, 100);
+      site.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  void aCutOffLeaderAcknowledgesNothingAndServesNoRead() throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      site.append(site.nodes.getFirst(), 5, 100);
+      site.assertNothingLost();
+      List<Node> order = site.leaderFirst();
+      ReplicatedLog deposed = order.getFirst().log();
+      order.getFirst().cutOff = true;
+      CompletableFuture<byte[]> doomed = deposed.append(IdMachine.entry(1000, 100));
+      assertThrows(Unavailable.class, deposed::awaitCurrent);
+      TestSite.refusal(doomed);
+      assertFalse(deposed.isLeader());
+      assertFalse(deposed.caughtUp());
+      assertEquals(Optional.empty(), deposed.leader());
+
+      site.append(order.get(1), 5, 100);
+      order.getFirst().cutOff = false;
+      site.assertNothingLost();
+      assertFalse(order.getFirst().machine.ids().contains(1000L));
+    }
+  }
+
+  @Test
+  void aFullDiskRefusesDataThenControlAndRecovers() throws IOException {
+    try (TestSite site = TestSite.started(folder, 1)) {
+      Node node = site.nodes.getFirst();
+      node.freeBytes.set(LogConfig.DEFAULT_FLOOR_BYTES - 1);
+      assertTrue(
+          TestSite.refusal(node.log().append(IdMachine.entry(1000, 8))).contains("nearly full"));
+      node.log().appendControl(IdMachine.entry(1001, 8)).join();
+      node.freeBytes.set(0);
+      assertTrue(
+          TestSite.refusal(node.log().appendControl(IdMachine.entry(1002, 8)))
+              .contains("nearly full"));
+
+      node.stop();
+      node.start();
+      await("it waits for room", () -> node.log().status().equals("the disk is full"));
+      node.freeBytes.set(Long.MAX_VALUE);
+      site.append(node, 1, 8);
+      assertEquals(2, node.machine.ids().size());
+      assertEquals(1001, node.machine.ids().getFirst());
+    }
+  }
+
+  @Test
+  void aFolderServesOneVoterOnly() throws IOException {
+    try (TestSite site = new TestSite(folder, 3, config -> config)) {
+      Node first = site.nodes.get(0);
+      Node second = site.nodes.get(1);
+      first.start();
+      LogConfig borrowed =
+          LogConfig.of(first.config.folder(), second.config.self(), second.config.voters());
+      var rpc = second.listen();
+      Exception inUse =
+          assertThrows(IOException.class, () -> ReplicatedLog.start(borrowed, second.machine, rpc));
+      assertTrue(String.valueOf(inUse.getMessage()).contains("in use"));
+      first.stop();
+      Exception foreign =
+          assertThrows(IOException.class, () -> ReplicatedLog.start(borrowed, second.machine, rpc));
+      assertTrue(String.valueOf(foreign.getMessage()).contains("holds the log of 0-0"));
+    }
+  }
+
+  @Test
+  void diskFollowsStateAndADeadFollowerHoldsNothingBack() throws IOException {
+    try (TestSite site =
+        new TestSite(folder, 3, config -> config.withCheckpoints(256 << 10, Duration.ofMillis(30)))
+            .startAll()) {
+      List<Node> order = site.leaderFirst();
+      Node leader = order.getFirst();
+      order.getLast().stop();
+      long[] diskBytes = new long[2];
+      await("the ballast is in", () -> site.tryAppend(leader.log(), IdMachine.BALLAST_ID, 8));
+      for (int phase = 0; phase < 2; phase++) {
+        site.append(leader, phase == 0 ? 10 : 90, 100_000);
+        await(
+            "the log is gone",
+            () -> leader.segments().isEmpty() && leader.checkpoints().size() == 1);
+        diskBytes[phase] = Disk.bytesUnder(leader.config.folder());
+      }
+      assertTrue(diskBytes[1] - diskBytes[0] < 1000, "grew: " + Arrays.toString(diskBytes));
+
+      site.startAll().assertNothingLost();
+      site.nodes.forEach(Node::stop);
+      site.startAll().assertNothingLost();
+    }
+  }
+}

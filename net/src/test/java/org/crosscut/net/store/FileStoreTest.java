@@ -1,0 +1,113 @@
+package org.crosscut.net.store;
+
+import static org.crosscut.net.TestNetwork.await;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.crosscut.net.TestNetwork;
+import org.crosscut.net.files.ContentName;
+import org.crosscut.net.files.FileCopy;
+import org.crosscut.net.raft.Unavailable;
+import org.crosscut.net.rpc.Rpc;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileStoreTest {
+  private static final byte[] CONTENT = TestNetwork.randomBytes(2 * FileCopy.PIECE_BYTES, 1);
+  private static final String NAME = ContentName.of(CONTENT);
+
+  @TempDir Path folder;
+  private final List<Rpc> rpcs = new ArrayList<>();
+  private final List<FileStore> stores = new ArrayList<>();
+
+  @BeforeEach
+  void startTwoOfThree() throws IOException {
+    rpcs.addAll(new TestNetwork(folder.resolve("keys"), 3).startSite(0, 3));
+    open(0);
+    open(1);
+  }
+
+  @AfterEach
+  void stop() {
+    stores.forEach(FileStore::close);
+    rpcs.forEach(Rpc::close);
+  }
+
+  @Test
+  void aStoredFileSurvivesItsWriter() throws IOException {
+    assertEquals(NAME, stores.getFirst().put(CONTENT));
+    rpcs.getFirst().close();
+    assertArrayEquals(CONTENT, Files.readAllBytes(open(2).get(NAME)));
+  }
+
+  @Test
+  void withoutAMajorityNothingCountsAsStored() {
+    rpcs.get(1).close();
+    assertThrows(Unavailable.class, () -> stores.getFirst().put(CONTENT));
+    assertThrows(Unavailable.class, () -> stores.getFirst().get(ContentName.of(new byte[1])));
+    assertThrows(IllegalArgumentException.class, () -> stores.getFirst().get("../keys"));
+  }
+
+  @Test
+  void aDamagedCopyIsNeverReturned() throws IOException {
+    stores.getFirst().put(CONTENT);
+    damage(fileAt(0, NAME));
+    assertArrayEquals(CONTENT, Files.readAllBytes(stores.getFirst().get(NAME)));
+    damage(fileAt(0, NAME));
+    damage(fileAt(1, NAME));
+    assertThrows(Unavailable.class, () -> stores.getFirst().get(NAME));
+  }
+
+  @Test
+  void aBrokenCopyResumesWhereItStopped() throws IOException {
+    stores.getFirst().put(CONTENT);
+    FileStore late = open(2);
+    Files.write(fileAt(2, NAME + ".part"), Arrays.copyOf(CONTENT, 1000));
+    // Both sources now have a bad start, so only a copy that skips it can succeed.
+    damage(fileAt(0, NAME));
+    damage(fileAt(1, NAME));
+    assertArrayEquals(CONTENT, Files.readAllBytes(late.get(NAME)));
+  }
+
+  @Test
+  void retainFetchesWhatIsListedAndDeletesTheRest() throws IOException {
+    String kept = stores.getFirst().put(new byte[0]);
+    stores.getFirst().put(CONTENT);
+    open(2);
+    stores.forEach(store -> store.retain(Set.of(kept)));
+    await("the newcomer has its copy", () -> Files.exists(fileAt(2, kept)));
+    await("the other file is gone", () -> !Files.exists(fileAt(0, NAME)));
+    assertTrue(Files.exists(fileAt(0, kept)));
+  }
+
+  private FileStore open(int node) throws IOException {
+    List<String> voters = rpcs.stream().map(Rpc::self).toList();
+    Path files = folder.resolve("store" + node);
+    stores.add(
+        new FileStore(files, voters.get(node), voters, rpcs.get(node), Duration.ofMillis(50)));
+    return stores.getLast();
+  }
+
+  private Path fileAt(int node, String name) {
+    return folder.resolve("store" + node).resolve(name);
+  }
+
+  private static void damage(Path file) throws IOException {
+    byte[] bytes = CONTENT.clone();
+    bytes[0]++;
+    Files.setLastModifiedTime(Files.write(file, bytes), FileTime.fromMillis(0));
+  }
+}
