@@ -27,6 +27,9 @@ public final class HubNode {
       ClusteringRoutes.add(api, shelf);
       HubRoutes.add(api, shelf, desk);
       api.start();
+      if (config.policy().schedule() != null) {
+        Scheduler.start(voter, desk, config.policy().schedule());
+      }
     }
     return node;
   }

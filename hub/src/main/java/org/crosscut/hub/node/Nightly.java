@@ -1,0 +1,48 @@
+package org.crosscut.hub.node;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.List;
+import org.crosscut.protocol.control.HubState.Ended;
+import org.crosscut.site.NodeConfig;
+
+/**
+ * When the scheduled round is due. It follows from the hub's log and the clock alone, so a new
+ * leader neither repeats a night nor skips one.
+ */
+record Nightly(LocalTime at, ZoneId zone, Duration retryAfter) {
+  static Nightly of(NodeConfig.Schedule schedule) {
+    return new Nightly(
+        LocalTime.parse(schedule.at()),
+        ZoneId.of(schedule.zone()),
+        Duration.parse(schedule.retryAfter()));
+  }
+
+  /** A time that the clocks skip falls an hour later, and one that they repeat counts once. */
+  Instant lastSlot(Instant now) {
+    LocalDate today = now.atZone(zone).toLocalDate();
+    Instant slot = ZonedDateTime.of(today, at, zone).toInstant();
+    return slot.isAfter(now) ? ZonedDateTime.of(today.minusDays(1), at, zone).toInstant() : slot;
+  }
+
+  /**
+   * Whether to ask for a round, given that none is running.
+   *
+   * @param upSince when this node started; a new hub waits for its first slot
+   */
+  boolean due(Instant now, Instant upSince, List<Ended> ended) {
+    Instant slot = lastSlot(now);
+    if (ended.isEmpty()) {
+      return !slot.isBefore(upSince);
+    }
+    List<Ended> tonight = ended.stream().filter(r -> !r.requestedAt().isBefore(slot)).toList();
+    if (tonight.stream().anyMatch(round -> round.refusal() == null)) {
+      return false;
+    }
+    return tonight.isEmpty() || !now.isBefore(tonight.getLast().endedAt().plus(retryAfter));
+  }
+}

@@ -1,0 +1,52 @@
+package org.crosscut.hub.node;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.crosscut.protocol.control.HubState.Ended;
+import org.crosscut.site.NodeConfig.Schedule;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class NightlyTest {
+  private static final Nightly NIGHTLY =
+      Nightly.of(new Schedule("02:30", "Europe/Amsterdam", 10, "PT10M"));
+  private static final Instant NEW_YEAR_NOON = Instant.parse("2026-01-01T12:00:00Z");
+
+  @Test
+  void aYearWithBothClockChangesHasOneRoundANight() {
+    List<Ended> ended = new ArrayList<>();
+    Instant end = NEW_YEAR_NOON.plus(Duration.ofDays(365));
+    for (Instant now = NEW_YEAR_NOON; now.isBefore(end); now = now.plusSeconds(600)) {
+      if (NIGHTLY.due(now, NEW_YEAR_NOON, ended)) {
+        ended.add(round(now, null));
+      }
+    }
+    assertEquals(365, ended.size());
+    assertEquals(Instant.parse("2026-01-02T01:30:00Z"), ended.getFirst().requestedAt());
+    assertEquals(Instant.parse("2026-07-01T00:30:00Z"), ended.get(180).requestedAt());
+  }
+
+  @Test
+  void aRefusedRoundIsTriedAgainAfterThePause() {
+    Instant slot = Instant.parse("2026-01-02T01:30:00Z");
+    List<Ended> refused = List.of(round(slot, "cannot reach bank3"));
+    assertFalse(NIGHTLY.due(slot.plusSeconds(600), NEW_YEAR_NOON, refused));
+    assertTrue(NIGHTLY.due(slot.plusSeconds(660), NEW_YEAR_NOON, refused));
+  }
+
+  @Test
+  void aNightMissedWhileTheHubWasDownIsMadeUp() {
+    Instant morning = Instant.parse("2026-01-02T08:00:00Z");
+    assertTrue(NIGHTLY.due(morning, morning, List.of(round(NEW_YEAR_NOON, null))));
+  }
+
+  private static Ended round(Instant at, @Nullable String refusal) {
+    return new Ended(1, at, "schedule", at.plusSeconds(60), refusal);
+  }
+}
