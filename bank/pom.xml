@@ -23,5 +23,10 @@
       <groupId>org.crosscut</groupId>
       <artifactId>crosscut-site</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcprov-jdk18on</artifactId>
+      <version>1.87</version>
+    </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,6 @@
 package org.crosscut.bank.align;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,75 +8,129 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
-import org.crosscut.graph.codec.Envelope;
-import org.crosscut.ledger.Accounts;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.crosscut.bank.align.PayeeSide.Payees;
+import org.crosscut.graph.Aborted;
+import org.crosscut.graph.Parallel;
 import org.crosscut.ledger.Snapshot;
+import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * Aligns in one trip, by sending each payee's id to the payee's own bank.
- *
- * <pre>
- * Payees = Envelope("payees", 1, orderKey:bytes name:bytes*)
- * </pre>
- */
+/** Aligns a bank with all its peers at once. With whole mirrors it waits for one one-way trip. */
 public final class Aligner {
-  private static final String TOPIC = "payees";
+  private static final Logger LOG = LoggerFactory.getLogger(Aligner.class);
+
+  /** What was agreed with one peer: its accounts that are paid from here, and the reverse. */
+  private record Agreement(int[] ghosts, Payees payees) {}
 
   private Aligner() {}
 
-  /** {@code live} holds the dictionary ids at either end of a pair that this bank owns. */
+  /**
+   * Returns as soon as this bank has what it needs. A peer that is still mending its guess is
+   * served in the background, until it is done or the courier is aborted.
+   *
+   * @param live the dictionary ids at either end of a pair that this bank owns
+   */
   public static Alignment run(
       Courier courier, RoundSpec spec, int bank, Snapshot snapshot, BitSet live, byte[] secret) {
-    Accounts accounts = snapshot.accounts();
-    OrderKey key = OrderKey.derive(secret, "pseudonyms", spec.round());
-    int[] peers = IntStream.range(0, spec.hub()).filter(peer -> peer != bank).toArray();
-    int[][] ghosts = new int[spec.hub()][0];
-    for (int peer : peers) {
-      ghosts[peer] = live.stream().filter(id -> accounts.bank(id) == peer).toArray();
-      ByteWriter out = new ByteWriter().writeBytes(key.bytes());
-      // The dictionary's order is the order of arrival, which a peer must not learn.
-      Arrays.stream(key.sort(ghosts[peer], accounts::name))
-          .forEach(id -> out.writeBytes(accounts.name(id)));
-      courier.send(peer, TOPIC, Envelope.seal(TOPIC, 1, out.toArray()));
+    Directory directory = Directory.of(snapshot.accounts(), spec.hub(), bank, live);
+    OrderKey order = OrderKey.derive(secret, "pseudonyms", spec.round());
+    List<Future<Agreement>> pending = new ArrayList<>();
+    for (int other = 0; other < spec.hub(); other++) {
+      int peer = other;
+      byte[] pairKey = OrderKey.derive(secret, "ghosts at " + peer, spec.round()).bytes();
+      PayerSide payer =
+          new PayerSide(courier, peer, directory.accounts(), directory.live()[peer], pairKey);
+      pending.add(
+          Threads.POOL.submit(() ->
+              peer == bank
+                  ? new Agreement(new int[0], new Payees(new BitSet(), List.of()))
+                  : agree(payer, order, directory, snapshot)));
     }
+    try {
+      return combine(directory, order, pending.stream().map(Aligner::await).toList());
+    } finally {
+      pending.forEach(agreement -> agreement.cancel(true));
+    }
+  }
+
+  private static Agreement agree(
+      PayerSide payer, OrderKey ownOrder, Directory directory, Snapshot snapshot) {
+    int peer = payer.peer();
+    payer.offer(ownOrder);
+    Threads.POOL.execute(() -> serve(payer));
+    BitSet guess = snapshot.mirroredPayees(peer);
+    Offer offer = Offer.decode(payer.courier().receive(peer, Offer.TOPIC));
+    Payees payees = new PayeeSide(payer.courier(), peer, directory, offer, guess).resolve();
+    return new Agreement(offer.orderKey().sort(payer.ghosts(), payer.accounts()::name), payees);
+  }
+
+  private static void serve(PayerSide payer) {
+    try {
+      payer.serve();
+    } catch (Aborted e) {
+      LOG.debug("stopped aligning: {}", e.getMessage());
+    } catch (RuntimeException e) {
+      LOG.warn("cannot answer bank {} about its accounts: {}", payer.peer(), e.toString());
+    }
+  }
+
+  /** An account is a vertex if it is live here or some peer pays it. */
+  private static Alignment combine(Directory directory, OrderKey order, List<Agreement> agreed) {
     List<byte[]> adopted = new ArrayList<>();
-    Map<ByteBuffer, Integer> adoptedIds = new HashMap<>();
-    BitSet[] paid = new BitSet[spec.hub()];
-    Arrays.setAll(paid, _ -> new BitSet());
-    BitSet own = new BitSet();
-    live.stream().filter(id -> accounts.bank(id) == bank).forEach(own::set);
-    for (int peer : peers) {
-      ByteReader in = Envelope.read(TOPIC, 1, courier.receive(peer, TOPIC));
-      ghosts[peer] = new OrderKey(in.readBytes()).sort(ghosts[peer], accounts::name);
-      while (in.remaining() > 0) {
-        byte[] name = in.readBytes();
-        int id = accounts.find(bank, name);
-        if (id < 0) {
-          id =
-              adoptedIds.computeIfAbsent(
-                  ByteBuffer.wrap(name), _ -> accounts.size() + adopted.size());
-          if (id == accounts.size() + adopted.size()) {
-            adopted.add(name);
-          }
-        }
-        paid[peer].set(id);
+    int[][] paid = adopt(agreed, adopted);
+    BitSet known = new BitSet();
+    Arrays.stream(directory.live()[directory.bank()]).forEach(known::set);
+    agreed.forEach(agreement -> known.or(agreement.payees().known()));
+    int[] own =
+        order.sort(
+            new Payees(known, adopted).ids(),
+            id -> Alignment.name(directory.accounts(), adopted, id));
+
+    int firstKnown = adopted.size();
+    int[] pseudonym = new int[firstKnown + known.length()];
+    for (int rank = 0; rank < own.length; rank++) pseudonym[firstKnown + own[rank]] = rank;
+    Parallel.forEach(
+        paid.length,
+        peer -> {
+          BitSet pseudonyms = new BitSet(own.length);
+          for (int id : paid[peer]) pseudonyms.set(pseudonym[firstKnown + id]);
+          paid[peer] = pseudonyms.stream().toArray();
+        });
+    int[][] ghosts = agreed.stream().map(Agreement::ghosts).toArray(int[][]::new);
+    return new Alignment(own, adopted, ghosts, paid);
+  }
+
+  /** Lists each lacking name once, and returns each peer's payees as in {@link Alignment#own}. */
+  private static int[][] adopt(List<Agreement> agreed, List<byte[]> adopted) {
+    Map<ByteBuffer, Integer> idOfName = new HashMap<>();
+    int[][] paid = new int[agreed.size()][];
+    for (int peer = 0; peer < paid.length; peer++) {
+      Payees payees = agreed.get(peer).payees();
+      IntArrayList ids = IntArrayList.wrap(payees.known().stream().toArray());
+      for (byte[] name : payees.lacking()) {
+        Integer earlier = idOfName.putIfAbsent(ByteBuffer.wrap(name), ~adopted.size());
+        ids.add(earlier != null ? earlier : ~adopted.size());
+        if (earlier == null) adopted.add(name);
       }
-      own.or(paid[peer]);
+      paid[peer] = ids.toIntArray();
     }
-    int known = accounts.size();
-    IntFunction<byte[]> name = id -> id < known ? accounts.name(id) : adopted.get(id - known);
-    int[] order = key.sort(own.stream().toArray(), name);
-    int[][] paidBy = new int[spec.hub()][];
-    Arrays.setAll(
-        paidBy,
-        peer -> IntStream.range(0, order.length).filter(p -> paid[peer].get(order[p])).toArray());
-    int[] ids = Arrays.stream(order).map(id -> id < known ? id : ~(id - known)).toArray();
-    return new Alignment(ids, adopted, ghosts, paidBy);
+    return paid;
+  }
+
+  private static Agreement await(Future<Agreement> agreement) {
+    try {
+      return agreement.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException cause) throw cause;
+      throw new IllegalStateException("alignment failed", e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Aborted("interrupted", e);
+    }
   }
 }

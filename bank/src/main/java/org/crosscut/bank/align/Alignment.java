@@ -14,7 +14,10 @@ import org.crosscut.ledger.Accounts;
 public record Alignment(int[] own, List<byte[]> adopted, int[][] ghosts, int[][] paidBy) {
 
   public byte[] name(Accounts accounts, int pseudonym) {
-    int id = own[pseudonym];
+    return name(accounts, adopted, own[pseudonym]);
+  }
+
+  static byte[] name(Accounts accounts, List<byte[]> adopted, int id) {
     return id >= 0 ? accounts.name(id) : adopted.get(~id);
   }
 }

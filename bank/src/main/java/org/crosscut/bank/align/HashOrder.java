@@ -14,14 +14,18 @@ public final class HashOrder {
 
   /** The ids by signed hash, and by name where hashes are equal. */
   public static int[] sort(int[] ids, IntUnaryOperator hash, IntFunction<byte[]> name) {
+    return sortByIndex(ids, index -> hash.applyAsInt(ids[index]), name);
+  }
+
+  /** The same, with each hash given by its id's index in {@code ids}. */
+  static int[] sortByIndex(int[] ids, IntUnaryOperator hash, IntFunction<byte[]> name) {
     long[] keys = new long[ids.length];
     Parallel.forRange(
         ids.length,
         GRAIN,
         (from, to) -> {
           for (int i = from; i < to; i++) {
-            keys[i] =
-                (long) hash.applyAsInt(ids[i]) << Integer.SIZE | Integer.toUnsignedLong(ids[i]);
+            keys[i] = (long) hash.applyAsInt(i) << Integer.SIZE | Integer.toUnsignedLong(ids[i]);
           }
         });
     Arrays.parallelSort(keys);

@@ -23,9 +23,8 @@ public record OrderKey(byte[] bytes) {
   }
 
   int[] sort(int[] ids, IntFunction<byte[]> name) {
-    ThreadLocal<Mac> mac = ThreadLocal.withInitial(() -> mac(bytes));
-    return HashOrder.sort(
-        ids, id -> ByteBuffer.wrap(mac.get().doFinal(name.apply(id))).getInt(), name);
+    long[] hashes = new KeyedHash(bytes, 0).of(ids, name);
+    return HashOrder.sortByIndex(ids, index -> (int) hashes[index], name);
   }
 
   private static Mac mac(byte[] key) {

@@ -1,7 +1,20 @@
 /**
  * How banks agree on their <em>ghosts</em>: the accounts at a peer that a bank's customers pay.
- * {@link org.crosscut.bank.align.Aligner} runs the exchange and gives an {@link
- * org.crosscut.bank.align.Alignment}. Both banks put a list in the order of the payee's bank's
- * {@code OrderKey}, so no permutation is ever sent.
+ *
+ * <p>The <em>payer's</em> bank knows the set. The <em>payee's</em> bank guesses it from its
+ * mirrors, and mends the guess until it matches the payer's digest. All that describes a set flows
+ * from payer to payee, so the payer learns nothing of accounts that it does not pay. Both then put
+ * the set in the order of the payee's {@link org.crosscut.bank.align.OrderKey}, so no permutation
+ * is ever sent.
+ *
+ * <ul>
+ *   <li>{@link org.crosscut.bank.align.Aligner} runs the exchange with every peer, and gives an
+ *       {@link org.crosscut.bank.align.Alignment}.
+ *   <li>{@code PayerSide} and {@code PayeeSide} are the two ends for one set, and {@code Remedies}
+ *       picks the cheapest way to mend a guess.
+ *   <li>{@code Offer}, {@code Request}, {@code Sketch} and {@code NameList} are the messages.
+ *   <li>{@code Tally} compares two sets, and {@code DifferenceTable} finds where they differ.
+ *   <li>{@code KeyedHash} and {@link org.crosscut.bank.align.HashOrder} hash and sort names.
+ * </ul>
  */
 package org.crosscut.bank.align;

@@ -1,0 +1,146 @@
+package org.crosscut.bank.align;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.crosscut.graph.codec.FormatException;
+import org.crosscut.ledger.Accounts;
+import org.crosscut.protocol.Courier;
+
+/**
+ * Works out which of this bank's accounts one peer pays. Mirrors give a first guess, and each
+ * remedy costs one round trip:
+ *
+ * <ol>
+ *   <li>a sketch, which mends the guess or replaces it;
+ *   <li>a second, if the first was too small;
+ *   <li>the names of the accounts that the sketch showed this bank to lack;
+ *   <li>all names, if that is cheaper than a sketch or nothing else has worked.
+ * </ol>
+ *
+ * <p>Only a guess that matches the peer's tally is accepted, so no estimate can make it wrong.
+ */
+final class PayeeSide {
+  /** The accounts that a peer pays: dictionary ids, and the names that the dictionary lacks. */
+  record Payees(BitSet known, List<byte[]> lacking) {
+    /** All of them, with {@code ~i} for {@code lacking.get(i)}. */
+    int[] ids() {
+      return IntStream.concat(known.stream(), IntStream.range(0, lacking.size()).map(i -> ~i))
+          .toArray();
+    }
+  }
+
+  private final Courier courier;
+  private final int peer;
+  private final Accounts accounts;
+  private final int bank;
+  private final int[] ownAccounts;
+  private final Offer offer;
+  private final KeyedHash tokens;
+  private final BitSet known;
+  private final List<byte[]> lacking = new ArrayList<>();
+  private int step;
+
+  /** {@code guess} is changed in place. */
+  PayeeSide(Courier courier, int peer, Directory directory, Offer offer, BitSet guess) {
+    this.courier = courier;
+    this.peer = peer;
+    this.accounts = directory.accounts();
+    this.bank = directory.bank();
+    this.ownAccounts = directory.own();
+    this.offer = offer;
+    this.tokens = Offer.tokenHash(offer.pairKey());
+    this.known = guess;
+  }
+
+  Payees resolve() {
+    Tally guessed = tally();
+    if (!guessed.matches(offer.ghosts()) && !mendBySketch(guessed)) {
+      known.clear();
+      lacking.clear();
+      addNames(new Request.ForAllNames());
+      if (!tally().matches(offer.ghosts())) {
+        throw new FormatException("the ids from bank " + peer + " do not match their digest");
+      }
+    }
+    courier.send(peer, Request.topic(step), new Request.Done().encode());
+    return new Payees(known, lacking);
+  }
+
+  /** Returns whether the guess is now right. */
+  private boolean mendBySketch(Tally guessed) {
+    Tally wanted = offer.ghosts();
+    Request first = Remedies.any(wanted.size(), wanted.distance(guessed), ownAccounts.length);
+    if (!(first instanceof Request.ForSketch shape)) return false;
+    if (!applySketch(shape)) {
+      // Unless a filter has changed the guess, this is the estimate that has just proved too low.
+      double distance = Math.max(wanted.distance(tally()), shape.cells());
+      if (!(Remedies.withoutFilter(wanted.size(), distance) instanceof Request.ForSketch larger)
+          || !applySketch(larger)) {
+        return false;
+      }
+    }
+    return tally().matches(wanted);
+  }
+
+  /** Returns false if the sketch's table was too small. */
+  private boolean applySketch(Request.ForSketch shape) {
+    Sketch sketch = Sketch.decode(ask(shape), shape);
+    if (shape.filterBits() > 0) guessByFilter(sketch.prefixes(), shape.filterBits());
+    sketch.table().toggleAll(tokens.of(known.stream().toArray(), accounts::name));
+    LongSet difference = sketch.table().peelInPlace();
+    if (difference == null) return false;
+    if (difference.isEmpty()) return true;
+
+    int[] wrong =
+        tokens.select(
+            ownAccounts,
+            accounts::name,
+            token -> difference.contains(DifferenceTable.entry(token)));
+    Arrays.stream(wrong).forEach(known::flip);
+    LongSet unknown = new LongOpenHashSet(difference);
+    for (long token : tokens.of(wrong, accounts::name))
+      unknown.remove(DifferenceTable.entry(token));
+    if (!unknown.isEmpty()) {
+      addNames(
+          new Request.ForNames(KeyedHash.prefixes(unknown.toLongArray(), Request.PREFIX_BITS)));
+    }
+    return true;
+  }
+
+  private void guessByFilter(int[] prefixes, int bits) {
+    BitSet filter = new BitSet(1 << bits);
+    Arrays.stream(prefixes).forEach(filter::set);
+    int[] passed =
+        tokens.select(
+            ownAccounts, accounts::name, token -> filter.get(KeyedHash.prefix(token, bits)));
+    known.clear();
+    Arrays.stream(passed).forEach(known::set);
+  }
+
+  private void addNames(Request request) {
+    for (byte[] name : NameList.decode(ask(request))) {
+      int id = accounts.find(bank, name);
+      if (id >= 0) {
+        known.set(id);
+      } else {
+        lacking.add(name);
+      }
+    }
+  }
+
+  private Tally tally() {
+    int[] ids = new Payees(known, lacking).ids();
+    return Tally.of(
+        Offer.tallyHash(offer.pairKey()).of(ids, id -> Alignment.name(accounts, lacking, id)));
+  }
+
+  private byte[] ask(Request request) {
+    courier.send(peer, Request.topic(step), request.encode());
+    return courier.receive(peer, Request.replyTopic(step++));
+  }
+}

@@ -1,0 +1,51 @@
+package org.crosscut.bank.align;
+
+import java.util.Arrays;
+import org.crosscut.ledger.Accounts;
+import org.crosscut.protocol.Courier;
+import org.jspecify.annotations.Nullable;
+
+/** Describes one bank's ghosts at one peer to that peer, in as much detail as it asks for. */
+record PayerSide(Courier courier, int peer, Accounts accounts, int[] ghosts, byte[] pairKey) {
+
+  void offer(OrderKey ownOrder) {
+    Tally tally = Tally.of(Offer.tallyHash(pairKey).of(ghosts, accounts::name));
+    courier.send(peer, Offer.TOPIC, new Offer(ownOrder, pairKey, tally).encode());
+  }
+
+  /**
+   * Answers requests until the peer is done. No thread waits for this one, so a request that cannot
+   * be answered gets an empty reply, which fails the attempt at the peer.
+   */
+  void serve() {
+    for (int step = 0; step < Request.MAX_STEPS; step++) {
+      byte[] asked = courier.receive(peer, Request.topic(step));
+      try {
+        byte[] reply = answer(Request.decode(asked));
+        if (reply == null) return;
+        courier.send(peer, Request.replyTopic(step), reply);
+      } catch (RuntimeException | OutOfMemoryError e) {
+        courier.send(peer, Request.replyTopic(step), new byte[0]);
+        throw e;
+      }
+    }
+  }
+
+  private byte @Nullable [] answer(Request request) {
+    KeyedHash tokens = Offer.tokenHash(pairKey);
+    return switch (request) {
+      case Request.ForSketch shape ->
+          Sketch.of(tokens.of(ghosts, accounts::name), shape).encode(shape);
+      case Request.ForNames(int[] prefixes) ->
+          NameList.encode(
+              tokens.select(ghosts, accounts::name, token -> isAmong(prefixes, token)),
+              accounts::name);
+      case Request.ForAllNames _ -> NameList.encode(ghosts, accounts::name);
+      case Request.Done _ -> null;
+    };
+  }
+
+  private static boolean isAmong(int[] prefixes, long token) {
+    return Arrays.binarySearch(prefixes, KeyedHash.prefix(token, Request.PREFIX_BITS)) >= 0;
+  }
+}

@@ -1,0 +1,61 @@
+package org.crosscut.bank.align;
+
+/** Picks the cheapest way to mend a wrong guess at a set, by the bytes that each would take. */
+final class Remedies {
+  /** Names are asked for in bulk only when that saves at least this much over tokens. */
+  static final int TOKEN_BONUS_BYTES = 4 << 10;
+
+  /** What a name costs in a sorted list: about 3 bytes for ten digits, more for an IBAN. */
+  private static final double NAME_BYTES = 5;
+
+  /** Three standard errors of {@link Tally#distance}, since a table too small costs two trips. */
+  private static final double MARGIN = 1.4;
+
+  private final long ghosts;
+  private Request best = new Request.ForAllNames();
+  private double bestBytes;
+
+  private Remedies(long ghosts) {
+    this.ghosts = ghosts;
+    bestBytes = NAME_BYTES * ghosts + TOKEN_BONUS_BYTES;
+  }
+
+  /** For a guess that is {@code distance} accounts off. */
+  static Request withoutFilter(long ghosts, double distance) {
+    Remedies remedies = new Remedies(ghosts);
+    remedies.consider(0, distance);
+    return remedies.best;
+  }
+
+  /** The same, but also weighs guessing afresh, by a filter over the bank's {@code accounts}. */
+  static Request any(long ghosts, double distance, int accounts) {
+    if (accounts == 0) return new Request.ForAllNames();
+    Remedies remedies = new Remedies(ghosts);
+    remedies.consider(0, distance);
+    for (int bits = 1; bits <= Request.PREFIX_BITS; bits++) {
+      double falsePositives = Math.max(0, accounts - ghosts) * remedies.fill(bits);
+      remedies.consider(bits, falsePositives + Math.max(0, ghosts - accounts));
+    }
+    return remedies.best;
+  }
+
+  private void consider(int filterBits, double distance) {
+    long cells = DifferenceTable.cellsFor(MARGIN * distance);
+    double fill = fill(filterBits);
+    double filterBytes = (1 << filterBits) * (entropyBits(fill) + entropyBits(1 - fill)) / 8;
+    double bytes = filterBytes + (double) cells * Long.BYTES;
+    if (bytes < bestBytes) {
+      best = new Request.ForSketch(filterBits, Math.toIntExact(cells));
+      bestBytes = bytes;
+    }
+  }
+
+  /** The share of all prefixes that some ghost has. */
+  private double fill(int bits) {
+    return -Math.expm1(-(double) ghosts / (1 << bits));
+  }
+
+  private static double entropyBits(double probability) {
+    return probability == 0 ? 0 : -probability * Math.log(probability) / Math.log(2);
+  }
+}

@@ -1,0 +1,47 @@
+package org.crosscut.bank.align;
+
+import java.util.Arrays;
+
+/**
+ * A few hundred bytes that tell whether two sets of keyed hashes are equal and, if not, about how
+ * far apart they are.
+ *
+ * @param sum of the hashes; different sets agree on it with probability 2^-64
+ * @param counts how many hashes fall in each bucket
+ */
+record Tally(long sum, int[] counts) {
+  /** The estimate's standard error is sqrt(2 / BUCKETS), an eighth. */
+  static final int BUCKETS = 128;
+
+  static Tally of(long[] hashes) {
+    long sum = 0;
+    int[] counts = new int[BUCKETS];
+    for (long hash : hashes) {
+      sum += hash;
+      counts[(int) hash & (BUCKETS - 1)]++;
+    }
+    return new Tally(sum, counts);
+  }
+
+  long size() {
+    return Arrays.stream(counts).asLongStream().sum();
+  }
+
+  boolean matches(Tally other) {
+    return sum == other.sum && Arrays.equals(counts, other.counts);
+  }
+
+  /**
+   * Estimates how many hashes are in one set alone. Each moves one random bucket's difference by
+   * one, so their number is the variance of the differences, summed over the buckets.
+   */
+  double distance(Tally other) {
+    double gap = size() - other.size();
+    double squares = 0;
+    for (int bucket = 0; bucket < BUCKETS; bucket++) {
+      double deviation = counts[bucket] - other.counts[bucket] - gap / BUCKETS;
+      squares += deviation * deviation;
+    }
+    return Math.max(Math.abs(gap), squares * BUCKETS / (BUCKETS - 1));
+  }
+}

@@ -1,0 +1,225 @@
+package org.crosscut.lab.inprocess;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.crosscut.bank.align.Aligner;
+import org.crosscut.bank.align.Alignment;
+import org.crosscut.graph.Hashing;
+import org.crosscut.graph.LocalTeams;
+import org.crosscut.graph.Method;
+import org.crosscut.graph.codec.FormatException;
+import org.crosscut.ledger.Accounts;
+import org.crosscut.ledger.LocalLedger;
+import org.crosscut.ledger.Snapshot;
+import org.crosscut.protocol.RoundSpec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class AlignmentTest {
+  private static final List<String> BANKS = List.of("a", "b", "c");
+
+  @TempDir Path folder;
+
+  /**
+   * Each bank has {@code accounts}, of which each peer pays about a third. A share are known to
+   * their bank only through mirrors, a share of mirrors is missing, and some are of no transfer.
+   */
+  private record World(int accounts, double receiveOnly, double missing, int extra) {
+    boolean pays(int payer, int bank, int account) {
+      return payer != bank && Hashing.mix(payer, bank, account) % 3 == 0;
+    }
+
+    boolean isActive(int bank, int account) {
+      return account == 0 || Hashing.unit(Hashing.mix(7, bank, account)) >= receiveOnly;
+    }
+  }
+
+  private record End(int bank, String name) {}
+
+  /** One bank's result, by name. */
+  private record Named(List<String> own, List<List<String>> ghosts, List<List<String>> paidBy) {}
+
+  @Test
+  void everyStateOfTheMirrorsGivesTheSameExactResult() throws IOException {
+    int round = 0;
+    for (int accounts : new int[] {1, 40, 9000}) {
+      for (double receiveOnly : new double[] {0, 0.1, 1}) {
+        World whole = new World(accounts, receiveOnly, 0, 0);
+        List<Named> expected = align(whole, ++round, new Switchboard());
+        assertExact(whole, expected);
+        for (double missing : new double[] {0, 0.01, 0.5, 1}) {
+          World world = new World(accounts, receiveOnly, missing, missing < 0.5 ? 25 : 0);
+          assertEquals(expected, align(world, round, new Switchboard()), world.toString());
+        }
+      }
+    }
+  }
+
+  @Test
+  void wholeMirrorsCostOneSmallMessageAndNobodyWaitsForAReply() throws IOException {
+    Switchboard board = new Switchboard();
+    align(new World(9000, 0.1, 0, 0), 1, board);
+    assertEquals(Set.of("align/offer", "align/request0"), topics(board));
+    assertTrue(board.bytes() < 6 * 300, board.bytes() + " bytes");
+  }
+
+  @Test
+  void bytesFollowTheDifferenceAndStayLowWithNoMirrors() throws IOException {
+    Switchboard few = new Switchboard();
+    align(new World(9000, 0, 0, 100), 1, few);
+    assertTrue(few.bytes() < 6 * (700 + 100 * 20), few.bytes() + " bytes");
+
+    Switchboard none = new Switchboard();
+    align(new World(9000, 0, 1, 0), 1, none);
+    assertTrue(none.bytes() < 6 * 3000 * 2, none.bytes() + " bytes");
+    assertEquals(
+        Set.of("align/offer", "align/request0", "align/reply0", "align/request1"), topics(none));
+  }
+
+  @Test
+  void aPayerIsToldNothingButSizesAboutAccountsThatItDoesNotPay() throws IOException {
+    Switchboard board = new Switchboard();
+    align(new World(9000, 0, 0, 500), 1, board);
+    for (Switchboard.Message message : board.messages()) {
+      if (message.topic().startsWith("align/request")) assertTrue(message.body().length < 20);
+    }
+  }
+
+  @Test
+  void pseudonymsChangeWithTheRound() throws IOException {
+    World world = new World(40, 0, 0, 0);
+    assertNotEquals(
+        align(world, 1, new Switchboard()).getFirst().own(),
+        align(world, 2, new Switchboard()).getFirst().own());
+  }
+
+  @Test
+  void anyMessageCutShortFailsTheAttempt() {
+    for (String topic : List.of("align/offer", "align/request0", "align/reply0", "align/reply1")) {
+      Switchboard board =
+          new Switchboard(message ->
+              message.topic().equals(topic)
+                  ? new Switchboard.Message(
+                      message.from(),
+                      message.to(),
+                      topic,
+                      Arrays.copyOf(message.body(), message.body().length - 1))
+                  : message);
+      assertThrows(FormatException.class, () -> align(new World(40, 0.5, 1, 0), 1, board), topic);
+    }
+  }
+
+  private static void assertExact(World world, List<Named> results) {
+    for (int bank = 0; bank < BANKS.size(); bank++) {
+      Set<String> vertices = new TreeSet<>(List.of("payer"));
+      for (int payer = 0; payer < BANKS.size(); payer++) {
+        List<String> paid = new ArrayList<>();
+        for (int account = 0; account < world.accounts(); account++) {
+          if (world.pays(payer, bank, account)) paid.add(name(account));
+          if (world.isActive(bank, account)) vertices.add(name(account));
+        }
+        vertices.addAll(paid);
+        List<String> listed = results.get(payer).ghosts().get(bank);
+        assertEquals(listed, results.get(bank).paidBy().get(payer), "the two lists' order");
+        assertEquals(paid.stream().sorted().toList(), listed.stream().sorted().toList());
+      }
+      assertArrayEquals(vertices.toArray(), results.get(bank).own().stream().sorted().toArray());
+    }
+  }
+
+  private List<Named> align(World world, long round, Switchboard board) throws IOException {
+    RoundSpec spec = new RoundSpec(round, 1, 0.5, 1, Method.MULTILEVEL, 1, BANKS, false);
+    Path root = Files.createTempDirectory(folder, "ledgers");
+    try {
+      return LocalTeams.run(
+          BANKS.size(),
+          team -> {
+            int bank = team.rank();
+            try (LocalLedger ledger = new LocalLedger(root.resolve("b" + bank), BANKS, bank)) {
+              List<End> ends = fill(ledger, world, bank);
+              Snapshot snapshot = ledger.cut();
+              BitSet live = live(snapshot.accounts(), ends);
+              byte[] secret = {(byte) bank};
+              return named(
+                  Aligner.run(board.courier(bank), spec, bank, snapshot, live, secret),
+                  snapshot.accounts());
+            }
+          });
+    } finally {
+      board.abort();
+    }
+  }
+
+  /** Adds the rows in an order that differs by world, and returns the ends of the owned ones. */
+  private static List<End> fill(LocalLedger ledger, World world, int bank) {
+    Random random = new Random(world.toString().hashCode() + bank);
+    List<Integer> accounts = new ArrayList<>(IntStream.range(0, world.accounts()).boxed().toList());
+    Collections.shuffle(accounts, random);
+    List<End> ends = new ArrayList<>(List.of(new End(bank, "payer")));
+    for (int other = 0; other < BANKS.size(); other++) {
+      for (int account : accounts) {
+        if (other == bank ? world.isActive(bank, account) : world.pays(bank, other, account)) {
+          ledger.add(BANKS.get(bank), "payer", BANKS.get(other), name(account), "1");
+          ends.add(new End(other, name(account)));
+        }
+        if (world.pays(other, bank, account) && random.nextDouble() >= world.missing()) {
+          ledger.add(BANKS.get(other), "payer", BANKS.get(bank), name(account), "1");
+        }
+      }
+      for (int extra = 0; other != bank && extra < world.extra(); extra++) {
+        ledger.add(BANKS.get(other), "payer", BANKS.get(bank), "unpaid" + extra, "1");
+      }
+    }
+    return ends;
+  }
+
+  private static BitSet live(Accounts accounts, List<End> ends) {
+    BitSet live = new BitSet();
+    ends.forEach(end -> live.set(accounts.find(end.bank(), end.name().getBytes(UTF_8))));
+    return live;
+  }
+
+  private static Named named(Alignment alignment, Accounts accounts) {
+    List<String> own =
+        IntStream.range(0, alignment.own().length)
+            .mapToObj(pseudonym -> new String(alignment.name(accounts, pseudonym), UTF_8))
+            .toList();
+    return new Named(
+        own,
+        names(alignment.ghosts(), id -> new String(accounts.name(id), UTF_8)),
+        names(alignment.paidBy(), own::get));
+  }
+
+  private static List<List<String>> names(int[][] lists, IntFunction<String> name) {
+    return Arrays.stream(lists).map(ids -> Arrays.stream(ids).mapToObj(name).toList()).toList();
+  }
+
+  /** Of unequal lengths, some prefixes of others, and not all ASCII. */
+  private static String name(int account) {
+    return (account % 5 == 0 ? "kontö-" : "0") + account;
+  }
+
+  private static Set<String> topics(Switchboard board) {
+    return new TreeSet<>(board.messages().stream().map(Switchboard.Message::topic).toList());
+  }
+}
