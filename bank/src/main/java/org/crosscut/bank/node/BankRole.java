@@ -88,7 +88,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   @Override
   public boolean busy() {
-    return rounds.get().open();
+    // A checkpoint taken while segments merge would keep their inputs on the disk.
+    return rounds.get().open() || !ledger.compact();
   }
 
   @Override
