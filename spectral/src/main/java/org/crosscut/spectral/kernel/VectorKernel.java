@@ -29,6 +29,9 @@ final class VectorKernel implements Kernel {
       return;
     }
     for (int v = from; v < to; v++) {
+      if ((v - from) % Prefetch.ROWS == 0) {
+        Prefetch.neighbours(graph, v, Math.min(to, v + Prefetch.ROWS), x, width);
+      }
       for (int column = 0; column < width; column += LANES) {
         stepLanes(graph, rowScale[v], step, x, y, width, v, column);
       }

@@ -17,7 +17,9 @@ final class CrossBankBound {
   private static final double ROOT_FROM_PAYERS = 3;
 
   /** A weak set's allowance is split among an unknown number of payments to all of its members. */
-  private static final float PAYERS_OF_A_WEAK_SET = 8f;
+  private static final float PAYERS_OF_A_WEAK_SET = 16;
+
+  private static final float CLASS_OVERSTATEMENT = 2;
 
   /** Resistance classes are float exponents, biased as in IEEE 754, and zero stands for none. */
   private static final int CLASSES = 256;
@@ -50,7 +52,7 @@ final class CrossBankBound {
 
   /** Collective. The classes are by owned slot, and only the ghosts' are read. */
   static CrossBankBound of(
-      Graph share, int[] ghostStarts, Resistances resistances, byte[] classes, Rates rates) {
+      Graph share, int[] ghostStarts, Resistances resistances, byte[] classes, Budget budget) {
     float[] vouched = new float[share.slots()];
     Sweep.rows(
         share,
@@ -71,7 +73,7 @@ final class CrossBankBound {
     double[] total = Collectives.sum(share.team(), weightByOctave);
     float[] rateOfPeer = new float[peers];
     for (int peer = 0; peer < peers; peer++) {
-      rateOfPeer[peer] = cheapestCrossing(total, peer * CLASSES, rates);
+      rateOfPeer[peer] = cheapestCrossing(total, peer * CLASSES, budget);
     }
     float[] crossingRate = new float[share.slots()];
     Sweep.upTo(
@@ -102,23 +104,28 @@ final class CrossBankBound {
    * Edges of total weight W whose ends are within t of the bulks join the bulks with a resistance
    * of at most t + 1/W, since energy is convex. Heavy edges between remote corners do not help.
    */
-  private static float cheapestCrossing(double[] weightByOctave, int offset, Rates rates) {
+  private static float cheapestCrossing(double[] weightByOctave, int offset, Budget budget) {
     double cheapest = Double.POSITIVE_INFINITY;
     double weight = 0;
     for (int octave = 1; octave < CLASSES - 1; octave++) {
       weight += weightByOctave[offset + octave];
-      cheapest = Math.min(cheapest, resistanceOf(octave) + rates.slow() / weight);
+      cheapest = Math.min(cheapest, resistanceOf(octave) + budget.slow() / weight);
     }
     return (float) cheapest;
   }
 
-  /** What the peer vouched for, by slot; infinite for an own account or a ghost without a class. */
-  float[] vouched() {
-    return vouched;
+  /** What the peer vouched for; infinite for an own account or a ghost without a class. */
+  float vouched(int slot) {
+    return vouched[slot];
   }
 
-  /** By a ghost's slot, the least sampling rate that the crossing to its bank allows. */
-  float[] crossingRate() {
-    return crossingRate;
+  /** A class overstates a ghost's resistance, as it is rounded up and split among the payers. */
+  float likelyResistance(int slot) {
+    return vouched[slot] / CLASS_OVERSTATEMENT;
+  }
+
+  /** The least sampling rate that the crossing to a ghost's bank allows. */
+  float crossingRate(int ghost) {
+    return crossingRate[ghost];
   }
 }

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify;
 
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.EdgeList;
@@ -14,87 +15,74 @@ import org.crosscut.graph.Hashing;
  * from a random offset and keeping an edge each time that the probabilities pass a whole number.
  * That end's count is therefore right to within one. It is the end that can least afford an error:
  * the ghost, or else the one with the higher resistance.
+ *
+ * <p>The other end is left to chance, and among millions some lose most of their edges. A second
+ * walk tops those up.
  */
 final class Draw {
-  /** A class overstates a ghost's resistance: it is rounded up, and split among the payers. */
-  private static final float CLASS_TO_LOCAL = 0.5f;
-
-  /** Raced: 1 uses the textbook sum of the two resistances instead of their geometric mean. */
-  private static final int ARITHMETIC = 0;
-
-  /** Raced: below 1, a raised inner edge falls short of its quantum, trading variance for bias. */
-  private static final float SHRINK = 1f;
+  /** A vertex is topped up to half of this shortfall, as a part of the limit on its error. */
+  private static final double SHORTFALL_IN_LIMITS = 0.4;
 
   private final Graph share;
   private final int firstGhost;
   private final Resistances resistances;
-  private final CrossBankBound bound;
-  private final Rates rates;
-  private final float[] caution;
-  private final float[] kept;
-  private final float[] mobility;
+  private final EdgeRates rates;
+  private final KeptWeights kept;
+  private final long seed;
   private final LongAdder bounded = new LongAdder();
 
-  /** The caution of a slot multiplies the rates of its edges, and may change between samples. */
   Draw(
       Graph share,
       int firstGhost,
       Resistances resistances,
-      CrossBankBound bound,
-      Rates rates,
-      float[] caution) {
+      EdgeRates rates,
+      KeptWeights kept,
+      long seed) {
     this.share = share;
     this.firstGhost = firstGhost;
     this.resistances = resistances;
-    this.bound = bound;
     this.rates = rates;
-    this.caution = caution;
-    this.kept = new float[share.entries()];
-    this.mobility = new float[share.entries()];
+    this.kept = kept;
+    this.seed = seed;
   }
 
-  /** Samples again, and overwrites both arrays. The same seed changes little else. Collective. */
-  void sample(long seed) {
+  /**
+   * Samples at the present rates into the kept weights. The offsets are the same each time, so
+   * raising some rates changes little elsewhere. Collective.
+   *
+   * @param limit the error that the sample is meant to stay within
+   * @return the number of pairs that were sampled by the cross-bank bound
+   */
+  long sample(double limit) {
     bounded.reset();
-    Graph chosen =
-        Graph.build(
-            share.team(),
-            share.partition(),
-            Sweep.edges(share, (edges, v) -> decide(v, seed, edges)));
-    Sweep.rows(share, v -> spread(v, chosen));
-  }
-
-  /** By entry, the sampled weight; zero for a dropped edge. */
-  float[] kept() {
-    return kept;
-  }
-
-  /** By entry, the weight that fitting may move at little cost; zero for a dropped edge. */
-  float[] mobility() {
-    return mobility;
-  }
-
-  /** Collective. */
-  long boundedEdges() {
+    kept.replace(bothWays(Sweep.edges(share, rates::prefetch, this::decide)), rates);
+    double shortfall = SHORTFALL_IN_LIMITS * limit;
+    kept.add(
+        bothWays(Sweep.edges(share, Sweep.NO_PREFETCH, (edges, v) -> topUp(edges, v, shortfall))),
+        rates);
     return Collectives.sum(share.team(), bounded.sum());
   }
 
-  private void decide(int v, long seed, EdgeList chosen) {
+  private Graph bothWays(List<EdgeList> chosen) {
+    return Graph.build(share.team(), share.partition(), chosen);
+  }
+
+  private void decide(EdgeList chosen, int v) {
     int[] target = share.target();
     float[] weight = share.weight();
     int id = share.globalId(v);
-    // The forest keeps the share connected. A leaf of it that a peer vouches for may fall off.
-    boolean mayFallOff = bound.vouched()[v] < Float.POSITIVE_INFINITY && forestDegree(v) == 1;
-    double position = Hashing.unit(Hashing.mix(seed, id));
+    // The forest keeps the share connected. Only a leaf of it may fall off, on a peer's word.
+    boolean mayFallOff = id >= firstGhost && forestDegree(v) == 1;
+    double position = Hashing.unit(Hashing.mix(seed, id, 0));
     int boundedHere = 0;
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       int u = target[e];
       if (!decides(v, u)) {
         continue;
       }
-      float within = rateWithin(v, u, e);
-      float across = id >= firstGhost ? rateAcross(u, v) : Float.POSITIVE_INFINITY;
-      double probability = (double) weight[e] * Math.min(within, across) * caution(v, u);
+      float within = rates.within(v, u, e);
+      float across = id >= firstGhost ? rates.across(u, v) : Float.POSITIVE_INFINITY;
+      double probability = (double) weight[e] * Math.min(within, across);
       boolean needed =
           resistances.state()[e] == WeakCuts.FOREST && !(mayFallOff && across < within);
       if (needed || !(probability < 1)) {
@@ -105,13 +93,7 @@ final class Draw {
       position += probability;
       if (position >= 1) {
         position -= 1;
-        chosen.add(
-            id,
-            share.globalId(u),
-            (float)
-                (weight[e]
-                    / probability
-                    * (id >= firstGhost ? 1 : SHRINK + (1 - SHRINK) * probability)));
+        chosen.add(id, share.globalId(u), 1 / Math.min(within, across));
       }
     }
     if (boundedHere > 0) {
@@ -119,13 +101,46 @@ final class Draw {
     }
   }
 
+  /** Keeps more of the edges that the neighbours dropped, so no two ends add the same one. */
+  private void topUp(EdgeList chosen, int v, double shortfall) {
+    double tolerated = shortfall / resistances.local()[v];
+    if (kept.missing()[v] <= tolerated) {
+      return;
+    }
+    double available = 0;
+    for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
+      available += mayAdd(v, e) ? share.weight()[e] : 0;
+    }
+    double part = Math.min(1, (kept.missing()[v] - tolerated / 2) / available);
+    double position = Hashing.unit(Hashing.mix(seed, share.globalId(v), 1));
+    for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
+      if (mayAdd(v, e)) {
+        int u = share.target()[e];
+        float quantum = 1 / rates.within(v, u, e);
+        position += part * share.weight()[e] / quantum;
+        if (position >= 1) {
+          position -= 1;
+          chosen.add(share.globalId(v), share.globalId(u), quantum);
+        }
+      }
+    }
+  }
+
+  /** An edge dropped by the cross-bank bound stays so, as the ghost's allowance is spent. */
+  private boolean mayAdd(int v, int e) {
+    int u = share.target()[e];
+    return kept.weight()[e] == 0
+        && !decides(v, u)
+        && (share.globalId(u) < firstGhost || rates.within(v, u, e) <= rates.across(v, u));
+  }
+
   private boolean decides(int v, int u) {
     int id = share.globalId(v);
     int other = share.globalId(u);
-    float[] local = resistances.local();
-    return Math.max(id, other) >= firstGhost || local[v] == local[u]
-        ? id > other
-        : local[v] > local[u];
+    if (Math.max(id, other) >= firstGhost || rates.root(v) == rates.root(u)) {
+      return id > other;
+    }
+    return rates.root(v) > rates.root(u);
   }
 
   private int forestDegree(int v) {
@@ -134,48 +149,5 @@ final class Draw {
       degree += resistances.state()[e] == WeakCuts.FOREST ? 1 : 0;
     }
     return degree;
-  }
-
-  private float caution(int v, int u) {
-    return Math.max(caution[v], caution[u]);
-  }
-
-  /** The rate that the share justifies by itself. */
-  private float rateWithin(int v, int u, int e) {
-    float[] local = resistances.local();
-    return Math.max(localRate(local[v], local[u]), rates.slow() * resistances.slow()[e]);
-  }
-
-  /** The rate that the route through both banks' bulks justifies. */
-  private float rateAcross(int payer, int ghost) {
-    float vouched = bound.vouched()[ghost];
-    float ends = localRate(resistances.local()[payer], CLASS_TO_LOCAL * vouched);
-    float middle =
-        Math.max(rates.slow() * resistances.toBulk()[payer], bound.crossingRate()[ghost]);
-    return Math.max(Math.max(ends, middle), rates.ghost() * vouched);
-  }
-
-  private float localRate(float a, float b) {
-    float mean = ARITHMETIC == 1 ? (a + b) / 2 : (float) Math.sqrt((double) a * b);
-    return Math.max(rates.paired() * mean, rates.single() * Math.max(a, b));
-  }
-
-  /** Copies a row of the chosen edges onto the share's entries. Both are in global order. */
-  private void spread(int v, Graph chosen) {
-    int[] target = share.target();
-    int next = chosen.start()[v];
-    int last = chosen.start()[v + 1];
-    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
-      int u = target[e];
-      if (next < last && chosen.globalId(chosen.target()[next]) == share.globalId(u)) {
-        kept[e] = chosen.weight()[next++];
-        // The rate within the share pins the edges of ghosts, whose errors the peers add to.
-        float quantum = 1 / (rateWithin(v, u, e) * caution(v, u));
-        mobility[e] = Math.min(kept[e], quantum);
-      } else {
-        kept[e] = 0;
-        mobility[e] = 0;
-      }
-    }
   }
 }

@@ -4,6 +4,7 @@ import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Parallel;
+import org.crosscut.spectral.kernel.Prefetch;
 
 /**
  * Searches for the two vectors on which a sample H errs most, downward and upward: the extremes of
@@ -73,9 +74,7 @@ final class ErrorProbe {
             Sweep.GRAIN,
             SIDES * RitzStep.PRODUCTS,
             (from, to, into) -> {
-              for (int v = from; v < to; v++) {
-                multiply(v);
-              }
+              Sweep.run(from, to, this::prefetch, this::multiply);
               addProducts(from, to, 0, into);
               addProducts(from, to, 1, into);
             });
@@ -97,10 +96,6 @@ final class ErrorProbe {
     return Math.abs(sides[side].ratio());
   }
 
-  double error() {
-    return Math.max(error(0), error(1));
-  }
-
   /** By owned vertex, its part of the witness's x'Gx, which is 1 in all. Collective. */
   float[] energy(int side) {
     share.refresh(best.x, SIDES);
@@ -116,6 +111,10 @@ final class ErrorProbe {
           }
         });
     return energy;
+  }
+
+  private void prefetch(int from, int to) {
+    Prefetch.neighbours(share, from, to, trial.x, SIDES);
   }
 
   /** Differences come first, so that a heavy edge whose ends agree does not drown the others. */

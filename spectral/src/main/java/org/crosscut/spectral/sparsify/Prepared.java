@@ -1,8 +1,5 @@
 package org.crosscut.spectral.sparsify;
 
-import java.util.Arrays;
-import org.crosscut.graph.Collectives;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Refusal;
@@ -12,34 +9,23 @@ import org.crosscut.graph.Team;
 public final class Prepared {
   private static final int MAX_REPAIRS = 30;
 
-  /** From this repair on, all rates double each time, which ends with every edge kept. */
-  private static final int PATIENT_REPAIRS = 8;
-
-  private static final int PROBE_STEPS = 24;
-
-  /** A vertex is blamed if it has this many times the mean of a witness's energy. */
-  private static final double BLAME = 20;
-
-  private static final float LOCAL_RAISE = 2f;
-  private static final float GLOBAL_RAISE = 1.15f;
-
   private final Graph share;
   private final int[] ghostStarts;
   private final Resistances resistances;
-  private final Rates rates;
+  private final Budget budget;
   private final long seed;
 
-  Prepared(Graph share, int[] ghostStarts, Resistances resistances, Rates rates, long seed) {
+  Prepared(Graph share, int[] ghostStarts, Resistances resistances, Budget budget, long seed) {
     this.share = share;
     this.ghostStarts = ghostStarts;
     this.resistances = resistances;
-    this.rates = rates;
+    this.budget = budget;
     this.seed = seed;
   }
 
   /** The same, for a new team in which every rank holds the part that it held. Collective. */
   public Prepared on(Team team) {
-    return new Prepared(share.on(team), ghostStarts, resistances, rates, seed);
+    return new Prepared(share.on(team), ghostStarts, resistances, budget, seed);
   }
 
   /**
@@ -67,63 +53,24 @@ public final class Prepared {
    * @throws Refusal on every rank, if no repair brings the error within the limit
    */
   public Sample sample(byte[] ghostClasses) {
-    CrossBankBound bound = CrossBankBound.of(share, ghostStarts, resistances, ghostClasses, rates);
+    CrossBankBound bound = CrossBankBound.of(share, ghostStarts, resistances, ghostClasses, budget);
     float[] ground = new float[share.owned()];
-    Sweep.rows(share, v -> ground[v] = 1 / bound.vouched()[v]);
-    float[] caution = new float[share.slots()];
-    Arrays.fill(caution, 1);
-    Draw draw = new Draw(share, ghostStarts[0], resistances, bound, rates, caution);
+    Sweep.rows(share, v -> ground[v] = 1 / bound.likelyResistance(v));
+    EdgeRates rates = EdgeRates.of(share, resistances, bound, budget);
+    KeptWeights kept = new KeptWeights(share);
+    Draw draw = new Draw(share, ghostStarts[0], resistances, rates, kept, seed);
     for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
-      draw.sample(seed);
-      DegreeFit.fitAndRoundInPlace(share, draw.kept(), draw.mobility(), ground);
+      long boundedEdges = draw.sample(budget.limit());
+      kept.fitAndRoundInPlace(ground);
+      long probeSeed = Hashing.mix(seed, -1, repairs);
       ErrorProbe probe =
-          new ErrorProbe(
-              share, draw.kept(), resistances.degree(), ground, Hashing.mix(seed, -1, repairs));
-      for (int step = 0; step < PROBE_STEPS; step++) {
-        probe.step();
+          new ErrorProbe(share, kept.weight(), resistances.degree(), ground, probeSeed);
+      Measurement measurement = new Measurement(share, probe, budget.limit());
+      if (measurement.passed()) {
+        return new Sample(kept.edges(), measurement.error(), boundedEdges, repairs);
       }
-      if (probe.error() <= rates.limit()) {
-        return new Sample(keptEdges(draw.kept()), probe.error(), draw.boundedEdges(), repairs);
-      }
-      raiseInPlace(caution, probe, repairs);
+      rates.raiseInPlace(measurement.raises(repairs));
     }
-    throw new Refusal("a bank could not bring its measured error within epsilon");
-  }
-
-  /** Raises the rates where the witnesses are, or everywhere if they are spread out. */
-  private void raiseInPlace(float[] caution, ErrorProbe probe, int repairs) {
-    double threshold = BLAME / share.partition().total();
-    float everywhere = repairs < PATIENT_REPAIRS ? 1 : 2;
-    for (int side = 0; side < ErrorProbe.SIDES; side++) {
-      if (probe.error(side) <= rates.limit()) {
-        continue;
-      }
-      float[] energy = probe.energy(side);
-      double blamed = 0;
-      for (int v = 0; v < energy.length; v++) {
-        if (energy[v] > threshold) {
-          caution[v] *= LOCAL_RAISE;
-          blamed += energy[v];
-        }
-      }
-      if (Collectives.sum(share.team(), blamed) < 0.3) {
-        everywhere = Math.max(everywhere, GLOBAL_RAISE);
-      }
-    }
-    float factor = everywhere;
-    Sweep.rows(share, v -> caution[v] *= factor);
-    share.refresh(caution, 1);
-  }
-
-  private EdgeList keptEdges(float[] kept) {
-    EdgeList edges = new EdgeList(share.entries() / 5);
-    for (int v = 0; v < share.owned(); v++) {
-      for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
-        if (kept[e] > 0 && share.globalId(v) < share.globalId(share.target()[e])) {
-          edges.add(share.globalId(v), share.globalId(share.target()[e]), kept[e]);
-        }
-      }
-    }
-    return edges;
+    throw new Refusal("a bank could not bring its sparsifier's measured error within epsilon");
   }
 }

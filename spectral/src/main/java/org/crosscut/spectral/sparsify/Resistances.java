@@ -18,10 +18,10 @@ record Resistances(double[] degree, float[] local, float[] slow, float[] toBulk,
    * One over the eigenvalue that a surviving mode is taken to have along an edge. A slower mode is
    * left to {@link WeakCuts}, or is so smooth that it adds little between neighbours.
    */
-  private static final float SLOWNESS_ALONG_EDGES = 1e3f;
+  private static final float SLOWNESS_ALONG_EDGES = 300;
 
   /** The same toward the bulk, where smooth modes do add up, as along a chain. */
-  private static final float SLOWNESS_TO_BULK = 1e3f;
+  private static final float SLOWNESS_TO_BULK = 500;
 
   /** Collective. */
   static Resistances estimate(Graph share, long seed) {

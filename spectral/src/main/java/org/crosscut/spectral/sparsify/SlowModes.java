@@ -5,6 +5,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Parallel;
 import org.crosscut.spectral.kernel.Kernel;
+import org.crosscut.spectral.kernel.Prefetch;
 
 /**
  * Random vectors from which a Chebyshev filter has removed all but the graph's slow modes.
@@ -77,6 +78,7 @@ final class SlowModes {
     float[] variance = new float[graph.entries()];
     Sweep.rows(
         graph,
+        (from, to) -> Prefetch.neighbours(graph, from, to, block, WIDTH),
         v -> {
           for (int e = start[v]; e < start[v + 1]; e++) {
             variance[e] = factor * variance(v, block, target[e]);

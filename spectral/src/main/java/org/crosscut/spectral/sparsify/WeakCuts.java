@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify;
 import java.util.Arrays;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.kernel.Prefetch;
 
 /**
  * Finds sets of vertices that hang on by little, at any scale of weights, and a spanning forest.
@@ -20,6 +21,9 @@ final class WeakCuts {
 
   /** Above this conductance, a set adds nothing to its members' local resistances. */
   private static final double WEAK_CONDUCTANCE = 0.5;
+
+  /** At this conductance a set counts half. Above it, measurement finds the set's faults well. */
+  private static final double HIDDEN_CONDUCTANCE = 0.04;
 
   private static final int NO_KEY = Integer.MIN_VALUE;
 
@@ -69,7 +73,8 @@ final class WeakCuts {
   static WeakCuts findInPlace(Graph graph, double[] degree, float[] slow) {
     WeakCuts cuts = new WeakCuts(graph, degree, slow);
     for (int level = 0; ; level++) {
-      Sweep.rows(graph, cuts::scan);
+      int[] set = cuts.sets.numberOfSlot();
+      Sweep.rows(graph, (from, to) -> Prefetch.neighbours(graph, from, to, set), cuts::scan);
       if (level > 0) {
         cuts.weighSets();
       }
@@ -137,14 +142,23 @@ final class WeakCuts {
         graph.slots(),
         slot -> {
           int s = set[slot];
-          double weakness = Math.max(0, 1 - cut[s] / volume[s] / WEAK_CONDUCTANCE);
-          float resistance =
-              cut[s] > 0 ? (float) (weakness * weakness / cut[s]) : Float.POSITIVE_INFINITY;
+          float resistance = resistance(cut[s], volume[s]);
           weakest[slot] = Math.max(weakest[slot], resistance);
           if (2 * entries[s] <= allEntries) {
             toBulk[slot] = Math.max(toBulk[slot], resistance);
           }
         });
+  }
+
+  /** One over the cut, discounted for a set that is only a little weak. */
+  private static float resistance(double cut, double volume) {
+    if (cut == 0) {
+      return Float.POSITIVE_INFINITY;
+    }
+    double conductance = cut / volume;
+    double part =
+        Math.max(0, 1 - conductance / WEAK_CONDUCTANCE) / (1 + conductance / HIDDEN_CONDUCTANCE);
+    return (float) (part / cut);
   }
 
   /** Each set takes its best edge; ties go to the higher name, which rules out cycles. */

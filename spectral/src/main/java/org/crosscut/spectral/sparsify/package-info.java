@@ -6,9 +6,9 @@
  * WeakCuts} (over {@code Sets}).
  *
  * <p>{@link org.crosscut.spectral.sparsify.Prepared} then loops. {@code Draw} samples edges at the
- * {@code Rates} of the round's epsilon, thinning boundary edges by the {@code CrossBankBound};
- * {@code DegreeFit} corrects and rounds the weights; {@code ErrorProbe}, with {@code RitzStep},
- * measures the result. Where it is too far off, the rates go up and the loop runs again. The result
- * is a {@link org.crosscut.spectral.sparsify.Sample}.
+ * {@code EdgeRates} that the {@code Budget} allows, thinning boundary edges by the {@code
+ * CrossBankBound}; {@code KeptWeights} fits and rounds the weights; {@code Measurement}, through
+ * {@code ErrorProbe} and {@code RitzStep}, measures the result. Where it is too far off, the rates
+ * go up and the loop runs again. The result is a {@link org.crosscut.spectral.sparsify.Sample}.
  */
 package org.crosscut.spectral.sparsify;

@@ -1,0 +1,47 @@
+package org.crosscut.spectral.kernel;
+
+import org.crosscut.graph.Graph;
+
+/**
+ * Brings the neighbours' values for a run of rows into the cache.
+ *
+ * <p>A loop over rows mispredicts the end of nearly every row, so it waits for its cache misses a
+ * few at a time. Java has no prefetch instruction, but a flat loop that only loads keeps dozens of
+ * misses in flight, and the real loop then finds its values near.
+ */
+public final class Prefetch {
+  /** Few enough rows that what they touch stays in the second-level cache. */
+  public static final int ROWS = 128;
+
+  /** Written only so that the JIT cannot drop the loads. */
+  @SuppressWarnings("unused")
+  private static int sink;
+
+  private Prefetch() {}
+
+  /** For a block with {@code width} floats a slot. */
+  public static void neighbours(Graph graph, int from, int to, float[] block, int width) {
+    int[] target = graph.target();
+    int seen = 0;
+    for (int e = graph.start()[from], end = graph.start()[to]; e < end; e++) {
+      seen += Float.floatToRawIntBits(block[target[e] * width]);
+    }
+    keep(seen);
+  }
+
+  public static void neighbours(Graph graph, int from, int to, int[] bySlot) {
+    int[] target = graph.target();
+    int seen = 0;
+    for (int e = graph.start()[from], end = graph.start()[to]; e < end; e++) {
+      seen += bySlot[target[e]];
+    }
+    keep(seen);
+  }
+
+  /** Almost never writes, as all threads share the field's cache line. */
+  private static void keep(int seen) {
+    if ((seen & 0xff) == 1) {
+      sink = seen;
+    }
+  }
+}

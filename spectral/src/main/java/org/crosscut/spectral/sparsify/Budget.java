@@ -1,0 +1,47 @@
+package org.crosscut.spectral.sparsify;
+
+import org.crosscut.graph.codec.WeightCode;
+
+/**
+ * How one epsilon is spent: the constants that theory leaves open.
+ *
+ * @param limit the measured error that a bank accepts. The rest of epsilon is left for what the
+ *     measurement misses and for the peers' errors at the bank's accounts.
+ * @param rowVariance the variance that sampling may add at a vertex; see {@link EdgeRates}
+ * @param single the least rate, in units of the larger of the ends' local resistances. It leaves
+ *     each vertex enough edges to be fitted.
+ * @param slow the least rate, in units of the slow resistance. Fitting does not correct a weak cut
+ *     and measurement sees it least well, but there are few, so a large factor costs little.
+ * @param ghost the least rate, in units of a ghost's class. Its inverse caps the error that all
+ *     payers together make at one account.
+ */
+record Budget(double limit, float rowVariance, float single, float slow, float ghost) {
+  private static final double LIMIT_IN_EPSILONS = 0.88;
+  private static final double ROW_DEVIATION_IN_EPSILONS = 0.41;
+  private static final double GHOST_ERROR_IN_EPSILONS = 0.55;
+  private static final double SINGLE_AT_HALF = 7;
+  private static final double SLOW_AT_HALF = 160;
+  private static final float FIRST_QUANTUM_IN_VARIANCES = 2;
+
+  /** Beyond this the lower end of the range nears zero, and too few edges remain for fitting. */
+  private static final double LOOSEST_EPSILON = 0.7;
+
+  static Budget of(double epsilon) {
+    double aim = Math.min(epsilon, LOOSEST_EPSILON);
+    double scale = 0.5 / aim;
+    double deviation = ROW_DEVIATION_IN_EPSILONS * aim;
+    return new Budget(
+        // A sample that keeps every edge must pass, so the limit is never below the rounding.
+        Math.max(LIMIT_IN_EPSILONS * aim, WeightCode.MAX_ERROR + 0.005),
+        (float) (deviation * deviation),
+        (float) (SINGLE_AT_HALF * scale * scale),
+        (float) (SLOW_AT_HALF * scale * scale),
+        (float) (1 / (GHOST_ERROR_IN_EPSILONS * (aim - WeightCode.MAX_ERROR))));
+  }
+
+  /** The price that is right for a vertex with half of its weight in edges that are kept whole. */
+  float firstPrice() {
+    float quantum = FIRST_QUANTUM_IN_VARIANCES * rowVariance;
+    return 1 / (2 * quantum * quantum);
+  }
+}
