@@ -44,7 +44,8 @@ final class ResultFiles {
         row -> {
           int vertex = vertices.find(row[0], row[1]);
           int cluster = Integer.parseInt(row[2]);
-          if (vertex == Vertices.ABSENT || label[vertex] != UNLABELLED || cluster < 0) {
+          boolean isPossible = cluster >= 0 && cluster < label.length;
+          if (vertex == Vertices.ABSENT || label[vertex] != UNLABELLED || !isPossible) {
             stray[0]++;
           } else {
             label[vertex] = cluster;

@@ -21,9 +21,9 @@ public final class SpectralClustering {
   /** The n x width blocks that are alive at once in the eigensolver. */
   private static final int LIVE_BLOCKS = 5;
 
-  /** A graph of aggregates up to this size is one block, and so is solved exactly. */
-  private static final int EXACT_NODES = 512;
-
+  /**
+   * Blocks of 32 to 256 nodes cluster as well as the whole matrix does, and cost grows as the cube.
+   */
   private static final int BLOCK_NODES = 128;
 
   /**
@@ -108,11 +108,7 @@ public final class SpectralClustering {
       throw new IllegalArgumentException(
           "needs a whole graph and k from 1 to its " + nodes + " nodes, got k = " + k);
     }
-    int[][] blocks =
-        nodes <= EXACT_NODES
-            ? new int[][] {IntStream.range(0, nodes).toArray()}
-            : StrongBlocks.of(graph, BLOCK_NODES);
-    return new BlockwiseClustering(graph, volume, blocks).cluster(k);
+    return new BlockwiseClustering(graph, volume, StrongBlocks.of(graph, BLOCK_NODES)).cluster(k);
   }
 
   /** The sum over clusters of cut / volume. */

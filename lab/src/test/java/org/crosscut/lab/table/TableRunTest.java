@@ -1,0 +1,32 @@
+package org.crosscut.lab.table;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.http.RoundRequest;
+import org.crosscut.lab.generate.HardGraph;
+import org.junit.jupiter.api.Test;
+
+class TableRunTest {
+  @Test
+  void aHardGraphKeepsEveryPromiseOnRealProcesses() throws IOException {
+    RoundRequest round = new RoundRequest(10, 0.5, 1L, null, null);
+    Row row =
+        new TableRun(4000, 1, round, 1, null, Reporter.SILENT).run(HardGraph.RECEIVE_ONLY, false);
+    assertEquals(List.of(), row.broken());
+    assertTrue(row.figures().keySet().containsAll(Set.of("epsilon", "central_ratio", "ari")));
+  }
+
+  @Test
+  void aMissedTargetIsShownAndBreaksNoPromise() {
+    Map<String, Double> figures = Map.of("mean_ratio", 1.05, "bytes_per_vertex", 20.0);
+    assertEquals(List.of(), new Row(HardGraph.GEOGRAPHY, true, figures, List.of()).missed());
+    String planted = new Row(HardGraph.NESTED, true, figures, List.of()).toString();
+    assertTrue(planted.endsWith("| missed: mean conductance over 1.03 times central |"), planted);
+  }
+}
