@@ -62,8 +62,14 @@ An account look-up is three dependent cache misses (slot, offset, bytes), and a 
 | Look-ups staged over 256 rows, so that their misses overlap | 3.26 s | 2.26 s | not recorded |
 | Also a radix sort for each shard, and huge pages (a3dac37) | 2.39 s | 0.58 s | 2.85 s |
 
-That is 2.2 million rows a second in a 250 MB heap. Parsing costs 3.7 s in request threads, a fifth of it
-in the CSV library's scanner and the rest spread thin, so a hand-written scanner was not worth having.
+That is 2.2 million rows a second in a 250 MB heap. Parsing costs 3.7 s in request threads, under a third
+of it in the CSV library's scanner and the rest spread thin, so a hand-written scanner was not worth having.
+
+At 30,000 rows a second, open-loop in batches of 100, with shards being decoded throughout and a checkpoint
+every 6.7 s, the median acknowledgment took 0.7 to 0.8 ms. The 99th percentile was 27 and 33 ms in the two
+best runs, with 58 and 82 threads wanting the 32 cores; two other runs gave 68 and 350 ms. A checkpoint
+held the apply thread for 15 to 39 ms in those two, mostly on under 5 ms of CPU, so I suspect the scheduler.
+These runs do not show the target of 25 ms to be met.
 
 ## The first round was ten times the second
 
