@@ -11,58 +11,39 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
-import org.crosscut.net.rpc.RpcException;
 import org.crosscut.net.socket.Threads;
 
 /**
  * Takes appends and read barriers to the leader, wherever it is. A request waits out an election,
  * but an entry that may have reached a log is never sent again.
- *
- * <pre>
- * raft.append, raft.control   the entry  →  the machine's reply
- * raft.committed              empty      →  term:varlong index:signed-varlong
- * </pre>
  */
 final class Requests {
   enum Kind {
-    DATA("raft.append"),
-    CONTROL("raft.control"),
-    BARRIER("raft.committed");
-
-    private final String method;
-
-    Kind(String method) {
-      this.method = method;
-    }
+    DATA,
+    CONTROL,
+    /** Has no body. Its reply is a position: {@code term:varlong index:signed-varlong}. */
+    BARRIER
   }
 
   /** For a leader that stays in contact but does not finish. One that is lost fails much sooner. */
-  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
-
-  /** Each needs a connection. With no limit, one slow sync sets off a storm of handshakes. */
-  private static final int MAX_FORWARDS = 48;
+  static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
 
   private static final long RETRY_NANOS = Duration.ofMillis(10).toNanos();
 
   private final LogConfig config;
-  private final Peers peers;
   private final Voter voter;
-  private final Semaphore forwards = new Semaphore(MAX_FORWARDS);
+  private final Forwarder forwarder;
   private final Executor afterRetryPause =
       CompletableFuture.delayedExecutor(RETRY_NANOS, NANOSECONDS, Threads.POOL);
 
   Requests(LogConfig config, Peers peers, Voter voter) {
     this.config = config;
-    this.peers = peers;
     this.voter = voter;
-    for (Kind kind : Kind.values()) {
-      peers.serve(kind.method, (_, body) -> send(kind, body, voter.running(), config.self()).get());
-    }
+    forwarder = new Forwarder(peers, (kind, body) -> send(kind, body, false), this::doubtLeader);
   }
 
   /** The result fails only with {@link Unavailable}, and never completes on a thread of Ratis's. */
@@ -96,57 +77,49 @@ final class Requests {
 
   private void attempt(
       Kind kind, byte[] body, long deadlineNanos, CompletableFuture<byte[]> result) {
-    CompletableFuture<byte[]> sent;
+    var _ =
+        send(kind, body, true)
+            .whenCompleteAsync(
+                (reply, failure) -> {
+                  if (failure == null) {
+                    result.complete(reply);
+                  } else if (canRetry(kind, unwrapCompletionException(failure))
+                      && System.nanoTime() - deadlineNanos < 0) {
+                    afterRetryPause.execute(() -> attempt(kind, body, deadlineNanos, result));
+                  } else {
+                    result.completeExceptionally(unavailable(unwrapCompletionException(failure)));
+                  }
+                },
+                Threads.POOL);
+  }
+
+  private CompletableFuture<byte[]> send(Kind kind, byte[] body, boolean mayForward) {
     try {
       Replica replica = voter.running();
+      checkRoom(kind, body.length);
       String leader =
           replica
               .leader()
               .orElseThrow(() -> new NotSubmitted("no majority of voters is reachable"));
-      sent = send(kind, body, replica, leader);
+      CompletableFuture<byte[]> sent;
+      if (!leader.equals(config.self())) {
+        if (!mayForward) throw new NotSubmitted(config.self() + " does not lead");
+        sent = forwarder.forward(leader, kind, body);
+      } else if (kind == Kind.BARRIER) {
+        sent = CompletableFuture.supplyAsync(() -> confirm(replica), Threads.POOL);
+      } else {
+        sent = replica.submit(UnsafeByteOperations.unsafeWrap(body));
+      }
+      watch(sent, replica, leader, System.nanoTime() + COMMIT_TIMEOUT.toNanos());
+      return sent;
     } catch (IOException | RuntimeException e) {
-      sent = CompletableFuture.failedFuture(e);
+      return CompletableFuture.failedFuture(e);
     }
-    var _ =
-        sent.whenCompleteAsync(
-            (reply, failure) -> {
-              if (failure == null) {
-                result.complete(reply);
-              } else if (canRetry(kind, unwrapCompletionException(failure))
-                  && System.nanoTime() - deadlineNanos < 0) {
-                afterRetryPause.execute(() -> attempt(kind, body, deadlineNanos, result));
-              } else {
-                result.completeExceptionally(unavailable(unwrapCompletionException(failure)));
-              }
-            },
-            Threads.POOL);
   }
 
-  private CompletableFuture<byte[]> send(Kind kind, byte[] body, Replica replica, String leader)
-      throws IOException {
-    checkRoom(kind, body.length);
-    CompletableFuture<byte[]> sent;
-    if (!leader.equals(config.self())) {
-      sent = forward(kind, body, replica, leader);
-    } else if (kind == Kind.BARRIER) {
-      sent = CompletableFuture.supplyAsync(() -> confirm(replica), Threads.POOL);
-    } else {
-      sent = replica.submit(UnsafeByteOperations.unsafeWrap(body));
-    }
-    watch(sent, replica, leader, System.nanoTime() + COMMIT_TIMEOUT.toNanos());
-    return sent;
-  }
-
-  private CompletableFuture<byte[]> forward(
-      Kind kind, byte[] body, Replica replica, String leader) {
-    if (!forwards.tryAcquire()) throw new NotSubmitted("the log is overloaded");
-    CompletableFuture<byte[]> call = peers.call(leader, kind.method, body, COMMIT_TIMEOUT);
-    var _ =
-        call.whenComplete((_, failure) -> {
-          forwards.release();
-          if (failure instanceof RpcException e && !e.remote()) replica.contact().doubtLeader();
-        });
-    return call;
+  private void doubtLeader() {
+    Replica replica = voter.replica();
+    if (replica != null) replica.contact().doubtLeader();
   }
 
   private void checkRoom(Kind kind, int bytes) {
@@ -178,11 +151,7 @@ final class Requests {
   }
 
   private boolean canRetry(Kind kind, Throwable failure) {
-    return !voter.isClosed()
-        && (kind == Kind.BARRIER
-            || failure instanceof NotSubmitted
-            || (failure instanceof RpcException e
-                && e.remoteType().equals(NotSubmitted.class.getSimpleName())));
+    return !voter.isClosed() && (kind == Kind.BARRIER || failure instanceof NotSubmitted);
   }
 
   private static byte[] confirm(Replica replica) {

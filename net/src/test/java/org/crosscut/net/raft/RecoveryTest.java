@@ -10,10 +10,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
 import org.crosscut.net.TestNetwork;
 import org.crosscut.net.files.ContentName;
 import org.crosscut.net.raft.TestSite.Node;
@@ -74,24 +75,28 @@ class RecoveryTest {
   }
 
   @Test
-  void anEmptiedFollowerAcknowledgesOnlyWhatItHoldsAgain() throws IOException {
-    try (TestSite site = TestSite.started(folder, 3)) {
+  void aFollowerThatLostAnEntryNoLongerCountsForIt() throws Exception {
+    try (TestSite site =
+        new TestSite(folder, 5, config -> config.withElectionTimeout(Duration.ofMillis(600)))
+            .startAll()) {
       List<Node> order = site.leaderFirst();
-      site.append(order.getFirst(), 20, 100);
+      // A full follower answers heartbeats but stores nothing, so the entry reaches two of five.
+      order.subList(2, 5).forEach(node -> node.freeBytes.set(0));
+      CompletableFuture<byte[]> pending =
+          order.getFirst().log().append(IdMachine.entry(1000, 100_000));
+      await("one follower has it", () -> order.get(1).logBytes() > 100_000);
       order.get(1).wipe();
-      site.startAll();
 
-      // With the third voter gone, it takes in no entries, and so must count for none.
-      order.get(2).stop();
-      order.get(1).freeBytes.set(0);
-      CompletableFuture<byte[]> pending = order.getFirst().log().append(IdMachine.entry(1000, 8));
-      LockSupport.parkNanos(TestSite.ELECTION_TIMEOUT.toNanos());
-      assertTrue(!pending.isDone() || pending.isCompletedExceptionally());
-      order.get(1).freeBytes.set(Long.MAX_VALUE);
-      site.append(order.get(1), 1, 100);
+      order.get(2).freeBytes.set(Long.MAX_VALUE);
+      await("another follower has it", () -> order.get(2).logBytes() > 100_000);
+      assertThrows(Exception.class, () -> pending.get(500, TimeUnit.MILLISECONDS));
 
-      order.getFirst().wipe();
-      site.startAll().assertNothingLost();
+      // One of five may rejoin while another is down.
+      order.get(3).freeBytes.set(Long.MAX_VALUE);
+      order.get(4).stop();
+      order.get(1).start();
+      site.append(order.get(1), 5, 100);
+      site.assertNothingLost();
     }
   }
 
@@ -175,19 +180,6 @@ class RecoveryTest {
       for (Node node : site.nodes.subList(0, 2)) ReplicatedLog.overrule(node.config.folder());
       site.append(site.nodes.get(1), 5, 100);
       site.startAll().assertNothingLost();
-    }
-  }
-
-  @Test
-  void oneOfFiveRejoinsWhileAnotherIsDown() throws IOException {
-    try (TestSite site = TestSite.started(folder, 5)) {
-      List<Node> order = site.leaderFirst();
-      order.get(4).stop();
-      site.append(order.getFirst(), 10, 100);
-      order.get(3).wipe();
-      order.get(3).start();
-      site.awaitReady();
-      site.assertNothingLost();
     }
   }
 

@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import org.crosscut.net.files.Disk;
 import org.crosscut.net.raft.TestSite.Node;
 import org.junit.jupiter.api.Test;
@@ -25,11 +27,16 @@ class ReplicatedLogTest {
   @TempDir Path folder;
 
   @Test
-  void anyVoterAppendsAndTheLogOutlivesItsLeader() throws IOException {
+  void anyVoterAppendsAndTheLogOutlivesItsLeader() throws Exception {
     try (TestSite site = TestSite.started(folder, 3)) {
       for (Node node : site.nodes) site.append(node, 10, 100);
       List<Node> order = site.leaderFirst();
       site.append(order.get(1), 1, ReplicatedLog.MAX_ENTRY_BYTES);
+      // More at once than there are forwarding calls, so that some share one.
+      try (var clients = Executors.newFixedThreadPool(40)) {
+        var client = Executors.callable(() -> site.append(order.get(1), 3, 100));
+        for (var done : clients.invokeAll(Collections.nCopies(40, client))) done.get();
+      }
       byte[] tooLarge = new byte[ReplicatedLog.MAX_ENTRY_BYTES + 1];
       assertThrows(IllegalArgumentException.class, () -> order.getFirst().log().append(tooLarge));
 

@@ -109,6 +109,10 @@ final class TestSite implements AutoCloseable {
           .toList();
     }
 
+    long logBytes() {
+      return segments().stream().mapToLong(file -> file.toFile().length()).sum();
+    }
+
     List<Path> checkpoints() {
       return files(config.folder().resolve("checkpoints"));
     }
