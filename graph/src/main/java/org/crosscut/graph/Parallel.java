@@ -24,6 +24,7 @@ public final class Parallel {
       Math.max(
           1, Integer.getInteger("crosscut.threads", Runtime.getRuntime().availableProcessors()));
   private static final ForkJoinPool POOL = new ForkJoinPool(THREADS);
+  private static final ThreadLocal<@Nullable Boolean> ALONE = new InheritableThreadLocal<>();
 
   /** Works on the indices from {@code from}, inclusive, to {@code to}, exclusive. */
   @FunctionalInterface
@@ -49,10 +50,21 @@ public final class Parallel {
     return THREADS;
   }
 
+  /** Runs the body so that its loops, and those of threads that it starts, get no helpers. */
+  public static void alone(Runnable body) {
+    ALONE.set(true);
+    try {
+      body.run();
+    } finally {
+      ALONE.remove();
+    }
+  }
+
   /** Runs tasks 0 to {@code tasks - 1} and returns when all have ended. */
   public static void forEach(int tasks, IntConsumer task) {
     Loop loop = new Loop(tasks, task);
-    for (int helper = Math.min(THREADS, tasks) - 1; helper > 0; helper--) {
+    int threads = ALONE.get() == null ? THREADS : 1;
+    for (int helper = Math.min(threads, tasks) - 1; helper > 0; helper--) {
       POOL.execute(loop);
     }
     loop.run();

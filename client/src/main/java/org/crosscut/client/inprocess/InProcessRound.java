@@ -1,4 +1,4 @@
-package org.crosscut.lab.inprocess;
+package org.crosscut.client.inprocess;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -90,6 +90,17 @@ public final class InProcessRound {
       byBank.add(Objects.requireNonNull(banks.get(bank)));
     }
     return new Result(Objects.requireNonNull(hub.get()), byBank);
+  }
+
+  /** Runs one site again from nothing, on one rank, with the messages of a finished attempt. */
+  void replay(int site, Switchboard finished) {
+    restart(site, 0);
+    Courier courier = finished.copyOfMessagesTo(site).courier(site);
+    if (site == spec.hub()) {
+      runHub(Team.SOLO, courier, new AtomicReference<>());
+    } else {
+      runBank(site, Team.SOLO, courier, new ConcurrentHashMap<>());
+    }
   }
 
   private void runHub(Team team, Courier courier, AtomicReference<@Nullable HubResult> result) {

@@ -1,4 +1,4 @@
-package org.crosscut.lab.inprocess;
+package org.crosscut.client.inprocess;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -70,6 +70,13 @@ public final class Switchboard {
 
   public long bytes() {
     return messages().stream().mapToLong(message -> message.body.length).sum();
+  }
+
+  /** A new switchboard on which all that was sent to this site waits for it again. */
+  Switchboard copyOfMessagesTo(int site) {
+    Switchboard copy = new Switchboard();
+    messages().stream().filter(message -> message.to == site).forEach(copy::deliver);
+    return copy;
   }
 
   private synchronized void deliver(Message message) {

@@ -1,6 +1,0 @@
-/**
- * A whole round in one process, for tests and profiling. {@link
- * org.crosscut.lab.inprocess.InProcessRound} runs the real bank and hub code as threads, and a
- * {@link org.crosscut.lab.inprocess.Switchboard} carries and counts their messages.
- */
-package org.crosscut.lab.inprocess;
