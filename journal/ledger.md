@@ -81,7 +81,7 @@ These runs do not show the target of 25 ms to be met.
 
 My explanation is that 32 threads in code that is still being profiled fight over its counters; the
 label table fits it, since its cold cost fell from 5.9 CPU-seconds to 1.3 with three tasks in place of
-45, with little gain in wall time (0.25 s). With `WarmUp` and twelve tasks, 363,536 labels take 0.17 s
+45, with little gain in wall time (0.25 s). With a warm-up (now part of the rehearsal) and twelve tasks, 363,536 labels take 0.17 s
 the first time and 0.05 s by the third. So the aim of tens of milliseconds is met only when fully warm.
 
 ## Keys

@@ -7,6 +7,7 @@
  *   <li>{@code export} writes a clustering's files.
  *   <li>{@code cluster} makes a cluster's folder, for this machine or for real hosts, and runs the
  *       local kind.
+ *   <li>{@code inprocess} runs a whole round in one process.
  * </ul>
  */
 package org.crosscut.client;

@@ -3,6 +3,7 @@ package org.crosscut.bank.node;
 import java.io.IOException;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
+import org.crosscut.ledger.PeerTotals;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ClusteringRoutes;
@@ -14,6 +15,8 @@ import org.crosscut.site.node.Worker;
 
 /** Starts a node of a bank. */
 public final class BankNode {
+  private static final long LARGE_ROWS = 400_000;
+
   private BankNode() {}
 
   public static Node start(NodeConfig config) throws IOException {
@@ -27,6 +30,8 @@ public final class BankNode {
           node.own(new Ledger(node.path("ledger"), config.banks(), config.siteNumber()));
       var voter = Voter.start(node, worker, new BankRole(config, ledger, worker));
       shards.serve(ledger, voter.log()::reportDamage);
+      node.expectLargeRoundsOnce(
+          () -> ledger.totals().stream().mapToLong(PeerTotals::ownedRows).sum() >= LARGE_ROWS);
       Api api = new Api(node);
       Shelf shelf = new Shelf(voter);
       StatusRoutes.add(api, voter);

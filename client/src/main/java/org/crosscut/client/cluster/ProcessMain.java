@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import org.crosscut.bank.node.BankNode;
+import org.crosscut.client.inprocess.Rehearsal;
 import org.crosscut.hub.node.HubNode;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.node.Node;
 import org.slf4j.LoggerFactory;
 
 /** Where a node's or link's process begins: {@code ProcessMain node|link PATH}. */
@@ -37,7 +39,10 @@ public final class ProcessMain {
 
   private static AutoCloseable startNode(Path configFile) throws IOException {
     NodeConfig config = NodeConfig.read(configFile);
-    return config.site().equals(NodeConfig.HUB) ? HubNode.start(config) : BankNode.start(config);
+    boolean hub = config.site().equals(NodeConfig.HUB);
+    Node node = hub ? HubNode.start(config) : BankNode.start(config);
+    Rehearsal.schedule(hub, node.path("rehearsal"), node::expectsLargeRounds);
+    return node;
   }
 
   private static void serve(AutoCloseable service) throws InterruptedException {

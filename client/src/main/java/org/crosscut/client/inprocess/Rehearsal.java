@@ -1,14 +1,19 @@
 package org.crosscut.client.inprocess;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import org.crosscut.client.Folders;
 import org.crosscut.graph.Method;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Progress;
 import org.crosscut.ledger.LocalLedger;
 import org.crosscut.protocol.RoundSpec;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs a small round on made-up payments, on one thread, so that its code is compiled before a real
@@ -19,25 +24,53 @@ import org.crosscut.protocol.RoundSpec;
  * got the first time.
  */
 public final class Rehearsal {
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+
+  /** Fewer threads hardly fight, and have no core to spare. */
+  private static final int FEWEST_THREADS = 8;
+
+  private static final Duration POLL = Duration.ofMillis(500);
   private static final List<String> BANKS = List.of("a", "b", "c");
-  private static final int COMMUNITIES = Integer.getInteger("rc", 30);
-  private static final int ACCOUNTS_A_COMMUNITY = Integer.getInteger("ra", 600);
+  private static final int COMMUNITIES = 30;
+  private static final int ACCOUNTS_A_COMMUNITY = 600;
   private static final int TRANSFERS_AN_ACCOUNT = 15;
   private static final int RINGS = 6;
-  private static final int REPEATS = Integer.getInteger("rr", 6);
+  private static final int REPEATS = 6;
 
   private Rehearsal() {}
 
-  /** Rehearses the hub's part or a bank's. The ledgers' files go in {@code emptyFolder}. */
-  public static void run(boolean hub, Path emptyFolder) {
+  /** Rehearses in the background once it is worthwhile, unless this machine has few cores. */
+  public static void schedule(boolean hub, Path scratch, BooleanSupplier worthwhile) {
+    if (Parallel.threads() < FEWEST_THREADS) {
+      return;
+    }
+    Runnable task =
+        () -> {
+          try {
+            while (!worthwhile.getAsBoolean()) {
+              Thread.sleep(POLL);
+            }
+            run(hub, scratch);
+            LOG.info("rehearsed a round");
+          } catch (InterruptedException | RuntimeException e) {
+            LOG.warn("the rehearsal failed, so the first round will be slower", e);
+          }
+        };
+    Thread.ofPlatform().daemon().name("rehearsal").start(task);
+  }
+
+  /** Rehearses the hub's part or a bank's. It replaces, and then deletes, the scratch folder. */
+  public static void run(boolean hub, Path scratch) {
+    Folders.delete(scratch);
     List<LocalLedger> ledgers = new ArrayList<>();
     try {
       for (String bank : BANKS) {
-        ledgers.add(new LocalLedger(emptyFolder.resolve(bank), BANKS, ledgers.size()));
+        ledgers.add(new LocalLedger(scratch.resolve(bank), BANKS, ledgers.size()));
       }
       Parallel.alone(() -> rehearse(hub, ledgers));
     } finally {
       ledgers.forEach(LocalLedger::close);
+      Folders.delete(scratch);
     }
   }
 
@@ -45,9 +78,17 @@ public final class Rehearsal {
     fill(ledgers, new SplittableRandom(0));
     RoundSpec spec =
         new RoundSpec(
-            1, COMMUNITIES + RINGS, RoundSpec.DEFAULT_EPSILON, 0, Method.MULTILEVEL, 1, BANKS, false);
+            1,
+            COMMUNITIES + RINGS,
+            RoundSpec.DEFAULT_EPSILON,
+            0,
+            Method.MULTILEVEL,
+            1,
+            BANKS,
+            false);
     InProcessRound round =
-        new InProcessRound(spec, ledgers.stream().map(LocalLedger::cut).toList(), _ -> Progress.NONE);
+        new InProcessRound(
+            spec, ledgers.stream().map(LocalLedger::cut).toList(), _ -> Progress.NONE);
     Switchboard links = new Switchboard();
     round.attempt(links, _ -> 1);
     for (int repeat = 0; repeat < REPEATS; repeat++) {
@@ -75,7 +116,8 @@ public final class Rehearsal {
 
   /** Accounts are dealt to communities in turn, and the low ones are far busier. */
   private static int member(int community, SplittableRandom random) {
-    return community + COMMUNITIES * (int) (ACCOUNTS_A_COMMUNITY * Math.pow(random.nextDouble(), 2));
+    return community
+        + COMMUNITIES * (int) (ACCOUNTS_A_COMMUNITY * Math.pow(random.nextDouble(), 2));
   }
 
   private static void pay(List<LocalLedger> ledgers, int payer, int payee, double cents) {

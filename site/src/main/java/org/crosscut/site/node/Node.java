@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.crosscut.graph.Aborted;
 import org.crosscut.net.mesh.Mesh;
@@ -31,6 +32,7 @@ public final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private final Map<CompletableFuture<byte[]>, String> longCalls = new ConcurrentHashMap<>();
   private volatile List<String> down = List.of();
+  private volatile BooleanSupplier expectsLargeRounds = () -> true;
 
   public Node(NodeConfig config) throws IOException {
     this.config = config;
@@ -86,6 +88,15 @@ public final class Node implements AutoCloseable {
         call.completeExceptionally(new Aborted(other + " does not answer"));
       }
     });
+  }
+
+  /** Whether a round here may be a large one. Only a node with a ledger can rule that out. */
+  public boolean expectsLargeRounds() {
+    return expectsLargeRounds.getAsBoolean();
+  }
+
+  public void expectLargeRoundsOnce(BooleanSupplier condition) {
+    expectsLargeRounds = condition;
   }
 
   /** A path in this node's data folder. */
