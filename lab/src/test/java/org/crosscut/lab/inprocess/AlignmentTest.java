@@ -22,6 +22,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.bank.align.Aligner;
 import org.crosscut.bank.align.Alignment;
+import org.crosscut.client.inprocess.Switchboard;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.LocalTeams;
 import org.crosscut.graph.Method;
