@@ -23,5 +23,10 @@
       <groupId>org.crosscut</groupId>
       <artifactId>crosscut-hub</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+      <version>2.2.2</version>
+    </dependency>
   </dependencies>
 </project>

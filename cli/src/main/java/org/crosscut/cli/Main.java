@@ -55,6 +55,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CentralCommand.class,
       VerifyCommand.class,
       TableCommand.class,
+      BenchCommand.class,
       HelpCommand.class,
     })
 public final class Main {

@@ -1,0 +1,81 @@
+package org.crosscut.cli;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import org.crosscut.client.http.RoundRequest;
+import org.crosscut.lab.bench.BulkBench;
+import org.crosscut.lab.bench.Rig;
+import org.crosscut.lab.bench.RoundBench;
+import org.crosscut.lab.bench.StreamBench;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "bench",
+    description = "Times a temporary local cluster on generated transfers.",
+    showDefaultValues = true,
+    footer = {
+      "  crosscut bench round --verify",
+      "  crosscut bench stream --accounts 500000 --k 300",
+      "  crosscut bench bulk --accounts 1000000"
+    })
+final class BenchCommand extends Action {
+  private enum Kind {
+    ROUND,
+    STREAM,
+    BULK
+  }
+
+  @Parameters(
+      paramLabel = "WHAT",
+      description = {
+        "round: the nightly round, over slow links.",
+        "stream: live ingest and look-ups, during rounds and a leader's death.",
+        "bulk: loading a file into one bank with three voters."
+      })
+  private Kind kind;
+
+  @Option(names = "--accounts", paramLabel = "N", description = "Each has 15 transfers.")
+  private int accounts = 3_333_333;
+
+  @Option(names = "--k", description = "Clusters, planted and sought.")
+  private int k = 2000;
+
+  @Option(names = "--seed", description = "Default: a fresh one, which is printed.")
+  private @Nullable Long seed;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "round: nodes at each site.")
+  private int nodesPerSite = 1;
+
+  @Option(names = "--nights", paramLabel = "N", description = "round: later rounds to time.")
+  private int nights = 2;
+
+  @Option(names = "--verify", description = "round: check the first against every promise.")
+  private boolean verify;
+
+  @Option(names = "--rate", paramLabel = "N", description = "stream: transfers a second.")
+  private int transfersASecond = 60_000;
+
+  @Option(names = "--seconds", paramLabel = "N", description = "stream: the length of each phase.")
+  private int phaseSeconds = 30;
+
+  @Override
+  void run(Terminal terminal) throws IOException {
+    long chosen = Objects.requireNonNullElse(seed, ThreadLocalRandom.current().nextLong(1_000_000));
+    terminal.print("seed: %d", chosen);
+    RoundRequest round = new RoundRequest(k, null, chosen, null, null);
+    Duration phase = Duration.ofSeconds(phaseSeconds);
+    try (Rig rig = new Rig(terminal, line -> terminal.print("%s", line))) {
+      switch (kind) {
+        case ROUND ->
+            new RoundBench(accounts, round, chosen, nodesPerSite, nights, verify).run(rig);
+        case STREAM -> new StreamBench(rig, accounts, k, chosen, transfersASecond, phase).run();
+        case BULK -> new BulkBench(accounts, chosen).run(rig);
+      }
+    }
+  }
+}

@@ -1,0 +1,7 @@
+/**
+ * Benchmarks of a local cluster of real processes, through the interfaces that users call: {@link
+ * org.crosscut.lab.bench.RoundBench} for the nightly round, {@link
+ * org.crosscut.lab.bench.StreamBench} for live ingest and look-ups during rounds, and {@link
+ * org.crosscut.lab.bench.BulkBench} for loading a file.
+ */
+package org.crosscut.lab.bench;
