@@ -26,6 +26,10 @@ record Aggregates(Graph graph, double[] volume, double[] accounts) {
     return volume.length;
   }
 
+  double allAccounts() {
+    return Arrays.stream(accounts).sum();
+  }
+
   /**
    * Merges the vertices that share a label below {@code count}, and drops those with a negative
    * one. Collective.
@@ -34,7 +38,7 @@ record Aggregates(Graph graph, double[] volume, double[] accounts) {
    * @param volume by owned vertex
    * @param accounts by owned vertex
    */
-  static Aggregates of(Graph fine, int[] label, int count, double[] volume, double[] accounts) {
+  static Aggregates of(Graph fine, int[] label, int count, double[] volume, int[] accounts) {
     int[] start = new int[count + 2];
     double[] volumes = new double[count];
     double[] sizes = new double[count];
@@ -52,11 +56,23 @@ record Aggregates(Graph graph, double[] volume, double[] accounts) {
         members[start[label[v] + 1]++] = v;
       }
     }
-    Partition chunks = Partition.even(count, CHUNKS);
+    Partition chunks = Partition.even(count, Math.clamp(count, 1, CHUNKS));
+    Tally.Pool tallies = new Tally.Pool(count);
     List<EdgeList> edges =
         Parallel.map(
-            CHUNKS,
-            c -> sumEdges(fine, label, members, start, chunks.first(c), chunks.first(c + 1)));
+            chunks.ranks(),
+            chunk -> {
+              EdgeList list = new EdgeList();
+              try (Tally tally = tallies.take()) {
+                for (int node = chunks.first(chunk); node < chunks.first(chunk + 1); node++) {
+                  for (int i = start[node]; i < start[node + 1]; i++) {
+                    addRow(fine, label, members[i], tally);
+                  }
+                  emit(node, tally, list);
+                }
+              }
+              return list;
+            });
     Team team = fine.team();
     return new Aggregates(
         Graph.build(team, Partition.even(count, team.size()), edges),
@@ -65,41 +81,37 @@ record Aggregates(Graph graph, double[] volume, double[] accounts) {
   }
 
   /** Sums parallel edges before they are sent or sorted; there are many to each pair of nodes. */
-  private static EdgeList sumEdges(
-      Graph fine, int[] label, int[] members, int[] start, int from, int to) {
+  private static void addRow(Graph fine, int[] label, int v, Tally tally) {
     int[] target = fine.target();
     float[] weight = fine.weight();
-    EdgeList edges = new EdgeList();
-    Tally tally = new Tally();
-    for (int a = from; a < to; a++) {
-      for (int i = start[a]; i < start[a + 1]; i++) {
-        for (int e = fine.start()[members[i]], end = fine.start()[members[i] + 1]; e < end; e++) {
-          int b = label[target[e]];
-          // Either end could give the edge; parity spreads that evenly.
-          if (b >= 0 && a != b && (a < b) == ((a ^ b) % 2 == 0)) {
-            tally.add(b, weight[e]);
-          }
-        }
+    for (int e = fine.start()[v], end = fine.start()[v + 1]; e < end; e++) {
+      int other = label[target[e]];
+      if (other >= 0) {
+        tally.add(other, weight[e]);
       }
-      for (int entry = 0; entry < tally.size(); entry++) {
-        edges.add(a, tally.label(entry), (float) tally.sum(entry));
-      }
-      tally.clear();
     }
-    return edges;
   }
 
-  /** Merges the nodes that share a number; the numbers run from 0 without gaps. Collective. */
-  Aggregates merged(int[] numberOfNode) {
-    int[] label = new int[graph.slots()];
-    Arrays.setAll(label, slot -> numberOfNode[graph.globalId(slot)]);
-    int end = graph.first() + graph.owned();
+  private static void emit(int node, Tally tally, EdgeList edges) {
+    for (int place = 0; place < tally.size(); place++) {
+      int other = tally.label(place);
+      // Either end could give the edge; parity spreads that evenly over ranks and chunks.
+      if (node != other && (node < other) == ((node ^ other) % 2 == 0)) {
+        edges.add(node, other, (float) tally.sum(other));
+      }
+    }
+    tally.clear();
+  }
+
+  /** Merges the nodes that share a number below {@code count}. Collective. */
+  Aggregates merged(int[] numberOfNode, int count) {
+    int first = graph.first();
     return of(
         graph,
-        label,
-        Arrays.stream(numberOfNode).max().orElse(-1) + 1,
-        Arrays.copyOfRange(volume, graph.first(), end),
-        Arrays.copyOfRange(accounts, graph.first(), end));
+        Vertices.map(graph.slots(), slot -> numberOfNode[graph.globalId(slot)]),
+        count,
+        Arrays.copyOfRange(volume, first, first + graph.owned()),
+        Vertices.map(graph.owned(), v -> (int) accounts[first + v]));
   }
 
   /** At rank 0, the whole graph on a team of one; elsewhere, a graph of no nodes. Collective. */

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Remote;
 
@@ -19,15 +18,13 @@ final class DanglingTrees {
   /** Each round is a few supersteps. What is left of a longer chain is treated as core. */
   private static final int MOST_ROUNDS = 1000;
 
-  private static final int GRAIN = 1 << 14;
-
   private final Graph graph;
   private final long mostAccounts;
 
   /** By owned vertex: neighbours not yet peeled, or -1 once it is peeled itself. */
   private final int[] neighbours;
 
-  /** By owned vertex: the exclusive or of those neighbours' global ids, so a leaf's parent. */
+  /** By owned vertex: its parent once peeled; until then the exclusive or of its children. */
   private final int[] parent;
 
   private final int[] carried;
@@ -36,7 +33,8 @@ final class DanglingTrees {
   private DanglingTrees(Graph graph, int[] accounts, long mostAccounts) {
     this.graph = graph;
     this.mostAccounts = mostAccounts;
-    this.neighbours = new int[graph.owned()];
+    int[] start = graph.start();
+    this.neighbours = Vertices.map(graph.owned(), v -> start[v + 1] - start[v]);
     this.parent = new int[graph.owned()];
     this.carried = Arrays.copyOf(accounts, graph.owned());
   }
@@ -44,15 +42,14 @@ final class DanglingTrees {
   /** Peels the trees of at most {@code mostAccounts} accounts. Collective. */
   static DanglingTrees peel(Graph graph, int[] accounts, long mostAccounts) {
     DanglingTrees trees = new DanglingTrees(graph, accounts, mostAccounts);
-    Parallel.forRange(graph.owned(), GRAIN, trees::countNeighbours);
-    int[] leaves = IntStream.range(0, graph.owned()).parallel().filter(trees::isLeaf).toArray();
+    int[] leaves = Vertices.select(graph.owned(), trees::isLeaf);
     for (int round = 0; round < MOST_ROUNDS; round++) {
       if (Collectives.sum(graph.team(), leaves.length) == 0) {
         break;
       }
       leaves = trees.remove(leaves);
     }
-    trees.peeled = IntStream.range(0, graph.owned()).parallel().filter(trees::isPeeled).toArray();
+    trees.peeled = Vertices.select(graph.owned(), trees::isPeeled);
     return trees;
   }
 
@@ -60,8 +57,9 @@ final class DanglingTrees {
     return neighbours[v] < 0;
   }
 
-  /** Gives each peeled vertex the label of the vertex that its tree hangs on. Collective. */
-  void inheritInPlace(int[] label) {
+  /** A copy of the labels in which each tree has that of the vertex it hangs on. Collective. */
+  int[] inherit(int[] coreLabel) {
+    int[] label = coreLabel.clone();
     // Pointer jumping: a negative entry names an ancestor, and each step doubles its distance.
     int[] waiting = peeled;
     for (int v : waiting) {
@@ -76,16 +74,16 @@ final class DanglingTrees {
       waiting = Arrays.stream(waiting).filter(v -> label[v] < -1).toArray();
     }
     graph.refresh(label);
+    return label;
   }
 
-  private void countNeighbours(int from, int to) {
-    int[] start = graph.start();
-    for (int v = from; v < to; v++) {
-      neighbours[v] = start[v + 1] - start[v];
-      for (int e = start[v]; e < start[v + 1]; e++) {
-        parent[v] ^= graph.globalId(graph.target()[e]);
-      }
+  /** The one neighbour of a leaf that is not its child. */
+  private int parentOf(int leaf) {
+    int id = parent[leaf];
+    for (int e = graph.start()[leaf]; e < graph.start()[leaf + 1]; e++) {
+      id ^= graph.globalId(graph.target()[e]);
     }
+    return id;
   }
 
   private boolean isLeaf(int v) {
@@ -99,6 +97,7 @@ final class DanglingTrees {
     Arrays.setAll(notices, _ -> IntStream.builder());
     for (int leaf : leaves) {
       neighbours[leaf] = -1;
+      parent[leaf] = parentOf(leaf);
       notices[partition.owner(parent[leaf])]
           .add(parent[leaf])
           .add(graph.first() + leaf)

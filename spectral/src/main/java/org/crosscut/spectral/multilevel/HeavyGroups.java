@@ -34,7 +34,8 @@ final class HeavyGroups {
    * Labels the members of at most {@code most} groups with 0, 1, ..., and returns their number.
    * Collective.
    *
-   * @param label by slot, halo included; only {@link Regions#FREE} vertices join a group
+   * @param label by slot, with the halo filled on return; only {@link Regions#FREE} vertices join a
+   *     group
    */
   static int labelInPlace(Graph graph, double[] degree, int[] label, int most) {
     long budget =
@@ -93,8 +94,7 @@ final class HeavyGroups {
 
   /** At rank 0, pairs of a member's global id and its group. */
   private static int[] link(Graph graph, double[] eligible, float threshold, int most) {
-    int[] mine =
-        IntStream.range(0, graph.owned()).parallel().filter(v -> eligible[v] > 0).toArray();
+    int[] mine = Vertices.select(graph.owned(), v -> eligible[v] > 0);
     IntStream.Builder edges = IntStream.builder();
     for (int v : mine) {
       for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {

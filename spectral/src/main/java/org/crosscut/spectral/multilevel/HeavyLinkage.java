@@ -33,6 +33,8 @@ final class HeavyLinkage {
   private final int[] members;
   private final double[] inside;
   private final double[] squares;
+  private final double[] volume;
+  private final boolean[] cyclic;
 
   private HeavyLinkage(EdgeList edges, double[] degree) {
     this.edges = edges;
@@ -41,6 +43,8 @@ final class HeavyLinkage {
     this.members = new int[degree.length];
     this.inside = new double[degree.length];
     this.squares = new double[degree.length];
+    this.volume = degree.clone();
+    this.cyclic = new boolean[degree.length];
   }
 
   /**
@@ -70,12 +74,15 @@ final class HeavyLinkage {
       double weight = edges.weight()[i];
       if (a == b) {
         addInside(a, weight);
-      } else if (members[a] + members[b] <= MOST_MEMBERS && takes(a, weight) && takes(b, weight)) {
+        cyclic[a] = true;
+      } else if (mayJoin(a, b, weight)) {
         sets.union(a, b);
         int joined = sets.find(a);
         members[joined] = members[a] + members[b];
         inside[joined] = inside[a] + inside[b];
         squares[joined] = squares[a] + squares[b];
+        volume[joined] = volume[a] + volume[b];
+        cyclic[joined] = cyclic[a] || cyclic[b];
         addInside(joined, weight);
       }
     }
@@ -90,6 +97,26 @@ final class HeavyLinkage {
   private boolean hasSeveralEdges(int name) {
     return inside[name] > 0
         && inside[name] * inside[name] >= FEWEST_EFFECTIVE_EDGES * squares[name];
+  }
+
+  /** Sampling can make one small payment between two finished rings look heavy. */
+  private boolean mayJoin(int a, int b, double weight) {
+    boolean bothFinished = cyclic[a] && cyclic[b] && isRing(a) && isRing(b);
+    return members[a] + members[b] <= MOST_MEMBERS
+        && takes(a, weight)
+        && takes(b, weight)
+        && !bothFinished;
+  }
+
+  /** The fewer the members, the likelier a low conductance is by chance. */
+  private boolean isRing(int name) {
+    return members[name] >= FEWEST_MEMBERS
+        && hasSeveralEdges(name)
+        && conductance(name) + 1.0 / members[name] <= MOST_CONDUCTANCE;
+  }
+
+  private double conductance(int name) {
+    return 1 - 2 * inside[name] / volume[name];
   }
 
   private boolean takes(int name, double weight) {
@@ -117,7 +144,7 @@ final class HeavyLinkage {
     Arrays.fill(members, 0);
     Arrays.fill(inside, 0);
     Arrays.fill(squares, 0);
-    double[] volume = new double[degree.length];
+    Arrays.fill(volume, 0);
     for (int v = 0; v < degree.length; v++) {
       if (group[v] >= 0) {
         members[group[v]]++;
@@ -129,10 +156,9 @@ final class HeavyLinkage {
         .forEach(i -> addInside(group[edges.from()[i]], edges.weight()[i]));
     int[] chosen =
         IntStream.range(0, degree.length)
-            .filter(name -> members[name] >= FEWEST_MEMBERS && hasSeveralEdges(name))
-            .filter(name -> 1 - 2 * inside[name] / volume[name] <= MOST_CONDUCTANCE)
+            .filter(this::isRing)
             .boxed()
-            .sorted(Comparator.comparingDouble(name -> -inside[name] / volume[name]))
+            .sorted(Comparator.comparingDouble(this::conductance))
             .limit(most)
             .mapToInt(name -> name)
             .toArray();

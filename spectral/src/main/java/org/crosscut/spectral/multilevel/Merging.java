@@ -6,153 +6,171 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
 import org.crosscut.spectral.components.DisjointSets;
 import org.crosscut.spectral.refine.Tune;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shrinks a graph of aggregates, level by level, by joining the worst nodes to their closest
  * neighbours.
  *
  * <p>A fragment of a community has a high conductance and a whole one a low conductance. So nodes
- * join in order of descending conductance, and the best never do. Owners choose partners; every
- * rank then makes the same joins.
+ * join in order of descending conductance, and the best are spared. Owners choose the partners;
+ * every rank then makes the same joins.
  */
 final class Merging {
-  /** A node of fewer accounts than this counts as bad, however low its conductance. */
-  static final double SCRAP_ACCOUNTS = Tune.d("scrap", 3);
+  /** Added to a node's conductance, over its accounts: a scrap is bad however little it cuts. */
+  static final double SCRAP_CHARGE = Tune.d("scrap", 3);
 
-  /** A level's nodes hold at most this many times the accounts of the last level's mean. */
-  private static final double GROWTH = Tune.d("growth", 8);
+  /** A node holds at most this many times the mean accounts of the level before it. */
+  private static final double MOST_GROWTH = Tune.d("growth", 8);
 
-  private static final double ACTIVE = Tune.d("active", 0.9);
+  /** The same, of the level aimed at. */
+  private static final double MOST_UNEVENNESS = Tune.d("cap", 3);
+
+  /** A level this close to its target is not worth another contraction. */
+  private static final double SLACK = Tune.d("slack", 1.3);
+
+  /** A level that makes less than this share of the joins needed raises the cap. */
+  private static final double SLOW_PROGRESS = 0.25;
+
+  private static final double CAP_RAISE = 1.3;
+  private static final double AFFINITY_TO_CLOSED = 0.1;
   private static final int GRAIN = 1 << 7;
 
   private final int closed;
-  private final double scrap;
-  private Aggregates nodes;
   private final int[] nodeOf;
+  private Aggregates nodes;
+  private int count;
 
-  /** The first {@code closed} nodes are complete: they join nothing and are shunned as partners. */
-  Merging(Aggregates nodes, int closed, double scrap) {
+  /** The last level's joins. They are contracted only if another level follows. */
+  private int @Nullable [] pending;
+
+  /**
+   * One level's rules.
+   *
+   * @param spared this many of the best nodes ask for no partner
+   * @param patience a node waits, if its closest neighbour with room is less than this share as
+   *     close as a full one: it then lies inside a community that is larger than the cap
+   */
+  private record Level(int target, int spared, double capAccounts, double patience) {}
+
+  private Merging(Aggregates nodes, int closed) {
     this.nodes = nodes;
     this.closed = closed;
-    this.scrap = scrap;
-    this.nodeOf = new int[nodes.count()];
-    Arrays.setAll(nodeOf, node -> node);
+    this.count = nodes.count();
+    this.nodeOf = Vertices.map(count, node -> node);
   }
 
-  Aggregates nodes() {
-    return nodes;
-  }
-
-  /** For each node given at the start, the node that now holds it. */
-  int[] nodeOf() {
-    return nodeOf;
-  }
-
-  /** Merges until {@code target} nodes are left, or no more can join. Collective. */
-  void shrink(int target, int slack, int spared, double mostAccounts) {
-    double all = Arrays.stream(nodes.accounts()).sum();
-    double boost = 1;
-    while (nodes.count() > target + slack) {
-      int before = nodes.count();
-      double cap = boost * Math.min(mostAccounts, GROWTH * all / before);
-      int[] number = join(target, Math.max(spared, (int) (before * (1 - ACTIVE))), cap);
-      int after = Arrays.stream(number).max().orElseThrow() + 1;
-      if (after < before) {
-        nodes = nodes.merged(number);
-        Arrays.setAll(nodeOf, node -> number[nodeOf[node]]);
-      } else if (cap >= all) {
-        return;
+  /**
+   * New numbers for the nodes, which leave about {@code target} of them and no fewer. Collective.
+   *
+   * @param closed this many first nodes are complete; they keep their numbers and seek no partner
+   */
+  static int[] toAbout(Aggregates nodes, int closed, int target, int spared) {
+    Merging merging = new Merging(nodes, closed);
+    double all = nodes.allAccounts();
+    for (double raise = 1; merging.count > SLACK * target; ) {
+      int needed = merging.count - target;
+      double cap = raise * all * Math.min(MOST_UNEVENNESS / target, MOST_GROWTH / merging.count);
+      int joins = merging.join(new Level(target, Math.max(spared, merging.count / 10), cap, 0.5));
+      if (joins == 0 && cap >= all) {
+        break;
       }
-      if (before - after < (before - target) / 4.0) {
-        boost *= 1.3;
-      }
-      if (Tune.i("v", 0) > 0)
-        System.out.println(
-            "   level "
-                + before
-                + " -> "
-                + after
-                + " entries "
-                + nodes.graph().entries()
-                + " cap "
-                + (int) cap);
+      raise *= joins < SLOW_PROGRESS * needed ? CAP_RAISE : 1;
     }
+    return merging.nodeOf;
   }
 
-  private int[] join(int target, int spared, double cap) {
-    Graph graph = nodes.graph();
-    int[] mine = new int[graph.owned()];
-    Parallel.forRange(
-        graph.owned(),
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            mine[v] = partner(v, cap);
-          }
-        });
-    int[] partner = Collectives.allGather(graph.team(), mine);
+  /** New numbers that leave exactly {@code target} nodes, or null if the cap forbids it. */
+  static int @Nullable [] toExactly(Aggregates nodes, int closed, int target, double capAccounts) {
+    Merging merging = new Merging(nodes, closed);
+    while (merging.count > target) {
+      // Small steps, because these joins are final and each changes who is worst.
+      int next = merging.count - 1 - (merging.count - target) / 4;
+      if (merging.join(new Level(next, 0, capAccounts, 0)) == 0) {
+        return null;
+      }
+    }
+    return merging.nodeOf;
+  }
+
+  /** Runs one level, and returns the number of joins. */
+  private int join(Level level) {
+    if (pending != null) {
+      nodes = nodes.merged(pending, count);
+    }
+    int[] partner = partners(level);
     long[] order = bestFirst();
     double[] accounts = nodes.accounts().clone();
     DisjointSets sets = new DisjointSets(order.length);
-    for (int place = order.length - 1, left = order.length;
-        place >= spared && left > target;
-        place--) {
+    for (int place = order.length - 1; place >= level.spared && count > level.target; place--) {
       int node = (int) order[place];
-      if (partner[node] >= 0) {
-        int a = sets.find(node);
-        int b = sets.find(partner[node]);
-        if (a != b && Math.max(a, b) >= closed && accounts[a] + accounts[b] <= cap) {
-          sets.union(a, b);
-          accounts[sets.find(a)] = accounts[a] + accounts[b];
-          left--;
-        }
+      int a = sets.find(node);
+      int b = partner[node] < 0 ? a : sets.find(partner[node]);
+      if (a != b && Math.max(a, b) >= closed && accounts[a] + accounts[b] <= level.capAccounts) {
+        sets.union(a, b);
+        accounts[sets.find(a)] = accounts[a] + accounts[b];
+        count--;
       }
     }
     int[] number = new int[order.length];
     for (int node = 0, next = 0; node < number.length; node++) {
       number[node] = sets.find(node) == node ? next++ : number[sets.find(node)];
     }
-    return number;
+    Arrays.setAll(nodeOf, node -> number[nodeOf[node]]);
+    pending = count < number.length ? number : null;
+    if (Tune.i("v", 0) > 0)
+      System.out.println(
+          "   level " + number.length + " -> " + count + " entries " + nodes.graph().entries());
+    return number.length - count;
   }
 
-  /** Keys with a node in the lower half, ascending by its conductance with a charge on scraps. */
+  /** Keys with a node in the lower half, in ascending order of how bad a cluster it would be. */
   private long[] bestFirst() {
     Graph graph = nodes.graph();
     double[] cut = graph.degrees();
     long[] keys = new long[graph.owned()];
     for (int v = 0; v < keys.length; v++) {
       int node = graph.first() + v;
-      double badness =
-          node < closed || cut[v] == 0
-              ? 0
-              : cut[v] / nodes.volume()[node] + scrap / nodes.accounts()[node];
-      keys[v] = (long) Float.floatToRawIntBits((float) badness) << 32 | node;
+      double badness = cut[v] / nodes.volume()[node] + SCRAP_CHARGE / nodes.accounts()[node];
+      boolean complete = node < closed || cut[v] == 0;
+      keys[v] = (long) Float.floatToRawIntBits(complete ? 0 : (float) badness) << 32 | node;
     }
     long[] all = Collectives.allGather(graph.team(), keys);
-    Arrays.parallelSort(all);
+    Arrays.sort(all);
     return all;
   }
 
-  /**
-   * The closest neighbour with room; -1 if a full one is far closer, as it is inside a community.
-   */
-  private int partner(int v, double cap) {
+  private int[] partners(Level level) {
+    int[] mine = new int[nodes.graph().owned()];
+    Parallel.forRange(
+        mine.length,
+        GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            mine[v] = partner(v, level);
+          }
+        });
+    return Collectives.allGather(nodes.graph().team(), mine);
+  }
+
+  /** The closest neighbour with room for an owned node, or -1. */
+  private int partner(int v, Level level) {
     Graph graph = nodes.graph();
     int node = graph.first() + v;
-    double room = cap - nodes.accounts()[node];
+    double room = level.capAccounts - nodes.accounts()[node];
     double closest = 0;
     double closestWithRoom = 0;
     int best = -1;
     for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {
       int other = graph.globalId(graph.target()[e]);
       double affinity = graph.weight()[e] / Math.sqrt(nodes.volume()[node] + nodes.volume()[other]);
-      affinity *= other < closed ? 0.1 : 1;
+      affinity *= other < closed ? AFFINITY_TO_CLOSED : 1;
       closest = Math.max(closest, affinity);
       if (affinity > closestWithRoom && nodes.accounts()[other] <= room) {
         closestWithRoom = affinity;
         best = other;
       }
     }
-    return node >= closed && 2 * closestWithRoom >= closest ? best : -1;
+    return node >= closed && closestWithRoom >= level.patience * closest ? best : -1;
   }
 }

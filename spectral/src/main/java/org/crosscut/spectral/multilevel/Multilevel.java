@@ -1,12 +1,10 @@
 package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Progress;
-import org.crosscut.spectral.eigen.SpectralClustering;
 import org.crosscut.spectral.refine.Refinement;
 import org.crosscut.spectral.refine.Tune;
 
@@ -15,14 +13,51 @@ import org.crosscut.spectral.refine.Tune;
  * accounts. The package's description lists the steps.
  */
 public final class Multilevel {
-  private static final int REGIONS_A_CLUSTER = Tune.i("rpc", 24);
-  private static final int FEWEST_REGIONS = Tune.i("fewest", 32768);
-  private static final int SMALLEST_REGION = Tune.i("smallest", 6);
-  private static final int LARGEST_REGION = Tune.i("largest", 256);
-  private static final double NODES_A_CLUSTER = Tune.d("m", 2.5);
-  private static final int REFINING_SWEEPS = Tune.i("sweeps", 4);
+  /** A community of a fifth of the mean size then expects five seeds. */
+  private static final int SEEDS_A_CLUSTER = Tune.i("rpc", 24);
 
-  private Multilevel() {}
+  /** A small graph can afford more seeds, up to this number and one in so many vertices. */
+  private static final int AFFORDABLE_SEEDS = Tune.i("fewest", 10_000);
+
+  private static final int FEWEST_VERTICES_A_SEED = 10;
+
+  /** A region grows by one hop a turn, so a large graph needs a seed for so many vertices. */
+  private static final int MOST_VERTICES_A_SEED = Tune.i("largest", 256);
+
+  private static final double NODES_A_CLUSTER = Tune.d("m", 3);
+  private static final int SPARE_NODES = Tune.i("m0", 16);
+
+  /** However many rings there are, the other accounts need enough clusters to avoid a giant. */
+  private static final int CLUSTERS_NOT_FOR_RINGS = 10;
+
+  private static final int REFINING_SWEEPS = Tune.i("sweeps", 4);
+  private static final int GRAIN = 1 << 16;
+
+  private final Graph graph;
+  private final int[] accounts;
+  private final double[] degree;
+  private final int k;
+  private final long seed;
+  private final Progress progress;
+
+  /**
+   * What is set aside before aggregation.
+   *
+   * @param label by slot: a heavy group, {@link Regions#OUT} or {@link Regions#FREE}
+   * @param free the number of free vertices on all ranks
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Core(DanglingTrees trees, int[] label, int groups, long free) {}
+
+  private Multilevel(Graph graph, int[] accounts, int k, long seed, Progress progress) {
+    this.graph = graph;
+    this.accounts = accounts;
+    this.k = k;
+    this.seed = seed;
+    this.progress = progress;
+    this.degree = graph.degrees();
+    graph.refresh(degree);
+  }
 
   /**
    * Labels by slot: exactly k non-empty clusters, and -1 on islands. Collective.
@@ -33,108 +68,87 @@ public final class Multilevel {
    */
   public static int[] cluster(
       Graph graph, int[] accounts, int[] island, int k, long seed, Progress progress) {
-    progress.stage("trees");
-    double[] degree = graph.degrees();
-    graph.refresh(degree);
-    long all =
-        Collectives.sum(
-            graph.team(),
-            IntStream.range(0, graph.owned())
-                .parallel()
-                .mapToLong(v -> island[v] < 0 ? accounts[v] : 0)
-                .sum());
-    DanglingTrees trees = DanglingTrees.peel(graph, accounts, all / (2L * k));
-    int[] label = core(graph, island, trees);
-    if (free(graph, label) < 4L * k) {
-      trees = DanglingTrees.peel(graph, accounts, 0);
-      label = core(graph, island, trees);
-    }
-    progress.stage("groups");
-    int[] before = label.clone();
-    int groups = HeavyGroups.labelInPlace(graph, degree, label, k);
-    long free = free(graph, label);
-    if (free + groups < k) {
-      label = before;
-      groups = 0;
-      free = free(graph, label);
-    }
-    progress.stage("regions");
-    double regions =
-        Math.max(
-            Math.max(
-                (double) REGIONS_A_CLUSTER * k, Math.min(free / SMALLEST_REGION, FEWEST_REGIONS)),
-            free / LARGEST_REGION);
-    Graph votes = Regions.votes(graph, degree);
-    int count =
-        Regions.growInPlace(votes, label, groups, 3 * regions > free ? 1 : regions / free, seed);
-    trees.inheritInPlace(label);
-    if (Tune.i("v", 0) > 0)
-      System.out.println("   core " + free + " groups " + groups + " regions " + count);
-    progress.stage("contract");
-    double[] sizes = Arrays.stream(accounts).asDoubleStream().toArray();
-    Merging merging =
-        new Merging(
-            Aggregates.of(graph, label, count, degree, sizes), groups, Merging.SCRAP_ACCOUNTS);
-    progress.stage("merge");
-    int m = (int) (NODES_A_CLUSTER * k) + Tune.i("m0", 16);
-    merging.shrink(m, m / 8, k + k / 4, Tune.d("cap", 2) * all / m);
-    relabel(label, merging.nodeOf());
-    Aggregates nodes = merging.nodes();
-    if (Tune.i("purify", 0) > 0) {
-      Regions.purify(votes, label, groups, Tune.i("purify", 0), seed + 1);
-      int[] id = new int[nodes.count()];
-      for (int l : label) if (l >= 0) id[l] = 1;
-      int c = 0;
-      for (int i = 0; i < id.length; i++) id[i] = id[i] > 0 ? c++ : -1;
-      relabel(label, id);
-      merging =
-          new Merging(
-              Aggregates.of(graph, label, c, degree, sizes), groups, Merging.SCRAP_ACCOUNTS);
-      nodes = merging.nodes();
-    }
+    progress.stage("trees and rings");
+    Multilevel method = new Multilevel(graph, accounts, k, seed, progress);
+    Core core = method.core(island);
+    int nodes = method.aggregate(core);
     progress.stage("eigenvectors");
-    Aggregates coarse = nodes.gathered();
-    int[] cluster = graph.team().rank() == 0 ? coarse(coarse, groups, k) : new int[0];
-    relabel(label, Collectives.broadcast(graph.team(), cluster));
+    int[] node = core.trees.inherit(core.label);
+    int[] cluster = method.solveCoarse(node, nodes, core.groups);
     progress.stage("refine");
-    return Refinement.refine(graph, accounts, label, k, REFINING_SWEEPS, seed);
+    return method.refine(node, cluster, core.groups);
   }
 
-  private static int[] coarse(Aggregates nodes, int groups, int k) {
-    if (Tune.i("greedy", 0) > 0) {
-      Merging merging = new Merging(nodes, groups, Merging.SCRAP_ACCOUNTS);
-      double all = Arrays.stream(nodes.accounts()).sum();
-      while (merging.nodes().count() > k) {
-        int c = merging.nodes().count(), t = c - 1 - (c - k) / 3;
-        merging.shrink(t, 0, t - 1, all * Math.max(0.2, 2.0 / k));
-        if (merging.nodes().count() == c) break;
-      }
-      return merging.nodeOf();
-    }
-    return SpectralClustering.coarse(nodes.graph(), nodes.volume(), k);
-  }
-
-  private static int[] core(Graph graph, int[] island, DanglingTrees trees) {
-    int[] label = new int[graph.slots()];
-    Parallel.forRange(
-        graph.owned(),
-        1 << 16,
+  private Core core(int[] island) {
+    Parallel.RangeSum clustered =
         (from, to) -> {
+          long sum = 0;
           for (int v = from; v < to; v++) {
-            label[v] = island[v] >= 0 || trees.isPeeled(v) ? Regions.OUT : Regions.FREE;
+            sum += island[v] < 0 ? accounts[v] : 0;
           }
-        });
-    graph.refresh(label);
-    return label;
+          return sum;
+        };
+    double all = Collectives.sum(graph.team(), Parallel.sum(graph.owned(), GRAIN, clustered));
+    Core core = core(island, (long) (all / k / 2), k - Math.min(k / 2, CLUSTERS_NOT_FOR_RINGS));
+    // A star or a short chain is nearly all tree, and leaves too little to make k clusters of.
+    return core.free + core.groups >= NODES_A_CLUSTER * k ? core : core(island, 0, 0);
   }
 
-  private static long free(Graph graph, int[] label) {
-    return Collectives.sum(
-        graph.team(),
-        Arrays.stream(label, 0, graph.owned()).parallel().filter(id -> id == Regions.FREE).count());
+  private Core core(int[] island, long mostAccountsInTree, int mostGroups) {
+    DanglingTrees trees = DanglingTrees.peel(graph, accounts, mostAccountsInTree);
+    int owned = graph.owned();
+    int[] label =
+        Vertices.map(
+            graph.slots(),
+            v -> v < owned && island[v] < 0 && !trees.isPeeled(v) ? Regions.FREE : Regions.OUT);
+    int groups = HeavyGroups.labelInPlace(graph, degree, label, mostGroups);
+    Parallel.RangeSum free =
+        (from, to) -> Arrays.stream(label, from, to).filter(id -> id == Regions.FREE).count();
+    double allFree = Collectives.sum(graph.team(), Parallel.sum(owned, GRAIN, free));
+    return new Core(trees, label, groups, (long) allFree);
   }
 
-  private static void relabel(int[] label, int[] newLabel) {
-    Arrays.parallelSetAll(label, slot -> label[slot] < 0 ? -1 : newLabel[label[slot]]);
+  /** Leaves each core vertex's aggregate in its label, and returns the number of aggregates. */
+  private int aggregate(Core core) {
+    progress.stage("regions");
+    Graph damped = Damping.of(graph, degree);
+    Regions regions = new Regions(damped, core.label, core.groups, core.free, k, seed);
+    regions.grow(seedShare(core.free));
+    Tune.hook.accept("regions", core.label);
+    progress.stage("aggregates");
+    Aggregates fine =
+        Aggregates.of(
+            damped, core.trees.inherit(core.label), regions.count(), damped.degrees(), accounts);
+    int target = (int) (NODES_A_CLUSTER * k) + SPARE_NODES;
+    regions.renumber(Merging.toAbout(fine, core.groups, target, k + k / 4));
+    Tune.hook.accept("merged", core.label);
+    progress.stage("purify");
+    regions.purify();
+    Tune.hook.accept("purified", core.label);
+    return regions.count();
+  }
+
+  /** With regions of under three vertices, it is better to start from single vertices. */
+  private double seedShare(long free) {
+    long affordable = Math.min(AFFORDABLE_SEEDS, free / FEWEST_VERTICES_A_SEED);
+    long seeds =
+        Math.max((long) SEEDS_A_CLUSTER * k, Math.max(affordable, free / MOST_VERTICES_A_SEED));
+    return 3 * seeds > free ? 1 : (double) seeds / free;
+  }
+
+  /** Aggregates are large enough to drown one payment, so this step uses the undamped weights. */
+  private int[] solveCoarse(int[] node, int nodes, int groups) {
+    Aggregates coarse = Aggregates.of(graph, node, nodes, degree, accounts).gathered();
+    int[] cluster = graph.team().rank() == 0 ? CoarseClusters.of(coarse, groups, k) : new int[0];
+    return Collectives.broadcast(graph.team(), cluster);
+  }
+
+  /** Heavy groups are hidden meanwhile: a sampled graph would pad them with chance neighbours. */
+  private int[] refine(int[] node, int[] cluster, int groups) {
+    int[] open = Vertices.map(node.length, v -> node[v] < groups ? -1 : cluster[node[v]]);
+    Tune.hook.accept("spectral", open);
+    int[] refined = Refinement.refine(graph, accounts, open, k, REFINING_SWEEPS, seed);
+    return Vertices.map(
+        node.length, v -> node[v] >= 0 && node[v] < groups ? cluster[node[v]] : refined[v]);
   }
 }

@@ -1,163 +1,272 @@
 package org.crosscut.spectral.multilevel;
 
+import static org.crosscut.spectral.multilevel.Ballot.TURNS_A_SWEEP;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.List;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
-import org.crosscut.spectral.refine.Tally;
 import org.crosscut.spectral.refine.Tune;
 
 /**
- * Covers the graph with regions, grown from random seeds by plurality vote.
+ * A cover of the graph by regions, grown from random seeds by plurality vote.
  *
- * <p>Every vertex keeps taking the label with the most votes among its neighbours. Labels that leak
- * out of a community arrive scattered and are outvoted, so regions become purer as they grow. This
- * shrinks the graph a hundredfold in one level, and sends nothing but labels.
+ * <p>Every vertex keeps taking the label with the most votes among its neighbours (label
+ * propagation; Raghavan, Albert and Kumara, 2007). Labels that leak out of a community arrive
+ * scattered and are outvoted, so regions become purer as they grow. This shrinks the graph a
+ * hundredfold in one level, and sends nothing but labels and the regions' sizes.
+ *
+ * <p>Four rules keep one label from flooding several communities. A vote is the square root of its
+ * edge's weight. Votes for a large region count less. <em>Busy</em> vertices are not heard until
+ * their neighbours have labels. And <em>processors</em>, which have more neighbours than a cluster
+ * has members, are never heard, and each gets a region to itself.
+ *
+ * <p>The constructor and all methods that change labels are collective.
  */
 final class Regions {
-  /** A vertex that takes no part. */
+  /** The label of a vertex that takes no part. */
   static final int OUT = -1;
 
-  /** A vertex that has no region yet. */
+  /** The label of a vertex that has no region yet. */
   static final int FREE = -2;
 
-  private static final int TURNS = 2;
-  private static final int GROWING_SWEEPS = Tune.i("grow", 3);
-  private static final int SETTLING_SWEEPS = Tune.i("settle", 3);
+  private static final double BUSY_IN_MEAN_DEGREES = Tune.d("busy", 4);
+  private static final int PROCESSOR_IN_MEAN_DEGREES = 16;
+  private static final int PROCESSOR_IN_CLUSTER_SIZES = 2;
   private static final int RESEEDING_FACTOR = 4;
-  private static final int GRAIN = 1 << 12;
-
-  private final Graph graph;
-  private final long seed;
-  private final int[] label;
-  private final int[] next;
-  private final boolean[] voting;
-  private final int firstRegion;
-  private int labels;
-  private int sweeps;
-
-  private Regions(Graph graph, int[] label, int firstRegion, long seed) {
-    this.graph = graph;
-    this.seed = seed;
-    this.label = label;
-    this.next = new int[graph.owned()];
-    this.voting = new boolean[graph.owned()];
-    this.firstRegion = firstRegion;
-    this.labels = firstRegion;
-  }
+  private static final int GRAIN = 1 << 16;
 
   /**
-   * Puts each {@link #FREE} vertex in a region, and returns the number of labels then in use.
-   * Collective.
+   * A series of turns.
    *
-   * @param label by slot, halo included
-   * @param firstRegion labels below this are taken, and do not spread
-   * @param seedShare the chance that a vertex starts a region
+   * @param calmShare it ends early once a sweep would move less than this share of the vertices
+   * @param fewestRegionsACluster only free vertices vote once a turn would leave fewer regions
    */
-  static int growInPlace(Graph graph, int[] label, int firstRegion, double seedShare, long seed) {
-    Regions regions = new Regions(graph, label, firstRegion, seed);
-    // Labels spread slowly along chains and through geography, so what is left is seeded again.
-    for (double share = seedShare; regions.plant(share); share *= RESEEDING_FACTOR) {
-      regions.sweep(share < 1 ? GROWING_SWEEPS : 0, share == seedShare);
+  private record Series(int mostSweeps, double calmShare, double fewestRegionsACluster) {}
+
+  private static final Series START = new Series(Tune.i("quiet", 2), 0, 3);
+  private static final Series GROW =
+      new Series(Tune.i("grow", 8), Tune.d("gcalm", 0.1), Tune.d("gstop", 3));
+  private static final Series FILL = new Series(2, 0, Double.POSITIVE_INFINITY);
+  private static final Series PURIFY =
+      new Series(Tune.i("purify", 10), Tune.d("pcalm", 0.01), Tune.d("stop", 1.5));
+
+  private final Graph graph;
+  private final int closed;
+  private final int k;
+  private final long vertices;
+  private final long seed;
+  private final int[] busy;
+  private final int[] processors;
+  private final int[] label;
+
+  /** By open region, its vertices on all ranks. */
+  private long[] size;
+
+  private int turn;
+
+  /**
+   * Starts with no regions but the closed ones.
+   *
+   * @param label by slot, halo included; this object goes on to change it
+   * @param closed the labels below this are given, and neither spread nor change
+   * @param vertices the number of {@link #FREE} vertices on all ranks
+   */
+  Regions(Graph graph, int[] label, int closed, long vertices, int k, long seed) {
+    this.graph = graph;
+    this.label = label;
+    this.closed = closed;
+    this.k = k;
+    this.vertices = vertices;
+    this.seed = seed;
+    this.size = new long[closed];
+    double meanDegree = Collectives.sum(graph.team(), freeEntries()) / vertices;
+    this.busy = freeWithMoreNeighbours(BUSY_IN_MEAN_DEGREES * meanDegree);
+    this.processors =
+        freeWithMoreNeighbours(
+            Math.max(
+                PROCESSOR_IN_MEAN_DEGREES * meanDegree,
+                (double) PROCESSOR_IN_CLUSTER_SIZES * vertices / k));
+  }
+
+  /** The labels in use are those below this. */
+  int count() {
+    return size.length;
+  }
+
+  /** Puts every free vertex in a region. About {@code seedShare} of them start one. */
+  void grow(double seedShare) {
+    if (seedShare < 1) {
+      mark(busy, OUT);
+      plant(seedShare);
+      vote(START);
+      mark(busy, FREE);
+      mark(processors, OUT);
+      vote(GROW);
+      startRegions(processors);
+      vote(FILL);
     }
-    regions.sweep(seedShare < 1 ? SETTLING_SWEEPS : 0, true);
-    return regions.labels;
+    // Labels spread slowly along chains and across geography, so what is left is seeded again.
+    for (double share = seedShare; plant(share); share *= RESEEDING_FACTOR) {
+      vote(FILL);
+    }
+    dropEmpty();
   }
 
-  static void purify(Graph graph, int[] label, int firstRegion, int sweeps, long seed) {
-    Regions regions = new Regions(graph, label, firstRegion, seed);
-    for (int v = 0; v < graph.owned(); v++) regions.voting[v] = label[v] >= firstRegion;
-    regions.sweep(sweeps, true);
+  /** Gives the regions new numbers, which may join some. */
+  void renumber(int[] numberOfRegion) {
+    Parallel.forRange(
+        label.length,
+        GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            label[v] = label[v] < 0 ? label[v] : numberOfRegion[label[v]];
+          }
+        });
+    long[] joined = new long[Arrays.stream(numberOfRegion).max().orElse(-1) + 1];
+    for (int region = 0; region < size.length; region++) {
+      if (size[region] > 0) {
+        joined[numberOfRegion[region]] += size[region];
+      }
+    }
+    size = joined;
   }
 
-  /** Starts regions at a share of the free vertices, unless there are none. A seed never leaves. */
+  /** Votes again. Once regions have been joined, a vertex's neighbours agree far more often. */
+  void purify() {
+    mark(processors, OUT);
+    vote(PURIFY);
+    startRegions(processors);
+    dropEmpty();
+  }
+
+  private double freeEntries() {
+    int[] start = graph.start();
+    Parallel.RangeSum entries =
+        (from, to) -> {
+          long sum = 0;
+          for (int v = from; v < to; v++) {
+            sum += label[v] == FREE ? start[v + 1] - start[v] : 0;
+          }
+          return sum;
+        };
+    return Parallel.sum(graph.owned(), GRAIN, entries);
+  }
+
+  private int[] freeWithMoreNeighbours(double than) {
+    int[] start = graph.start();
+    return Vertices.select(graph.owned(), v -> start[v + 1] - start[v] > than && label[v] == FREE);
+  }
+
+  private void mark(int[] owned, int state) {
+    long[] leaving = new long[count()];
+    for (int v : owned) {
+      if (label[v] >= 0) {
+        leaving[label[v]]++;
+      }
+      label[v] = state;
+    }
+    long[] left = Collectives.sum(graph.team(), leaving);
+    Arrays.setAll(size, region -> size[region] - left[region]);
+    graph.refresh(label);
+  }
+
+  /** Starts regions at a share of the free vertices. False if there are no free vertices. */
   private boolean plant(double share) {
-    int[] free =
-        IntStream.range(0, graph.owned()).parallel().filter(v -> label[v] == FREE).toArray();
+    int[] free = Vertices.select(graph.owned(), v -> label[v] == FREE);
     if (Collectives.sum(graph.team(), free.length) == 0) {
       return false;
     }
-    long salt = Hashing.mix(~seed, sweeps);
-    int[] seeds =
-        Arrays.stream(free)
-            .parallel()
-            .filter(v -> Hashing.unit(Hashing.mix(salt, graph.first() + v)) < share)
-            .toArray();
-    Partition numbers = Partition.ofCounts(graph.team(), seeds.length);
-    for (int v : free) {
-      voting[v] = true;
-    }
-    for (int i = 0; i < seeds.length; i++) {
-      label[seeds[i]] = labels + numbers.first(graph.team().rank()) + i;
-      voting[seeds[i]] = false;
-    }
-    labels += numbers.total();
-    graph.refresh(label);
+    long salt = Hashing.mix(~seed, turn);
+    int[] drawn =
+        Vertices.select(
+            free.length, i -> Hashing.unit(Hashing.mix(salt, graph.first() + free[i])) < share);
+    startRegions(Vertices.map(drawn.length, i -> free[drawn[i]]));
     return true;
   }
 
-  private void sweep(int count, boolean everyone) {
-    for (int step = 0; step < TURNS * count; step++) {
-      long salt = Hashing.mix(seed, sweeps + step / TURNS);
-      int turn = step % TURNS;
-      Parallel.forRange(graph.owned(), GRAIN, (from, to) -> vote(from, to, salt, turn, everyone));
-      System.arraycopy(next, 0, label, 0, next.length);
-      graph.refresh(label);
+  private void startRegions(int[] owned) {
+    Partition numbers = Partition.ofCounts(graph.team(), owned.length);
+    int before = count();
+    for (int i = 0; i < owned.length; i++) {
+      label[owned[i]] = before + numbers.first(graph.team().rank()) + i;
     }
-    sweeps += count;
+    size = Arrays.copyOf(size, before + numbers.total());
+    Arrays.fill(size, before, size.length, 1);
+    graph.refresh(label);
   }
 
-  private void vote(int from, int to, long salt, int turn, boolean everyone) {
-    Tally votes = new Tally();
-    for (int v = from; v < to; v++) {
-      long hash = Hashing.mix(salt, graph.first() + v);
-      boolean acts = voting[v] && (label[v] == FREE || everyone && (hash & TURNS - 1) == turn);
-      next[v] = acts ? winner(v, votes, (int) (hash >>> 32)) : label[v];
+  private void dropEmpty() {
+    int[] number = new int[count()];
+    for (int region = 0, kept = 0; region < number.length; region++) {
+      number[region] = region < closed || size[region] > 0 ? kept++ : -1;
     }
+    renumber(number);
   }
 
-  private int winner(int v, Tally votes, int hash) {
-    int[] target = graph.target();
-    float[] weight = graph.weight();
-    votes.clear();
-    for (int e = graph.start()[v], end = graph.start()[v + 1]; e < end; e++) {
-      int region = label[target[e]];
-      if (region >= firstRegion) {
-        votes.add(region, weight[e]);
+  /** With fewer communities than k, unchecked voting would leave too few regions to choose from. */
+  private void vote(Series series) {
+    double fewest = series.fewestRegionsACluster * k;
+    boolean everyone = fewest <= count();
+    float[] appeal = new float[count()];
+    Ballot ballot = new Ballot(graph, label, closed, appeal);
+    turn += Math.floorMod(-turn, TURNS_A_SWEEP);
+    for (int end = turn + TURNS_A_SWEEP * series.mostSweeps; turn < end; ) {
+      for (int region = closed; region < appeal.length; region++) {
+        appeal[region] = (float) (1 / Math.sqrt(1 + (double) size[region] * k / vertices));
+      }
+      List<IntArrayList> moves = ballot.moves(seed, turn++, everyone);
+      long[] change = changes(moves);
+      long moved = change[count()];
+      if (everyone && closed + regionsLeft(change) < fewest) {
+        everyone = false;
+      } else {
+        apply(moves, change);
+        if (TURNS_A_SWEEP * moved <= series.calmShare * vertices) {
+          return;
+        }
       }
     }
-    int best = label[v];
-    double most = 0;
-    for (int entry = 0; entry < votes.size(); entry++) {
-      int region = votes.label(entry);
-      // Equal amounts tie often; always taking the first would favour low vertex numbers.
-      double score = votes.sum(entry) * (1 + 0x1p-40 * ((region ^ hash) * 0x9e3779b9));
-      if (score > most) {
-        most = score;
-        best = region;
-      }
-    }
-    return best;
   }
 
-  /** The graph with each edge's weight replaced by its vote. */
-  static Graph votes(Graph graph, double[] degree) {
-    float[] vote = new float[graph.entries()];
-    double p = Tune.d("vp", 0.5), q = Tune.d("vq", 0.25);
-    float[] f = new float[degree.length];
-    for (int i = 0; i < f.length; i++) f[i] = (float) Math.pow(degree[i], -q);
-    Parallel.forRange(
-        vote.length,
-        1 << 16,
-        (from, to) -> {
-          for (int e = from; e < to; e++)
-            vote[e] =
-                (float) (p == 0.5 ? Math.sqrt(graph.weight()[e]) : Math.pow(graph.weight()[e], p))
-                    * f[graph.target()[e]];
+  /** On all ranks together, the change in each region's size, and last the number of moves. */
+  private long[] changes(List<IntArrayList> moves) {
+    long[] change = new long[count() + 1];
+    for (IntArrayList pairs : moves) {
+      for (int i = 0; i < pairs.size(); i += 2) {
+        int before = label[pairs.getInt(i)];
+        if (before != FREE) {
+          change[before]--;
+        }
+        change[pairs.getInt(i + 1)]++;
+      }
+      change[count()] += pairs.size() / 2;
+    }
+    return Collectives.sum(graph.team(), change);
+  }
+
+  private int regionsLeft(long[] change) {
+    int left = 0;
+    for (int region = closed; region < size.length; region++) {
+      left += size[region] + change[region] > 0 ? 1 : 0;
+    }
+    return left;
+  }
+
+  private void apply(List<IntArrayList> moves, long[] change) {
+    Parallel.forEach(
+        moves.size(),
+        chunk -> {
+          IntArrayList pairs = moves.get(chunk);
+          for (int i = 0; i < pairs.size(); i += 2) {
+            label[pairs.getInt(i)] = pairs.getInt(i + 1);
+          }
         });
-    return graph.withWeights(vote);
+    Arrays.setAll(size, region -> size[region] + change[region]);
+    graph.refresh(label);
   }
 }

@@ -51,7 +51,7 @@ public final class ClusterTotals {
               double cut = 0;
               for (int e = start[v]; e < start[v + 1]; e++) {
                 volume += weight[e];
-                cut += label[target[e]] == own ? 0 : weight[e];
+                cut += weight[e] - ifSame(own, label[target[e]], weight[e]);
               }
               into[FIELDS * own + ACCOUNTS] += accounts[v];
               into[FIELDS * own + VOLUME] += volume;
@@ -62,6 +62,12 @@ public final class ClusterTotals {
     int grain = Math.max(graph.owned() / CHUNKS, FIELDS * k);
     return new ClusterTotals(
         Collectives.sum(graph.team(), Parallel.sums(graph.owned(), grain, FIELDS * k, rows)));
+  }
+
+  /** The weight if the labels are equal and else zero, without a branch that would be a guess. */
+  static float ifSame(int label, int other, float weight) {
+    int differ = label ^ other;
+    return Float.intBitsToFloat(Float.floatToRawIntBits(weight) & ~((differ | -differ) >> 31));
   }
 
   public int k() {

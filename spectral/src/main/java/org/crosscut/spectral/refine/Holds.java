@@ -37,7 +37,7 @@ public final class Holds {
   public static byte[] measure(Graph merged, int[] label, int k, List<EdgeList> boundary) {
     float[] paid = paidByOtherBanks(merged, label, boundary);
     double[] degree = merged.degrees();
-    byte[] hold = pins(merged, degree, label, k);
+    byte[] hold = pins(merged, label, k);
     Parallel.forRange(
         merged.owned(),
         GRAIN,
@@ -58,19 +58,18 @@ public final class Holds {
     return hold == 0 ? 0 : Math.scalb(1.0, hold - CLASS_OF_EQUAL_WEIGHT);
   }
 
-  /** Pins the heaviest vertex of each cluster, and holds no other. Collective. */
-  static byte[] pins(Graph graph, double[] degree, int[] label, int k) {
-    long[] heaviest = new long[k];
-    Arrays.fill(heaviest, -1);
+  /** Pins the last vertex of each cluster, and holds no other. Collective. */
+  static byte[] pins(Graph graph, int[] label, int k) {
+    long[] last = new long[k];
+    Arrays.fill(last, -1);
     for (int v = 0; v < graph.owned(); v++) {
       if (label[v] >= 0 && label[v] < k) {
-        long key = (long) Float.floatToRawIntBits((float) degree[v]) << 32 | graph.first() + v;
-        heaviest[label[v]] = Math.max(heaviest[label[v]], key);
+        last[label[v]] = graph.first() + v;
       }
     }
     byte[] hold = new byte[graph.owned()];
-    for (long key : Collectives.reduce(graph.team(), heaviest, Math::max)) {
-      int v = (int) key - graph.first();
+    for (long id : Collectives.reduce(graph.team(), last, Math::max)) {
+      int v = (int) id - graph.first();
       if (v >= 0 && v < hold.length) {
         hold[v] = PINNED;
       }

@@ -6,7 +6,6 @@ import static org.crosscut.spectral.refine.ClusterTotals.FIELDS;
 import static org.crosscut.spectral.refine.ClusterTotals.VOLUME;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
@@ -19,20 +18,27 @@ import org.crosscut.graph.Parallel;
  * <p>That sum alone would send an account after its one largest payment, out of the community in
  * which it makes all the others, and would pad small rings with such accounts. So a move is also
  * judged by <em>evidence</em>, the sum of the square roots of the weights, which counts
- * counterparties more than amounts. A move against the evidence must gain more than a price; a move
- * with it may lose a little.
+ * counterparties more than amounts. A move against the evidence must gain more than a price, and
+ * the move back may lose as much.
  *
  * <p>A sweep has two turns, and a hash picks each vertex's. Labels and totals are frozen during a
- * turn, so the result does not depend on threads or ranks.
+ * turn, so the result does not depend on threads.
  */
 public final class Refinement {
-  /** What going against all the evidence must save in cut, in mean degrees of the two clusters. */
-  private static final double PRICE = Tune.d("price", 1.5);
+  /** The cut that a move against all of the evidence must save, in mean degrees. */
+  private static final double PRICE = Tune.d("price", 4);
 
-  private static final double REWARD = Tune.d("reward", 1);
+  /** A cluster of fewer accounts gives up no more for a move with the evidence than this one. */
+  private static final double SMALL_CLUSTER_ACCOUNTS = 50;
 
   /** A vertex with this share of its weight in its own cluster is not examined. */
-  private static final double SETTLED = Tune.d("settled", 0.55);
+  private static final float SETTLED_SHARE = (float) Tune.d("settled", 0.6);
+
+  /** One with this share is not even looked at again. */
+  private static final float FIRM_SHARE = (float) Tune.d("firm", 0.75);
+
+  /** Totals are estimates, too rough to say what is left once more than this share has gone. */
+  private static final double MOST_SHARE_OF_CLUSTER = 0.8;
 
   private static final int TURNS = 2;
   private static final int GRAIN = 1 << 12;
@@ -42,6 +48,9 @@ public final class Refinement {
   private final int[] firstLabel;
   private final byte[] hold;
   private final int[] label;
+  private final boolean[] firm;
+  private final int k;
+  private final Tally.Pool tallies;
   private ClusterTotals totals;
 
   /** A vertex's move, with its degree and its weight to the cluster left and the one joined. */
@@ -53,6 +62,9 @@ public final class Refinement {
     this.firstLabel = label;
     this.hold = hold;
     this.label = label.clone();
+    this.firm = new boolean[graph.owned()];
+    this.k = totals.k();
+    this.tallies = new Tally.Pool(k);
     this.totals = totals;
   }
 
@@ -60,43 +72,52 @@ public final class Refinement {
    * Refines clusters 0 to k - 1 of a whole graph, and empties none. Collective.
    *
    * @param accounts by owned vertex
-   * @param label by slot; other labels than those k stay
+   * @param label by slot; any other label than those k stays, and attracts nothing
    * @return the new labels by slot
    */
   public static int[] refine(
       Graph graph, int[] accounts, int[] label, int k, int sweeps, long seed) {
-    byte[] pins = Holds.pins(graph, graph.degrees(), label, k);
     ClusterTotals totals = ClusterTotals.measure(graph, accounts, label, k);
-    return new Refinement(graph, accounts, label, pins, totals).run(sweeps, seed);
+    return new Refinement(graph, accounts, label, Holds.pins(graph, label, k), totals)
+        .run(sweeps, seed);
+  }
+
+  /** How far a cluster's cut / volume falls when both change. */
+  public static double gain(double cut, double volume, double moreCut, double moreVolume) {
+    return (cut / volume * moreVolume - moreCut) / (volume + moreVolume);
   }
 
   int[] run(int sweeps, long seed) {
+    int chunks = Math.ceilDiv(graph.owned(), GRAIN);
     for (int step = 0; step < TURNS * sweeps; step++) {
-      long sweepSeed = Hashing.mix(seed, step / TURNS);
+      long salt = Hashing.mix(seed, step / TURNS);
       int turn = step % TURNS;
-      apply(
-          Parallel.map(
-              Math.ceilDiv(graph.owned(), GRAIN), chunk -> propose(chunk, sweepSeed, turn)));
+      apply(Parallel.map(chunks, chunk -> propose(chunk, salt, turn)));
     }
     return label;
   }
 
-  private List<Move> propose(int chunk, long sweepSeed, int turn) {
-    Judge judge = new Judge();
-    int end = (int) Math.min(graph.owned(), (chunk + 1L) * GRAIN);
-    for (int v = chunk * GRAIN; v < end; v++) {
-      if ((Hashing.mix(sweepSeed, graph.first() + v) & TURNS - 1) == turn && mayMove(v)) {
-        judge.examine(v);
+  private List<Move> propose(int chunk, long salt, int turn) {
+    try (Tally weights = tallies.take();
+        Tally evidence = tallies.take()) {
+      Judge judge = new Judge(weights, evidence);
+      int end = (int) Math.min(graph.owned(), (chunk + 1L) * GRAIN);
+      for (int v = chunk * GRAIN; v < end; v++) {
+        if (!firm[v]
+            && (Hashing.mix(salt, graph.first() + v) & (TURNS - 1)) == turn
+            && isLoose(v)) {
+          judge.examine(v);
+        }
       }
+      return judge.moves;
     }
-    return judge.moves;
   }
 
   private boolean isCluster(int id) {
-    return id >= 0 && id < totals.k();
+    return id >= 0 && id < k;
   }
 
-  private boolean mayMove(int v) {
+  private boolean isLoose(int v) {
     int own = label[v];
     if (hold[v] == Holds.PINNED || !isCluster(own)) {
       return false;
@@ -107,14 +128,15 @@ public final class Refinement {
     float inside = 0;
     for (int e = graph.start()[v], end = graph.start()[v + 1]; e < end; e++) {
       degree += weight[e];
-      inside += weight[e] * (label[target[e]] == own ? 1 : 0);
+      inside += ClusterTotals.ifSame(own, label[target[e]], weight[e]);
     }
-    return inside < SETTLED * degree;
+    firm[v] = inside >= FIRM_SHARE * degree;
+    return inside < SETTLED_SHARE * degree;
   }
 
   /** Neighbours that move in one turn leave the cuts slightly off, which a gain hardly feels. */
   private void apply(List<List<Move>> chunks) {
-    double[] change = new double[FIELDS * totals.k()];
+    double[] change = new double[FIELDS * k];
     for (List<Move> moves : chunks) {
       for (Move move : moves) {
         int from = FIELDS * label[move.vertex];
@@ -132,27 +154,48 @@ public final class Refinement {
     graph.refresh(label);
   }
 
-  /** One thread's scratch space, and the moves that it has chosen. */
+  /** One chunk's scratch space, and the moves that it has chosen. */
   private final class Judge {
     private final List<Move> moves = new ArrayList<>();
-    private final Tally weights = new Tally();
-    private double[] evidence = new double[0];
+    private final Tally weights;
+    private final Tally evidence;
     private double degree;
     private double allEvidence;
 
-    /** Leaves the vertex's own cluster in entry 0. */
-    private void count(int v) {
-      int begin = graph.start()[v];
-      int end = graph.start()[v + 1];
-      if (evidence.length < end - begin + 2) {
-        evidence = new double[2 * (end - begin + 2)];
+    Judge(Tally weights, Tally evidence) {
+      this.weights = weights;
+      this.evidence = evidence;
+    }
+
+    void examine(int v) {
+      count(v);
+      int own = label[v];
+      if (degree > MOST_SHARE_OF_CLUSTER * totals.volume(own)) {
+        return;
       }
-      Arrays.fill(evidence, 0, weights.size(), 0);
+      double leaving = gainOf(own, 2 * weights.sum(own) - degree, -degree);
+      double bestScore = 0;
+      int best = own;
+      for (int place = 0; place < weights.size(); place++) {
+        int other = weights.label(place);
+        double joining = gainOf(other, degree - 2 * weights.sum(other), degree);
+        double score = leaving + joining + accounts[v] * worthOfEvidence(own, other);
+        if (other != own && score > bestScore) {
+          bestScore = score;
+          best = other;
+        }
+      }
+      if (best != own) {
+        moves.add(new Move(v, best, degree, weights.sum(own), weights.sum(best)));
+      }
+    }
+
+    private void count(int v) {
       weights.clear();
-      weights.add(label[v], 0);
+      evidence.clear();
       degree = 0;
       allEvidence = 0;
-      for (int e = begin; e < end; e++) {
+      for (int e = graph.start()[v], end = graph.start()[v + 1]; e < end; e++) {
         float weight = graph.weight()[e];
         add(label[graph.target()[e]], weight, (float) Math.sqrt(weight));
       }
@@ -161,51 +204,28 @@ public final class Refinement {
     }
 
     private void add(int cluster, double weight, double itsEvidence) {
-      evidence[weights.add(cluster, weight)] += itsEvidence;
       degree += weight;
       allEvidence += itsEvidence;
-    }
-
-    void examine(int v) {
-      count(v);
-      int own = label[v];
-      // Totals are estimates, too rough to say what is left after most of a cluster has gone.
-      if (2 * degree > totals.volume(own)) {
-        return;
-      }
-      double leaving = gain(own, -degree, 2 * weights.sum(0) - degree);
-      double bestScore = 0;
-      int best = 0;
-      for (int entry = 1; entry < weights.size(); entry++) {
-        int other = weights.label(entry);
-        if (isCluster(other)) {
-          double support = (evidence[entry] - evidence[0]) / allEvidence;
-          double score =
-              leaving
-                  + gain(other, degree, degree - 2 * weights.sum(entry))
-                  + accounts[v] * worth(support, own, other);
-          if (score > bestScore) {
-            bestScore = score;
-            best = entry;
-          }
-        }
-      }
-      if (best > 0) {
-        moves.add(new Move(v, weights.label(best), degree, weights.sum(0), weights.sum(best)));
+      if (isCluster(cluster)) {
+        weights.add(cluster, weight);
+        evidence.add(cluster, itsEvidence);
       }
     }
 
-    /** How far a cluster's cut / volume falls. */
-    private double gain(int cluster, double moreVolume, double moreCut) {
-      double volume = totals.volume(cluster);
-      return (totals.cut(cluster) / volume * moreVolume - moreCut) / (volume + moreVolume);
+    private double gainOf(int cluster, double moreCut, double moreVolume) {
+      return gain(totals.cut(cluster), totals.volume(cluster), moreCut, moreVolume);
     }
 
-    /** The smaller cluster sets a price and the larger a reward, which both spare small ones. */
-    private double worth(double support, int own, int other) {
-      double a = Math.max(1, totals.accounts(own));
-      double b = Math.max(1, totals.accounts(other));
-      return 2 * PRICE * support * (support < 0 ? 1 / Math.min(a, b) : REWARD / Math.max(a, b));
+    /** On the scale of the smaller cluster, whose conductance one vertex changes most. */
+    private double worthOfEvidence(int own, int other) {
+      double support = 2 * PRICE * (evidence.sum(other) - evidence.sum(own)) / allEvidence;
+      double smaller = Math.min(totals.accounts(own), totals.accounts(other));
+      if (support < 0) {
+        return support / Math.max(smaller, 1);
+      }
+      // Where the weights agree, a reward would only drain small clusters into large ones.
+      boolean weightsDisagree = weights.sum(other) < weights.sum(own);
+      return weightsDisagree ? support / Math.max(smaller, SMALL_CLUSTER_ACCOUNTS) : 0;
     }
   }
 }

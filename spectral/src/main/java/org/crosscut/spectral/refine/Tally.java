@@ -1,80 +1,72 @@
 package org.crosscut.spectral.refine;
 
-import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * Sums of weights by label, for one thread. A hash table that stays in the first-level cache
- * however many labels exist, and clears in time proportional to its contents. Entries are numbered
- * in the order in which their labels first appeared.
+ * Sums of positive weights by label, for one thread. It lists the labels in the order in which they
+ * first appeared, and clears in time proportional to their number. Adding takes no branch.
  */
-public final class Tally {
-  private static final int GOLDEN_RATIO = 0x9e3779b9;
-  private static final int CELLS_AN_ENTRY = 4;
-  private static final int FIRST_CAPACITY = 256;
-
-  /** An entry's number plus one, or zero in an empty cell. */
-  private int[] table = new int[FIRST_CAPACITY * CELLS_AN_ENTRY];
-
-  private int[] cells = new int[FIRST_CAPACITY];
-  private int[] labels = new int[FIRST_CAPACITY];
-  private double[] sums = new double[FIRST_CAPACITY];
+public final class Tally implements AutoCloseable {
+  private final Pool pool;
+  private final double[] sums;
+  private final int[] labels;
   private int size;
 
-  /** Adds to a label's sum, and returns its entry. */
-  public int add(int label, double weight) {
-    int cell = cellOf(label);
-    int entry = table[cell] - 1;
-    if (entry >= 0) {
-      sums[entry] += weight;
-      return entry;
+  /** Lends out empty tallies, so that a parallel loop makes one a thread and not one a chunk. */
+  public static final class Pool {
+    private final Queue<Tally> idle = new ConcurrentLinkedQueue<>();
+    private final int labels;
+
+    /** For labels from 0 to {@code labels - 1}. */
+    public Pool(int labels) {
+      this.labels = labels;
     }
-    entry = size++;
-    table[cell] = size;
-    cells[entry] = cell;
-    labels[entry] = label;
-    sums[entry] = weight;
-    if (size == labels.length) {
-      grow();
+
+    public Tally take() {
+      Tally tally = idle.poll();
+      return tally == null ? new Tally(this) : tally;
     }
-    return entry;
   }
 
+  private Tally(Pool pool) {
+    this.pool = pool;
+    this.sums = new double[pool.labels];
+    this.labels = new int[pool.labels + 1];
+  }
+
+  public void add(int label, double weight) {
+    double before = sums[label];
+    // A listed label must have a sum above zero, or it would be listed twice.
+    sums[label] = before + (weight + Double.MIN_NORMAL);
+    labels[size] = label;
+    size += (int) ((Double.doubleToRawLongBits(before) - 1) >>> 63);
+  }
+
+  /** The number of labels listed. */
   public int size() {
     return size;
   }
 
-  public int label(int entry) {
-    return labels[entry];
+  public int label(int place) {
+    return labels[place];
   }
 
-  public double sum(int entry) {
-    return sums[entry];
+  public double sum(int label) {
+    return sums[label];
   }
 
   public void clear() {
-    for (int entry = 0; entry < size; entry++) {
-      table[cells[entry]] = 0;
+    for (int place = 0; place < size; place++) {
+      sums[labels[place]] = 0;
     }
     size = 0;
   }
 
-  private int cellOf(int label) {
-    int mask = table.length - 1;
-    int cell = label * GOLDEN_RATIO >>> Integer.numberOfLeadingZeros(mask);
-    while (table[cell] != 0 && labels[table[cell] - 1] != label) {
-      cell = cell + 1 & mask;
-    }
-    return cell;
-  }
-
-  private void grow() {
-    cells = new int[2 * size];
-    labels = Arrays.copyOf(labels, 2 * size);
-    sums = Arrays.copyOf(sums, 2 * size);
-    table = new int[2 * size * CELLS_AN_ENTRY];
-    for (int entry = 0; entry < size; entry++) {
-      cells[entry] = cellOf(labels[entry]);
-      table[cells[entry]] = entry + 1;
-    }
+  /** Gives this tally back to its pool. */
+  @Override
+  public void close() {
+    clear();
+    pool.idle.add(this);
   }
 }

@@ -4,6 +4,8 @@ package org.crosscut.spectral.refine;
 public final class Tune {
   private Tune() {}
 
+  public static java.util.function.BiConsumer<String, int[]> hook = (a, b) -> {};
+
   public static double d(String name, double value) {
     return Double.parseDouble(System.getProperty(name, Double.toString(value)));
   }

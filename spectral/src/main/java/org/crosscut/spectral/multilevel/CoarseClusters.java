@@ -1,0 +1,165 @@
+package org.crosscut.spectral.multilevel;
+
+import java.util.Arrays;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.crosscut.graph.Graph;
+import org.crosscut.spectral.eigen.SpectralClustering;
+import org.crosscut.spectral.refine.Refinement;
+import org.crosscut.spectral.refine.Tally;
+import org.crosscut.spectral.refine.Tune;
+
+/**
+ * The k clusters of a graph of aggregates that one rank holds whole.
+ *
+ * <p>They come from its bottom k eigenvectors and k-means. On many real graphs that gives k - 1
+ * fringes and one giant, which has a low conductance and no use. So when a cluster is oversized,
+ * the aggregates are also merged down to k under a cap on size, and that result is taken unless the
+ * cap has cut through a real community.
+ */
+final class CoarseClusters {
+  private static final double OVERSIZED_SHARE = Tune.d("over", 0.19);
+
+  /** With fewer clusters than this, that share is no unusual size. */
+  private static final int FEWEST_TO_BALANCE = 10;
+
+  /** Splitting one community gives a conductance near 0.5. A cut below this is taken as real. */
+  private static final double REAL_CUT = 0.3;
+
+  private static final int FEWEST_ACCOUNTS = 5;
+
+  /** Beyond this share of a cluster's volume, what a node would leave behind is rounding error. */
+  private static final double MOST_SHARE_OF_CLUSTER = 0.999;
+
+  private static final double LEAST_GAIN = 1e-9;
+  private static final int MOST_SWEEPS = 8;
+
+  private final Aggregates nodes;
+  private final int[] label;
+  private final double[] accounts;
+  private final double[] volume;
+  private final double[] cut;
+
+  private CoarseClusters(Aggregates nodes, int[] label, int k) {
+    this.nodes = nodes;
+    this.label = label;
+    this.accounts = new double[k];
+    this.volume = new double[k];
+    this.cut = new double[k];
+    Graph graph = nodes.graph();
+    for (int node = 0; node < label.length; node++) {
+      double leaving = 0;
+      for (int e = graph.start()[node]; e < graph.start()[node + 1]; e++) {
+        leaving += label[graph.target()[e]] == label[node] ? 0 : graph.weight()[e];
+      }
+      add(label[node], node, 1, leaving);
+    }
+  }
+
+  /** Each node's cluster; all k are used. The first {@code closed} nodes are heavy groups. */
+  static int[] of(Aggregates given, int closed, int k) {
+    Aggregates nodes = withoutCreditForScraps(given);
+    double cap = OVERSIZED_SHARE * nodes.allAccounts();
+    CoarseClusters spectral =
+        new CoarseClusters(nodes, SpectralClustering.coarse(nodes.graph(), nodes.volume(), k), k);
+    boolean balancing = k >= FEWEST_TO_BALANCE;
+    spectral.polish(closed, balancing ? Math.max(cap, spectral.largest()) : nodes.allAccounts());
+    int[] merged =
+        balancing && spectral.largest() > cap ? Merging.toExactly(nodes, closed, k, cap) : null;
+    if (merged == null) {
+      return spectral.label;
+    }
+    CoarseClusters capped = new CoarseClusters(nodes, merged, k);
+    capped.polish(closed, cap);
+    if (Tune.i("v", 0) > 0)
+      System.out.printf(
+          "   spectral %.4f/%.3f %.2f capped %.4f/%.3f%n",
+          spectral.conductances().sum() / k,
+          spectral.worst(),
+          spectral.largest() / nodes.allAccounts(),
+          capped.conductances().sum() / k,
+          capped.worst());
+    return capped.worst() <= Math.max(REAL_CUT, spectral.worst()) ? capped.label : spectral.label;
+  }
+
+  /** A node of a few accounts loses its inner weight, which is most likely one large payment. */
+  private static Aggregates withoutCreditForScraps(Aggregates nodes) {
+    double[] cut = nodes.graph().degrees();
+    double[] volume = new double[nodes.count()];
+    Arrays.setAll(
+        volume,
+        node ->
+            nodes.accounts()[node] < FEWEST_ACCOUNTS && cut[node] > 0
+                ? cut[node]
+                : Math.max(cut[node], nodes.volume()[node]));
+    return new Aggregates(nodes.graph(), volume, nodes.accounts());
+  }
+
+  private double largest() {
+    return Arrays.stream(accounts).max().orElseThrow();
+  }
+
+  private DoubleStream conductances() {
+    return IntStream.range(0, cut.length).mapToDouble(c -> cut[c] / volume[c]);
+  }
+
+  private double worst() {
+    return conductances().max().orElseThrow();
+  }
+
+  private void add(int cluster, int node, int sign, double moreCut) {
+    accounts[cluster] += sign * nodes.accounts()[node];
+    volume[cluster] += sign * nodes.volume()[node];
+    cut[cluster] += moreCut;
+  }
+
+  /** Moves one node at a time while that lowers the sum of cut / volume. */
+  private void polish(int closed, double cap) {
+    try (Tally weights = new Tally.Pool(cut.length).take()) {
+      boolean moved = true;
+      for (int sweep = 0; moved && sweep < MOST_SWEEPS; sweep++) {
+        moved = false;
+        for (int node = closed; node < label.length; node++) {
+          int own = label[node];
+          boolean leavesEnough =
+              nodes.accounts()[node] < accounts[own]
+                  && nodes.volume()[node] < MOST_SHARE_OF_CLUSTER * volume[own];
+          moved |= leavesEnough && move(node, weights, cap);
+        }
+      }
+    }
+  }
+
+  private boolean move(int node, Tally weights, double cap) {
+    Graph graph = nodes.graph();
+    double degree = 0;
+    weights.clear();
+    for (int e = graph.start()[node]; e < graph.start()[node + 1]; e++) {
+      weights.add(label[graph.target()[e]], graph.weight()[e]);
+      degree += graph.weight()[e];
+    }
+    int own = label[node];
+    double size = nodes.accounts()[node];
+    double moreCutLeft = 2 * weights.sum(own) - degree;
+    double bestGain =
+        LEAST_GAIN
+            + Merging.SCRAP_CHARGE * (1 / (accounts[own] - size) - 1 / accounts[own])
+            - Refinement.gain(cut[own], volume[own], moreCutLeft, -nodes.volume()[node]);
+    int best = own;
+    for (int place = 0; place < weights.size(); place++) {
+      int other = weights.label(place);
+      double moreCut = degree - 2 * weights.sum(other);
+      double gain = Refinement.gain(cut[other], volume[other], moreCut, nodes.volume()[node]);
+      if (other != own && gain > bestGain && accounts[other] + size <= cap) {
+        bestGain = gain;
+        best = other;
+      }
+    }
+    if (best != own) {
+      add(own, node, -1, moreCutLeft);
+      add(best, node, 1, degree - 2 * weights.sum(best));
+      label[node] = best;
+    }
+    return best != own;
+  }
+}
