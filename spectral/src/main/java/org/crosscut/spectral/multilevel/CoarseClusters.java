@@ -26,7 +26,11 @@ final class CoarseClusters {
   /** Splitting one community gives a conductance near 0.5. A cut below this is taken as real. */
   private static final double REAL_CUT = 0.3;
 
-  private static final int FEWEST_ACCOUNTS = 5;
+  /** The same, against a cluster that holds most accounts and is then no use at all. */
+  private static final double REAL_CUT_OF_MAJORITY = 0.45;
+
+  /** A node of this many accounts is taken to have twice its conductance. */
+  private static final double DOUBTED_ACCOUNTS = Tune.d("doubt", 16);
 
   /** Beyond this share of a cluster's volume, what a node would leave behind is rounding error. */
   private static final double MOST_SHARE_OF_CLUSTER = 0.999;
@@ -58,7 +62,7 @@ final class CoarseClusters {
 
   /** Each node's cluster; all k are used. The first {@code closed} nodes are heavy groups. */
   static int[] of(Aggregates given, int closed, int k) {
-    Aggregates nodes = withoutCreditForScraps(given);
+    Aggregates nodes = withLessCreditForScraps(given, closed);
     double cap = OVERSIZED_SHARE * nodes.allAccounts();
     CoarseClusters spectral =
         new CoarseClusters(nodes, SpectralClustering.coarse(nodes.graph(), nodes.volume(), k), k);
@@ -79,19 +83,18 @@ final class CoarseClusters {
           spectral.largest() / nodes.allAccounts(),
           capped.conductances().sum() / k,
           capped.worst());
-    return capped.worst() <= Math.max(REAL_CUT, spectral.worst()) ? capped.label : spectral.label;
+    double realCut = 2 * spectral.largest() > nodes.allAccounts() ? REAL_CUT_OF_MAJORITY : REAL_CUT;
+    return capped.worst() <= Math.max(realCut, spectral.worst()) ? capped.label : spectral.label;
   }
 
-  /** A node of a few accounts loses its inner weight, which is most likely one large payment. */
-  private static Aggregates withoutCreditForScraps(Aggregates nodes) {
+  /** The weight inside a node of few accounts is likely to be one large payment. */
+  private static Aggregates withLessCreditForScraps(Aggregates nodes, int closed) {
     double[] cut = nodes.graph().degrees();
     double[] volume = new double[nodes.count()];
-    Arrays.setAll(
-        volume,
-        node ->
-            nodes.accounts()[node] < FEWEST_ACCOUNTS && cut[node] > 0
-                ? cut[node]
-                : Math.max(cut[node], nodes.volume()[node]));
+    for (int node = 0; node < volume.length; node++) {
+      double doubt = node < closed ? 1 : 1 + DOUBTED_ACCOUNTS / nodes.accounts()[node];
+      volume[node] = Math.max(cut[node], nodes.volume()[node] / doubt);
+    }
     return new Aggregates(nodes.graph(), volume, nodes.accounts());
   }
 

@@ -50,7 +50,7 @@ final class Regions {
 
   private static final Series START = new Series(Tune.i("quiet", 2), 0, 3);
   private static final Series GROW =
-      new Series(Tune.i("grow", 8), Tune.d("gcalm", 0.1), Tune.d("gstop", 3));
+      new Series(Tune.i("grow", 8), Tune.d("gcalm", 0.2), Tune.d("gstop", 3));
   private static final Series FILL = new Series(2, 0, Double.POSITIVE_INFINITY);
   private static final Series PURIFY =
       new Series(Tune.i("purify", 10), Tune.d("pcalm", 0.01), Tune.d("stop", 1.5));

@@ -64,7 +64,7 @@ public final class Holds {
     Arrays.fill(last, -1);
     for (int v = 0; v < graph.owned(); v++) {
       if (label[v] >= 0 && label[v] < k) {
-        last[label[v]] = graph.first() + v;
+        last[label[v]] = graph.globalId(v);
       }
     }
     byte[] hold = new byte[graph.owned()];
