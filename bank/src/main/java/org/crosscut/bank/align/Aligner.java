@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.IntFunction;
 import org.crosscut.bank.align.PayeeSide.Payees;
 import org.crosscut.graph.Aborted;
 import org.crosscut.graph.Parallel;
@@ -37,41 +38,42 @@ public final class Aligner {
    */
   public static Alignment run(
       Courier courier, RoundSpec spec, int bank, Snapshot snapshot, BitSet live, byte[] secret) {
-    Directory directory = Directory.of(snapshot.accounts(), spec.hub(), bank, live);
     OrderKey order = OrderKey.derive(secret, "pseudonyms", spec.round());
+    Directory directory = new Directory(snapshot.accounts(), spec.hub(), bank, live, order);
     List<Future<Agreement>> pending = new ArrayList<>();
     for (int other = 0; other < spec.hub(); other++) {
       int peer = other;
       byte[] pairKey = OrderKey.derive(secret, "ghosts at " + peer, spec.round()).bytes();
       PayerSide payer =
-          new PayerSide(courier, peer, directory.accounts(), directory.live()[peer], pairKey);
+          new PayerSide(courier, peer, directory.accounts(), directory.live(peer), pairKey);
       pending.add(
           Threads.POOL.submit(() ->
               peer == bank
                   ? new Agreement(new int[0], new Payees(new BitSet(), List.of()))
-                  : agree(payer, order, directory, snapshot)));
+                  : agree(payer, directory, snapshot)));
     }
     try {
-      return combine(directory, order, pending.stream().map(Aligner::await).toList());
+      return combine(directory, pending.stream().map(Aligner::await).toList());
     } finally {
       pending.forEach(agreement -> agreement.cancel(true));
     }
   }
 
-  private static Agreement agree(
-      PayerSide payer, OrderKey ownOrder, Directory directory, Snapshot snapshot) {
+  private static Agreement agree(PayerSide payer, Directory directory, Snapshot snapshot) {
     int peer = payer.peer();
-    payer.offer(ownOrder);
-    Threads.POOL.execute(() -> serve(payer));
+    payer.offer(directory.order());
     BitSet guess = snapshot.mirroredPayees(peer);
     Offer offer = Offer.decode(payer.courier().receive(peer, Offer.TOPIC));
+    IntFunction<byte[]> name = directory.accounts()::name;
+    long[] orderHashes = offer.orderKey().hash(payer.ghosts(), name);
+    Threads.POOL.execute(() -> serve(payer, orderHashes));
     Payees payees = new PayeeSide(payer.courier(), peer, directory, offer, guess).resolve();
-    return new Agreement(offer.orderKey().sort(payer.ghosts(), payer.accounts()::name), payees);
+    return new Agreement(OrderKey.sort(payer.ghosts(), orderHashes, name), payees);
   }
 
-  private static void serve(PayerSide payer) {
+  private static void serve(PayerSide payer, long[] orderHashes) {
     try {
-      payer.serve();
+      payer.serve(orderHashes);
     } catch (Aborted e) {
       LOG.debug("stopped aligning: {}", e.getMessage());
     } catch (RuntimeException e) {
@@ -80,16 +82,15 @@ public final class Aligner {
   }
 
   /** An account is a vertex if it is live here or some peer pays it. */
-  private static Alignment combine(Directory directory, OrderKey order, List<Agreement> agreed) {
+  private static Alignment combine(Directory directory, List<Agreement> agreed) {
     List<byte[]> adopted = new ArrayList<>();
     int[][] paid = adopt(agreed, adopted);
     BitSet known = new BitSet();
-    Arrays.stream(directory.live()[directory.bank()]).forEach(known::set);
+    Arrays.stream(directory.live(directory.bank())).forEach(known::set);
     agreed.forEach(agreement -> known.or(agreement.payees().known()));
-    int[] own =
-        order.sort(
-            new Payees(known, adopted).ids(),
-            id -> Alignment.name(directory.accounts(), adopted, id));
+    int[] vertices = new Payees(known, adopted).ids();
+    IntFunction<byte[]> name = id -> Alignment.name(directory.accounts(), adopted, id);
+    int[] own = OrderKey.sort(vertices, directory.order().hash(vertices, name), name);
 
     int firstKnown = adopted.size();
     int[] pseudonym = new int[firstKnown + known.length()];

@@ -12,7 +12,7 @@ import org.crosscut.graph.codec.Envelope;
  * </pre>
  *
  * @param orderKey orders the sender's own accounts
- * @param pairKey known to these two banks alone: half for tallies and half for tokens, so that a
+ * @param pairKey known to these two banks alone, and unrelated to the order key, so that a
  *     collision of tokens cannot also fool the tally
  * @param ghosts the {@link Tally} of the accounts that the sender pays at the receiver
  */
@@ -20,14 +20,11 @@ record Offer(OrderKey orderKey, byte[] pairKey, Tally ghosts) {
   static final String TOPIC = "align/offer";
 
   private static final String FORMAT = "offer";
-  private static final int KEY_BYTES = 2 * KeyedHash.KEY_BYTES;
+  private static final int KEY_BYTES = 32;
 
-  static KeyedHash tallyHash(byte[] pairKey) {
-    return new KeyedHash(pairKey, 0);
-  }
-
-  static KeyedHash tokenHash(byte[] pairKey) {
-    return new KeyedHash(pairKey, KeyedHash.KEY_BYTES);
+  /** The seed of {@link Tokens}: the part of the pair's key that follows the tally's. */
+  static long pairSeed(byte[] pairKey) {
+    return new ByteReader(pairKey, KeyedHash.KEY_BYTES, KEY_BYTES).readLong();
   }
 
   byte[] encode() {

@@ -22,8 +22,12 @@ public record OrderKey(byte[] bytes) {
     return ByteBuffer.wrap(bytes).getLong();
   }
 
-  int[] sort(int[] ids, IntFunction<byte[]> name) {
-    long[] hashes = new KeyedHash(bytes, 0).of(ids, name);
+  long[] hash(int[] ids, IntFunction<byte[]> name) {
+    return KeyedHash.of(bytes, ids, name);
+  }
+
+  /** Sorts ids by what {@link #hash} gave for them. */
+  static int[] sort(int[] ids, long[] hashes, IntFunction<byte[]> name) {
     return HashOrder.sortByIndex(ids, index -> (int) hashes[index], name);
   }
 

@@ -1,6 +1,5 @@
 package org.crosscut.bank.align;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,7 +7,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.graph.codec.FormatException;
-import org.crosscut.ledger.Accounts;
 import org.crosscut.protocol.Courier;
 
 /**
@@ -36,11 +34,8 @@ final class PayeeSide {
 
   private final Courier courier;
   private final int peer;
-  private final Accounts accounts;
-  private final int bank;
-  private final int[] ownAccounts;
+  private final Directory directory;
   private final Offer offer;
-  private final KeyedHash tokens;
   private final BitSet known;
   private final List<byte[]> lacking = new ArrayList<>();
   private int step;
@@ -49,11 +44,8 @@ final class PayeeSide {
   PayeeSide(Courier courier, int peer, Directory directory, Offer offer, BitSet guess) {
     this.courier = courier;
     this.peer = peer;
-    this.accounts = directory.accounts();
-    this.bank = directory.bank();
-    this.ownAccounts = directory.own();
+    this.directory = directory;
     this.offer = offer;
-    this.tokens = Offer.tokenHash(offer.pairKey());
     this.known = guess;
   }
 
@@ -74,7 +66,7 @@ final class PayeeSide {
   /** Returns whether the guess is now right. */
   private boolean mendBySketch(Tally guessed) {
     Tally wanted = offer.ghosts();
-    Request first = Remedies.any(wanted.size(), wanted.distance(guessed), ownAccounts.length);
+    Request first = Remedies.any(wanted.size(), wanted.distance(guessed), directory.ownCount());
     if (!(first instanceof Request.ForSketch shape)) return false;
     if (!applySketch(shape)) {
       // Unless a filter has changed the guess, this is the estimate that has just proved too low.
@@ -90,41 +82,33 @@ final class PayeeSide {
   /** Returns false if the sketch's table was too small. */
   private boolean applySketch(Request.ForSketch shape) {
     Sketch sketch = Sketch.decode(ask(shape), shape);
-    if (shape.filterBits() > 0) guessByFilter(sketch.prefixes(), shape.filterBits());
-    sketch.table().toggleAll(tokens.of(known.stream().toArray(), accounts::name));
+    Tokens tokens = directory.ownTokens(Offer.pairSeed(offer.pairKey()));
+    if (shape.filterBits() > 0) guessByFilter(tokens, sketch.prefixes(), shape.filterBits());
+    sketch.table().toggleAll(tokens.of(known::get));
     LongSet difference = sketch.table().peelInPlace();
     if (difference == null) return false;
-    if (difference.isEmpty()) return true;
 
-    int[] wrong =
-        tokens.select(
-            ownAccounts,
-            accounts::name,
-            token -> difference.contains(DifferenceTable.entry(token)));
-    Arrays.stream(wrong).forEach(known::flip);
-    LongSet unknown = new LongOpenHashSet(difference);
-    for (long token : tokens.of(wrong, accounts::name))
-      unknown.remove(DifferenceTable.entry(token));
-    if (!unknown.isEmpty()) {
+    // What is left after every own account has claimed its entry is lacking here.
+    for (int wrong : tokens.select(token -> difference.remove(DifferenceTable.entry(token)))) {
+      known.flip(wrong);
+    }
+    if (!difference.isEmpty()) {
       addNames(
-          new Request.ForNames(KeyedHash.prefixes(unknown.toLongArray(), Request.PREFIX_BITS)));
+          new Request.ForNames(Tokens.prefixes(difference.toLongArray(), Request.PREFIX_BITS)));
     }
     return true;
   }
 
-  private void guessByFilter(int[] prefixes, int bits) {
+  private void guessByFilter(Tokens tokens, int[] prefixes, int bits) {
     BitSet filter = new BitSet(1 << bits);
     Arrays.stream(prefixes).forEach(filter::set);
-    int[] passed =
-        tokens.select(
-            ownAccounts, accounts::name, token -> filter.get(KeyedHash.prefix(token, bits)));
     known.clear();
-    Arrays.stream(passed).forEach(known::set);
+    for (int id : tokens.select(token -> filter.get(Tokens.prefix(token, bits)))) known.set(id);
   }
 
   private void addNames(Request request) {
     for (byte[] name : NameList.decode(ask(request))) {
-      int id = accounts.find(bank, name);
+      int id = directory.accounts().find(directory.bank(), name);
       if (id >= 0) {
         known.set(id);
       } else {
@@ -136,7 +120,8 @@ final class PayeeSide {
   private Tally tally() {
     int[] ids = new Payees(known, lacking).ids();
     return Tally.of(
-        Offer.tallyHash(offer.pairKey()).of(ids, id -> Alignment.name(accounts, lacking, id)));
+        KeyedHash.of(
+            offer.pairKey(), ids, id -> Alignment.name(directory.accounts(), lacking, id)));
   }
 
   private byte[] ask(Request request) {

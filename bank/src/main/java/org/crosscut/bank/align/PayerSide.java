@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 record PayerSide(Courier courier, int peer, Accounts accounts, int[] ghosts, byte[] pairKey) {
 
   void offer(OrderKey ownOrder) {
-    Tally tally = Tally.of(Offer.tallyHash(pairKey).of(ghosts, accounts::name));
+    Tally tally = Tally.of(KeyedHash.of(pairKey, ghosts, accounts::name));
     courier.send(peer, Offer.TOPIC, new Offer(ownOrder, pairKey, tally).encode());
   }
 
@@ -17,11 +17,12 @@ record PayerSide(Courier courier, int peer, Accounts accounts, int[] ghosts, byt
    * Answers requests until the peer is done. No thread waits for this one, so a request that cannot
    * be answered gets an empty reply, which fails the attempt at the peer.
    */
-  void serve() {
+  void serve(long[] orderHashes) {
+    Tokens tokens = new Tokens(ghosts, orderHashes, Offer.pairSeed(pairKey));
     for (int step = 0; step < Request.MAX_STEPS; step++) {
       byte[] asked = courier.receive(peer, Request.topic(step));
       try {
-        byte[] reply = answer(Request.decode(asked));
+        byte[] reply = answer(Request.decode(asked), tokens);
         if (reply == null) return;
         courier.send(peer, Request.replyTopic(step), reply);
       } catch (RuntimeException | OutOfMemoryError e) {
@@ -31,21 +32,17 @@ record PayerSide(Courier courier, int peer, Accounts accounts, int[] ghosts, byt
     }
   }
 
-  private byte @Nullable [] answer(Request request) {
-    KeyedHash tokens = Offer.tokenHash(pairKey);
+  private byte @Nullable [] answer(Request request, Tokens tokens) {
     return switch (request) {
-      case Request.ForSketch shape ->
-          Sketch.of(tokens.of(ghosts, accounts::name), shape).encode(shape);
+      case Request.ForSketch shape -> Sketch.of(tokens.of(_ -> true), shape).encode(shape);
       case Request.ForNames(int[] prefixes) ->
-          NameList.encode(
-              tokens.select(ghosts, accounts::name, token -> isAmong(prefixes, token)),
-              accounts::name);
+          NameList.encode(tokens.select(token -> isAmong(prefixes, token)), accounts::name);
       case Request.ForAllNames _ -> NameList.encode(ghosts, accounts::name);
       case Request.Done _ -> null;
     };
   }
 
   private static boolean isAmong(int[] prefixes, long token) {
-    return Arrays.binarySearch(prefixes, KeyedHash.prefix(token, Request.PREFIX_BITS)) >= 0;
+    return Arrays.binarySearch(prefixes, Tokens.prefix(token, Request.PREFIX_BITS)) >= 0;
   }
 }

@@ -28,7 +28,7 @@ record Sketch(int[] prefixes, DifferenceTable table) {
     }
     DifferenceTable table = new DifferenceTable(new long[shape.cells()]);
     table.toggleAll(tokens);
-    return new Sketch(KeyedHash.prefixes(tokens, shape.filterBits()), table);
+    return new Sketch(Tokens.prefixes(tokens, shape.filterBits()), table);
   }
 
   byte[] encode(Request.ForSketch shape) {
