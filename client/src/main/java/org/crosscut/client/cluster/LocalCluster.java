@@ -19,7 +19,6 @@ import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.client.http.ClusterFile.Node;
 import org.crosscut.site.NodeConfig;
-import org.crosscut.site.Tokens;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -242,11 +241,7 @@ public final class LocalCluster implements AutoCloseable {
   private Optional<PortBlock> prepare(ClusterSpec spec, Reporter reporter) {
     requireOpen();
     if (!folder.isMade()) {
-      PortBlock block = PortBlock.claimAny(spec.nodes());
-      LocalSettings settings = new LocalSettings(spec, block.base(), Tokens.draw());
-      folder.make(settings.topology(), settings.shared());
-      settings.write(folder.path());
-      return Optional.of(block);
+      return Optional.of(LocalSettings.makeCluster(folder, spec));
     }
     LocalSettings old = settings();
     boolean running = allNodes().stream().anyMatch(node -> processes.find(node).isPresent());

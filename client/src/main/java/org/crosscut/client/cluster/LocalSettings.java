@@ -6,6 +6,7 @@ import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.site.NodeConfig.Address;
+import org.crosscut.site.Tokens;
 
 /**
  * {@code local.json}: this record as JSON. A local cluster's configuration follows from it.
@@ -15,6 +16,15 @@ import org.crosscut.site.NodeConfig.Address;
  */
 record LocalSettings(ClusterSpec spec, int basePort, String linkToken) {
   private static final String NAME = "local.json";
+
+  /** Makes a new local cluster's folder, and returns the claim on its ports. */
+  static PortBlock makeCluster(ClusterFolder folder, ClusterSpec spec) {
+    PortBlock block = PortBlock.claimAny(spec.nodes());
+    LocalSettings settings = new LocalSettings(spec, block.base(), Tokens.draw());
+    folder.make(settings.topology(), settings.shared());
+    settings.write(folder.path());
+    return block;
+  }
 
   static boolean exist(Path folder) {
     return Files.exists(folder.resolve(NAME));

@@ -18,6 +18,10 @@ public record NodeStatus(
     boolean stale,
     List<String> unreachable,
     List<String> down) {
+  public boolean healthy() {
+    return ready && unreachable.isEmpty();
+  }
+
   public boolean leads() {
     return node.equals(leader);
   }
