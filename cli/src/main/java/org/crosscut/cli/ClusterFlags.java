@@ -54,6 +54,12 @@ final class ClusterFlags {
       description = "Keep what is needed to export the sparsifier with its accounts named.")
   private @Nullable Boolean audit;
 
+  @Option(
+      names = "--small",
+      description =
+          "Start banks cheaply, at the price of slower rounds. For trials on a few cores.")
+  private boolean small;
+
   @Mixin private PolicyFlags policy;
 
   @Nullable List<String> banks() {
@@ -67,7 +73,8 @@ final class ClusterFlags {
         resize(old.hub(), hubVoters, hubWorkers),
         rate(old.wanMbps()),
         requireNonNullElse(audit, old.audit()),
-        policy.applyTo(old.policy()));
+        policy.applyTo(old.policy()),
+        small || old.small());
   }
 
   private static Size resize(Size old, @Nullable Integer voters, @Nullable Integer workers) {

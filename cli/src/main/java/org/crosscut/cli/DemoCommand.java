@@ -48,7 +48,7 @@ final class DemoCommand extends Action {
       terminal.print("Made %,d accounts in communities, with a few rings across banks.", ACCOUNTS);
       TransferInput input = TransferInput.open(folder, InputOptions.DEFAULT);
       LocalCluster cluster = temporary.cluster();
-      Steps.up(cluster, ClusterSpec.of(input.banks(), 1), terminal);
+      Steps.up(cluster, ClusterSpec.of(input.banks(), 1).forSmallGraphs(), terminal);
       ClusterClient client = cluster.client();
       Steps.ingest(client, Ingest.check(input, "", terminal), terminal);
       Manifest manifest = Steps.round(client, RoundRequest.of(K), terminal);

@@ -10,9 +10,17 @@ import org.crosscut.site.NodeConfig.Policy;
  * @param bank the nodes of each bank
  * @param wanMbps each link's rate, with the round trips of three continents; 0 leaves it unshaped
  * @param audit whether nodes keep what {@code export --audit} needs
+ * @param small whether banks start cheaply at the price of computing slowly, which pays below a few
+ *     hundred thousand transfers
  */
 public record ClusterSpec(
-    List<String> banks, Size bank, Size hub, double wanMbps, boolean audit, Policy policy) {
+    List<String> banks,
+    Size bank,
+    Size hub,
+    double wanMbps,
+    boolean audit,
+    Policy policy,
+    boolean small) {
   public static final double DEFAULT_WAN_MBPS = 200;
 
   /** How many nodes of a site keep its log, and how many more only compute. */
@@ -46,23 +54,27 @@ public record ClusterSpec(
   /** Unshaped links, no workers and the default policy. */
   public static ClusterSpec of(List<String> banks, int nodesPerSite) {
     Size size = new Size(nodesPerSite, 0);
-    return new ClusterSpec(banks, size, size, 0, false, Policy.DEFAULT);
+    return new ClusterSpec(banks, size, size, 0, false, Policy.DEFAULT, false);
   }
 
   public ClusterSpec withSizes(Size eachBank, Size theHub) {
-    return new ClusterSpec(banks, eachBank, theHub, wanMbps, audit, policy);
+    return new ClusterSpec(banks, eachBank, theHub, wanMbps, audit, policy, small);
   }
 
   public ClusterSpec withWan(double mbps) {
-    return new ClusterSpec(banks, bank, hub, mbps, audit, policy);
+    return new ClusterSpec(banks, bank, hub, mbps, audit, policy, small);
   }
 
   public ClusterSpec withAudit(boolean keep) {
-    return new ClusterSpec(banks, bank, hub, wanMbps, keep, policy);
+    return new ClusterSpec(banks, bank, hub, wanMbps, keep, policy, small);
   }
 
   public ClusterSpec withPolicy(Policy other) {
-    return new ClusterSpec(banks, bank, hub, wanMbps, audit, other);
+    return new ClusterSpec(banks, bank, hub, wanMbps, audit, other, small);
+  }
+
+  public ClusterSpec forSmallGraphs() {
+    return new ClusterSpec(banks, bank, hub, wanMbps, audit, policy, true);
   }
 
   public int nodes() {

@@ -9,20 +9,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** The command that runs a local cluster's process with this JVM's own JDK and class path. */
-final class Jvm {
-  private Jvm() {}
-
+/**
+ * How a local cluster's process is run, with this JVM's own JDK and class path.
+ *
+ * @param quick whether to start cheaply instead of computing fast. The optimizing compiler is most
+ *     of the cost of a start, and without it scalar kernels beat the Vector API's.
+ * @param options override the usual ones, as {@code CROSSCUT_NODE_OPTS} does in turn
+ */
+record Jvm(boolean quick, List<String> options) {
   /**
    * @param first options that lead the command, where even a shortened process listing shows them
-   * @param last options that override the usual ones, as {@code CROSSCUT_NODE_OPTS} does in turn
    */
-  static List<String> command(List<String> first, List<String> last, List<String> arguments) {
+  List<String> command(List<String> first, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(first);
     command.addAll(nodeOptions());
-    command.addAll(last);
+    if (quick) {
+      command.remove("--add-modules=jdk.incubator.vector");
+      command.add("-XX:TieredStopAtLevel=1");
+    }
+    command.addAll(options);
     String extra = System.getenv().getOrDefault("CROSSCUT_NODE_OPTS", "").strip();
     if (!extra.isEmpty()) {
       command.addAll(List.of(extra.split("\\s+")));

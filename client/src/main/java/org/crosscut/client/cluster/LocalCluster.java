@@ -265,7 +265,11 @@ public final class LocalCluster implements AutoCloseable {
     if (isRunning(name)) {
       return false;
     }
-    long pid = processes.start(name, jvmOptions);
+    // The link only copies bytes, and the hub's dense algebra has no scalar form.
+    boolean quick =
+        name.equals(Link.NAME)
+            || (settings().spec().small() && !file().siteOf(name).equals(NodeConfig.HUB));
+    long pid = processes.start(name, new Jvm(quick, jvmOptions));
     file().withPids(Map.of(name, pid)).write(folder.path());
     return true;
   }

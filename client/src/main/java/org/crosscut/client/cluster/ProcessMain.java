@@ -37,7 +37,7 @@ public final class ProcessMain {
     serve(startNode(configFile));
   }
 
-  static AutoCloseable startNode(Path configFile) throws IOException {
+  private static AutoCloseable startNode(Path configFile) throws IOException {
     NodeConfig config = NodeConfig.read(configFile);
     boolean hub = config.site().equals(NodeConfig.HUB);
     Node node = hub ? HubNode.start(config) : BankNode.start(config);

@@ -43,7 +43,7 @@ final class Processes {
   }
 
   /** Starts a node or the link, and returns its process id. */
-  long start(String name, List<String> jvmOptions) {
+  long start(String name, Jvm jvm) {
     List<String> command = new ArrayList<>();
     // In a session of its own, it hears neither Ctrl-C nor the terminal closing.
     if (Files.isExecutable(SETSID)) {
@@ -54,7 +54,7 @@ final class Processes {
             ? List.of(Link.NAME, folder.path().toString())
             : List.of("node", folder.config(name).toString());
     List<String> first = List.of(mark(name), "-D" + ProcessMain.OWNED_PROPERTY + "=" + owned);
-    command.addAll(Jvm.command(first, jvmOptions, arguments));
+    command.addAll(jvm.command(first, arguments));
     try {
       Process child =
           new ProcessBuilder(command)
