@@ -85,6 +85,9 @@ class RecoveryTest {
       CompletableFuture<byte[]> pending =
           order.getFirst().log().append(IdMachine.entry(1000, 100_000));
       await("one follower has it", () -> order.get(1).logBytes() > 100_000);
+      // Time for its answer to reach the leader. Were this too short, the test would only prove
+      // less.
+      Thread.sleep(300);
       order.get(1).wipe();
 
       order.get(2).freeBytes.set(Long.MAX_VALUE);
