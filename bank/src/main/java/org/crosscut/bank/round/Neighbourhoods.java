@@ -8,86 +8,126 @@ import org.crosscut.graph.Parallel;
  * Finds sets of a bank's accounts that mostly pay each other, by label propagation (Raghavan,
  * Albert and Kumara, 2007). They serve compression and cache locality, never the clustering.
  *
- * <p>Each account takes the commonest label among its neighbours. Ties go to the label that began
- * at the busier account, which about halves the sweeps needed. Amounts are not used, and nothing
- * depends on how the vertices are numbered or dealt to ranks.
+ * <p>Each account takes the commonest label among its payees. Ties go to the label that began at
+ * the busier account, which saves sweeps. An account that pays nobody in the bank then joins one of
+ * its payers. Amounts are not used, and nothing depends on how the accounts are numbered or dealt
+ * to ranks.
  */
 final class Neighbourhoods {
-  /** The tag, and the label, of a vertex that takes no part. */
-  static final int NONE = -1;
+  /** The label of an account that takes no part. */
+  static final int NONE = Integer.MAX_VALUE;
 
   private static final int SWEEPS = 3;
 
-  /** A sweep moves a quarter of the vertices at a time, so that news travels within it. */
+  /** A sweep moves a quarter of the accounts at a time, so that news travels within it. */
   private static final int PHASES = 4;
 
   private static final int TAG_BITS_IN_LABEL = 24;
-  private static final int GRAIN = 1 << 13;
+  private static final int GRAIN = 1 << 14;
 
-  private final Graph graph;
+  private final Graph rows;
   private final int[] tag;
   private final int[] label;
   private final int[] next;
+  private final boolean[] voted;
 
-  private Neighbourhoods(Graph graph, int[] tag) {
-    this.graph = graph;
+  private Neighbourhoods(Graph rows, int[] tag, int[] degree) {
+    this.rows = rows;
     this.tag = tag;
-    this.label = new int[graph.slots()];
-    Arrays.parallelSetAll(label, v -> v < graph.owned() ? firstLabel(v) : NONE);
+    this.label = new int[rows.slots()];
+    Arrays.parallelSetAll(label, v -> v < rows.owned() ? firstLabel(tag[v], degree[v]) : NONE);
     this.next = label.clone();
+    this.voted = new boolean[rows.owned()];
   }
 
   /**
-   * A label for each owned vertex. Collective.
+   * A label for each owned slot. Collective.
    *
-   * @param tag by owned vertex: 31 random bits, or {@link #NONE}
+   * @param tag by slot: 31 random bits, or -1 for an account of another bank
    */
-  static int[] find(Graph graph, int[] tag) {
-    Neighbourhoods search = new Neighbourhoods(graph, tag);
+  static int[] find(PayerRows payers, int[] tag, int[] degree) {
+    Graph rows = payers.rows();
+    Neighbourhoods search = new Neighbourhoods(rows, tag, degree);
     for (int step = 0; step < SWEEPS * PHASES; step++) {
       int phase = step % PHASES;
-      graph.refresh(search.label);
-      Parallel.forRange(graph.owned(), GRAIN, (from, to) -> search.vote(phase, from, to));
-      System.arraycopy(search.next, 0, search.label, 0, graph.owned());
+      rows.refresh(search.label);
+      Parallel.forRange(rows.owned(), GRAIN, (from, to) -> search.vote(phase, from, to));
+      System.arraycopy(search.next, 0, search.label, 0, rows.owned());
     }
+    search.joinPayers();
     return search.label;
   }
 
-  /** Lower for a vertex with more neighbours. Two may begin with one label, which does no harm. */
-  private int firstLabel(int v) {
-    int degree = graph.start()[v + 1] - graph.start()[v];
-    if (tag[v] == NONE || degree == 0) {
+  /** Lower for a busier account. Two may begin with one label, which does no harm. */
+  private static int firstLabel(int tag, int degree) {
+    if (tag < 0 || degree == 0) {
       return NONE;
     }
     int quarterOctaves = (Float.floatToRawIntBits(degree) - Float.floatToRawIntBits(1)) >>> 21;
-    return (Byte.MAX_VALUE - quarterOctaves) << TAG_BITS_IN_LABEL | tag[v] >>> 7;
+    return (Byte.MAX_VALUE - 1 - quarterOctaves) << TAG_BITS_IN_LABEL | tag >>> 7;
   }
 
   private void vote(int phase, int from, int to) {
-    int[] start = graph.start();
-    int[] target = graph.target();
-    // An open-addressed table of count << 32 | ~label, whose largest entry is the winner.
-    long[] votes = new long[0];
+    int[] start = rows.start();
+    Ballot ballot = new Ballot();
     for (int v = from; v < to; v++) {
-      if (tag[v] % PHASES != phase || label[v] == NONE) {
-        continue;
+      if (tag[v] % PHASES == phase && start[v + 1] > start[v]) {
+        int winner = ballot.winner(label, rows.target(), start[v], start[v + 1]);
+        voted[v] = winner != NONE;
+        next[v] = voted[v] ? winner : label[v];
       }
-      int places = Integer.highestOneBit(start[v + 1] - start[v]) << 2;
-      votes = votes.length < places ? new long[places] : votes;
-      long best = Integer.toUnsignedLong(~label[v]);
+    }
+  }
+
+  private void joinPayers() {
+    int[] start = rows.start();
+    int[] target = rows.target();
+    int[] lowest = new int[rows.slots()];
+    Arrays.fill(lowest, NONE);
+    for (int v = 0; v < rows.owned(); v++) {
       for (int e = start[v]; e < start[v + 1]; e++) {
-        int key = ~label[target[e]];
-        if (key != ~NONE) {
-          int place = key & (places - 1);
-          while (votes[place] != 0 && (int) votes[place] != key) {
-            place = (place + 1) & (places - 1);
-          }
-          votes[place] = (votes[place] | Integer.toUnsignedLong(key)) + (1L << Integer.SIZE);
-          best = Math.max(best, votes[place]);
-        }
+        lowest[target[e]] = Math.min(lowest[target[e]], label[v]);
       }
-      Arrays.fill(votes, 0, places, 0);
-      next[v] = ~(int) best;
+    }
+    rows.combineHaloIntoOwners(lowest, Math::min);
+    for (int v = 0; v < rows.owned(); v++) {
+      label[v] = label[v] == NONE || voted[v] || lowest[v] == NONE ? label[v] : lowest[v];
+    }
+  }
+
+  /**
+   * Counts one account's votes, in an open-addressed table of {@code count << 32 | NONE - label}.
+   */
+  private static final class Ballot {
+    private int[] keys = new int[0];
+    private long[] table = new long[0];
+
+    /** The commonest label, and among those the lowest; {@link #NONE} only if there is no other. */
+    int winner(int[] label, int[] target, int from, int to) {
+      int places = Integer.highestOneBit(to - from) << 3;
+      if (table.length < places) {
+        table = new long[places];
+        keys = new int[places / 4];
+      }
+      // Read first and count afterwards: a loop without branches overlaps its cache misses.
+      int votes = 0;
+      for (int e = from; e < to; e++) {
+        int key = NONE - label[target[e]];
+        keys[votes] = key;
+        votes += -key >>> 31;
+      }
+      long best = 0;
+      for (int i = 0; i < votes; i++) {
+        int key = keys[i];
+        int place = key & (places - 1);
+        while (Math.min((int) table[place], (int) table[place] ^ key) != 0) {
+          place = (place + 1) & (places - 1);
+        }
+        table[place] = (table[place] | key) + (1L << Integer.SIZE);
+        best = Math.max(best, table[place]);
+      }
+      Arrays.fill(table, 0, places, 0);
+      return NONE - (int) best;
     }
   }
 }

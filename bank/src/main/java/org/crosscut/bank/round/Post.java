@@ -74,13 +74,7 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
   }
 
   void upload(Upload.Sealed upload) {
-    courier.send(spec.hub(), Upload.TOPIC, upload.index());
-    if (Upload.open(upload.index(), spec.round(), bank).needsGoAhead(spec)) {
-      courier.receive(spec.hub(), Upload.GO_AHEAD_TOPIC);
-    }
-    for (int number = 0; number < upload.parts().size(); number++) {
-      courier.send(spec.hub(), Upload.partTopic(number), upload.parts().get(number));
-    }
+    upload.send(courier, spec, bank);
   }
 
   Labels receiveLabels() {

@@ -3,8 +3,8 @@
  * the stages:
  *
  * <ol>
- *   <li>{@code Share} builds the graph of owned pairs over the team, in a {@code Numbering} that
- *       keeps {@code Neighbourhoods} together.
+ *   <li>{@code Share} builds the graph from the snapshot's {@code PayerRows}, in a {@code
+ *       Numbering} that keeps {@code Neighbourhoods} together.
  *   <li>{@code Seating} joins that numbering to the one agreed with the peers.
  *   <li>{@code Sparsifying} samples the share, and {@code Pages} codes the sample.
  *   <li>{@code Refining} improves the hub's labels on raw edges, and sums each cluster.

@@ -11,6 +11,7 @@ import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.graph.codec.Envelope;
 import org.crosscut.graph.codec.FormatException;
+import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 
 /**
@@ -54,7 +55,18 @@ public final class Upload {
   }
 
   /** An upload as it crosses the link. */
-  public record Sealed(byte[] index, List<byte[]> parts) {}
+  public record Sealed(byte[] index, List<byte[]> parts) {
+    /** Sends the index, and the parts once they may go. */
+    public void send(Courier courier, RoundSpec spec, int bank) {
+      courier.send(spec.hub(), TOPIC, index);
+      if (open(index, spec.round(), bank).needsGoAhead(spec)) {
+        courier.receive(spec.hub(), GO_AHEAD_TOPIC);
+      }
+      for (int number = 0; number < parts.size(); number++) {
+        courier.send(spec.hub(), partTopic(number), parts.get(number));
+      }
+    }
+  }
 
   private Upload(Stamp stamp, byte[] contents) {
     ByteReader in = new ByteReader(contents);

@@ -1,0 +1,100 @@
+package org.crosscut.hub.round;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.crosscut.graph.Aborted;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Method;
+import org.crosscut.graph.Partition;
+import org.crosscut.graph.Refusal;
+import org.crosscut.graph.Team;
+import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.outcome.ClusterTable;
+import org.crosscut.protocol.wire.ClusterSums;
+import org.crosscut.protocol.wire.Upload;
+import org.crosscut.protocol.wire.UploadHeader;
+import org.crosscut.spectral.refine.ClusterTotals;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+
+class PromisesTest {
+  private static final RoundSpec SPEC =
+      new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, 1, List.of("a"), false);
+
+  @Test
+  void uploadsPastTheBoundOrWithTooLargeAnErrorAreRefused() {
+    checkUpload(upload(100_000, 0.5));
+    assertRefused("above the bound", () -> checkUpload(upload(140_000, 0.1)));
+    assertRefused("a measured an error of 0.510", () -> checkUpload(upload(10, 0.51)));
+    assertRefused("measured an error of NaN", () -> checkUpload(upload(10, Double.NaN)));
+  }
+
+  @Test
+  void aLargeUploadSendsNoPartUntilTheHubAgrees() {
+    List<String> sent = new ArrayList<>();
+    Courier silentHub =
+        new Courier() {
+          @Override
+          public void send(int site, String topic, byte[] body) {
+            sent.add(topic);
+          }
+
+          @Override
+          public byte[] receive(int site, String topic) {
+            throw new Aborted("refused");
+          }
+        };
+    assertThrows(Aborted.class, () -> upload(100_000, 0).send(silentHub, SPEC, 0));
+    assertEquals(List.of("upload"), sent);
+    upload(10, 0).send(silentHub, SPEC, 0);
+    assertEquals(List.of("upload", "upload", "upload/0", "upload/1"), sent);
+  }
+
+  @Test
+  void cutsIslandsAndAccountsAreHeldAgainstTheSparsifier() {
+    int[] accounts = {1, 1, 2};
+    checkClusters(accounts, 0.7, 0);
+    checkClusters(accounts, 1.9, 0);
+    assertRefused("cut of cluster 0", () -> checkClusters(accounts, 0.66, 0));
+    assertRefused("cut of cluster 0", () -> checkClusters(accounts, 2.01, 0));
+    assertRefused("cut of cluster 0", () -> checkClusters(accounts, 0, 0));
+    assertRefused("island 2", () -> checkClusters(accounts, 1, 1e-30));
+    assertRefused("cluster 1 is empty", () -> checkClusters(new int[] {2, 0, 2}, 1, 0));
+    assertRefused("5 accounts of 4", () -> checkClusters(new int[] {2, 1, 2}, 1, 0));
+  }
+
+  private static Upload.Sealed upload(int bytes, double error) {
+    List<UploadHeader.Peer> peers = List.of(new UploadHeader.Peer(1, 0, 0));
+    UploadHeader header = new UploadHeader(4, peers, Map.of(UploadHeader.MEASURED, error));
+    return Upload.seal(1, 0, header, new byte[0], List.of(new byte[bytes]));
+  }
+
+  private static void checkUpload(Upload.Sealed upload) {
+    Promises.checkUploads(SPEC, Layout.of(1, List.of(upload.index())));
+  }
+
+  /** The sparsifier joins the two clusters by a weight of 1. */
+  private static void checkClusters(int[] accounts, double cut, double islandCut) {
+    EdgeList edges = new EdgeList();
+    edges.add(0, 1, 1);
+    edges.add(2, 3, 1);
+    Graph graph = Graph.build(Team.SOLO, Partition.even(4, 1), List.of(edges));
+    ClusterTotals kept =
+        ClusterTotals.measure(graph, new int[] {1, 1, 1, 1}, new int[] {0, 1, 2, 2}, 2);
+    ClusterSums sums =
+        ClusterSums.ofAll(accounts, new double[] {0, 0, 1}, new double[] {cut, cut, islandCut});
+    Promises.checkClusters(SPEC, 4, ClusterTable.of(3, List.of(sums)), kept);
+  }
+
+  private static void assertRefused(String reason, Executable check) {
+    String message = String.valueOf(assertThrows(Refusal.class, check).getMessage());
+    assertTrue(message.contains(reason), message);
+  }
+}

@@ -1,0 +1,190 @@
+package org.crosscut.protocol.wire;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.crosscut.graph.codec.FormatException;
+import org.crosscut.graph.codec.WeightCode;
+import org.crosscut.protocol.Courier;
+import org.junit.jupiter.api.Test;
+
+/** Each message comes back as it was written, and is refused if any of its end is missing. */
+class FormatsTest {
+  private static final int SEEDS = 40;
+
+  @Test
+  void rosters() {
+    forEachSeed(random -> {
+      Roster roster = roster(random, random.nextInt(200));
+      Roster read = Roster.decode(roster.encode());
+      assertArrayEquals(roster.rows(), read.rows());
+      assertArrayEquals(roster.paidBy(), read.paidBy());
+      assertTruncationRefused(roster.encode(), Roster::decode);
+    });
+  }
+
+  @Test
+  void edgePagesWhoseBlocksReachAcrossPages() {
+    forEachSeed(random -> {
+      int index = random.nextInt(3);
+      int rows = index * EdgePage.ROWS + 1 + random.nextInt(60);
+      int targets = rows + random.nextInt(40);
+      EdgePage page = page(random, index * EdgePage.ROWS, rows, targets);
+      int[] blockStarts = {0, 0, random.nextInt(page.firstRow(), rows), rows};
+      byte[] coded = page.encode(blockStarts, targets);
+      EdgePage read = EdgePage.decode(coded, index, rows, targets);
+      assertArrayEquals(page.start(), read.start());
+      assertArrayEquals(page.target(), read.target());
+      assertArrayEquals(page.step(), read.step());
+      assertTruncationRefused(coded, bytes -> EdgePage.decode(bytes, index, rows, targets));
+    });
+  }
+
+  @Test
+  void labelsHoldsAndClasses() {
+    forEachSeed(random -> {
+      int rows = random.nextInt(200);
+      int limit = 1 + random.nextInt(1 << random.nextInt(12));
+      int[] blockStarts = roster(random, rows).blockStarts();
+      int[] labels = random.ints(rows, 0, limit).toArray();
+      int[] small = random.ints(rows, 0, 256).toArray();
+
+      byte[] assignment = new Assignment(limit, new byte[] {7}, labels, small).encode(blockStarts);
+      assertArrayEquals(labels, Assignment.decode(assignment, blockStarts).labels());
+      assertArrayEquals(small, Assignment.decode(assignment, blockStarts).holds());
+      assertTruncationRefused(assignment, bytes -> Assignment.decode(bytes, blockStarts));
+
+      byte[] classes = new GhostClasses(9, small).encode();
+      assertArrayEquals(small, GhostClasses.decode(classes, rows).classes());
+      assertTruncationRefused(classes, bytes -> GhostClasses.decode(bytes, rows));
+
+      int[] read = new int[rows];
+      byte[] ghosts = GhostLabels.encode(labels, limit);
+      GhostLabels.decode(ghosts, limit, read, 0, rows);
+      assertArrayEquals(labels, read);
+      assertTruncationRefused(ghosts, bytes -> GhostLabels.decode(bytes, limit, read, 0, rows));
+
+      int[] after = IntStream.of(labels).map(c -> random.nextBoolean() ? c : c / 2).toArray();
+      byte[] changes = LabelChanges.encode(labels, after, limit);
+      LabelChanges.applyInPlace(changes, limit, read, 0, rows);
+      assertArrayEquals(after, read);
+      assertTruncationRefused(
+          changes, bytes -> LabelChanges.applyInPlace(bytes, limit, read, 0, rows));
+    });
+  }
+
+  @Test
+  void sumsAreRoundedByUnderFourThousandthsAtEveryMagnitude() {
+    double[] amounts =
+        new SplittableRandom(1).doubles(300, -38, 38).map(e -> Math.pow(10, e)).toArray();
+    byte[] coded = ClusterSums.ofAll(new int[300], amounts, new double[300]).encode(300);
+    ClusterSums read = ClusterSums.decode(coded, 300);
+    for (int c = 0; c < amounts.length; c++) {
+      double error = Math.abs(read.inside()[c] / amounts[c] - 1);
+      assertTrue(error > 0 && error < 0.004, amounts[c] + " is off by " + error);
+      assertEquals(0, read.cut()[c]);
+    }
+    assertTruncationRefused(coded, bytes -> ClusterSums.decode(bytes, 300));
+  }
+
+  @Test
+  void anUploadOpensOnlyItsOwnParts() {
+    Upload.Sealed sealed = upload(5, 100, 1);
+    Upload upload = Upload.open(sealed.index(), 5, 0);
+    assertEquals(100, upload.stamp().cut());
+    assertEquals(30, upload.roster(sealed.parts().get(0)).vertices());
+    assertEquals(30, upload.page(1, sealed.parts().get(1)).rows());
+
+    assertThrows(FormatException.class, () -> Upload.open(sealed.index(), 6, 0), "another round");
+    assertThrows(FormatException.class, () -> Upload.open(sealed.index(), 5, 1), "another bank");
+    assertThrows(
+        FormatException.class, () -> upload.page(1, sealed.parts().get(0)), "another place");
+    for (Upload.Sealed other : List.of(upload(4, 100, 1), upload(5, 99, 1), upload(5, 100, 2))) {
+      assertThrows(FormatException.class, () -> upload.page(1, other.parts().get(1)));
+    }
+    assertTruncationRefused(sealed.index(), bytes -> Upload.open(bytes, 5, 0));
+    assertTruncationRefused(sealed.parts().get(1), bytes -> upload.page(1, bytes));
+  }
+
+  @Test
+  void parcelsOfAnyLengthGoInBoundedPieces() {
+    Map<String, byte[]> posted = new HashMap<>();
+    Courier parcels =
+        new Parcels(
+            new Courier() {
+              @Override
+              public void send(int site, String topic, byte[] body) {
+                assertTrue(body.length <= Parcels.PIECE_BYTES);
+                posted.put(topic, body);
+              }
+
+              @Override
+              public byte[] receive(int site, String topic) {
+                return Objects.requireNonNull(posted.remove(topic));
+              }
+            });
+    for (int length : new int[] {0, Parcels.PIECE_BYTES - 1, Parcels.PIECE_BYTES, 5 << 20}) {
+      byte[] body = new byte[length];
+      new SplittableRandom(length).nextBytes(body);
+      parcels.send(0, "topic", body);
+      assertArrayEquals(body, parcels.receive(0, "topic"));
+      assertEquals(Map.of(), posted);
+    }
+  }
+
+  private static Upload.Sealed upload(long round, long cut, long seed) {
+    Roster roster = new Roster(1, new int[30], new int[][] {{}});
+    byte[] page = page(new SplittableRandom(seed), 0, 30, 30).encode(roster.blockStarts(), 30);
+    UploadHeader header = new UploadHeader(30, List.of(new UploadHeader.Peer(cut, 0, 0)), Map.of());
+    return Upload.seal(round, 0, header, roster.encode(), List.of(page));
+  }
+
+  private static Roster roster(SplittableRandom random, int vertices) {
+    int blocks = 1 + random.nextInt(1 + vertices / 16);
+    int[][] paidBy = new int[1 + random.nextInt(4)][];
+    Arrays.setAll(paidBy, _ -> subset(random, 0, vertices));
+    return new Roster(blocks, random.ints(vertices, 0, blocks).toArray(), paidBy);
+  }
+
+  private static EdgePage page(SplittableRandom random, int firstRow, int rows, int targets) {
+    List<int[]> byRow =
+        IntStream.range(firstRow, rows).mapToObj(row -> subset(random, row + 1, targets)).toList();
+    int[] start = new int[byRow.size() + 1];
+    Arrays.setAll(start, i -> i == 0 ? 0 : start[i - 1] + byRow.get(i - 1).length);
+    int[] target = byRow.stream().flatMapToInt(IntStream::of).toArray();
+    int[] step = random.ints(target.length, WeightCode.MIN_STEP, WeightCode.MAX_STEP + 1).toArray();
+    return new EdgePage(firstRow, start, target, step);
+  }
+
+  private static int[] subset(SplittableRandom random, int from, int to) {
+    double density = 1.2 * Math.pow(random.nextDouble(), 3);
+    return IntStream.range(from, to).filter(_ -> random.nextDouble() < density).toArray();
+  }
+
+  private static void forEachSeed(Consumer<SplittableRandom> test) {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      try {
+        test.accept(new SplittableRandom(seed));
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+  }
+
+  private static void assertTruncationRefused(byte[] bytes, Consumer<byte[]> read) {
+    for (int length = 0; length < bytes.length; length += 1 + bytes.length / 50) {
+      byte[] shorter = Arrays.copyOf(bytes, length);
+      assertThrows(FormatException.class, () -> read.accept(shorter));
+    }
+  }
+}
