@@ -10,10 +10,12 @@ import org.crosscut.site.http.ApiError;
 import org.crosscut.site.http.Opened;
 import org.crosscut.site.http.Shelf;
 import org.crosscut.site.node.Voter;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that name this bank's accounts. */
 final class AccountRoutes {
-  private record Account(long clustering, int cluster, boolean stale) {}
+  private record Account(
+      long clustering, int cluster, boolean stale, @Nullable Integer candidate) {}
 
   private final String bank;
   private final Shelf shelf;
@@ -29,6 +31,7 @@ final class AccountRoutes {
     api.get(Shelf.PATH + "/labels", Api.ANALYSIS, this::labels);
     api.get(Shelf.PATH + "/accounts/{account}", Api.ANALYSIS, this::account);
     api.get(Shelf.PATH + "/audit/pseudonyms", Api.ADMIN, this::pseudonyms);
+    new MemberRoutes(bank, shelf, this::table).add(api);
   }
 
   private LabelTable table(Shelf.Picked picked) {
@@ -46,7 +49,11 @@ final class AccountRoutes {
             .find(request.pathParam("account"))
             .orElseThrow(
                 () -> new ApiError(404, "clustering " + picked.id() + " has no such account"));
-    Api.json(request, new Account(picked.id(), label.cluster(), picked.stale()));
+    Integer rank =
+        label.candidate() == LabelTable.NO_CANDIDATE
+            ? null
+            : shelf.outcome(picked.clustering()).rankOf(label.candidate()).orElse(null);
+    Api.json(request, new Account(picked.id(), label.cluster(), picked.stale(), rank));
   }
 
   private void pseudonyms(Context request) throws IOException {

@@ -12,6 +12,7 @@ import org.crosscut.graph.Team;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.ClusterTable;
+import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.stage.Kept;
 import org.crosscut.protocol.stage.LastingTeam;
@@ -91,7 +92,8 @@ public final class HubRound {
         () -> Promises.checkClusters(spec, layout.vertices(), Objects.requireNonNull(table), kept));
     return courier == null || table == null
         ? null
-        : conclude(courier, merged, new Outcome(k, table));
+        : conclude(
+            courier, merged, new Outcome(spec.round(), k, table, List.of(), Lineage.none(limit)));
   }
 
   /** Reads the uploads' indexes, and refuses a round that they already show cannot succeed. */

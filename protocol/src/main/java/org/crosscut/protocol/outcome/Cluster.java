@@ -9,14 +9,5 @@ import java.util.List;
  * @param accountsByBank one count for each member, in the round's order of banks
  */
 public record Cluster(
-    int cluster, List<Long> accountsByBank, double volume, double cut, double conductance) {
-
-  public long accounts() {
-    return accountsByBank.stream().mapToLong(Long::longValue).sum();
-  }
-
-  /** How many banks hold its accounts. */
-  public int banks() {
-    return (int) accountsByBank.stream().filter(count -> count > 0).count();
-  }
-}
+    int cluster, List<Long> accountsByBank, double volume, double cut, double conductance)
+    implements Spread {}

@@ -21,13 +21,16 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * a conductance, the ratio of two of them, is within 0.9% of the snapshot's.
  */
 public final class ClusterTable extends AbstractList<Cluster> {
-  private static final LogScale SCALE = new LogScale(512);
+  static final LogScale SCALE = new LogScale(512);
   private static final int SIZES = 0;
   private static final int MEMBERS = 1;
   private static final int BANK_GAP = 2;
   private static final int ACCOUNTS = 3;
   private static final int VOLUME = 4;
   private static final int CUT = 6;
+
+  /** The first context that this class leaves to others. */
+  static final int CONTEXTS = CUT + 2;
 
   private final int banks;
 
@@ -113,6 +116,16 @@ public final class ClusterTable extends AbstractList<Cluster> {
   /** The number of accounts in all clusters and islands. */
   public long vertices() {
     return Arrays.stream(accounts).asLongStream().sum();
+  }
+
+  /** The conductance of any other set of accounts in the same graph. */
+  public double conductance(double setVolume, double setCut) {
+    double rest = (size() == 0 ? 0 : volume[largest]) + volumeOfOthers - setVolume;
+    return setCut == 0 ? 0 : setCut / Math.max(setCut, Math.min(setVolume, rest));
+  }
+
+  int banks() {
+    return banks;
   }
 
   void write(SymbolWriter out) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.crosscut.net.raft.Unavailable;
 import org.crosscut.protocol.Manifest;
@@ -72,6 +73,11 @@ public final class Shelf {
         id.equals("latest")
             ? "no clustering has been published yet"
             : "this site keeps no clustering " + id);
+  }
+
+  /** The members' names, in the order of an outcome's counts. */
+  public List<String> banks() {
+    return voter.node().config().banks();
   }
 
   public Outcome outcome(Clustering clustering) {

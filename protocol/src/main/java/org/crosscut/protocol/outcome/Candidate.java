@@ -1,0 +1,129 @@
+package org.crosscut.protocol.outcome;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import org.crosscut.protocol.wire.SymbolReader;
+import org.crosscut.protocol.wire.SymbolWriter;
+
+/**
+ * A small group of accounts that spans banks and keeps its money among itself. Its amounts are the
+ * banks' rounded sums over raw edges.
+ *
+ * <pre>
+ * Candidate = group accounts{banks} volume:amount cut:amount crossBankShare:thousandths
+ *             links:tenths cluster foundAs
+ * </pre>
+ *
+ * @param group its number in the banks' label tables, which are written before the ranks are known
+ * @param accountsByBank one count for each member, in the round's order of banks
+ * @param crossBankShare of the money between its accounts, the part that goes from bank to bank
+ * @param links how many equal pairs would spread that money as evenly, from the sparsifier
+ * @param cluster the cluster or island that holds most of its accounts
+ */
+public record Candidate(
+    int group,
+    List<Long> accountsByBank,
+    double volume,
+    double cut,
+    double conductance,
+    double crossBankShare,
+    double links,
+    int cluster,
+    FoundAs foundAs)
+    implements Spread {
+  private static final double SHARE_STEPS = 1000;
+  private static final double LINK_STEPS = 10;
+
+  private static final int GROUP = ClusterTable.CONTEXTS;
+  private static final int ACCOUNTS = GROUP + 1;
+  private static final int VOLUME = ACCOUNTS + 1;
+  private static final int CUT = VOLUME + 2;
+  private static final int SHARE = CUT + 2;
+  private static final int LINKS = SHARE + 1;
+  private static final int CLUSTER = LINKS + 1;
+  private static final int FOUND_AS = CLUSTER + 1;
+
+  /** The first context that this class leaves to others. */
+  static final int CONTEXTS = FOUND_AS + 1;
+
+  /** How a candidate lies in the clustering. */
+  public enum FoundAs {
+    /** It is all, or nearly all, of one of the k clusters. */
+    CLUSTER,
+    /** It is all, or nearly all, of an island. */
+    ISLAND,
+    /** The labels alone would not show it. */
+    HIDDEN
+  }
+
+  /** Rounds as the format does, so that ranks follow from the published figures. */
+  public Candidate {
+    volume = ClusterTable.SCALE.round(volume);
+    cut = ClusterTable.SCALE.round(cut);
+    crossBankShare = Math.round(crossBankShare * SHARE_STEPS) / SHARE_STEPS;
+    links = Math.round(links * LINK_STEPS) / LINK_STEPS;
+  }
+
+  /** The money between its accounts. */
+  public double inside() {
+    return (volume - cut) / 2;
+  }
+
+  /**
+   * What candidates are ranked by: the money that crosses banks inside the group, less one link's
+   * worth, as one large payment makes no ring, and discounted for what leaks out.
+   */
+  public double score() {
+    double kept = 1 - cut / volume;
+    return inside() * crossBankShare * (1 - 1 / links) * kept * kept;
+  }
+
+  /** The parts of {@link #score}, in a sentence. */
+  public String reason() {
+    return String.format(
+        Locale.ROOT,
+        "%d accounts at %d banks keep %.0f%% of their money among themselves: about %s, spread"
+            + " over the equal of %.1f pairs, and %.0f%% of it crosses banks.",
+        accounts(),
+        banks(),
+        Math.floor(100 * (1 - cut / volume)),
+        roughly(inside()),
+        links,
+        100 * crossBankShare);
+  }
+
+  private static String roughly(double amount) {
+    double rounded = Double.parseDouble(String.format(Locale.ROOT, "%.1e", amount));
+    return String.format(Locale.ROOT, rounded >= 10 ? "%,.0f" : "%.2g", rounded);
+  }
+
+  void write(SymbolWriter out) {
+    out.put(GROUP, group);
+    accountsByBank.forEach(count -> out.put(ACCOUNTS, Math.toIntExact(count)));
+    ClusterTable.SCALE.put(out, VOLUME, volume);
+    ClusterTable.SCALE.put(out, CUT, cut);
+    out.put(SHARE, (int) Math.round((1 - crossBankShare) * SHARE_STEPS));
+    out.put(LINKS, (int) Math.round(links * LINK_STEPS));
+    out.put(CLUSTER, cluster);
+    out.put(FOUND_AS, foundAs.ordinal());
+  }
+
+  static Candidate read(SymbolReader in, ClusterTable clusters) {
+    int group = in.get(GROUP);
+    Long[] accounts = new Long[clusters.banks()];
+    Arrays.setAll(accounts, _ -> (long) in.get(ACCOUNTS));
+    double volume = ClusterTable.SCALE.get(in, VOLUME);
+    double cut = ClusterTable.SCALE.get(in, CUT);
+    return new Candidate(
+        group,
+        List.of(accounts),
+        volume,
+        cut,
+        clusters.conductance(volume, cut),
+        1 - in.get(SHARE) / SHARE_STEPS,
+        in.get(LINKS) / LINK_STEPS,
+        in.getBelow(CLUSTER, clusters.size()),
+        FoundAs.values()[in.getBelow(FOUND_AS, FoundAs.values().length)]);
+  }
+}

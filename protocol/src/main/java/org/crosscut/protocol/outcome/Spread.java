@@ -1,0 +1,31 @@
+package org.crosscut.protocol.outcome;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A set of accounts that is known only by how many each bank holds. */
+public interface Spread {
+  /** One count for each member, in the round's order of banks. */
+  List<Long> accountsByBank();
+
+  default long accounts() {
+    return accountsByBank().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** How many banks hold its accounts. */
+  default int banks() {
+    return (int) accountsByBank().stream().filter(count -> count > 0).count();
+  }
+
+  /** The counts above zero, under their banks' names. */
+  default Map<String, Long> accountsByName(List<String> names) {
+    Map<String, Long> named = new LinkedHashMap<>();
+    for (int bank = 0; bank < names.size(); bank++) {
+      if (accountsByBank().get(bank) > 0) {
+        named.put(names.get(bank), accountsByBank().get(bank));
+      }
+    }
+    return named;
+  }
+}

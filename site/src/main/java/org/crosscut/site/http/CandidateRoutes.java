@@ -1,0 +1,90 @@
+package org.crosscut.site.http;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.javalin.http.Context;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.crosscut.protocol.outcome.Candidate;
+
+/** The ranked ring candidates, which every site serves. They name no account. */
+public final class CandidateRoutes {
+  /** The path of one candidate. */
+  public static final String PATH = Shelf.PATH + "/candidates/{rank}";
+
+  private record Row(
+      int rank,
+      long accounts,
+      int banks,
+      Map<String, Long> accountsByBank,
+      double volume,
+      double cut,
+      double conductance,
+      double crossBankShare,
+      double links,
+      double score,
+      int cluster,
+      String foundAs,
+      String reason) {}
+
+  private record Page(long clustering, boolean stale, int total, List<Row> candidates) {}
+
+  private record One(long clustering, boolean stale, @JsonUnwrapped Row candidate) {}
+
+  private final Shelf shelf;
+
+  public CandidateRoutes(Shelf shelf) {
+    this.shelf = shelf;
+  }
+
+  public void add(Api api) {
+    api.get(Shelf.PATH + "/candidates", Api.ANALYSIS, this::page);
+    api.get(PATH, Api.ANALYSIS, this::one);
+  }
+
+  /** The rank in the request's path, which is sure to be that of one of the candidates. */
+  public static int rank(Context request, List<Candidate> candidates) {
+    String text = request.pathParam("rank");
+    if (!text.matches("\\d{1,9}")) {
+      throw new ApiError(400, "a rank is a whole number from 1, got " + text);
+    }
+    int rank = Integer.parseInt(text);
+    if (rank < 1 || rank > candidates.size()) {
+      throw new ApiError(
+          404, "no candidate has rank " + rank + "; this clustering has " + candidates.size());
+    }
+    return rank;
+  }
+
+  private void page(Context request) {
+    Paging paging = Paging.of(request);
+    Shelf.Picked picked = shelf.pick(request);
+    List<Candidate> all = shelf.outcome(picked.clustering()).candidates();
+    List<Row> rows = paging.rows(all.size(), place -> row(all, place + 1));
+    Api.json(request, new Page(picked.id(), picked.stale(), all.size(), rows));
+  }
+
+  private void one(Context request) {
+    Shelf.Picked picked = shelf.pick(request);
+    List<Candidate> all = shelf.outcome(picked.clustering()).candidates();
+    Api.json(request, new One(picked.id(), picked.stale(), row(all, rank(request, all))));
+  }
+
+  private Row row(List<Candidate> all, int rank) {
+    Candidate candidate = all.get(rank - 1);
+    return new Row(
+        rank,
+        candidate.accounts(),
+        candidate.banks(),
+        candidate.accountsByName(shelf.banks()),
+        candidate.volume(),
+        candidate.cut(),
+        candidate.conductance(),
+        candidate.crossBankShare(),
+        candidate.links(),
+        candidate.score(),
+        candidate.cluster(),
+        candidate.foundAs().name().toLowerCase(Locale.ROOT),
+        candidate.reason());
+  }
+}
