@@ -86,6 +86,9 @@ final class StatusCommand extends FolderAction {
 
   private static String notes(NodeStatus status) {
     List<String> notes = new ArrayList<>();
+    if (!status.ready() || status.log().contains("full")) {
+      notes.add(status.log());
+    }
     if (status.stale()) {
       notes.add("stale");
     }

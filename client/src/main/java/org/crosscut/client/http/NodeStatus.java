@@ -17,7 +17,8 @@ public record NodeStatus(
     @Nullable String leader,
     boolean stale,
     List<String> unreachable,
-    List<String> down) {
+    List<String> down,
+    String log) {
   public boolean healthy() {
     return ready && unreachable.isEmpty();
   }

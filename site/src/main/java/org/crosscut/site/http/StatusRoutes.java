@@ -17,6 +17,7 @@ public final class StatusRoutes {
    * @param leader that node's name
    * @param unreachable other sites
    * @param down this site's nodes that do not answer its leader
+   * @param log what this voter's log is doing, or waiting for
    * @param stage of the running round at this site, or empty
    */
   public record Status(
@@ -27,6 +28,7 @@ public final class StatusRoutes {
       boolean stale,
       List<String> unreachable,
       List<String> down,
+      String log,
       String stage,
       @Nullable Long latest) {}
 
@@ -51,6 +53,7 @@ public final class StatusRoutes {
             .map(config::siteName)
             .toList(),
         told.map(Bulletin::down).orElse(List.of()),
+        voter.log().status(),
         told.map(b -> b.health().stage()).orElse(""),
         state.latest().map(clustering -> clustering.manifest().id()).orElse(null));
   }
