@@ -18,7 +18,9 @@ class OutcomeTest {
   @Test
   void banksSumsAddUpAndADominantClusterIsMeasuredAgainstTheRest() {
     List<Cluster> rows =
-        Outcome.decode(new Outcome(2, ClusterTable.of(3, SUMS)).encode()).clusters();
+        Outcome.decode(
+                new Outcome(1, 2, ClusterTable.of(3, SUMS), List.of(), Lineage.none(3)).encode())
+            .clusters();
     assertEquals(List.of(5L, 1L), rows.get(0).accountsByBank());
     assertEquals(List.of(2, 1, 1), rows.stream().map(Cluster::banks).toList());
     assertEquals(2 / 18.0, rows.get(0).conductance(), 1e-3);
@@ -28,7 +30,7 @@ class OutcomeTest {
 
   @Test
   void anOutcomeCutShortIsRefused() {
-    byte[] bytes = new Outcome(2, ClusterTable.of(3, SUMS)).encode();
+    byte[] bytes = new Outcome(1, 2, ClusterTable.of(3, SUMS), List.of(), Lineage.none(3)).encode();
     for (int length = 0; length < bytes.length; length++) {
       byte[] shorter = Arrays.copyOf(bytes, length);
       assertThrows(FormatException.class, () -> Outcome.decode(shorter));
