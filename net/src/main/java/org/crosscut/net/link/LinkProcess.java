@@ -11,7 +11,6 @@ import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -19,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.crosscut.graph.codec.FormatException;
+import org.crosscut.net.files.Disk;
 import org.crosscut.net.socket.Listener;
 import org.crosscut.net.socket.RawSocket;
 import org.slf4j.Logger;
@@ -157,8 +157,7 @@ public final class LinkProcess implements AutoCloseable {
   private void save() {
     Path file = config.timelineFile();
     try {
-      Path draft = Files.write(file.resolveSibling(file.getFileName() + ".new"), timeline.encode());
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      Disk.write(file, timeline.encode());
     } catch (IOException e) {
       LOG.warn("cannot save {}: {}", file, e.toString());
     }

@@ -49,6 +49,11 @@ public final class Channel {
     return node;
   }
 
+  /** Completes when the handshake has ended, well or not. */
+  CompletableFuture<?> connected() {
+    return connection;
+  }
+
   /** Whether the channel can no longer be used. */
   public boolean broken() {
     return failure != null;

@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.crosscut.net.socket.Connection;
 import org.crosscut.net.socket.Listener;
 import org.crosscut.net.socket.RawSocket;
@@ -111,23 +112,32 @@ public final class Rpc implements AutoCloseable {
     } catch (RpcException e) {
       return CompletableFuture.failedFuture(e);
     }
+    // Whoever takes this first decides whether the call is sent: its writer, or its end.
+    AtomicBoolean undecided = new AtomicBoolean(true);
     CompletableFuture<byte[]> reply =
-        CompletableFuture.supplyAsync(() -> channel.call(method, body), Threads.POOL)
-            .thenCompose(sent -> sent)
+        channel
+            .connected()
+            .thenComposeAsync(
+                _ ->
+                    undecided.getAndSet(false)
+                        ? channel.call(method, body)
+                        : new CompletableFuture<byte[]>(),
+                Threads.POOL)
             .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
     CompletableFuture<byte[]> result = new CompletableFuture<>();
-    result.whenComplete((_, _) -> {
-      if (!reply.isDone()) channel.close();
-    });
+    result.whenComplete((_, _) -> reply.completeExceptionally(new TimeoutException()));
     // Asynchronously, so that what the caller chains on never runs on a reader or the timer.
     reply.whenCompleteAsync(
         (value, failure) -> {
           if (failure == null) {
             giveBack(channel);
             result.complete(value);
-          } else {
-            result.completeExceptionally(settle(channel, unwrap(failure), method, timeout));
+            return;
           }
+          Throwable cause = unwrap(failure);
+          recycle(channel, cause, undecided.getAndSet(false));
+          result.completeExceptionally(
+              cause instanceof RpcException ? cause : noAnswer(node, method, timeout, cause));
         },
         Threads.POOL);
     return result;
@@ -168,19 +178,26 @@ public final class Rpc implements AutoCloseable {
     channels.forEach(Channel::close);
   }
 
-  private RpcException settle(Channel channel, Throwable cause, String method, Duration timeout) {
-    if (cause instanceof RpcException thrown && thrown.remote()) {
-      giveBack(channel);
-      return thrown;
-    }
-    channel.close();
-    if (cause instanceof TimeoutException) {
-      return new RpcException(
-          "%s did not answer %s in %d ms".formatted(channel.node(), method, timeout.toMillis()));
-    }
+  /**
+   * A call that timed out unsent leaves its handshake running. Otherwise calls with short timeouts
+   * would never get a connection to a busy node.
+   */
+  private void recycle(Channel channel, Throwable cause, boolean unsent) {
     // After a power cut every pooled connection is dead, and each would fail one more call.
-    closeIdle(channel.node());
-    return cause instanceof RpcException known ? known : new RpcException(cause.toString());
+    if (channel.broken()) closeIdle(channel.node());
+    if (unsent || (cause instanceof RpcException thrown && thrown.remote())) {
+      giveBack(channel);
+    } else {
+      channel.close();
+    }
+  }
+
+  private static RpcException noAnswer(
+      String node, String method, Duration timeout, Throwable cause) {
+    return new RpcException(
+        cause instanceof TimeoutException
+            ? "%s did not answer %s in %d ms".formatted(node, method, timeout.toMillis())
+            : "cannot call " + node + ": " + cause);
   }
 
   private BlockingDeque<Channel> idle(String node) {

@@ -117,7 +117,13 @@ public final class Credentials {
   public static String nodeOf(X509Certificate certificate) throws SSLPeerUnverifiedException {
     String subject = certificate.getSubjectX500Principal().getName();
     try {
-      return new LdapName(subject).getRdns().getLast().getValue().toString();
+      return new LdapName(subject)
+          .getRdns().stream()
+              .filter(part -> part.getType().equals("CN"))
+              .findFirst()
+              .orElseThrow(InvalidNameException::new)
+              .getValue()
+              .toString();
     } catch (InvalidNameException e) {
       throw new SSLPeerUnverifiedException("the certificate names no node: " + subject);
     }

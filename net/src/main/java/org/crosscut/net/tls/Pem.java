@@ -20,10 +20,10 @@ import java.security.spec.InvalidKeySpecException;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
+import org.crosscut.net.files.Disk;
 
 /** PEM files (RFC 7468) of X.509 certificates and PKCS #8 keys, readable by their owner alone. */
 final class Pem {
@@ -73,7 +73,7 @@ final class Pem {
     try (PemWriter writer = new PemWriter(text)) {
       for (PemObject block : blocks) writer.writeObject(block);
     }
-    Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    Path folder = Disk.parent(file);
     Files.createDirectories(folder, asFileAttribute(fromString("rwx------")));
     Path draft = Files.createTempFile(folder, "pem", "", asFileAttribute(fromString("rw-------")));
     Files.writeString(draft, text.toString(), US_ASCII);

@@ -19,9 +19,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
 import org.crosscut.net.TestNetwork;
+import org.crosscut.net.socket.Connection;
 import org.crosscut.net.socket.Listener;
+import org.crosscut.net.socket.Threads;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +109,30 @@ class RpcTest {
       caller.setAddress("0-1", neverAccepts.address());
       var call = caller.call("0-1", "echo", new byte[8 << 20], Duration.ofMillis(200));
       assertEquals("0-1 did not answer echo in 200 ms", failureOf(call).getMessage());
+    }
+  }
+
+  @Test
+  void callsThatTimeOutDuringAHandshakeShareItAndAreNeverSent() throws IOException {
+    try (Listener busy = new Listener(TestNetwork.ANY_PORT)) {
+      caller.setAddress("0-1", busy.address());
+      for (int call = 0; call < 5; call++) {
+        failureOf(caller.call("0-1", "stale", EMPTY, Duration.ofMillis(1)));
+      }
+      CompletableFuture<RpcHead> first = new CompletableFuture<>();
+      AtomicInteger connections = new AtomicInteger();
+      SSLContext context = network.credentials(0, 1).siteContext();
+      busy.start(
+          Threads.POOL,
+          socket -> {
+            connections.incrementAndGet();
+            first.complete(
+                RpcHead.decode(
+                    Connection.server(socket, context, RpcHead.PROTOCOL).read(0).head()));
+          });
+      failureOf(call("fresh", EMPTY));
+      assertEquals("fresh", first.join().name());
+      assertEquals(1, connections.get());
     }
   }
 
