@@ -17,13 +17,19 @@ import org.crosscut.spectral.refine.Tally;
  *
  * @param volume by node, its accounts' degrees in the finest graph
  * @param accounts by node
+ * @param links by node, its accounts that have exactly two neighbours, as in a chain
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Aggregates(Graph graph, double[] volume, double[] accounts) {
+record Aggregates(Graph graph, double[] volume, double[] accounts, double[] links) {
   private static final int CHUNKS = 512;
+  private static final double CHAIN_SHARE = 0.8;
 
   int count() {
     return volume.length;
+  }
+
+  boolean isChain(int node) {
+    return links[node] > CHAIN_SHARE * accounts[node];
   }
 
   double allAccounts() {
@@ -39,14 +45,49 @@ record Aggregates(Graph graph, double[] volume, double[] accounts) {
    * @param accounts by owned vertex
    */
   static Aggregates of(Graph fine, int[] label, int count, double[] volume, int[] accounts) {
-    int[] start = new int[count + 2];
+    int[] start = fine.start();
     double[] volumes = new double[count];
     double[] sizes = new double[count];
+    double[] links = new double[count];
+    for (int v = 0; v < fine.owned(); v++) {
+      if (label[v] >= 0) {
+        volumes[label[v]] += volume[v];
+        sizes[label[v]] += accounts[v];
+        links[label[v]] += accounts[v] == 1 && start[v + 1] - start[v] == 2 ? 1 : 0;
+      }
+    }
+    Team team = fine.team();
+    return new Aggregates(
+        contract(fine, label, count),
+        Collectives.sum(team, volumes),
+        Collectives.sum(team, sizes),
+        Collectives.sum(team, links));
+  }
+
+  /** Merges the nodes that share a number below {@code count}. Collective. */
+  Aggregates merged(int[] number, int count) {
+    int[] label = Vertices.map(graph.slots(), slot -> number[graph.globalId(slot)]);
+    return new Aggregates(
+        contract(graph, label, count),
+        sums(volume, number, count),
+        sums(accounts, number, count),
+        sums(links, number, count));
+  }
+
+  private static double[] sums(double[] values, int[] number, int count) {
+    double[] sums = new double[count];
+    for (int node = 0; node < values.length; node++) {
+      sums[number[node]] += values[node];
+    }
+    return sums;
+  }
+
+  /** Unlike {@link Graph#contract}, adds up parallel edges before they are sent or sorted. */
+  private static Graph contract(Graph fine, int[] label, int count) {
+    int[] start = new int[count + 2];
     for (int v = 0; v < fine.owned(); v++) {
       if (label[v] >= 0) {
         start[label[v] + 2]++;
-        volumes[label[v]] += volume[v];
-        sizes[label[v]] += accounts[v];
       }
     }
     Arrays.parallelPrefix(start, Integer::sum);
@@ -73,14 +114,9 @@ record Aggregates(Graph graph, double[] volume, double[] accounts) {
               }
               return list;
             });
-    Team team = fine.team();
-    return new Aggregates(
-        Graph.build(team, Partition.even(count, team.size()), edges),
-        Collectives.sum(team, volumes),
-        Collectives.sum(team, sizes));
+    return Graph.build(fine.team(), Partition.even(count, fine.team().size()), edges);
   }
 
-  /** Sums parallel edges before they are sent or sorted; there are many to each pair of nodes. */
   private static void addRow(Graph fine, int[] label, int v, Tally tally) {
     int[] target = fine.target();
     float[] weight = fine.weight();
@@ -101,17 +137,6 @@ record Aggregates(Graph graph, double[] volume, double[] accounts) {
       }
     }
     tally.clear();
-  }
-
-  /** Merges the nodes that share a number below {@code count}. Collective. */
-  Aggregates merged(int[] numberOfNode, int count) {
-    int first = graph.first();
-    return of(
-        graph,
-        Vertices.map(graph.slots(), slot -> numberOfNode[graph.globalId(slot)]),
-        count,
-        Arrays.copyOfRange(volume, first, first + graph.owned()),
-        Vertices.map(graph.owned(), v -> (int) accounts[first + v]));
   }
 
   /** At rank 0, the whole graph on a team of one; elsewhere, a graph of no nodes. Collective. */
@@ -135,6 +160,6 @@ record Aggregates(Graph graph, double[] volume, double[] accounts) {
             start,
             Collectives.gather(team, targets),
             Packed.floats(Packed.join(Collectives.gather(team, weights))));
-    return new Aggregates(whole, volume, accounts);
+    return new Aggregates(whole, volume, accounts, links);
   }
 }

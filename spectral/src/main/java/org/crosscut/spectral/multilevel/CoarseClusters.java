@@ -29,8 +29,8 @@ final class CoarseClusters {
   /** The same, against a cluster that holds most accounts and is then no use at all. */
   private static final double REAL_CUT_OF_MAJORITY = 0.45;
 
-  /** A node of this many accounts is taken to have twice its conductance. */
-  private static final double DOUBTED_ACCOUNTS = Tune.d("doubt", 16);
+  /** A node of this many accounts is credited with half the weight inside it. */
+  private static final double DOUBTED_ACCOUNTS = Tune.d("doubt", 12);
 
   /** Beyond this share of a cluster's volume, what a node would leave behind is rounding error. */
   private static final double MOST_SHARE_OF_CLUSTER = 0.999;
@@ -61,8 +61,23 @@ final class CoarseClusters {
   }
 
   /** Each node's cluster; all k are used. The first {@code closed} nodes are heavy groups. */
-  static int[] of(Aggregates given, int closed, int k) {
-    Aggregates nodes = withLessCreditForScraps(given, closed);
+  static int[] of(Aggregates nodes, int closed, int k) {
+    double inChains =
+        IntStream.range(0, nodes.count())
+            .filter(nodes::isChain)
+            .mapToDouble(node -> nodes.accounts()[node])
+            .sum();
+    // Where chains hold most accounts, there is nothing better to cluster.
+    if (inChains == 0 || 2 * inChains > nodes.allAccounts()) {
+      return cluster(withLessCreditForScraps(nodes, closed), closed, k);
+    }
+    int[] number = Merging.withoutChains(nodes, closed, k);
+    Aggregates rest = nodes.merged(number, Arrays.stream(number).max().orElseThrow() + 1);
+    int[] label = cluster(withLessCreditForScraps(rest, closed), closed, k);
+    return Vertices.map(number.length, node -> label[number[node]]);
+  }
+
+  private static int[] cluster(Aggregates nodes, int closed, int k) {
     double cap = OVERSIZED_SHARE * nodes.allAccounts();
     CoarseClusters spectral =
         new CoarseClusters(nodes, SpectralClustering.coarse(nodes.graph(), nodes.volume(), k), k);
@@ -93,9 +108,9 @@ final class CoarseClusters {
     double[] volume = new double[nodes.count()];
     for (int node = 0; node < volume.length; node++) {
       double doubt = node < closed ? 1 : 1 + DOUBTED_ACCOUNTS / nodes.accounts()[node];
-      volume[node] = Math.max(cut[node], nodes.volume()[node] / doubt);
+      volume[node] = cut[node] + Math.max(0, nodes.volume()[node] - cut[node]) / doubt;
     }
-    return new Aggregates(nodes.graph(), volume, nodes.accounts());
+    return new Aggregates(nodes.graph(), volume, nodes.accounts(), nodes.links());
   }
 
   private double largest() {

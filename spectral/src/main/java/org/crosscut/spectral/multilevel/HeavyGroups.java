@@ -19,6 +19,7 @@ final class HeavyGroups {
   /** Bounds rank 0's work at any size of graph. */
   private static final int MOST_HEAVY_EDGES = 1 << 22;
 
+  private static final double MOST_HEAVY_SHARE = 0.125;
   private static final int VERTICES_A_HEAVY_EDGE = 8;
   private static final int HEAVY_EDGES_A_GROUP = 32;
 
@@ -65,8 +66,8 @@ final class HeavyGroups {
     return groups;
   }
 
-  /** The lowest bin boundary with at most {@code edges} edges at or above it. */
-  private static float threshold(Graph graph, long edges) {
+  /** The lowest bin boundary with at most {@code mostEdges}, and a small share of all, above it. */
+  private static float threshold(Graph graph, long mostEdges) {
     float[] weight = graph.weight();
     Parallel.RangeSums count =
         (from, to, into) -> {
@@ -76,8 +77,9 @@ final class HeavyGroups {
         };
     double[] entries =
         Collectives.sum(graph.team(), Parallel.sums(graph.entries(), GRAIN << 4, BINS, count));
+    double most = Math.min(2 * mostEdges, MOST_HEAVY_SHARE * Arrays.stream(entries).sum());
     int bin = BINS;
-    for (double above = 0; bin > 0 && above + entries[bin - 1] <= 2 * edges; ) {
+    for (double above = 0; bin > 0 && above + entries[bin - 1] <= most; ) {
       above += entries[--bin];
     }
     return Float.intBitsToFloat(bin << BIN_SHIFT);

@@ -15,7 +15,11 @@ import org.crosscut.spectral.components.DisjointSets;
  */
 final class HeavyLinkage {
   private static final int FEWEST_MEMBERS = 5;
-  private static final int MOST_MEMBERS = 256;
+  private static final int MOST_MEMBERS = 128;
+
+  /** Linking goes on to this size, so that a piece of some larger body is too large to pass. */
+  private static final int MOST_LINKED = 2 * MOST_MEMBERS;
+
   private static final double FEWEST_EFFECTIVE_EDGES = 3;
   private static final double MOST_CONDUCTANCE = 0.3;
 
@@ -102,7 +106,7 @@ final class HeavyLinkage {
   /** Sampling can make one small payment between two finished rings look heavy. */
   private boolean mayJoin(int a, int b, double weight) {
     boolean bothFinished = cyclic[a] && cyclic[b] && isRing(a) && isRing(b);
-    return members[a] + members[b] <= MOST_MEMBERS
+    return members[a] + members[b] <= MOST_LINKED
         && takes(a, weight)
         && takes(b, weight)
         && !bothFinished;
@@ -111,6 +115,7 @@ final class HeavyLinkage {
   /** The fewer the members, the likelier a low conductance is by chance. */
   private boolean isRing(int name) {
     return members[name] >= FEWEST_MEMBERS
+        && members[name] <= MOST_MEMBERS
         && hasSeveralEdges(name)
         && conductance(name) + 1.0 / members[name] <= MOST_CONDUCTANCE;
   }

@@ -32,6 +32,9 @@ final class Merging {
   /** A level that makes less than this share of the joins needed raises the cap. */
   private static final double SLOW_PROGRESS = 0.25;
 
+  /** In that charge, an account in a chain counts for this much. */
+  private static final double SUBSTANCE_OF_LINK = 1e-3;
+
   private static final double CAP_RAISE = 1.3;
   private static final double AFFINITY_TO_CLOSED = 0.1;
   private static final int GRAIN = 1 << 7;
@@ -48,10 +51,12 @@ final class Merging {
    * One level's rules.
    *
    * @param spared this many of the best nodes ask for no partner
+   * @param chainsOnly whether only stretches of chain ask for one
    * @param patience a node waits, if its closest neighbour with room is less than this share as
    *     close as a full one: it then lies inside a community that is larger than the cap
    */
-  private record Level(int target, int spared, double capAccounts, double patience) {}
+  private record Level(
+      int target, int spared, boolean chainsOnly, double capAccounts, double patience) {}
 
   private Merging(Aggregates nodes, int closed) {
     this.nodes = nodes;
@@ -71,11 +76,26 @@ final class Merging {
     for (double raise = 1; merging.count > SLACK * target; ) {
       int needed = merging.count - target;
       double cap = raise * all * Math.min(MOST_UNEVENNESS / target, MOST_GROWTH / merging.count);
-      int joins = merging.join(new Level(target, Math.max(spared, merging.count / 10), cap, 0.5));
+      int joins =
+          merging.join(new Level(target, Math.max(spared, merging.count / 10), false, cap, 0.5));
       if (joins == 0 && cap >= all) {
         break;
       }
       raise *= joins < SLOW_PROGRESS * needed ? CAP_RAISE : 1;
+    }
+    return merging.nodeOf;
+  }
+
+  /**
+   * New numbers that join each stretch of chain to what the chain ends in, but leave at least
+   * {@code fewest} nodes. A long chain cuts almost nothing anywhere, and would take every cluster.
+   */
+  static int[] withoutChains(Aggregates nodes, int closed, int fewest) {
+    Merging merging = new Merging(nodes, closed);
+    Level level = new Level(fewest, 0, true, Double.POSITIVE_INFINITY, 0);
+    int joins = 1;
+    while (joins > 0) {
+      joins = merging.join(level);
     }
     return merging.nodeOf;
   }
@@ -86,7 +106,7 @@ final class Merging {
     while (merging.count > target) {
       // Small steps, because these joins are final and each changes who is worst.
       int next = merging.count - 1 - (merging.count - target) / 4;
-      if (merging.join(new Level(next, 0, capAccounts, 0)) == 0) {
+      if (merging.join(new Level(next, 0, false, capAccounts, 0)) == 0) {
         return null;
       }
     }
@@ -131,7 +151,8 @@ final class Merging {
     long[] keys = new long[graph.owned()];
     for (int v = 0; v < keys.length; v++) {
       int node = graph.first() + v;
-      double badness = cut[v] / nodes.volume()[node] + SCRAP_CHARGE / nodes.accounts()[node];
+      double substance = nodes.accounts()[node] - (1 - SUBSTANCE_OF_LINK) * nodes.links()[node];
+      double badness = cut[v] / nodes.volume()[node] + SCRAP_CHARGE / substance;
       boolean complete = node < closed || cut[v] == 0;
       keys[v] = (long) Float.floatToRawIntBits(complete ? 0 : (float) badness) << 32 | node;
     }
@@ -157,6 +178,9 @@ final class Merging {
   private int partner(int v, Level level) {
     Graph graph = nodes.graph();
     int node = graph.first() + v;
+    if (node < closed || (level.chainsOnly && !nodes.isChain(node))) {
+      return -1;
+    }
     double room = level.capAccounts - nodes.accounts()[node];
     double closest = 0;
     double closestWithRoom = 0;
@@ -171,6 +195,6 @@ final class Merging {
         best = other;
       }
     }
-    return node >= closed && closestWithRoom >= level.patience * closest ? best : -1;
+    return closestWithRoom >= level.patience * closest ? best : -1;
   }
 }

@@ -1,0 +1,33 @@
+package org.crosscut.spectral;
+
+import java.util.Arrays;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Method;
+import org.crosscut.graph.Progress;
+import org.crosscut.spectral.refine.RawRefinement;
+
+/** The centralized run on a team of threads. */
+public final class Solved {
+  private Solved() {}
+
+  /** Each vertex's label, after refinement. */
+  public static int[] labels(
+      int ranks, int vertices, EdgeList edges, int k, Method method, long seed) {
+    return SmallGraphs.byVertex(
+        ranks,
+        vertices,
+        edges,
+        graph -> {
+          Solution solution = Solver.solve(graph, ones(graph), k, method, seed, Progress.NONE);
+          return RawRefinement.refineWhole(graph, solution.label(), k, seed);
+        });
+  }
+
+  /** One account for each owned vertex. */
+  public static int[] ones(Graph graph) {
+    int[] ones = new int[graph.owned()];
+    Arrays.fill(ones, 1);
+    return ones;
+  }
+}

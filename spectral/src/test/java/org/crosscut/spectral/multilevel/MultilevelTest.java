@@ -1,0 +1,167 @@
+package org.crosscut.spectral.multilevel;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Method;
+import org.crosscut.spectral.Planted;
+import org.crosscut.spectral.SmallGraphs;
+import org.crosscut.spectral.Solved;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MultilevelTest {
+  private static final int COMMUNITIES = 12;
+  private static final int SIZE = 500;
+
+  private static Planted planted(double mixing, long seed) {
+    return new Planted(COMMUNITIES, SIZE, mixing, 1.5, seed);
+  }
+
+  private static int[] solve(int ranks, Planted graph, int k) {
+    return Solved.labels(ranks, graph.vertices(), graph.edges(), k, Method.MULTILEVEL, 1);
+  }
+
+  private static void assertRecovered(double share, Planted graph, int[] label) {
+    assertTrue(graph.recovered(label) >= share, "recovered " + graph.recovered(label));
+  }
+
+  private static int[] clusterOf(int vertex, int[] label) {
+    return IntStream.range(0, label.length).filter(v -> label[v] == label[vertex]).toArray();
+  }
+
+  private static long largest(int[] label) {
+    return Arrays.stream(label)
+        .distinct()
+        .mapToLong(id -> Arrays.stream(label).filter(other -> other == id).count())
+        .max()
+        .orElseThrow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void findsCommunitiesAtHeavyMixing(long seed) {
+    Planted graph = planted(0.4, seed);
+    assertRecovered(0.95, graph, solve((int) seed, graph, COMMUNITIES));
+  }
+
+  @Test
+  void givesTheSameLabelsEveryTime() {
+    Planted graph = planted(0.4, 4);
+    assertArrayEquals(solve(3, graph, COMMUNITIES), solve(3, graph, COMMUNITIES));
+  }
+
+  @Test
+  void oneLargePaymentIsNoCluster() {
+    Planted graph = planted(0.2, 5);
+    for (int pair = 0; pair < 30; pair++) {
+      graph.chain(100_000, pair / 3 * SIZE + pair, pair / 3 * SIZE + pair + 100);
+    }
+    assertRecovered(0.98, graph, solve(2, graph, COMMUNITIES));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void heavyCyclesChainsAndStarsAreClustersOfTheirOwn(int ranks) {
+    Planted graph = planted(0.2, 6);
+    int[] cycle = graph.addAccounts(6, 10);
+    graph.chain(20_000, cycle);
+    graph.chain(20_000, cycle[5], cycle[0]);
+    int[] chain = graph.addAccounts(12, 10);
+    graph.chain(20_000, chain);
+    int[] star = graph.addAccounts(30, 10);
+    Arrays.stream(star).skip(1).forEach(leaf -> graph.chain(20_000, star[0], leaf));
+    // An outsider with more than half its weight on one payment to the cycle must stay outside.
+    graph.chain(3_000, cycle[0], graph.addAccounts(1, 40)[0]);
+
+    int[] label = solve(ranks, graph, COMMUNITIES + 3);
+
+    assertArrayEquals(cycle, clusterOf(cycle[0], label));
+    assertArrayEquals(chain, clusterOf(chain[0], label));
+    assertArrayEquals(star, clusterOf(star[0], label));
+    assertRecovered(0.98, graph, label);
+  }
+
+  @Test
+  void longChainsTakeNoClusters() {
+    Planted graph = planted(0.2, 7);
+    for (int i = 0; i < 6; i++) {
+      int[] chain = graph.addAccounts(100 * (1 + i), 0);
+      graph.chain(50, chain);
+      graph.chain(50, i * SIZE, chain[0]);
+      if (i % 2 == 0) {
+        graph.chain(50, chain[chain.length - 1], (i + 6) * SIZE);
+      }
+    }
+    assertRecovered(0.98, graph, solve(3, graph, COMMUNITIES));
+  }
+
+  @Test
+  void processorsDoNotFuseCommunities() {
+    Planted graph = planted(0.2, 8);
+    graph.addAccounts(2, COMMUNITIES * SIZE);
+    assertRecovered(0.95, graph, solve(2, graph, COMMUNITIES));
+  }
+
+  @Test
+  void fringesDoNotLeaveOneGiant() {
+    Planted graph = planted(0.2, 9);
+    for (int fringe = 0; fringe < 30; fringe++) {
+      int[] clique = graph.addAccounts(20, 0);
+      Arrays.stream(clique).forEach(u -> Arrays.stream(clique).forEach(v -> graph.chain(25, u, v)));
+      graph.chain(50, clique[0], fringe * 199);
+    }
+    int[] label = solve(2, graph, 20);
+    assertTrue(4 * largest(label) < label.length, largest(label) + " in one cluster");
+  }
+
+  @Test
+  void aLargeRealCommunityIsNotSplitForBalance() {
+    Planted graph = new Planted(1, 3000, 0, 0, 10);
+    for (int small = 0; small < 11; small++) {
+      int[] clique = graph.addAccounts(40, 1);
+      Arrays.stream(clique).forEach(u -> Arrays.stream(clique).forEach(v -> graph.chain(25, u, v)));
+    }
+    assertRecovered(0.999, graph, solve(2, graph, 12));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void treesFollowTheVertexThatTheyHangOn(int ranks) {
+    EdgeList edges = SmallGraphs.cycle(3);
+    int[] parents = {0, 3, 4, 4, 2, 7, -1, 9, 10, 11};
+    for (int i = 0; i < parents.length; i++) {
+      if (parents[i] >= 0) {
+        edges.add(3 + i, parents[i], 1);
+      }
+    }
+    int[] anchor =
+        SmallGraphs.byVertex(
+            ranks,
+            13,
+            edges,
+            graph ->
+                DanglingTrees.peel(graph, Solved.ones(graph), 100)
+                    .inherit(Vertices.map(graph.slots(), graph::globalId)));
+    assertArrayEquals(new int[] {0, 1, 2, 0, 0, 0, 0, 2, 2, 10, 10, 10, 10}, anchor);
+  }
+
+  @Test
+  void twoRingsThatOneSampledEdgeJoinsStayTwo() {
+    EdgeList edges = new EdgeList();
+    for (int v = 0; v < 20; v++) {
+      edges.add(v, v - v % 10 + (v + 1) % 10, 100);
+    }
+    edges.add(0, 10, 40);
+    double[] degree = new double[20];
+    Arrays.fill(degree, 210);
+    int[] group = HeavyLinkage.groups(edges, degree, 10);
+    assertEquals(10, clusterOf(0, group).length);
+    assertArrayEquals(new int[] {0, 1}, Arrays.stream(group).distinct().sorted().toArray());
+  }
+}
