@@ -105,7 +105,7 @@ class SolverTest {
   }
 
   private static void assertRefused(String reason, Runnable solving) {
-    String message = assertThrows(Refusal.class, solving::run).getMessage();
+    String message = assertThrows(Refusal.class, solving::run).toString();
     assertTrue(message.contains(reason), message);
   }
 
@@ -128,7 +128,7 @@ class SolverTest {
       try {
         label = Solved.labels(1 + seed % 4, vertices, edges, k, Method.MULTILEVEL, seed);
       } catch (Refusal refusal) {
-        assertTrue(refusal.getMessage().contains("islands"), "seed " + seed + ": " + refusal);
+        assertTrue(refusal.toString().contains("islands"), "seed " + seed + ": " + refusal);
         continue;
       }
       assertEquals(k, Arrays.stream(label).filter(id -> id < k).distinct().count(), "seed " + seed);
