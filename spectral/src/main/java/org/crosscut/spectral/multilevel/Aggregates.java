@@ -16,12 +16,15 @@ import org.crosscut.spectral.refine.Tally;
  * node are known to every rank.
  *
  * @param volume by node, its accounts' degrees in the finest graph
+ * @param squares by node, the squares of those degrees
  * @param accounts by node
  * @param links by node, its accounts that have exactly two neighbours, as in a chain
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Aggregates(Graph graph, double[] volume, double[] accounts, double[] links) {
+record Aggregates(
+    Graph graph, double[] volume, double[] squares, double[] accounts, double[] links) {
   private static final int CHUNKS = 512;
+  private static final double FEWEST_EFFECTIVE_ACCOUNTS = 4;
   private static final double CHAIN_SHARE = 0.8;
 
   int count() {
@@ -30,6 +33,11 @@ record Aggregates(Graph graph, double[] volume, double[] accounts, double[] link
 
   boolean isChain(int node) {
     return links[node] > CHAIN_SHARE * accounts[node];
+  }
+
+  /** Whether a few accounts hold nearly all of the volume, as the ends of one payment would. */
+  boolean isDominated(int node) {
+    return volume[node] * volume[node] < FEWEST_EFFECTIVE_ACCOUNTS * squares[node];
   }
 
   double allAccounts() {
@@ -47,11 +55,13 @@ record Aggregates(Graph graph, double[] volume, double[] accounts, double[] link
   static Aggregates of(Graph fine, int[] label, int count, double[] volume, int[] accounts) {
     int[] start = fine.start();
     double[] volumes = new double[count];
+    double[] squares = new double[count];
     double[] sizes = new double[count];
     double[] links = new double[count];
     for (int v = 0; v < fine.owned(); v++) {
       if (label[v] >= 0) {
         volumes[label[v]] += volume[v];
+        squares[label[v]] += volume[v] * volume[v];
         sizes[label[v]] += accounts[v];
         links[label[v]] += accounts[v] == 1 && start[v + 1] - start[v] == 2 ? 1 : 0;
       }
@@ -60,6 +70,7 @@ record Aggregates(Graph graph, double[] volume, double[] accounts, double[] link
     return new Aggregates(
         contract(fine, label, count),
         Collectives.sum(team, volumes),
+        Collectives.sum(team, squares),
         Collectives.sum(team, sizes),
         Collectives.sum(team, links));
   }
@@ -70,6 +81,7 @@ record Aggregates(Graph graph, double[] volume, double[] accounts, double[] link
     return new Aggregates(
         contract(graph, label, count),
         sums(volume, number, count),
+        sums(squares, number, count),
         sums(accounts, number, count),
         sums(links, number, count));
   }
@@ -160,6 +172,6 @@ record Aggregates(Graph graph, double[] volume, double[] accounts, double[] link
             start,
             Collectives.gather(team, targets),
             Packed.floats(Packed.join(Collectives.gather(team, weights))));
-    return new Aggregates(whole, volume, accounts, links);
+    return new Aggregates(whole, volume, squares, accounts, links);
   }
 }

@@ -29,8 +29,7 @@ final class CoarseClusters {
   /** The same, against a cluster that holds most accounts and is then no use at all. */
   private static final double REAL_CUT_OF_MAJORITY = 0.45;
 
-  /** A node of this many accounts is credited with half the weight inside it. */
-  private static final double DOUBTED_ACCOUNTS = Tune.d("doubt", 12);
+  private static final double SMALL_SHARE_OF_MEAN = Tune.d("small", 0.1);
 
   /** Beyond this share of a cluster's volume, what a node would leave behind is rounding error. */
   private static final double MOST_SHARE_OF_CLUSTER = 0.999;
@@ -69,11 +68,11 @@ final class CoarseClusters {
             .sum();
     // Where chains hold most accounts, there is nothing better to cluster.
     if (inChains == 0 || 2 * inChains > nodes.allAccounts()) {
-      return cluster(withLessCreditForScraps(nodes, closed), closed, k);
+      return cluster(withLessCreditForScraps(nodes, closed, k), closed, k);
     }
     int[] number = Merging.withoutChains(nodes, closed, k);
     Aggregates rest = nodes.merged(number, Arrays.stream(number).max().orElseThrow() + 1);
-    int[] label = cluster(withLessCreditForScraps(rest, closed), closed, k);
+    int[] label = cluster(withLessCreditForScraps(rest, closed, k), closed, k);
     return Vertices.map(number.length, node -> label[number[node]]);
   }
 
@@ -103,14 +102,15 @@ final class CoarseClusters {
   }
 
   /** The weight inside a node of few accounts is likely to be one large payment. */
-  private static Aggregates withLessCreditForScraps(Aggregates nodes, int closed) {
+  private static Aggregates withLessCreditForScraps(Aggregates nodes, int closed, int k) {
+    double small = nodes.allAccounts() / k * SMALL_SHARE_OF_MEAN;
     double[] cut = nodes.graph().degrees();
     double[] volume = new double[nodes.count()];
     for (int node = 0; node < volume.length; node++) {
-      double doubt = node < closed ? 1 : 1 + DOUBTED_ACCOUNTS / nodes.accounts()[node];
-      volume[node] = cut[node] + Math.max(0, nodes.volume()[node] - cut[node]) / doubt;
+      boolean scrap = node >= closed && nodes.accounts()[node] < small && nodes.isDominated(node);
+      volume[node] = scrap && cut[node] > 0 ? cut[node] : Math.max(cut[node], nodes.volume()[node]);
     }
-    return new Aggregates(nodes.graph(), volume, nodes.accounts(), nodes.links());
+    return new Aggregates(nodes.graph(), volume, nodes.squares(), nodes.accounts(), nodes.links());
   }
 
   private double largest() {

@@ -115,16 +115,20 @@ public final class Multilevel {
     Regions regions = new Regions(damped, core.label, core.groups, core.free, k, seed);
     regions.grow(seedShare(core.free));
     Tune.hook.accept("regions", core.label);
-    progress.stage("aggregates");
-    Aggregates fine =
-        Aggregates.of(
-            damped, core.trees.inherit(core.label), regions.count(), damped.degrees(), accounts);
-    int target = (int) (NODES_A_CLUSTER * k) + SPARE_NODES;
-    regions.renumber(Merging.toAbout(fine, core.groups, target, k + k / 4));
-    Tune.hook.accept("merged", core.label);
-    progress.stage("purify");
-    regions.purify();
-    Tune.hook.accept("purified", core.label);
+    double[] volume = damped.degrees();
+    int fewest = (int) (NODES_A_CLUSTER * k) + SPARE_NODES;
+    int target;
+    do {
+      progress.stage("aggregates");
+      target = Math.max(fewest, regions.count() / Tune.i("shrink", 12));
+      Aggregates fine =
+          Aggregates.of(damped, core.trees.inherit(core.label), regions.count(), volume, accounts);
+      regions.renumber(Merging.toAbout(fine, core.groups, target, k + k / 4));
+      Tune.hook.accept("merged", core.label);
+      progress.stage("purify");
+      regions.purify();
+      Tune.hook.accept("purified", core.label);
+    } while (target > fewest && regions.count() > 2 * fewest && regions.count() < 2 * target);
     return regions.count();
   }
 

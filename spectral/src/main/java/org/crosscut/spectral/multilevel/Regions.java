@@ -222,7 +222,12 @@ final class Regions {
       List<IntArrayList> moves = ballot.moves(seed, turn++, everyone);
       long[] change = changes(moves);
       long moved = change[count()];
-      if (everyone && closed + regionsLeft(change) < fewest) {
+      long sizable = (long) (Tune.d("sizable", 0.125) * vertices / k) + 1;
+      int before = regionsLeft(new long[change.length], sizable),
+          after = regionsLeft(change, sizable);
+      if (everyone
+          && (closed + regionsLeft(change, 1) < fewest
+              || (after < before && closed + after < Tune.d("keep", 1.1) * k))) {
         everyone = false;
       } else {
         apply(moves, change);
@@ -249,10 +254,10 @@ final class Regions {
     return Collectives.sum(graph.team(), change);
   }
 
-  private int regionsLeft(long[] change) {
+  private int regionsLeft(long[] change, long least) {
     int left = 0;
     for (int region = closed; region < size.length; region++) {
-      left += size[region] + change[region] > 0 ? 1 : 0;
+      left += size[region] + change[region] >= least ? 1 : 0;
     }
     return left;
   }

@@ -7,6 +7,7 @@ import static org.crosscut.spectral.refine.ClusterTotals.VOLUME;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
@@ -40,6 +41,7 @@ public final class Refinement {
   /** Totals are estimates, too rough to say what is left once more than this share has gone. */
   private static final double MOST_SHARE_OF_CLUSTER = 0.8;
 
+  private static final double WEAK_CONDUCTANCE = 0.65;
   private static final int TURNS = 2;
   private static final int GRAIN = 1 << 12;
 
@@ -50,6 +52,7 @@ public final class Refinement {
   private final int[] label;
   private final boolean[] firm;
   private final int k;
+  private final double meanAccounts;
   private final Tally.Pool tallies;
   private ClusterTotals totals;
 
@@ -66,6 +69,7 @@ public final class Refinement {
     this.k = totals.k();
     this.tallies = new Tally.Pool(k);
     this.totals = totals;
+    this.meanAccounts = IntStream.range(0, k).mapToDouble(totals::accounts).sum() / k;
   }
 
   /**
@@ -115,6 +119,12 @@ public final class Refinement {
 
   private boolean isCluster(int id) {
     return id >= 0 && id < k;
+  }
+
+  /** When k exceeds the communities, the spare clusters would be drained to one account each. */
+  private boolean isDwindling(int cluster) {
+    return totals.cut(cluster) > WEAK_CONDUCTANCE * totals.volume(cluster)
+        && 2 * totals.accounts(cluster) < meanAccounts;
   }
 
   private boolean isLoose(int v) {
@@ -170,7 +180,7 @@ public final class Refinement {
     void examine(int v) {
       count(v);
       int own = label[v];
-      if (degree > MOST_SHARE_OF_CLUSTER * totals.volume(own)) {
+      if (degree > MOST_SHARE_OF_CLUSTER * totals.volume(own) || isDwindling(own)) {
         return;
       }
       double leaving = gainOf(own, 2 * weights.sum(own) - degree, -degree);
