@@ -5,7 +5,7 @@ import org.crosscut.graph.Parallel;
 
 /**
  * Arithmetic on <em>blocks</em>: flat arrays with one row of {@code width} floats for each slot of
- * a graph. Any width works; multiples of 8 are fast, and 16 floats fill a cache line.
+ * a graph. Any width works; multiples of 8 are fast, and 8 itself is fastest.
  */
 public interface Kernel {
   /** The Vector API kernel, or the scalar one in a JVM started without that module. */
@@ -21,10 +21,7 @@ public interface Kernel {
    * @param current multiplies the vertex's own row in the current block
    * @param previous multiplies its row in the block that is being overwritten
    */
-  record Step(float neighbours, float current, float previous) {
-    /** The plain product of the row-scaled adjacency matrix and the block. */
-    public static final Step PRODUCT = new Step(1, 0, 0);
-  }
+  record Step(float neighbours, float current, float previous) {}
 
   /**
    * For owned vertices v from {@code from} up to {@code to}, with A the adjacency matrix, sets
@@ -44,10 +41,6 @@ public interface Kernel {
         (from, to) -> stepRowsInPlace(graph, rowScale, step, x, y, width, from, to));
   }
 
-  float dot(float[] a, int aOffset, float[] b, int bOffset, int length);
-
+  /** The squared Euclidean distance between two runs of floats. */
   float squareDistance(float[] a, int aOffset, float[] b, int bOffset, int length);
-
-  /** Adds {@code scale} times a run of {@code x} to a run of {@code y}. */
-  void addScaledInPlace(float[] y, int yOffset, float scale, float[] x, int xOffset, int length);
 }

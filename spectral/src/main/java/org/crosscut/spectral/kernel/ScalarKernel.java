@@ -26,15 +26,6 @@ final class ScalarKernel implements Kernel {
   }
 
   @Override
-  public float dot(float[] a, int aOffset, float[] b, int bOffset, int length) {
-    float sum = 0;
-    for (int i = 0; i < length; i++) {
-      sum += a[aOffset + i] * b[bOffset + i];
-    }
-    return sum;
-  }
-
-  @Override
   public float squareDistance(float[] a, int aOffset, float[] b, int bOffset, int length) {
     float sum = 0;
     for (int i = 0; i < length; i++) {
@@ -42,13 +33,5 @@ final class ScalarKernel implements Kernel {
       sum += difference * difference;
     }
     return sum;
-  }
-
-  @Override
-  public void addScaledInPlace(
-      float[] y, int yOffset, float scale, float[] x, int xOffset, int length) {
-    for (int i = 0; i < length; i++) {
-      y[yOffset + i] += scale * x[xOffset + i];
-    }
   }
 }

@@ -28,10 +28,14 @@ final class VectorKernel implements Kernel {
       scalar.stepRowsInPlace(graph, rowScale, step, x, y, width, from, to);
       return;
     }
-    for (int v = from; v < to; v++) {
-      if ((v - from) % Prefetch.ROWS == 0) {
-        Prefetch.neighbours(graph, v, Math.min(to, v + Prefetch.ROWS), x, width);
+    if (width == LANES) {
+      // A constant width leaves fewer instructions between loads, so more misses overlap.
+      for (int v = from; v < to; v++) {
+        stepLanes(graph, rowScale[v], step, x, y, LANES, v, 0);
       }
+      return;
+    }
+    for (int v = from; v < to; v++) {
       for (int column = 0; column < width; column += LANES) {
         stepLanes(graph, rowScale[v], step, x, y, width, v, column);
       }
@@ -54,16 +58,6 @@ final class VectorKernel implements Kernel {
   }
 
   @Override
-  public float dot(float[] a, int aOffset, float[] b, int bOffset, int length) {
-    int whole = SPECIES.loopBound(length);
-    FloatVector sum = FloatVector.zero(SPECIES);
-    for (int i = 0; i < whole; i += LANES) {
-      sum = sum.add(load(a, aOffset + i).mul(load(b, bOffset + i)));
-    }
-    return total(sum) + scalar.dot(a, aOffset + whole, b, bOffset + whole, length - whole);
-  }
-
-  @Override
   public float squareDistance(float[] a, int aOffset, float[] b, int bOffset, int length) {
     int whole = SPECIES.loopBound(length);
     FloatVector sum = FloatVector.zero(SPECIES);
@@ -73,16 +67,6 @@ final class VectorKernel implements Kernel {
     }
     return total(sum)
         + scalar.squareDistance(a, aOffset + whole, b, bOffset + whole, length - whole);
-  }
-
-  @Override
-  public void addScaledInPlace(
-      float[] y, int yOffset, float scale, float[] x, int xOffset, int length) {
-    int whole = SPECIES.loopBound(length);
-    for (int i = 0; i < whole; i += LANES) {
-      load(y, yOffset + i).add(load(x, xOffset + i).mul(scale)).intoArray(y, yOffset + i);
-    }
-    scalar.addScaledInPlace(y, yOffset + whole, scale, x, xOffset + whole, length - whole);
   }
 
   /**

@@ -19,7 +19,7 @@ record Budget(double limit, float rowVariance, float single, float slow, float g
   private static final double LIMIT_IN_EPSILONS = 0.88;
   private static final double ROW_DEVIATION_IN_EPSILONS = 0.41;
   private static final double GHOST_ERROR_IN_EPSILONS = 0.55;
-  private static final double SINGLE_AT_HALF = 7;
+  private static final double SINGLE_AT_HALF = 7.5;
   private static final double SLOW_AT_HALF = 160;
   private static final float FIRST_QUANTUM_IN_VARIANCES = 2;
 

@@ -1,7 +1,6 @@
 package org.crosscut.spectral.sparsify;
 
 import org.crosscut.graph.Graph;
-import org.crosscut.spectral.kernel.Prefetch;
 
 /**
  * The rate of each edge: one lighter than 1/rate is kept with probability weight times rate.

@@ -4,7 +4,6 @@ import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Parallel;
-import org.crosscut.spectral.kernel.Prefetch;
 
 /**
  * Searches for the two vectors on which a sample H errs most, downward and upward: the extremes of
@@ -58,10 +57,11 @@ final class ErrorProbe {
   private void start(int v, double degree, float outside, long seed) {
     ground[v] = (float) (outside + NOISE_FLOOR * degree);
     inverseDiagonal[v] = degree > 0 ? (float) (1 / (degree + ground[v])) : 0;
-    long bits = Hashing.mix(seed, share.globalId(v));
-    // Signs, because a small starting value would hide a fault at that vertex.
     for (int side = 0; side < SIDES; side++) {
-      trial.x[v * SIDES + side] = (float) Math.sqrt(inverseDiagonal[v]) * ((bits >> side & 2) - 1);
+      // Never near zero, as a small starting value would hide a fault at that vertex.
+      double draw = Hashing.unit(Hashing.mix(seed, share.globalId(v), side)) - 0.5;
+      trial.x[v * SIDES + side] =
+          (float) (Math.sqrt(inverseDiagonal[v]) * (draw + Math.copySign(1, draw)));
     }
   }
 

@@ -29,16 +29,27 @@ final class KeptWeights {
   /** No edge is fitted to less than this part of its weight, so none vanishes. */
   private static final float LEAST_PART = 0.25f;
 
+  /**
+   * A raised edge can overshoot by more than a dropped one falls short, so errors lean upward. The
+   * fit aims below the degree by this part of the limit on the error, times the local conductance.
+   */
+  private static final double LEAN_IN_LIMITS = 0.04;
+
   private final Graph share;
+  private final float[] local;
+  private final float lean;
   private final float[] weight;
   private final float[] mobility;
 
-  // By owned vertex: its exact degree less its sampled one, and the sum of its edges' mobilities.
+  // By owned vertex: the degree aimed at less the sampled one, and the sum of its edges'
+  // mobilities.
   private final float[] missing;
   private final float[] room;
 
-  KeptWeights(Graph share) {
+  KeptWeights(Graph share, Resistances resistances, Budget budget) {
     this.share = share;
+    this.local = resistances.local();
+    this.lean = (float) (LEAN_IN_LIMITS * budget.limit());
     this.weight = new float[share.entries()];
     this.mobility = new float[share.entries()];
     this.missing = new float[share.owned()];
@@ -77,6 +88,7 @@ final class KeptWeights {
     int next = chosen.start()[v];
     int last = chosen.start()[v + 1];
     float lost = 0;
+    float changed = 0;
     float movable = 0;
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       if (next < last && chosen.globalId(chosen.target()[next]) == share.globalId(target[e])) {
@@ -88,9 +100,10 @@ final class KeptWeights {
         mobility[e] = 0;
       }
       lost += share.weight()[e] - weight[e];
+      changed += Math.abs(share.weight()[e] - weight[e]);
       movable += mobility[e];
     }
-    missing[v] = lost;
+    missing[v] = lost - Math.min(changed / 2, lean / local[v]);
     room[v] = movable;
   }
 

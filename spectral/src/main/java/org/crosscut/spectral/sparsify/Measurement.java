@@ -6,20 +6,20 @@ import org.crosscut.graph.Graph;
 /** Runs an {@link ErrorProbe} until its verdict is clear, and says how to repair a failure. */
 final class Measurement {
   /** Enough to lift one vertex's fault out of the noise of a million others. */
-  private static final int MIN_STEPS = 24;
+  private static final int MIN_STEPS = 20;
 
   private static final int MAX_STEPS = 96;
 
   /** The search goes on while this many more steps like the last ones would reach the limit. */
-  private static final int LOOK_AHEAD_STEPS = 12;
+  private static final int LOOK_AHEAD_STEPS = 8;
 
   private static final int SLOPE_STEPS = 4;
 
   /** At this step the witnesses are still spread out, so they show the error of the typical row. */
-  private static final int EARLY_STEP = 8;
+  private static final int EARLY_STEP = 4;
 
   /** The typical error at the early step that leaves room for the worst one, in limits. */
-  private static final double EARLY_AIM = 0.8;
+  private static final double EARLY_AIM = 0.62;
 
   /** A vertex is blamed if it has this many times the mean of a witness's energy. */
   private static final double BLAME = 20;
@@ -29,7 +29,7 @@ final class Measurement {
   /** Rates rise everywhere by at least this once local repairs have failed a few times. */
   private static final float STUBBORN_RAISE = 1.1f;
 
-  private static final int LOCAL_REPAIRS = 2;
+  private static final int LOCAL_REPAIRS = 3;
 
   /** From this repair on all rates double, which ends with every edge kept. */
   private static final int PATIENT_REPAIRS = 10;
@@ -99,6 +99,10 @@ final class Measurement {
   private float raiseEverywhere(int repairs) {
     if (repairs >= PATIENT_REPAIRS || Double.isNaN(error())) {
       return 2;
+    }
+    if (repairs == 0) {
+      // One gross fault shows even at the early step, and is no reason to pay everywhere.
+      return 1;
     }
     // Errors fall as the root of the rates.
     double excess = errorAt(EARLY_STEP) / (EARLY_AIM * limit);

@@ -57,7 +57,7 @@ public final class Prepared {
     float[] ground = new float[share.owned()];
     Sweep.rows(share, v -> ground[v] = 1 / bound.likelyResistance(v));
     EdgeRates rates = EdgeRates.of(share, resistances, bound, budget);
-    KeptWeights kept = new KeptWeights(share);
+    KeptWeights kept = new KeptWeights(share, resistances, budget);
     Draw draw = new Draw(share, ghostStarts[0], resistances, rates, kept, seed);
     for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
       long boundedEdges = draw.sample(budget.limit());

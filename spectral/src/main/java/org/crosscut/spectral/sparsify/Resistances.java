@@ -14,15 +14,6 @@ import org.crosscut.graph.Graph;
  * @param state by entry: {@link WeakCuts#FOREST} for the edges of a spanning forest
  */
 record Resistances(double[] degree, float[] local, float[] slow, float[] toBulk, byte[] state) {
-  /**
-   * One over the eigenvalue that a surviving mode is taken to have along an edge. A slower mode is
-   * left to {@link WeakCuts}, or is so smooth that it adds little between neighbours.
-   */
-  private static final float SLOWNESS_ALONG_EDGES = 300;
-
-  /** The same toward the bulk, where smooth modes do add up, as along a chain. */
-  private static final float SLOWNESS_TO_BULK = 500;
-
   /** Collective. */
   static Resistances estimate(Graph share, long seed) {
     double[] degree = share.degrees();
@@ -32,14 +23,14 @@ record Resistances(double[] degree, float[] local, float[] slow, float[] toBulk,
     share.refresh(local, 1);
 
     SlowModes modes = SlowModes.filter(share, degree, seed);
-    float[] slow = modes.acrossEdges(SLOWNESS_ALONG_EDGES);
+    float[] slow = modes.acrossEdges();
     WeakCuts cuts = WeakCuts.findInPlace(share, degree, slow);
 
     float[] toBulk = cuts.toBulk();
     float[] conductance = new float[share.owned()];
     Sweep.rows(share, v -> conductance[v] = 1 / (local[v] + toBulk[v]));
     float[] offCentre = modes.fromMean(conductance);
-    Sweep.rows(share, v -> toBulk[v] = Math.max(toBulk[v], SLOWNESS_TO_BULK * offCentre[v]));
+    Sweep.rows(share, v -> toBulk[v] = Math.max(toBulk[v], cuts.slowness()[v] * offCentre[v]));
     share.refresh(toBulk, 1);
     return new Resistances(degree, local, slow, toBulk, cuts.state());
   }

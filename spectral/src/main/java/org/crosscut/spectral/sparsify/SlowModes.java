@@ -5,7 +5,6 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Parallel;
 import org.crosscut.spectral.kernel.Kernel;
-import org.crosscut.spectral.kernel.Prefetch;
 
 /**
  * Random vectors from which a Chebyshev filter has removed all but the graph's slow modes.
@@ -16,7 +15,9 @@ import org.crosscut.spectral.kernel.Prefetch;
  */
 final class SlowModes {
   private static final int WIDTH = 8;
-  private static final int STEPS = 14;
+
+  /** Enough to leave under 1% of the amplitude of a damped mode. */
+  static final int STEPS = 14;
 
   /** The filter damps eigenvalues of the normalized Laplacian from here to 2. */
   private static final double CUTOFF = 0.08;
@@ -71,8 +72,8 @@ final class SlowModes {
     return block;
   }
 
-  /** For each entry, the variance of the difference between its ends, times a factor. */
-  float[] acrossEdges(float factor) {
+  /** For each entry, the variance of the difference between its ends. */
+  float[] acrossEdges() {
     int[] start = graph.start();
     int[] target = graph.target();
     float[] variance = new float[graph.entries()];
@@ -81,7 +82,7 @@ final class SlowModes {
         (from, to) -> Prefetch.neighbours(graph, from, to, block, WIDTH),
         v -> {
           for (int e = start[v]; e < start[v + 1]; e++) {
-            variance[e] = factor * variance(v, block, target[e]);
+            variance[e] = variance(v, block, target[e]);
           }
         });
     return variance;

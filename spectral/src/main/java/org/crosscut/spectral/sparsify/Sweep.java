@@ -6,7 +6,6 @@ import java.util.function.ObjIntConsumer;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
-import org.crosscut.spectral.kernel.Prefetch;
 
 /**
  * Parallel loops whose body is one vertex. A round runs each loop only a few times, and the JIT

@@ -3,7 +3,6 @@ package org.crosscut.spectral.sparsify;
 import java.util.Arrays;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
-import org.crosscut.spectral.kernel.Prefetch;
 
 /**
  * Finds sets of vertices that hang on by little, at any scale of weights, and a spanning forest.
@@ -25,6 +24,15 @@ final class WeakCuts {
   /** At this conductance a set counts half. Above it, measurement finds the set's faults well. */
   private static final double HIDDEN_CONDUCTANCE = 0.04;
 
+  /** Covers weak sets that the forest missed, down to a conductance of about its inverse. */
+  private static final float LEAST_SLOWNESS = 300;
+
+  /**
+   * Smooth modes add up. A chain of L hops, however thick, has a cut of conductance 1/L, and a
+   * resistance of about L times the filter's steps times the variance that the filter leaves.
+   */
+  private static final double SLOWNESS_A_HOP = SlowModes.STEPS;
+
   private static final int NO_KEY = Integer.MIN_VALUE;
 
   private final Graph graph;
@@ -38,6 +46,9 @@ final class WeakCuts {
 
   /** By slot: the same, among sets that hold at most half of the graph's entries. */
   private final float[] toBulk;
+
+  /** By slot: one over the eigenvalue that a slow mode at the vertex is feared to have. */
+  private final float[] slowness;
 
   /** By slot: the key of the edge by which the vertex's last set left. */
   private final int[] takenKey;
@@ -57,6 +68,8 @@ final class WeakCuts {
     this.allEntries = Collectives.sum(graph.team(), (double) graph.entries());
     this.weakest = new float[graph.slots()];
     this.toBulk = new float[graph.slots()];
+    this.slowness = new float[graph.slots()];
+    Arrays.fill(slowness, LEAST_SLOWNESS);
     this.takenKey = new int[graph.slots()];
     this.leaving = new double[graph.owned()];
     this.bestKey = new int[graph.owned()];
@@ -67,8 +80,7 @@ final class WeakCuts {
   /**
    * Collective.
    *
-   * @param slow each entry's resistance in the slow modes, which is raised to that of the weakest
-   *     cut found between its ends
+   * @param slow each entry's variance in the {@link SlowModes}, which becomes its slow resistance
    */
   static WeakCuts findInPlace(Graph graph, double[] degree, float[] slow) {
     WeakCuts cuts = new WeakCuts(graph, degree, slow);
@@ -94,6 +106,11 @@ final class WeakCuts {
     return toBulk;
   }
 
+  /** By slot, the factor from the variance that the filter leaves to a resistance. */
+  float[] slowness() {
+    return slowness;
+  }
+
   /** Closes the entries that the last merge put inside a set, and ranks the others. */
   private void scan(int v) {
     int[] target = graph.target();
@@ -111,7 +128,8 @@ final class WeakCuts {
       int key = Float.floatToRawIntBits(weight[e]) - Float.floatToRawIntBits(slow[e]);
       if (set[u] == set[v]) {
         state[e] = key == takenKey[v] || key == takenKey[u] ? FOREST : INSIDE;
-        slow[e] = Math.max(slow[e], Math.max(weakest[v], weakest[u]));
+        float inModes = slow[e] * Math.max(slowness[v], slowness[u]);
+        slow[e] = Math.max(inModes, Math.max(weakest[v], weakest[u]));
       } else {
         out += weight[e];
         if (key >= best) {
@@ -142,20 +160,22 @@ final class WeakCuts {
         graph.slots(),
         slot -> {
           int s = set[slot];
-          float resistance = resistance(cut[s], volume[s]);
+          double conductance = cut[s] == 0 ? 0 : cut[s] / volume[s];
+          float resistance = resistance(cut[s], conductance);
           weakest[slot] = Math.max(weakest[slot], resistance);
           if (2 * entries[s] <= allEntries) {
             toBulk[slot] = Math.max(toBulk[slot], resistance);
+            float feared = (float) Math.min(Float.MAX_VALUE, SLOWNESS_A_HOP / conductance);
+            slowness[slot] = Math.max(slowness[slot], feared);
           }
         });
   }
 
   /** One over the cut, discounted for a set that is only a little weak. */
-  private static float resistance(double cut, double volume) {
+  private static float resistance(double cut, double conductance) {
     if (cut == 0) {
       return Float.POSITIVE_INFINITY;
     }
-    double conductance = cut / volume;
     double part =
         Math.max(0, 1 - conductance / WEAK_CONDUCTANCE) / (1 + conductance / HIDDEN_CONDUCTANCE);
     return (float) (part / cut);

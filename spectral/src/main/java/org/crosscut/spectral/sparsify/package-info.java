@@ -10,5 +10,7 @@
  * CrossBankBound}; {@code KeptWeights} fits and rounds the weights; {@code Measurement}, through
  * {@code ErrorProbe} and {@code RitzStep}, measures the result. Where it is too far off, the rates
  * go up and the loop runs again. The result is a {@link org.crosscut.spectral.sparsify.Sample}.
+ *
+ * <p>{@code Sweep} and {@code Prefetch} are how all of these loop over rows.
  */
 package org.crosscut.spectral.sparsify;

@@ -56,16 +56,11 @@ class KernelTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 3, 8, 16, 101})
-  void runsAgreeIncludingTheirTails(int length) {
+  void distancesAgreeIncludingTheirTails(int length) {
     float[] a = draw(length + 5);
     float[] b = draw(length + 5);
-    assertEquals(scalar.dot(a, 2, b, 5, length), vector.dot(a, 2, b, 5, length), 1e-4);
     assertEquals(
         scalar.squareDistance(a, 2, b, 5, length), vector.squareDistance(a, 2, b, 5, length), 1e-4);
-    float[] found = a.clone();
-    scalar.addScaledInPlace(a, 1, 0.3f, b, 4, length);
-    vector.addScaledInPlace(found, 1, 0.3f, b, 4, length);
-    assertArrayEquals(a, found);
   }
 
   private float[] draw(int length) {

@@ -1,4 +1,4 @@
-package org.crosscut.spectral.kernel;
+package org.crosscut.spectral.sparsify;
 
 import org.crosscut.graph.Graph;
 
@@ -9,9 +9,9 @@ import org.crosscut.graph.Graph;
  * few at a time. Java has no prefetch instruction, but a flat loop that only loads keeps dozens of
  * misses in flight, and the real loop then finds its values near.
  */
-public final class Prefetch {
+final class Prefetch {
   /** Few enough rows that what they touch stays in the second-level cache. */
-  public static final int ROWS = 128;
+  static final int ROWS = 128;
 
   /** Written only so that the JIT cannot drop the loads. */
   @SuppressWarnings("unused")
@@ -20,7 +20,7 @@ public final class Prefetch {
   private Prefetch() {}
 
   /** For a block with {@code width} floats a slot. */
-  public static void neighbours(Graph graph, int from, int to, float[] block, int width) {
+  static void neighbours(Graph graph, int from, int to, float[] block, int width) {
     int[] target = graph.target();
     int seen = 0;
     for (int e = graph.start()[from], end = graph.start()[to]; e < end; e++) {
@@ -29,7 +29,7 @@ public final class Prefetch {
     keep(seen);
   }
 
-  public static void neighbours(Graph graph, int from, int to, int[] bySlot) {
+  static void neighbours(Graph graph, int from, int to, int[] bySlot) {
     int[] target = graph.target();
     int seen = 0;
     for (int e = graph.start()[from], end = graph.start()[to]; e < end; e++) {

@@ -1,0 +1,134 @@
+package org.crosscut.spectral.sparsify;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.LocalTeams;
+import org.crosscut.graph.Partition;
+import org.crosscut.graph.Team;
+
+/** Deals a graph to banks, runs each bank's sparsifier, passes the classes on, and merges. */
+final class Banks {
+  /** The errors and counts are the largest, or the sum, over the banks. */
+  record Merged(Graph graph, double error, long boundedEdges, int repairs) {}
+
+  /** One bank's pairs, and the account that each of its vertices is. */
+  private record Share(EdgeList edges, int[] account, int[] ghostStarts) {
+    Prepared prepare(Team team, double epsilon, long seed) {
+      Partition partition = Partition.even(account.length, team.size());
+      Graph graph = Graph.build(team, partition, team.rank() == 0 ? List.of(edges) : List.of());
+      return Sparsifier.prepare(graph, ghostStarts, epsilon, seed);
+    }
+
+    byte[] owned(Team team, byte[] byAccount) {
+      Partition partition = Partition.even(account.length, team.size());
+      byte[] owned = new byte[partition.count(team.rank())];
+      for (int v = 0; v < owned.length; v++) {
+        owned[v] = byAccount[account[partition.first(team.rank()) + v]];
+      }
+      return owned;
+    }
+  }
+
+  private final int accounts;
+  private final EdgeList payments;
+  private final List<Share> shares = new ArrayList<>();
+  private final byte[] payingBanks;
+
+  /** Each payment belongs to the bank of its first end. */
+  Banks(int accounts, EdgeList payments, IntUnaryOperator bankOf) {
+    this.accounts = accounts;
+    this.payments = payments;
+    this.payingBanks = new byte[accounts];
+    int[] bank = IntStream.range(0, accounts).map(bankOf).toArray();
+    int banks = Arrays.stream(bank).max().orElse(0) + 1;
+    for (int self = 0; self < banks; self++) {
+      Share share = share(bank, banks, self);
+      shares.add(share);
+      for (int ghost = share.ghostStarts[0]; ghost < share.account.length; ghost++) {
+        payingBanks[share.account[ghost]]++;
+      }
+    }
+  }
+
+  private Share share(int[] bank, int banks, int self) {
+    int[] owned =
+        IntStream.range(0, payments.size()).filter(i -> bank[payments.from()[i]] == self).toArray();
+    BitSet ends = new BitSet();
+    for (int i : owned) {
+      ends.set(payments.from()[i]);
+      ends.set(payments.to()[i]);
+    }
+    List<Integer> order = new ArrayList<>();
+    ends.stream().filter(v -> bank[v] == self).forEach(order::add);
+    int[] ghostStarts = new int[banks + 1];
+    for (int peer = 0; peer <= banks; peer++) {
+      int wanted = peer;
+      ghostStarts[peer] = order.size();
+      ends.stream().filter(v -> bank[v] == wanted && wanted != self).forEach(order::add);
+    }
+    int[] vertex = new int[accounts];
+    IntStream.range(0, order.size()).forEach(v -> vertex[order.get(v)] = v);
+    EdgeList edges = new EdgeList();
+    for (int i : owned) {
+      edges.add(vertex[payments.from()[i]], vertex[payments.to()[i]], payments.weight()[i]);
+    }
+    return new Share(edges, order.stream().mapToInt(v -> v).toArray(), ghostStarts);
+  }
+
+  Graph whole() {
+    return merge(List.of(payments));
+  }
+
+  Merged sparsify(double epsilon, long seed, int ranks) {
+    byte[] classes = new byte[accounts];
+    List<List<Prepared>> prepared = new ArrayList<>();
+    for (Share share : shares) {
+      long bankSeed = seed * shares.size() + prepared.size();
+      prepared.add(LocalTeams.run(ranks, team -> vouch(team, share, epsilon, bankSeed, classes)));
+    }
+    List<Sample> samples = new ArrayList<>();
+    List<EdgeList> kept = new ArrayList<>();
+    for (int bank = 0; bank < shares.size(); bank++) {
+      Share share = shares.get(bank);
+      List<Prepared> parts = prepared.get(bank);
+      List<Sample> byRank =
+          LocalTeams.run(
+              ranks, team -> parts.get(team.rank()).on(team).sample(share.owned(team, classes)));
+      samples.add(byRank.getFirst());
+      for (Sample sample : byRank) {
+        EdgeList edges = sample.kept();
+        Arrays.setAll(edges.from(), i -> share.account[edges.from()[i]]);
+        Arrays.setAll(edges.to(), i -> share.account[edges.to()[i]]);
+        kept.add(edges);
+      }
+    }
+    return new Merged(
+        merge(kept),
+        samples.stream().mapToDouble(Sample::error).max().orElse(0),
+        samples.stream().mapToLong(Sample::boundedEdges).sum(),
+        samples.stream().mapToInt(Sample::repairs).sum());
+  }
+
+  private Prepared vouch(Team team, Share share, double epsilon, long seed, byte[] classes) {
+    Prepared prepared = share.prepare(team, epsilon, seed);
+    byte[][] byRank = Collectives.gather(team, prepared.classes(share.owned(team, payingBanks)));
+    int v = 0;
+    for (byte[] part : byRank) {
+      for (int i = 0; i < part.length && v < share.ghostStarts[0]; i++) {
+        classes[share.account[v++]] = part[i];
+      }
+    }
+    return prepared;
+  }
+
+  private Graph merge(List<EdgeList> edges) {
+    return Graph.build(Team.SOLO, Partition.even(accounts, 1), edges);
+  }
+}

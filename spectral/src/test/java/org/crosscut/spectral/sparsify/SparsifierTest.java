@@ -1,0 +1,166 @@
+package org.crosscut.spectral.sparsify;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Partition;
+import org.crosscut.graph.Refusal;
+import org.crosscut.graph.Team;
+import org.crosscut.graph.codec.WeightCode;
+import org.crosscut.spectral.components.Components;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SparsifierTest {
+  @ParameterizedTest
+  @EnumSource
+  void theMergedGraphIsWithinEpsilon(HardCase hardCase) {
+    Banks banks = hardCase.build(1);
+    assertWithin(0.5, banks, banks.sparsify(0.5, 1, 1));
+    assertWithin(0.25, banks, banks.sparsify(0.25, 2, 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.1, 0.9})
+  void theEndsOfEpsilonsRangeHold(double epsilon) {
+    Banks banks = HardCase.COMMUNITIES.build(2);
+    assertWithin(epsilon, banks, banks.sparsify(epsilon, 1, 1));
+  }
+
+  @Test
+  void anEpsilonBelowTheRoundingIsRefused() {
+    Refusal refusal =
+        assertThrows(Refusal.class, () -> HardCase.STARS.build(1).sparsify(0.05, 1, 1));
+    assertTrue(String.valueOf(refusal.getMessage()).contains("at least 0.1"));
+  }
+
+  @Test
+  void keptEdgesFollowVerticesAndNotPayments() {
+    Banks.Merged sparse = community(40).sparsify(0.5, 1, 1);
+    Banks.Merged dense = community(320).sparsify(0.5, 1, 1);
+    assertTrue(dense.graph().entries() < 1.6 * sparse.graph().entries());
+    assertTrue(dense.graph().entries() / 2 < 14 * dense.graph().owned());
+    assertTrue(dense.boundedEdges() > sparse.boundedEdges());
+  }
+
+  @Test
+  void aSampleIsReproducibleAndFollowsItsSeed() {
+    Banks banks = HardCase.COMMUNITIES.build(3);
+    Graph first = banks.sparsify(0.5, 1, 2).graph();
+    assertArrayEquals(first.weight(), banks.sparsify(0.5, 1, 2).graph().weight());
+    assertTrue(!Arrays.equals(first.weight(), banks.sparsify(0.5, 2, 2).graph().weight()));
+  }
+
+  @Test
+  void keptWeightsAreStepsOfTheCode() {
+    Banks oneBank = new Banks(100, clique(new EdgeList(), 0, 100, 3), v -> 0);
+    for (float weight : oneBank.sparsify(0.5, 1, 1).graph().weight()) {
+      assertEquals(WeightCode.round(weight), weight);
+    }
+  }
+
+  /** No dense solver sees such a cut, so it is summed directly. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 2000})
+  void aCutOfAnyLightnessIsKept(int links) {
+    for (float[] weights : new float[][] {{1, 1e-15f}, {1e20f, 1e-18f}, {1e-12f, 1e-30f}}) {
+      EdgeList edges = clique(clique(new EdgeList(), 0, 80, weights[0]), 80, 80, weights[0]);
+      Random random = new Random(links);
+      for (int i = 0; i < links; i++) {
+        edges.add(random.nextInt(80), 80 + random.nextInt(80), weights[1]);
+      }
+      for (int accountsABank : new int[] {160, 80, 50}) {
+        Banks banks = new Banks(160, edges, v -> v / accountsABank);
+        Graph thinned = banks.sparsify(0.5, links, 2).graph();
+        assertEquals(1, cutBelow(80, thinned) / cutBelow(80, banks.whole()), 0.3);
+        assertTrue(thinned.entries() < banks.whole().entries() * 0.75);
+      }
+    }
+  }
+
+  @Test
+  void emptySharesAndIdleRanksAreHarmless() {
+    EdgeList edges = new EdgeList();
+    edges.add(0, 2, 5);
+    Banks banks = new Banks(3, edges, v -> v);
+    assertWithin(0.1, banks, banks.sparsify(0.5, 1, 5));
+  }
+
+  @Test
+  void aSampleThatMeasuresTooFarOffIsRepaired() {
+    Graph graph = HardCase.EQUAL_AMOUNTS.build(1).whole();
+    Sample sample = sampleAlone(graph, new Budget(0.44, 1, 2, 2, 1));
+    assertTrue(sample.repairs() > 0);
+    Graph thinned = Graph.build(Team.SOLO, graph.partition(), List.of(sample.kept()));
+    assertEquals(ExactRange.of(graph, thinned).error(), sample.error(), 0.03);
+    assertTrue(sample.error() <= 0.44);
+  }
+
+  @Test
+  void aLimitThatNoRepairCanMeetIsRefused() {
+    EdgeList triangle = clique(new EdgeList(), 0, 3, 1.08f);
+    Graph graph = Graph.build(Team.SOLO, Partition.even(3, 1), List.of(triangle));
+    assertThrows(Refusal.class, () -> sampleAlone(graph, new Budget(0.01, 1, 2, 2, 1)));
+  }
+
+  private static Sample sampleAlone(Graph graph, Budget budget) {
+    int[] noGhosts = {graph.owned(), graph.owned()};
+    return new Prepared(graph, noGhosts, Resistances.estimate(graph, 1), budget, 1)
+        .sample(new byte[graph.owned()]);
+  }
+
+  private static void assertWithin(double epsilon, Banks banks, Banks.Merged merged) {
+    Graph whole = banks.whole();
+    Graph thinned = merged.graph();
+    for (int v = 0; v < whole.owned(); v++) {
+      for (int e = thinned.start()[v]; e < thinned.start()[v + 1]; e++) {
+        int u = thinned.target()[e];
+        assertTrue(
+            Arrays.binarySearch(whole.target(), whole.start()[v], whole.start()[v + 1], u) >= 0);
+      }
+    }
+    assertArrayEquals(Components.of(whole), Components.of(thinned));
+    ExactRange range = ExactRange.of(whole, thinned);
+    assertTrue(range.error() <= epsilon, range + " at epsilon " + epsilon);
+    assertTrue(merged.error() <= epsilon);
+  }
+
+  /** Three banks of 1,000 accounts, a fifth of whose payments go anywhere. */
+  private static Banks community(int paymentsEach) {
+    Random random = new Random(1);
+    EdgeList edges = new EdgeList();
+    for (int i = 0; i < 3000 * paymentsEach; i++) {
+      int from = i % 3000;
+      int to =
+          random.nextInt(5) == 0 ? random.nextInt(3000) : from / 1000 * 1000 + random.nextInt(1000);
+      edges.add(from, to, (float) Math.exp(random.nextGaussian()));
+    }
+    return new Banks(3000, edges, v -> v / 1000);
+  }
+
+  private static EdgeList clique(EdgeList edges, int first, int size, float weight) {
+    for (int v = first; v < first + size; v++) {
+      for (int u = first; u < v; u++) {
+        edges.add(v, u, weight);
+      }
+    }
+    return edges;
+  }
+
+  private static double cutBelow(int boundary, Graph graph) {
+    double cut = 0;
+    for (int e = 0; e < graph.start()[boundary]; e++) {
+      cut += graph.target()[e] >= boundary ? graph.weight()[e] : 0;
+    }
+    return cut;
+  }
+}
