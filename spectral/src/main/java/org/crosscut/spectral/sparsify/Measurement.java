@@ -21,6 +21,9 @@ final class Measurement {
   /** The typical error at the early step that leaves room for the worst one, in limits. */
   private static final double EARLY_AIM = 0.62;
 
+  /** Rates never rise everywhere by more than would bring the worst error here, in limits. */
+  private static final double FINAL_AIM = 0.92;
+
   /** A vertex is blamed if it has this many times the mean of a witness's energy. */
   private static final double BLAME = 20;
 
@@ -105,7 +108,7 @@ final class Measurement {
       return 1;
     }
     // Errors fall as the root of the rates.
-    double excess = errorAt(EARLY_STEP) / (EARLY_AIM * limit);
+    double excess = Math.min(errorAt(EARLY_STEP) / EARLY_AIM, error() / FINAL_AIM) / limit;
     return (float) Math.clamp(excess * excess, repairs < LOCAL_REPAIRS ? 1 : STUBBORN_RAISE, 2);
   }
 }

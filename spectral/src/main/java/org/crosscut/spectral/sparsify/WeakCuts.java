@@ -33,10 +33,14 @@ final class WeakCuts {
    */
   private static final double SLOWNESS_A_HOP = SlowModes.STEPS;
 
+  /** How much heavier than a vertex's own edges those of its set may typically be. */
+  private static final double TYPICAL_WEIGHT_SLACK = 4;
+
   private static final int NO_KEY = Integer.MIN_VALUE;
 
   private final Graph graph;
   private final double[] degree;
+  private final float[] meanWeight;
   private final float[] slow;
   private final byte[] state;
   private final double allEntries;
@@ -63,6 +67,10 @@ final class WeakCuts {
   private WeakCuts(Graph graph, double[] degree, float[] slow) {
     this.graph = graph;
     this.degree = degree;
+    this.meanWeight = new float[graph.slots()];
+    int[] start = graph.start();
+    Sweep.rows(graph, v -> meanWeight[v] = (float) (degree[v] / (start[v + 1] - start[v])));
+    graph.refresh(meanWeight, 1);
     this.slow = slow;
     this.state = new byte[graph.entries()];
     this.allEntries = Collectives.sum(graph.team(), (double) graph.entries());
@@ -157,25 +165,29 @@ final class WeakCuts {
     double[] volume = sets.sum(volumeHere);
     double[] entries = sets.sum(entriesHere);
     Sweep.upTo(
-        graph.slots(),
-        slot -> {
-          int s = set[slot];
-          double conductance = cut[s] == 0 ? 0 : cut[s] / volume[s];
-          float resistance = resistance(cut[s], conductance);
-          weakest[slot] = Math.max(weakest[slot], resistance);
-          if (2 * entries[s] <= allEntries) {
-            toBulk[slot] = Math.max(toBulk[slot], resistance);
-            float feared = (float) Math.min(Float.MAX_VALUE, SLOWNESS_A_HOP / conductance);
-            slowness[slot] = Math.max(slowness[slot], feared);
-          }
-        });
+        graph.slots(), slot -> weigh(slot, cut[set[slot]], volume[set[slot]], entries[set[slot]]));
+  }
+
+  private void weigh(int slot, double cut, double volume, double entries) {
+    float resistance = resistance(cut, volume);
+    weakest[slot] = Math.max(weakest[slot], resistance);
+    if (2 * entries <= allEntries) {
+      toBulk[slot] = Math.max(toBulk[slot], resistance);
+      if (cut > 0) {
+        // One vast payment inside a set makes its volume vast, but its other members no farther.
+        double hops = Math.min(volume, TYPICAL_WEIGHT_SLACK * entries * meanWeight[slot]) / cut;
+        float feared = (float) Math.min(Float.MAX_VALUE, SLOWNESS_A_HOP * hops);
+        slowness[slot] = Math.max(slowness[slot], feared);
+      }
+    }
   }
 
   /** One over the cut, discounted for a set that is only a little weak. */
-  private static float resistance(double cut, double conductance) {
+  private static float resistance(double cut, double volume) {
     if (cut == 0) {
       return Float.POSITIVE_INFINITY;
     }
+    double conductance = cut / volume;
     double part =
         Math.max(0, 1 - conductance / WEAK_CONDUCTANCE) / (1 + conductance / HIDDEN_CONDUCTANCE);
     return (float) (part / cut);
