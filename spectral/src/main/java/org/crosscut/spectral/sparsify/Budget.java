@@ -21,6 +21,10 @@ record Budget(double limit, float rowVariance, float single, float slow, float g
   private static final double GHOST_ERROR_IN_EPSILONS = 0.55;
   private static final double SINGLE_AT_HALF = 7.5;
   private static final double SLOW_AT_HALF = 160;
+
+  /** Less than the square, because more of the edges are kept whole as the rates rise. */
+  private static final double SINGLE_GROWTH = 1.25;
+
   private static final float FIRST_QUANTUM_IN_VARIANCES = 2;
 
   /** Beyond this the lower end of the range nears zero, and too few edges remain for fitting. */
@@ -34,7 +38,7 @@ record Budget(double limit, float rowVariance, float single, float slow, float g
         // A sample that keeps every edge must pass, so the limit is never below the rounding.
         Math.max(LIMIT_IN_EPSILONS * aim, WeightCode.MAX_ERROR + 0.005),
         (float) (deviation * deviation),
-        (float) (SINGLE_AT_HALF * scale * scale),
+        (float) (SINGLE_AT_HALF * StrictMath.pow(scale, SINGLE_GROWTH)),
         (float) (SLOW_AT_HALF * scale * scale),
         (float) (1 / (GHOST_ERROR_IN_EPSILONS * (aim - WeightCode.MAX_ERROR))));
   }

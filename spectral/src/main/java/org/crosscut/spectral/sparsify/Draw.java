@@ -55,10 +55,13 @@ final class Draw {
    */
   long sample(double limit) {
     bounded.reset();
-    kept.replace(bothWays(Sweep.edges(share, rates::prefetch, this::decide)), rates);
+    kept.replace(
+        bothWays(Sweep.edges(share, KeptWeights.EDGES_A_ROW, rates::prefetch, this::decide)),
+        rates);
     double shortfall = SHORTFALL_IN_LIMITS * limit;
     kept.add(
-        bothWays(Sweep.edges(share, Sweep.NO_PREFETCH, (edges, v) -> topUp(edges, v, shortfall))),
+        bothWays(
+            Sweep.edges(share, 0, Sweep.NO_PREFETCH, (edges, v) -> topUp(edges, v, shortfall))),
         rates);
     return Collectives.sum(share.team(), bounded.sum());
   }

@@ -75,20 +75,15 @@ final class ErrorProbe {
             SIDES * RitzStep.PRODUCTS,
             (from, to, into) -> {
               Sweep.run(from, to, this::prefetch, this::multiply);
-              addProducts(from, to, 0, into);
-              addProducts(from, to, 1, into);
+              addProducts(from, to, best, into, 0);
+              addProducts(from, to, momentum, into, 2);
+              addProducts(from, to, trial, into, 4);
             });
     products = Collectives.sum(share.team(), products);
     for (int side = 0; side < SIDES; side++) {
       sides[side].solve(products, side * RitzStep.PRODUCTS);
     }
-    Parallel.forRange(
-        share.owned(),
-        Sweep.GRAIN,
-        (from, to) -> {
-          advance(from, to, 0);
-          advance(from, to, 1);
-        });
+    Parallel.forRange(share.owned(), Sweep.GRAIN, this::advance);
   }
 
   /** The size of the error found so far: side 0 is downward, side 1 upward. */
@@ -144,42 +139,50 @@ final class ErrorProbe {
     trial.error[v * SIDES + 1] = errorHigh;
   }
 
-  /** In the order that {@link RitzStep#solve} reads them. */
-  private void addProducts(int from, int to, int side, double[] into) {
-    int offset = side * RitzStep.PRODUCTS;
-    for (Image other : new Image[] {best, momentum, trial}) {
-      double exact = 0;
-      double error = 0;
-      for (int i = from * SIDES + side; i < to * SIDES; i += SIDES) {
-        exact += other.x[i] * trial.exact[i];
-        error += other.x[i] * trial.error[i];
-      }
-      into[offset++] = exact;
-      into[offset++] = error;
+  /** The trial's products with another pair, in the order that {@link RitzStep#solve} reads. */
+  private void addProducts(int from, int to, Image other, double[] into, int offset) {
+    double exactLow = 0;
+    double errorLow = 0;
+    double exactHigh = 0;
+    double errorHigh = 0;
+    for (int i = from * SIDES; i < to * SIDES; i += SIDES) {
+      exactLow += other.x[i] * trial.exact[i];
+      errorLow += other.x[i] * trial.error[i];
+      exactHigh += other.x[i + 1] * trial.exact[i + 1];
+      errorHigh += other.x[i + 1] * trial.error[i + 1];
     }
+    into[offset] = exactLow;
+    into[offset + 1] = errorLow;
+    into[offset + RitzStep.PRODUCTS] = exactHigh;
+    into[offset + RitzStep.PRODUCTS + 1] = errorHigh;
   }
 
   /** Moves to the best mix, and makes the preconditioned residual the next trial. */
-  private void advance(int from, int to, int side) {
-    RitzStep step = sides[side];
-    mix(best.x, momentum.x, trial.x, step, from * SIDES + side, to * SIDES);
-    mix(best.exact, momentum.exact, trial.exact, step, from * SIDES + side, to * SIDES);
-    mix(best.error, momentum.error, trial.error, step, from * SIDES + side, to * SIDES);
-    float ratio = (float) step.ratio();
-    for (int v = from; v < to; v++) {
-      int i = v * SIDES + side;
-      trial.x[i] = inverseDiagonal[v] * (best.error[i] - ratio * best.exact[i]);
+  private void advance(int from, int to) {
+    for (int side = 0; side < SIDES; side++) {
+      float ofBest = sides[side].coefficient(0);
+      float ofMomentum = sides[side].coefficient(1);
+      float ofTrial = sides[side].coefficient(2);
+      float ratio = (float) sides[side].ratio();
+      for (int v = from; v < to; v++) {
+        int i = v * SIDES + side;
+        mix(best.x, momentum.x, trial.x, i, ofBest, ofMomentum, ofTrial);
+        mix(best.exact, momentum.exact, trial.exact, i, ofBest, ofMomentum, ofTrial);
+        mix(best.error, momentum.error, trial.error, i, ofBest, ofMomentum, ofTrial);
+        trial.x[i] = inverseDiagonal[v] * (best.error[i] - ratio * best.exact[i]);
+      }
     }
   }
 
   private static void mix(
-      float[] best, float[] momentum, float[] trial, RitzStep step, int from, int to) {
-    float ofBest = step.coefficient(0);
-    float ofMomentum = step.coefficient(1);
-    float ofTrial = step.coefficient(2);
-    for (int i = from; i < to; i += SIDES) {
-      momentum[i] = ofMomentum * momentum[i] + ofTrial * trial[i];
-      best[i] = ofBest * best[i] + momentum[i];
-    }
+      float[] best,
+      float[] momentum,
+      float[] trial,
+      int i,
+      float ofBest,
+      float ofMomentum,
+      float ofTrial) {
+    momentum[i] = ofMomentum * momentum[i] + ofTrial * trial[i];
+    best[i] = ofBest * best[i] + momentum[i];
   }
 }

@@ -16,6 +16,9 @@ import org.crosscut.graph.codec.WeightCode;
  * and on a bridge it is itself the error.
  */
 final class KeptWeights {
+  /** Room for this many a row usually saves a list of kept edges from growing. */
+  static final int EDGES_A_ROW = 5;
+
   private static final int FIT_SWEEPS = 2;
 
   /** The sweep's matrix has eigenvalues up to 2, so a full step would not converge. */
@@ -159,7 +162,7 @@ final class KeptWeights {
 
   /** The kept edges whose lower end this rank owns. */
   EdgeList edges() {
-    List<EdgeList> parts = Sweep.edges(share, Sweep.NO_PREFETCH, this::list);
+    List<EdgeList> parts = Sweep.edges(share, EDGES_A_ROW, Sweep.NO_PREFETCH, this::list);
     int[] offset = new int[parts.size() + 1];
     for (int part = 0; part < parts.size(); part++) {
       offset[part + 1] = offset[part] + parts.get(part).size();

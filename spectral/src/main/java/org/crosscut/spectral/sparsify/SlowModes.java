@@ -17,10 +17,10 @@ final class SlowModes {
   private static final int WIDTH = 8;
 
   /** Enough to leave under 1% of the amplitude of a damped mode. */
-  static final int STEPS = 14;
+  static final int STEPS = 12;
 
   /** The filter damps eigenvalues of the normalized Laplacian from here to 2. */
-  private static final double CUTOFF = 0.08;
+  private static final double CUTOFF = 0.1;
 
   private final Graph graph;
   private final float[] block;

@@ -34,11 +34,12 @@ final class Sweep {
   }
 
   /** Visits the owned vertices, and returns the edges that they add, in their order. */
-  static List<EdgeList> edges(Graph graph, Parallel.Range prefetch, ObjIntConsumer<EdgeList> row) {
+  static List<EdgeList> edges(
+      Graph graph, int expectedARow, Parallel.Range prefetch, ObjIntConsumer<EdgeList> row) {
     return Parallel.map(
         Math.ceilDiv(graph.owned(), GRAIN),
         chunk -> {
-          EdgeList edges = new EdgeList();
+          EdgeList edges = new EdgeList(expectedARow * GRAIN);
           int from = chunk * GRAIN;
           run(from, Math.min(graph.owned(), from + GRAIN), prefetch, v -> row.accept(edges, v));
           return edges;

@@ -37,6 +37,7 @@ final class WeakCuts {
   private static final double TYPICAL_WEIGHT_SLACK = 4;
 
   private static final int NO_KEY = Integer.MIN_VALUE;
+  private static final int NO_NAME = -1;
 
   private final Graph graph;
   private final double[] degree;
@@ -121,12 +122,15 @@ final class WeakCuts {
 
   /** Closes the entries that the last merge put inside a set, and ranks the others. */
   private void scan(int v) {
+    if (bestName[v] == NO_NAME) {
+      return;
+    }
     int[] target = graph.target();
     float[] weight = graph.weight();
     int[] set = sets.numberOfSlot();
     double out = 0;
     int best = NO_KEY;
-    int name = -1;
+    int name = NO_NAME;
     for (int e = graph.start()[v], end = graph.start()[v + 1]; e < end; e++) {
       if (state[e] != OPEN) {
         continue;
@@ -141,7 +145,7 @@ final class WeakCuts {
       } else {
         out += weight[e];
         if (key >= best) {
-          name = Math.max(key == best ? name : -1, sets.name(set[u]));
+          name = Math.max(key == best ? name : NO_NAME, sets.name(set[u]));
           best = key;
         }
       }
@@ -201,21 +205,21 @@ final class WeakCuts {
     long open = 0;
     for (int v = 0; v < graph.owned(); v++) {
       keyHere[set[v]] = Math.max(keyHere[set[v]], bestKey[v]);
-      open |= bestName[v] >= 0 ? 1 : 0;
+      open |= bestName[v] != NO_NAME ? 1 : 0;
     }
     if (Collectives.max(graph.team(), open) == 0) {
       return false;
     }
     int[] key = sets.max(keyHere);
     int[] partnerHere = new int[sets.count()];
-    Arrays.fill(partnerHere, -1);
+    Arrays.fill(partnerHere, NO_NAME);
     for (int v = 0; v < graph.owned(); v++) {
       if (bestKey[v] == key[set[v]]) {
         partnerHere[set[v]] = Math.max(partnerHere[set[v]], bestName[v]);
       }
     }
     int[] partner = sets.max(partnerHere);
-    Sweep.upTo(partner.length, s -> partner[s] = partner[s] < 0 ? sets.name(s) : partner[s]);
+    Sweep.upTo(partner.length, s -> partner[s] = partner[s] == NO_NAME ? sets.name(s) : partner[s]);
     Sweep.upTo(graph.slots(), slot -> takenKey[slot] = key[set[slot]]);
     sets = sets.merge(partner);
     return true;
