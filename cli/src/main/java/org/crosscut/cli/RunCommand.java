@@ -28,6 +28,8 @@ import picocli.CommandLine.Parameters;
       "  crosscut run transfers.csv.gz --k 2000 --out result/ --wan --audit"
     })
 final class RunCommand extends Action {
+  /** Below this, starting the banks costs more than their part of the round. */
+  private static final long SMALL_ROWS = 400_000;
 
   @Parameters(index = "0", paramLabel = "INPUT", description = InputFlags.INPUT)
   private Path input;
@@ -55,7 +57,8 @@ final class RunCommand extends Action {
     Files.createDirectories(export.out);
     try (TemporaryCluster temporary = new TemporaryCluster()) {
       LocalCluster cluster = temporary.cluster();
-      Steps.up(cluster, spec, terminal);
+      boolean small = checked.rows() <= SMALL_ROWS;
+      Steps.up(cluster, small ? spec.forSmallGraphs() : spec, terminal);
       Steps.ingest(cluster.client(), checked, terminal);
       Manifest manifest = Steps.round(cluster.client(), request, terminal);
       export.export(cluster.client(), manifest.id(), spec.audit(), terminal);

@@ -46,7 +46,7 @@ final class StatusCommand extends FolderAction {
             stopped || node.pid() == null ? "-" : node.pid(),
             Objects.requireNonNullElse(node.url(), "-"),
             own.map(StatusCommand::notes).orElse(""));
-        boolean hearsAll = own.map(status -> status.unreachable().isEmpty()).orElse(true);
+        boolean hearsAll = own.map(NodeStatus::healthy).orElse(true);
         healthy += state.equals(READY) && hearsAll ? 1 : 0;
       }
       table.print(terminal);

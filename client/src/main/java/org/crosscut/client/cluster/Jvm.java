@@ -17,6 +17,8 @@ import java.util.Objects;
  * @param options override the usual ones, as {@code CROSSCUT_NODE_OPTS} does in turn
  */
 record Jvm(boolean quick, List<String> options) {
+  private static final int MOST_GC_THREADS = 8;
+
   /**
    * @param first options that lead the command, where even a shortened process listing shows them
    */
@@ -25,6 +27,11 @@ record Jvm(boolean quick, List<String> options) {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(first);
     command.addAll(nodeOptions());
+    // These nodes share one machine. Asking for short pointers also keeps each heap below 32 GiB.
+    command.add("-XX:+UseCompressedOops");
+    command.add(
+        "-XX:ParallelGCThreads="
+            + Math.min(MOST_GC_THREADS, Runtime.getRuntime().availableProcessors()));
     if (quick) {
       command.remove("--add-modules=jdk.incubator.vector");
       command.add("-XX:TieredStopAtLevel=1");

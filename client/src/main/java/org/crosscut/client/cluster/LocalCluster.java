@@ -18,6 +18,7 @@ import org.crosscut.client.cluster.Readiness.Goal;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.client.http.ClusterFile.Node;
+import org.crosscut.client.http.SiteClient;
 import org.crosscut.site.NodeConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -135,12 +136,14 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * Starts a stopped node at its old address, and waits until it has caught up. If other voters of
-   * its site are stopped too it may need them for that, so then it only has to answer.
+   * its site are silent it may need them for that, so then it only has to answer.
    */
   public void start(String node, Reporter reporter) {
     launch(node);
-    List<Node> voters = file().site(file().siteOf(node)).nodes();
-    boolean whole = voters.stream().allMatch(voter -> processes.find(voter).isPresent());
+    SiteClient site = client().site(file().siteOf(node));
+    boolean whole =
+        site.nodes().stream()
+            .allMatch(voter -> voter.equals(node) || site.status(voter).isPresent());
     readiness(reporter)
         .await(List.of(node), whole ? Goal.READY : Goal.LISTENING, Readiness.PATIENCE);
   }

@@ -72,6 +72,11 @@ public final class Ingest {
     };
   }
 
+  /** The rows that will be sent, mirrors included. */
+  public long rows() {
+    return rowsChecked.get();
+  }
+
   /** Sends all banks their rows at once, and returns when every row is acknowledged. */
   public Totals send(ClusterClient cluster) {
     AtomicLong saved = new AtomicLong();

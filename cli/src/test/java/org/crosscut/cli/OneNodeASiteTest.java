@@ -1,0 +1,83 @@
+package org.crosscut.cli;
+
+import static org.crosscut.cli.Commands.assertContains;
+import static org.crosscut.cli.Commands.refuse;
+import static org.crosscut.cli.Commands.succeed;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.crosscut.lab.generate.DatasetFiles;
+import org.crosscut.lab.generate.Payments;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code run}, with real processes. */
+@Timeout(300)
+class OneNodeASiteTest {
+  @TempDir Path scratch;
+
+  @Test
+  void nineBanksOverSlowLinksKeepEveryPromiseAndLeaveNoProcess() throws IOException {
+    Path input = scratch.resolve("transfers");
+    Path out = scratch.resolve("out");
+    DatasetFiles.write(new Payments(5_000, 75_000, 20, 1).build(), input, true);
+    List<ProcessHandle> before = ProcessHandle.current().children().toList();
+
+    succeed("run", input, "--k", 20, "--out", out, "--wan", "--audit", "--parquet");
+
+    assertContains(succeed("verify", input, out), "ok      epsilon");
+    assertContains(Files.readString(out.resolve("clustering.json")), "\"observed\"");
+    assertTrue(Files.exists(out.resolve("labels.parquet")));
+    assertEquals(
+        List.of(), ProcessHandle.current().children().filter(p -> !before.contains(p)).toList());
+  }
+
+  @Test
+  void oneFileIsSplitAmongItsBanksAndIdsComeBackAsTheyWere() throws IOException {
+    Path out = scratch.resolve("out");
+    succeed("run", twoTriangles(), "--k", 2, "--method", "textbook", "--out", out);
+
+    List<String> rows = Files.readAllLines(out.resolve("labels.csv"));
+    List<List<String>> clusters = List.of(new ArrayList<>(), new ArrayList<>());
+    rows.stream()
+        .skip(1)
+        .sorted()
+        .forEach(
+            row -> clusters.get(row.endsWith(",0") ? 0 : 1).add(row.replaceFirst(",\\d$", "")));
+    assertEquals(
+        Set.of(
+            List.of("east,\"x,y\"", "north,007", "north,7"),
+            List.of("east,007", "east,7", "north,ü")),
+        Set.copyOf(clusters));
+  }
+
+  @Test
+  void anImpossibleRoundIsRefusedAndExportsNothing() throws IOException {
+    Path out = scratch.resolve("out");
+    refuse("refused", "run", twoTriangles(), "--k", 7, "--out", out);
+    assertFalse(Files.exists(out.resolve("clustering.json")));
+  }
+
+  private Path twoTriangles() throws IOException {
+    return Files.writeString(
+        scratch.resolve("all.csv"),
+        """
+        From Bank;From Account;To Bank;To Account;Amount
+        north;007;north;7;100,50
+        north;7;east;x,y;100
+        east;x,y;north;007;100
+        east;007;east;7;100
+        east;7;north;ü;100
+        north;ü;east;007;100
+        north;7;east;7;0,5
+        """);
+  }
+}
