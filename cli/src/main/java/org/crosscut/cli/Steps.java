@@ -21,9 +21,13 @@ final class Steps {
         secondsSince(start));
   }
 
+  /** Sends the input, and closes it. */
   static void ingest(ClusterClient cluster, Ingest checked, Terminal terminal) {
     long start = System.nanoTime();
-    Ingest.Totals totals = checked.send(cluster);
+    Ingest.Totals totals;
+    try (checked) {
+      totals = checked.send(cluster);
+    }
     long rows = totals.owned() + totals.mirrored();
     if (rows > 0 && totals.savedBefore() == rows) {
       terminal.print(

@@ -98,7 +98,8 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
       throw new Failure(input + " does not exist.");
     }
     if (!Files.isDirectory(input) && !Files.isRegularFile(input)) {
-      throw new Failure(input + " is not a file. Input is read twice, so save it to one first.");
+      throw new Failure(
+          input + " is not a file. Input is opened more than once, so save it first.");
     }
   }
 

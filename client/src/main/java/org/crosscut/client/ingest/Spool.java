@@ -1,0 +1,113 @@
+package org.crosscut.client.ingest;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.crosscut.client.Failure;
+import org.crosscut.client.ingest.Batcher.Batch;
+
+/**
+ * All that one load sends to one bank, and its idempotency keys. The batches wait in a temporary
+ * file that has no name, so nobody else can open it and no crash leaves it behind.
+ *
+ * <pre>
+ * Key = hex(first 16 bytes of SHA-256(SHA-256(load id) batch*)) "-" firstRow "-" lastRow
+ * </pre>
+ *
+ * <p>Keys cover the transfers and not the input's bytes, so the same file saved another way, or
+ * compressed, is still the same load. One thread fills a spool; once it is sealed, any may read it.
+ */
+final class Spool implements AutoCloseable {
+  private static final int KEY_BYTES = 16;
+
+  private final MessageDigest digest = sha256();
+  private final List<Place> places = new ArrayList<>();
+  private final FileChannel file;
+  private String prefix = "";
+
+  private record Place(long firstRow, int rows, long offset, int bytes) {}
+
+  Spool(String loadId) {
+    digest.update(sha256().digest(loadId.getBytes(StandardCharsets.UTF_8)));
+    try {
+      file =
+          FileChannel.open(
+              Files.createTempFile("crosscut-", ".spool"),
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE);
+    } catch (IOException e) {
+      throw noRoom(e);
+    }
+  }
+
+  void add(Batch batch) {
+    digest.update(batch.csv());
+    try {
+      places.add(new Place(batch.firstRow(), batch.rows(), file.position(), batch.csv().length));
+      ByteBuffer bytes = ByteBuffer.wrap(batch.csv());
+      while (bytes.hasRemaining()) {
+        file.write(bytes);
+      }
+    } catch (IOException e) {
+      throw noRoom(e);
+    }
+  }
+
+  void seal() {
+    prefix = HexFormat.of().formatHex(digest.digest(), 0, KEY_BYTES);
+  }
+
+  int batches() {
+    return places.size();
+  }
+
+  Batch batch(int index) throws IOException {
+    Place place = places.get(index);
+    ByteBuffer bytes = ByteBuffer.allocate(place.bytes);
+    while (bytes.hasRemaining()) {
+      if (file.read(bytes, place.offset + bytes.position()) < 0) {
+        throw new EOFException("the temporary copy of the input ends too early");
+      }
+    }
+    return new Batch(place.firstRow, place.rows, bytes.array());
+  }
+
+  String key(Batch batch) {
+    return prefix + "-" + batch.firstRow() + "-" + (batch.firstRow() + batch.rows() - 1);
+  }
+
+  @Override
+  public void close() {
+    try {
+      file.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Failure noRoom(IOException cause) {
+    return new Failure(
+        "cannot keep a copy of the input in %s (%s). Nothing was sent. TMPDIR names another folder."
+            .formatted(System.getProperty("java.io.tmpdir"), cause.getMessage()),
+        cause);
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+}
