@@ -35,7 +35,8 @@ Neither embedding wins everywhere, nor either seeding. On uncapped payments unit
 **Choice.** `textbook` runs both embeddings from the pivots, adds one random start with unit rows
 and six with weighted rows, and keeps the lowest normalized cut. With three random starts in each,
 the capped graph's worst rank was 0.95 to 1.21 over five seeds; we then moved the starts to the
-embedding where they won. It is still a best of several draws, not a guarantee.
+embedding where they won. Nine rounds on real nodes, on three fresh capped graphs, then gave 0.95 to
+0.98. It is still a best of several draws, not a guarantee.
 
 `multilevel` uses pivoting alone. There a ring is already one node, so it cannot be halved.
 

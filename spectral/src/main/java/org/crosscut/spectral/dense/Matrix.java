@@ -2,6 +2,7 @@ package org.crosscut.spectral.dense;
 
 import java.util.Arrays;
 import org.crosscut.graph.Parallel;
+import org.crosscut.spectral.dense.DoubleKernel.Product;
 
 /** A row-major matrix over one flat array, which callers may read and write. */
 public record Matrix(int rows, int columns, double[] data) {
@@ -116,7 +117,8 @@ public record Matrix(int rows, int columns, double[] data) {
     requireEqual(columns, right.rows);
     Matrix result = new Matrix(rows, right.columns);
     Product product = new Product(data, columns, 1, right.data, result.data, right.columns);
-    Parallel.forRange(rows, ROWS_PER_TASK, (from, to) -> product.add(from, to, 0, columns));
+    Parallel.forRange(
+        rows, ROWS_PER_TASK, (from, to) -> DoubleKernel.FASTEST.add(product, from, to, 0, columns));
     return result;
   }
 
@@ -133,7 +135,9 @@ public record Matrix(int rows, int columns, double[] data) {
             (from, to, into) -> {
               Product product = new Product(data, 1, columns, right.data, into, right.columns);
               Parallel.forRange(
-                  columns, ROWS_PER_TASK, (first, last) -> product.add(first, last, from, to));
+                  columns,
+                  ROWS_PER_TASK,
+                  (first, last) -> DoubleKernel.FASTEST.add(product, first, last, from, to));
             });
     return new Matrix(columns, right.columns, sums);
   }

@@ -1,9 +1,9 @@
 package org.crosscut.spectral.eigen;
 
-import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.VectorSpecies;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
+import org.crosscut.spectral.dense.DoubleKernel;
+import org.crosscut.spectral.dense.DoubleKernel.Recurrence;
 import org.crosscut.spectral.dense.Matrix;
 
 /**
@@ -11,7 +11,7 @@ import org.crosscut.spectral.dense.Matrix;
  * panels: a few columns with a row for each slot, narrow enough to stay in cache.
  */
 final class Laplacian {
-  private static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED;
+
   private static final int PANEL_COLUMNS = Matrix.FAST_WIDTH;
   private static final int ROWS_PER_TASK = 1024;
 
@@ -68,36 +68,16 @@ final class Laplacian {
   /** Sets {@code other} to scale (M - shift) {@code panel} - {@code other}. Collective. */
   void recur(double scale, double shift, Matrix panel, Matrix other) {
     graph.refresh(panel.data(), PANEL_COLUMNS);
+    Recurrence step =
+        new Recurrence(
+            graph.start(), graph.target(), entries, 1 - shift, scale, panel.data(), other.data());
     Parallel.forRange(
         graph.owned(),
         ROWS_PER_TASK,
         (from, to) -> {
           for (int vertex = from; vertex < to; vertex++) {
-            for (int column = 0; column < PANEL_COLUMNS; column += 2 * SPECIES.length()) {
-              recur(vertex, column, scale, shift, panel.data(), other.data());
-            }
+            DoubleKernel.FASTEST.advance(step, vertex);
           }
         });
-  }
-
-  /** One vertex's part of the recurrence, for two vectors' worth of columns. */
-  private void recur(
-      int vertex, int column, double scale, double shift, double[] in, double[] out) {
-    int lanes = SPECIES.length();
-    int[] target = graph.target();
-    int at = vertex * PANEL_COLUMNS + column;
-    DoubleVector left = DoubleVector.fromArray(SPECIES, in, at).mul(1 - shift);
-    DoubleVector right = DoubleVector.fromArray(SPECIES, in, at + lanes).mul(1 - shift);
-    for (int edge = graph.start()[vertex], end = graph.start()[vertex + 1]; edge < end; edge++) {
-      DoubleVector factor = DoubleVector.broadcast(SPECIES, entries[edge]);
-      int row = target[edge] * PANEL_COLUMNS + column;
-      left = DoubleVector.fromArray(SPECIES, in, row).fma(factor, left);
-      right = DoubleVector.fromArray(SPECIES, in, row + lanes).fma(factor, right);
-    }
-    left.mul(scale).sub(DoubleVector.fromArray(SPECIES, out, at)).intoArray(out, at);
-    right
-        .mul(scale)
-        .sub(DoubleVector.fromArray(SPECIES, out, at + lanes))
-        .intoArray(out, at + lanes);
   }
 }

@@ -17,17 +17,32 @@ class DenseTest {
     Matrix left = random(137, 263, 1);
     Matrix right = random(263, 37, 2);
     Matrix expected = new Matrix(137, 37);
-    for (int row = 0; row < 137; row++) {
-      for (int column = 0; column < 37; column++) {
-        double sum = 0;
-        for (int depth = 0; depth < 263; depth++) {
-          sum = Math.fma(left.get(row, depth), right.get(depth, column), sum);
-        }
-        expected.set(row, column, sum);
-      }
-    }
+    new ScalarDoubleKernel()
+        .add(
+            new DoubleKernel.Product(left.data(), 263, 1, right.data(), expected.data(), 37),
+            0,
+            137,
+            0,
+            263);
     assertArrayEquals(expected.data(), left.times(right).data());
     assertArrayEquals(expected.data(), left.transposed().transposeTimes(right).data(), 1e-11);
+  }
+
+  @Test
+  void bothKernelsAdvanceARecurrenceToTheSameBits() {
+    int[] start = {0, 0, 3, 4};
+    int[] target = {0, 2, 1, 0};
+    double[] entries = random(1, 4, 1).data();
+    double[] in = random(3, Matrix.FAST_WIDTH, 2).data();
+    double[] scalar = random(3, Matrix.FAST_WIDTH, 3).data();
+    double[] vector = scalar.clone();
+    for (int row = 0; row < 3; row++) {
+      new ScalarDoubleKernel()
+          .advance(new DoubleKernel.Recurrence(start, target, entries, 0.3, 1.7, in, scalar), row);
+      new VectorDoubleKernel()
+          .advance(new DoubleKernel.Recurrence(start, target, entries, 0.3, 1.7, in, vector), row);
+    }
+    assertArrayEquals(scalar, vector);
   }
 
   @ParameterizedTest

@@ -4,36 +4,18 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * The kernel for C += A B, where B and C are row-major with the same width, and A has any strides,
- * so that it may be a transpose. Lanes never mix: each entry of C is one chain of fused
- * multiply-adds in order of depth, whatever the vector width.
+ * Works on two vectors of columns at a time. Lanes never mix, so their number changes no result.
  */
-final class Product {
+final class VectorDoubleKernel implements DoubleKernel {
   private static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED;
   private static final int TILE_ROWS = 4;
 
   /** A strip of B this deep and one tile wide stays in the first-level cache. */
   private static final int STRIP_DEPTH = 128;
 
-  private final double[] a;
-  private final int rowStride;
-  private final int depthStride;
-  private final double[] b;
-  private final double[] c;
-  private final int width;
-
-  /** Entry (i, p) of A is {@code a[i * rowStride + p * depthStride]}. */
-  Product(double[] a, int rowStride, int depthStride, double[] b, double[] c, int width) {
-    this.a = a;
-    this.rowStride = rowStride;
-    this.depthStride = depthStride;
-    this.b = b;
-    this.c = c;
-    this.width = width;
-  }
-
-  /** Adds to rows [rowFrom, rowTo) of C the terms at depths [depthFrom, depthTo). */
-  void add(int rowFrom, int rowTo, int depthFrom, int depthTo) {
+  @Override
+  public void add(Product product, int rowFrom, int rowTo, int depthFrom, int depthTo) {
+    int width = product.width();
     int tileWidth = 2 * SPECIES.length();
     int tiledColumns = width - width % tileWidth;
     int tiledRows = rowTo - (rowTo - rowFrom) % TILE_ROWS;
@@ -41,16 +23,44 @@ final class Product {
       int to = Math.min(depthTo, from + STRIP_DEPTH);
       for (int column = 0; column < tiledColumns; column += tileWidth) {
         for (int row = rowFrom; row < tiledRows; row += TILE_ROWS) {
-          addTile(row, column, from, to);
+          addTile(product, row, column, from, to);
         }
       }
       for (int row = rowFrom; row < rowTo; row++) {
-        addRowTail(row, row < tiledRows ? tiledColumns : 0, from, to);
+        ScalarDoubleKernel.addRow(product, row, row < tiledRows ? tiledColumns : 0, from, to);
       }
     }
   }
 
-  private void addTile(int row, int column, int depthFrom, int depthTo) {
+  @Override
+  public void advance(Recurrence step, int row) {
+    int lanes = SPECIES.length();
+    double[] in = step.in();
+    double[] out = step.out();
+    for (int column = 0; column < Matrix.FAST_WIDTH; column += 2 * lanes) {
+      int at = row * Matrix.FAST_WIDTH + column;
+      DoubleVector left = DoubleVector.fromArray(SPECIES, in, at).mul(step.diagonal());
+      DoubleVector right = DoubleVector.fromArray(SPECIES, in, at + lanes).mul(step.diagonal());
+      for (int entry = step.start()[row], end = step.start()[row + 1]; entry < end; entry++) {
+        DoubleVector factor = DoubleVector.broadcast(SPECIES, step.entries()[entry]);
+        int from = step.target()[entry] * Matrix.FAST_WIDTH + column;
+        left = DoubleVector.fromArray(SPECIES, in, from).fma(factor, left);
+        right = DoubleVector.fromArray(SPECIES, in, from + lanes).fma(factor, right);
+      }
+      left.mul(step.scale()).sub(DoubleVector.fromArray(SPECIES, out, at)).intoArray(out, at);
+      right
+          .mul(step.scale())
+          .sub(DoubleVector.fromArray(SPECIES, out, at + lanes))
+          .intoArray(out, at + lanes);
+    }
+  }
+
+  private static void addTile(Product product, int row, int column, int depthFrom, int depthTo) {
+    double[] a = product.a();
+    double[] b = product.b();
+    double[] c = product.c();
+    int width = product.width();
+    int rowStride = product.rowStride();
     int lanes = SPECIES.length();
     int at = row * width + column;
     DoubleVector left0 = DoubleVector.fromArray(SPECIES, c, at);
@@ -64,7 +74,7 @@ final class Product {
     for (int depth = depthFrom; depth < depthTo; depth++) {
       DoubleVector left = DoubleVector.fromArray(SPECIES, b, depth * width + column);
       DoubleVector right = DoubleVector.fromArray(SPECIES, b, depth * width + column + lanes);
-      int entry = row * rowStride + depth * depthStride;
+      int entry = row * rowStride + depth * product.depthStride();
       DoubleVector factor0 = DoubleVector.broadcast(SPECIES, a[entry]);
       DoubleVector factor1 = DoubleVector.broadcast(SPECIES, a[entry + rowStride]);
       DoubleVector factor2 = DoubleVector.broadcast(SPECIES, a[entry + 2 * rowStride]);
@@ -86,15 +96,5 @@ final class Product {
     right2.intoArray(c, at + 2 * width + lanes);
     left3.intoArray(c, at + 3 * width);
     right3.intoArray(c, at + 3 * width + lanes);
-  }
-
-  private void addRowTail(int row, int columnFrom, int depthFrom, int depthTo) {
-    for (int column = columnFrom; column < width; column++) {
-      double sum = c[row * width + column];
-      for (int depth = depthFrom; depth < depthTo; depth++) {
-        sum = Math.fma(a[row * rowStride + depth * depthStride], b[depth * width + column], sum);
-      }
-      c[row * width + column] = sum;
-    }
   }
 }

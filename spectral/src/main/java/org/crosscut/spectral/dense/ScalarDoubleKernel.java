@@ -1,0 +1,37 @@
+package org.crosscut.spectral.dense;
+
+/** Plain loops: the fallback, and the oracle for the vector kernel. */
+final class ScalarDoubleKernel implements DoubleKernel {
+  @Override
+  public void add(Product product, int rowFrom, int rowTo, int depthFrom, int depthTo) {
+    for (int row = rowFrom; row < rowTo; row++) {
+      addRow(product, row, 0, depthFrom, depthTo);
+    }
+  }
+
+  @Override
+  public void advance(Recurrence step, int row) {
+    for (int column = 0; column < Matrix.FAST_WIDTH; column++) {
+      int at = row * Matrix.FAST_WIDTH + column;
+      double sum = step.in()[at] * step.diagonal();
+      for (int entry = step.start()[row]; entry < step.start()[row + 1]; entry++) {
+        double value = step.in()[step.target()[entry] * Matrix.FAST_WIDTH + column];
+        sum = Math.fma(value, step.entries()[entry], sum);
+      }
+      step.out()[at] = sum * step.scale() - step.out()[at];
+    }
+  }
+
+  /** One row of a product, from {@code columnFrom} on. */
+  static void addRow(Product product, int row, int columnFrom, int depthFrom, int depthTo) {
+    int width = product.width();
+    for (int column = columnFrom; column < width; column++) {
+      double sum = product.c()[row * width + column];
+      for (int depth = depthFrom; depth < depthTo; depth++) {
+        double factor = product.a()[row * product.rowStride() + depth * product.depthStride()];
+        sum = Math.fma(factor, product.b()[depth * width + column], sum);
+      }
+      product.c()[row * width + column] = sum;
+    }
+  }
+}
