@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One bank's part of a clustering, readable with nothing but its own bytes. Safe for any thread.
- * Version 1 is a {@link BlockFile}:
+ * Version 2 is a {@link BlockFile}:
  *
  * <pre>
  * LabelTable = Header Bucket{buckets} Ring{candidates}        one block each
- * Header     = size:varint buckets:varint candidates:ints     ascending
+ * Header     = round:varint size:varint buckets:varint candidates:ints    ascending
  * Bucket     = Label*                                         by name; chosen by {@link #bucketOf}
  * Ring       = count:varint Label{count} (from:varint to:varint weight:f32)*
  * Label      = name:bytes cluster:varint candidatePlusOne:varint
@@ -40,7 +40,7 @@ public final class LabelTable {
   public static final int NO_CANDIDATE = -1;
 
   static final String FORMAT = "crosscut.labels";
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   /** An account's cluster, and its ring candidate or {@link #NO_CANDIDATE}. */
   public record Label(String account, int cluster, int candidate) {}
@@ -52,6 +52,7 @@ public final class LabelTable {
   public record Ring(List<Label> members, List<Pair> pairs) {}
 
   private final BlockFile blocks;
+  private final long round;
   private final int size;
   private final int buckets;
   private final int[] candidates;
@@ -59,6 +60,7 @@ public final class LabelTable {
   private LabelTable(MemorySegment bytes) {
     blocks = new BlockFile(FORMAT, VERSION, bytes);
     ByteReader header = new ByteReader(blocks.block(0));
+    round = header.readVarLong();
     size = header.readVarInt();
     buckets = header.readVarInt();
     candidates = header.readInts();
@@ -71,12 +73,13 @@ public final class LabelTable {
    * @param ringPairs pairs of accounts; those inside one candidate are kept
    */
   public static byte[] encode(
+      long round,
       int count,
       IntFunction<byte[]> name,
       int[] cluster,
       int @Nullable [] candidate,
       EdgeList ringPairs) {
-    return new LabelTableWriter(count, name, cluster, candidate).encode(ringPairs);
+    return new LabelTableWriter(count, name, cluster, candidate).encode(round, ringPairs);
   }
 
   /** Maps the file. The mapping ends when the table is collected, so readers need no lock. */
@@ -92,6 +95,11 @@ public final class LabelTable {
     return new LabelTable(MemorySegment.ofArray(encoded));
   }
 
+  /** The round that made these labels. */
+  public long round() {
+    return round;
+  }
+
   public int size() {
     return size;
   }
@@ -103,6 +111,20 @@ public final class LabelTable {
   /** The account's cluster, or -1 if it is not a vertex. */
   public int clusterOf(byte[] name) {
     return find(name).map(Label::cluster).orElse(-1);
+  }
+
+  /** {@link #clusterOf} for accounts 0 to {@code count - 1}, reading each bucket only once. */
+  public int[] clustersOf(int count, IntFunction<byte[]> name) {
+    int[] clusters = new int[count];
+    new Buckets(count, name, buckets)
+        .forEach((bucket, accounts) -> {
+          byte[] block = blocks.block(1 + bucket);
+          for (int account : accounts) {
+            ByteReader in = new ByteReader(block);
+            clusters[account] = seek(block, in, name.apply(account)) ? in.readVarInt() : -1;
+          }
+        });
+    return clusters;
   }
 
   /** Empty if the candidate has no member at this bank. */
@@ -152,16 +174,23 @@ public final class LabelTable {
   private Optional<Label> find(byte[] name) {
     byte[] bucket = blocks.block(1 + bucketOf(name, buckets));
     ByteReader in = new ByteReader(bucket);
+    return seek(bucket, in, name)
+        ? Optional.of(readLabel(in, new String(name, UTF_8)))
+        : Optional.empty();
+  }
+
+  /** Whether the bucket has the name. If so, its reader is left just after that name. */
+  private static boolean seek(byte[] bucket, ByteReader in, byte[] name) {
     while (in.remaining() > 0) {
       int length = in.readVarInt();
       in.skip(length);
       if (Arrays.equals(bucket, in.position() - length, in.position(), name, 0, name.length)) {
-        return Optional.of(readLabel(in, new String(name, UTF_8)));
+        return true;
       }
       in.readVarInt();
       in.readVarInt();
     }
-    return Optional.empty();
+    return false;
   }
 
   private static Label readLabel(ByteReader in, String account) {

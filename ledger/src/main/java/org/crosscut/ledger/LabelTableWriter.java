@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.crosscut.graph.EdgeList;
-import org.crosscut.graph.Parallel;
 import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.ledger.LabelTable.Pair;
 import org.crosscut.ledger.store.BlockFile;
@@ -23,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class LabelTableWriter {
   /** A look-up copies, checks and scans one bucket. */
   private static final int ACCOUNTS_PER_BUCKET = 32;
-
-  private static final int GRAIN = 1 << 15;
 
   private final int count;
   private final IntFunction<byte[]> name;
@@ -38,7 +35,7 @@ final class LabelTableWriter {
     this.candidate = candidate;
   }
 
-  byte[] encode(EdgeList ringPairs) {
+  byte[] encode(long round, EdgeList ringPairs) {
     byte[][] buckets = buckets();
     TreeMap<Integer, IntArrayList> members = new TreeMap<>();
     for (int account = 0; account < count; account++) {
@@ -46,7 +43,8 @@ final class LabelTableWriter {
         members.computeIfAbsent(candidateOf(account), absent -> new IntArrayList()).add(account);
       }
     }
-    ByteWriter header = new ByteWriter().writeVarInt(count).writeVarInt(buckets.length);
+    ByteWriter header =
+        new ByteWriter().writeVarLong(round).writeVarInt(count).writeVarInt(buckets.length);
     header.writeInts(new IntArrayList(members.keySet()).toIntArray());
 
     List<byte[]> blocks = new ArrayList<>(Arrays.asList(buckets));
@@ -64,37 +62,11 @@ final class LabelTableWriter {
 
   private byte[][] buckets() {
     byte[][] buckets = new byte[count / ACCOUNTS_PER_BUCKET + 1][];
-    int[] bucketOf = new int[count];
-    Parallel.forRange(
-        count,
-        GRAIN,
-        (from, to) -> {
-          for (int account = from; account < to; account++) {
-            bucketOf[account] = LabelTable.bucketOf(name.apply(account), buckets.length);
-          }
-        });
-    // A counting sort, which leaves each entry of starts at its bucket's first place.
-    int[] starts = new int[buckets.length + 1];
-    for (int bucket : bucketOf) {
-      starts[bucket]++;
-    }
-    for (int bucket = 0; bucket < buckets.length; bucket++) {
-      starts[bucket + 1] += starts[bucket];
-    }
-    int[] order = new int[count];
-    for (int account = 0; account < count; account++) {
-      order[--starts[bucketOf[account]]] = account;
-    }
-    Parallel.forRange(
-        buckets.length,
-        GRAIN / ACCOUNTS_PER_BUCKET,
-        (from, to) -> {
-          for (int bucket = from; bucket < to; bucket++) {
-            int[] accounts = Arrays.copyOfRange(order, starts[bucket], starts[bucket + 1]);
-            ByteWriter out = new ByteWriter(24 * accounts.length);
-            writeByName(accounts, out);
-            buckets[bucket] = out.toArray();
-          }
+    new Buckets(count, name, buckets.length)
+        .forEach((bucket, accounts) -> {
+          ByteWriter out = new ByteWriter(24 * accounts.length);
+          writeByName(accounts, out);
+          buckets[bucket] = out.toArray();
         });
     return buckets;
   }

@@ -30,6 +30,7 @@ class LabelTableTest {
 
   static byte[] encode(List<Label> labels, EdgeList pairs) {
     return LabelTable.encode(
+        7,
         labels.size(),
         account -> labels.get(account).account().getBytes(UTF_8),
         labels.stream().mapToInt(Label::cluster).toArray(),

@@ -17,6 +17,7 @@ import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.stage.Kept;
 import org.crosscut.protocol.stage.LastingTeam;
@@ -75,13 +76,21 @@ public final class BankRound {
     progress.stage("solve at hub");
     IntFunction<byte[]> name = row -> seating.name(accounts, row);
     byte[] audit = spec.audit() ? AuditPseudonyms.encode(seating.rows(), name) : null;
+    if (previous == null) {
+      post.sendEarlierLabels(Lineage.NO_ROUND, new int[0]);
+    } else {
+      post.sendEarlierLabels(previous.round(), previous.clustersOf(seating.rows(), name));
+    }
     Post.Labels assigned = post.receiveLabels();
 
     progress.stage("refine");
     int[] labels = Refining.lead(share, spec.seed(), post, assigned);
 
     progress.stage("score at hub");
-    byte[] table = LabelTable.encode(labels.length, name, labels, null, new EdgeList());
+    RingScoring.Members members = RingScoring.lead(share, post, shards);
+    byte[] table =
+        LabelTable.encode(
+            spec.round(), labels.length, name, labels, members.groupOfRow(), members.pairs());
     return new BankResult(table, courier.receive(spec.hub(), Outcome.TOPIC), audit);
   }
 
@@ -92,6 +101,7 @@ public final class BankRound {
     sparsifying.begin(share);
     sparsifying.upload(share, null);
     Refining.assist(share, spec.seed());
+    RingScoring.assist(share, shards);
   }
 
   private Share share(

@@ -9,14 +9,18 @@ import java.util.stream.IntStream;
 import org.crosscut.graph.Parallel;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.Assignment;
 import org.crosscut.protocol.wire.ClusterSums;
+import org.crosscut.protocol.wire.EarlierLabels;
 import org.crosscut.protocol.wire.GhostClasses;
 import org.crosscut.protocol.wire.GhostLabels;
 import org.crosscut.protocol.wire.LabelChanges;
+import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
+import org.crosscut.protocol.wire.Watchlist;
 import org.crosscut.spectral.sparsify.Sparsifier;
 
 /**
@@ -77,6 +81,15 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
     upload.send(courier, spec, bank);
   }
 
+  /** Sends the labels, by row, of the given round, which may be {@link Lineage#NO_ROUND}. */
+  void sendEarlierLabels(long round, int[] labels) {
+    byte[] message =
+        round == Lineage.NO_ROUND
+            ? EarlierLabels.none()
+            : EarlierLabels.encode(round, labels, seating.blockStarts());
+    courier.send(spec.hub(), EarlierLabels.TOPIC, message);
+  }
+
   Labels receiveLabels() {
     Assignment own =
         Assignment.decode(courier.receive(spec.hub(), Assignment.TOPIC), seating.blockStarts());
@@ -112,6 +125,14 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
 
   void sendSums(ClusterSums sums, int limit) {
     courier.send(spec.hub(), ClusterSums.TOPIC, sums.encode(limit));
+  }
+
+  Watchlist receiveWatchlist() {
+    return Watchlist.decode(courier.receive(spec.hub(), Watchlist.TOPIC), seating.seats());
+  }
+
+  void sendTallySums(byte[] sums) {
+    courier.send(spec.hub(), TallySums.TOPIC, sums);
   }
 
   private int ghosts(int peer) {

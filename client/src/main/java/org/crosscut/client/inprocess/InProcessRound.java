@@ -18,11 +18,13 @@ import org.crosscut.graph.Progress;
 import org.crosscut.graph.Team;
 import org.crosscut.hub.round.HubResult;
 import org.crosscut.hub.round.HubRound;
+import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Shards;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.ledger.Weighting;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.outcome.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,9 @@ public final class InProcessRound {
   private final Map<Node, BankRound> bankNodes = new ConcurrentHashMap<>();
   private final Map<Node, HubRound> hubNodes = new ConcurrentHashMap<>();
 
+  private @Nullable Outcome previousOutcome;
+  private IntFunction<@Nullable LabelTable> previousLabels = _ -> null;
+
   private record Node(int site, int rank) {}
 
   /** What the sites would store. */
@@ -45,6 +50,20 @@ public final class InProcessRound {
     this.spec = spec;
     this.snapshots = snapshots;
     this.progress = progress;
+  }
+
+  /** Gives the sites what they stored in an earlier round; null for a site that has nothing. */
+  public InProcessRound after(@Nullable Outcome atHub, IntFunction<@Nullable LabelTable> atBank) {
+    previousOutcome = atHub;
+    previousLabels = atBank;
+    return this;
+  }
+
+  /** Gives every site what it stored in an earlier round. */
+  public InProcessRound after(Result earlier) {
+    return after(
+        Outcome.decode(earlier.hub.outcome()),
+        bank -> LabelTable.of(earlier.banks.get(bank).labelTable()));
   }
 
   /** Forgets what one node has kept, as a restart would. */
@@ -107,7 +126,7 @@ public final class InProcessRound {
     HubRound node =
         hubNodes.computeIfAbsent(new Node(spec.hub(), team.rank()), _ -> new HubRound(spec));
     if (team.rank() == 0) {
-      result.set(node.lead(team, courier, null, progress.apply(spec.hub())));
+      result.set(node.lead(team, courier, previousOutcome, progress.apply(spec.hub())));
     } else {
       node.assist(team);
     }
@@ -122,7 +141,15 @@ public final class InProcessRound {
       // Nothing here is private, and a fixed secret lets a failing round be run again.
       byte[] secret = spec.banks().get(bank).getBytes(UTF_8);
       results.put(
-          bank, node.lead(team, courier, snapshot, shards, secret, null, progress.apply(bank)));
+          bank,
+          node.lead(
+              team,
+              courier,
+              snapshot,
+              shards,
+              secret,
+              previousLabels.apply(bank),
+              progress.apply(bank)));
     } else {
       node.assist(team, shards);
     }

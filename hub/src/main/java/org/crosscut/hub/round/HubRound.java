@@ -18,6 +18,7 @@ import org.crosscut.protocol.stage.Kept;
 import org.crosscut.protocol.stage.LastingTeam;
 import org.crosscut.protocol.stage.Relay;
 import org.crosscut.protocol.wire.ClusterSums;
+import org.crosscut.protocol.wire.EarlierLabels;
 import org.crosscut.protocol.wire.Parcels;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.spectral.Solution;
@@ -46,15 +47,16 @@ public final class HubRound {
   /** Runs one attempt as rank 0. */
   public synchronized HubResult lead(
       Team attemptTeam, Courier courier, @Nullable Outcome previous, Progress progress) {
-    return Objects.requireNonNull(run(attemptTeam, new Parcels(courier), progress));
+    return Objects.requireNonNull(run(attemptTeam, new Parcels(courier), previous, progress));
   }
 
   /** Runs one attempt as any other rank. */
   public synchronized void assist(Team attemptTeam) {
-    run(attemptTeam, null, Progress.NONE);
+    run(attemptTeam, null, null, Progress.NONE);
   }
 
-  private @Nullable HubResult run(Team attemptTeam, @Nullable Courier courier, Progress progress) {
+  private @Nullable HubResult run(
+      Team attemptTeam, @Nullable Courier courier, @Nullable Outcome previous, Progress progress) {
     team.renew(attemptTeam);
     progress.stage("sparsify");
     Layout layout = admit(courier);
@@ -66,11 +68,15 @@ public final class HubRound {
     int[] accounts = new int[graph.owned()];
     Arrays.fill(accounts, 1);
     int k = spec.k();
-    Solution solution =
+    Solution fresh =
         keptSolution.get(
             team,
             stamps,
             () -> Solver.solve(graph, accounts, k, spec.method(), spec.seed(), progress));
+    History history =
+        new History(
+            merged, courier == null ? List.of() : fromEachBank(courier, EarlierLabels.TOPIC));
+    Solution solution = history.carryOn(fresh, accounts, spec);
     int limit = k + solution.islands();
 
     progress.stage("labels");
@@ -82,8 +88,12 @@ public final class HubRound {
         Holds.measure(graph, solution.label(), k, merged.boundary()));
 
     progress.stage("refine at banks");
+    RingPost rings = new RingPost(merged);
+    rings.send(courier);
     int[] label = post.receiveChanges(courier, k);
     ClusterTotals kept = ClusterTotals.measure(graph, accounts, label, k);
+    Lineage lineage = history.lineage(label, limit, previous);
+    int[] ringLabels = rings.labelsOfMembers(label);
 
     progress.stage("score");
     ClusterTable table = courier == null ? null : receiveSums(courier, limit);
@@ -93,7 +103,10 @@ public final class HubRound {
     return courier == null || table == null
         ? null
         : conclude(
-            courier, merged, new Outcome(spec.round(), k, table, List.of(), Lineage.none(limit)));
+            courier,
+            merged,
+            new Outcome(
+                spec.round(), k, table, rings.receive(courier, ringLabels, k, table), lineage));
   }
 
   /** Reads the uploads' indexes, and refuses a round that they already show cannot succeed. */

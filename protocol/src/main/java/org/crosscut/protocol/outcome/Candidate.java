@@ -70,16 +70,20 @@ public record Candidate(
     return (volume - cut) / 2;
   }
 
-  /**
-   * What candidates are ranked by: the money that crosses banks inside the group, less one link's
-   * worth, as one large payment makes no ring, and discounted for what leaks out.
-   */
   public double score() {
-    double kept = 1 - cut / volume;
-    return inside() * crossBankShare * (1 - 1 / links) * kept * kept;
+    return score(inside() * crossBankShare, links, 1 - cut / volume);
   }
 
-  /** The parts of {@link #score}, in a sentence. */
+  /**
+   * What candidates are ranked by: the money that crosses banks inside the group, less one link's
+   * worth, as one large payment makes no ring, and discounted by the share of its volume that it
+   * keeps.
+   */
+  public static double score(double acrossBanks, double links, double kept) {
+    return acrossBanks * (1 - 1 / links) * kept * kept;
+  }
+
+  /** The parts of {@link #score()}, in a sentence. */
   public String reason() {
     return String.format(
         Locale.ROOT,

@@ -1,0 +1,6 @@
+/**
+ * What the hub tells analysts beyond the labels, with no socket, disk or team. {@link
+ * org.crosscut.hub.analysis.Shortlist} chooses and ranks ring candidates, and {@link
+ * org.crosscut.hub.analysis.Descent} says what has become of each cluster.
+ */
+package org.crosscut.hub.analysis;

@@ -1,0 +1,97 @@
+package org.crosscut.hub.round;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Method;
+import org.crosscut.graph.Parallel;
+import org.crosscut.graph.Team;
+import org.crosscut.hub.analysis.Descent;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.outcome.Lineage;
+import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.protocol.stage.Relay;
+import org.crosscut.protocol.stage.Tables;
+import org.crosscut.protocol.wire.EarlierLabels;
+import org.crosscut.spectral.Solution;
+import org.crosscut.spectral.lasting.LastingIds;
+import org.crosscut.spectral.lasting.Overlaps;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the banks say that their accounts were in the last clustering. If they name different
+ * rounds, the newest counts and the other banks are left out. All methods are collective.
+ */
+final class History {
+  private final Graph graph;
+  private final long since;
+
+  /** At rank 0, the banks that have that round's labels. */
+  private final int[] witnesses;
+
+  /** By owned vertex; empty in a first round. */
+  private final int[] earlier;
+
+  /** {@code messages} are rank 0's {@link EarlierLabels}, by bank. */
+  History(Merged merged, List<byte[]> messages) {
+    this.graph = merged.graph();
+    long[] rounds = messages.stream().mapToLong(EarlierLabels::round).toArray();
+    this.since =
+        Collectives.max(graph.team(), Arrays.stream(rounds).max().orElse(Lineage.NO_ROUND));
+    this.witnesses = IntStream.range(0, rounds.length).filter(b -> rounds[b] == since).toArray();
+    this.earlier = since == Lineage.NO_ROUND ? new int[0] : decode(merged, messages);
+  }
+
+  private int[] decode(Merged merged, List<byte[]> messages) {
+    Team team = graph.team();
+    Layout layout = merged.layout();
+    List<byte[]> kept = Relay.scatter(team, messages, layout.keepers(team.size())::owner);
+    List<int[]> byBank =
+        Parallel.map(kept.size(), i -> labels(kept.get(i), merged.rosters().get(i).blockStarts()));
+    return Tables.move(
+        team, layout.verticesByKeeper(team.size()), graph.partition(), Tables.join(byBank));
+  }
+
+  private int[] labels(byte[] message, int[] blockStarts) {
+    if (EarlierLabels.round(message) == since) {
+      return EarlierLabels.decode(message, blockStarts);
+    }
+    int[] unknown = new int[blockStarts[blockStarts.length - 1]];
+    Arrays.fill(unknown, Overlaps.UNKNOWN);
+    return unknown;
+  }
+
+  /** The solution to publish in place of a fresh one. */
+  Solution carryOn(Solution fresh, int[] accounts, RoundSpec spec) {
+    if (since == Lineage.NO_ROUND) {
+      return fresh;
+    }
+    Solution matched = LastingIds.match(graph, fresh, earlier, spec.k());
+    // Who asks for the textbook method asks for the clusters of tonight's eigenvectors.
+    return spec.method() == Method.TEXTBOOK
+        ? matched
+        : LastingIds.steady(graph, accounts, matched, earlier, spec.k(), spec.seed());
+  }
+
+  /**
+   * Right at rank 0 only. Without the hub's outcome of the earlier round, accounts that have left
+   * the graph go unnoticed.
+   */
+  Lineage lineage(int[] label, int ids, @Nullable Outcome previous) {
+    if (since == Lineage.NO_ROUND) {
+      return Lineage.none(ids);
+    }
+    return Descent.of(
+        since, Overlaps.count(graph, label, earlier), ids, id -> earlierSize(previous, id));
+  }
+
+  private long earlierSize(@Nullable Outcome previous, int id) {
+    if (previous == null || previous.round() != since || id >= previous.clusters().size()) {
+      return 0;
+    }
+    List<Long> byBank = previous.clusters().get(id).accountsByBank();
+    return Arrays.stream(witnesses).filter(b -> b < byBank.size()).mapToLong(byBank::get).sum();
+  }
+}

@@ -1,0 +1,155 @@
+package org.crosscut.hub.round;
+
+import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Parallel;
+import org.crosscut.graph.Partition;
+import org.crosscut.graph.Team;
+import org.crosscut.hub.analysis.Shortlist;
+import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.outcome.Candidate;
+import org.crosscut.protocol.outcome.ClusterTable;
+import org.crosscut.protocol.stage.Tables;
+import org.crosscut.protocol.wire.TallySums;
+import org.crosscut.protocol.wire.Watchlist;
+import org.crosscut.spectral.rings.RingSearch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches for ring candidates, and has the banks score them. The search runs while the banks
+ * refine, and their answers travel beside the clusters' sums, so the round waits for no new trip.
+ */
+final class RingPost {
+  private final Merged merged;
+  private final Layout layout;
+  private final Team team;
+
+  /** Empty except at rank 0. */
+  private final Shortlist shortlist;
+
+  /** The global ids of all groups' members, ascending. */
+  private final int[] members;
+
+  /** By bank, the group that each of its tallies stands for. */
+  private final List<int[]> groupOfTally = new ArrayList<>();
+
+  /** Collective. */
+  RingPost(Merged merged) {
+    this.merged = merged;
+    this.layout = merged.layout();
+    this.team = merged.graph().team();
+    Partition banks =
+        new Partition(IntStream.rangeClosed(0, layout.banks()).map(layout::firstVertex).toArray());
+    this.shortlist = Shortlist.of(RingSearch.find(merged.graph(), banks), banks);
+    int[] all = Tables.join(shortlist.groups().stream().map(group -> group.members()).toList());
+    Arrays.sort(all);
+    this.members = Collectives.broadcast(team, all);
+  }
+
+  /** Sends each bank its watchlist. Collective. */
+  void send(@Nullable Courier courier) {
+    List<BankRows> kept = merged.rosters();
+    int[] sightings =
+        Collectives.gather(team, Tables.join(Parallel.map(kept.size(), i -> sight(kept.get(i)))));
+    if (courier == null) {
+      return;
+    }
+    Int2IntOpenHashMap groupOf = new Int2IntOpenHashMap();
+    for (int group = 0; group < shortlist.groups().size(); group++) {
+      for (int member : shortlist.groups().get(group).members()) {
+        groupOf.put(member, group);
+      }
+    }
+    List<LongArrayList> byBank =
+        IntStream.range(0, layout.banks()).mapToObj(_ -> new LongArrayList()).toList();
+    for (int i = 0; i < sightings.length; i += 3) {
+      byBank.get(sightings[i]).add((long) sightings[i + 1] << 32 | groupOf.get(sightings[i + 2]));
+    }
+    for (int bank = 0; bank < layout.banks(); bank++) {
+      Watchlist list = watchlist(bank, byBank.get(bank).longStream().sorted().toArray());
+      courier.send(bank, Watchlist.TOPIC, list.encode(firstGhostSeat(bank, layout.banks())));
+    }
+  }
+
+  /** Triples of a bank, one of its seats, and the member of {@code rows}' bank who has it. */
+  private int[] sight(BankRows rows) {
+    int bank = rows.bank();
+    int first = layout.firstVertex(bank);
+    IntArrayList triples = new IntArrayList();
+    BitSet isMember = new BitSet();
+    for (int member : membersIn(first, layout.firstVertex(bank + 1))) {
+      isMember.set(member - first);
+      triples.addAll(IntArrayList.of(bank, member - first, member));
+    }
+    for (int payer = 0; payer < layout.banks(); payer++) {
+      int[] paid = rows.paidRows()[payer];
+      int firstSeat = firstGhostSeat(payer, bank);
+      for (int place = 0; place < paid.length; place++) {
+        if (isMember.get(paid[place])) {
+          triples.addAll(IntArrayList.of(payer, firstSeat + place, first + paid[place]));
+        }
+      }
+    }
+    return triples.toIntArray();
+  }
+
+  private int[] membersIn(int from, int to) {
+    return Arrays.stream(members).filter(id -> id >= from && id < to).toArray();
+  }
+
+  /** Where the payer's list of ghosts at the payee's bank begins among its seats. */
+  private int firstGhostSeat(int payer, int payee) {
+    var header = layout.upload(payer).header();
+    return header.vertices()
+        + header.peers().subList(0, payee).stream().mapToInt(peer -> peer.ghosts()).sum();
+  }
+
+  /**
+   * Tallies that have no member at the bank are numbered as their ghosts come, which says nothing
+   * of the groups' order. Each of {@code sightings} is a seat and then its group, ascending.
+   */
+  private Watchlist watchlist(int bank, long[] sightings) {
+    int[] seats = Arrays.stream(sightings).mapToInt(pair -> (int) (pair >>> 32)).toArray();
+    int[] tally = Arrays.stream(sightings).mapToInt(pair -> (int) pair).toArray();
+    int own = (int) Arrays.stream(seats).filter(seat -> seat < firstGhostSeat(bank, 0)).count();
+    int[] named = Arrays.stream(tally, 0, own).distinct().sorted().toArray();
+    Int2IntLinkedOpenHashMap tallyOf = new Int2IntLinkedOpenHashMap();
+    IntStream.concat(Arrays.stream(named), Arrays.stream(tally))
+        .forEachOrdered(group -> tallyOf.putIfAbsent(group, tallyOf.size()));
+    Arrays.setAll(tally, i -> tallyOf.get(tally[i]));
+    groupOfTally.add(tallyOf.keySet().toIntArray());
+    return new Watchlist(named, tallyOf.size(), seats, tally);
+  }
+
+  /** At rank 0, the members' labels, for {@link #receive}. {@code label} is by slot. Collective. */
+  int[] labelsOfMembers(int[] label) {
+    Graph graph = merged.graph();
+    int[] owned = membersIn(graph.first(), graph.first() + graph.owned());
+    return Collectives.gather(
+        team, Arrays.stream(owned).map(id -> label[id - graph.first()]).toArray());
+  }
+
+  /** As rank 0, waits for the banks' sums and ranks the candidates. */
+  List<Candidate> receive(Courier courier, int[] labelsOfMembers, int k, ClusterTable clusters) {
+    int fields = TallySums.FIELDS;
+    double[] sums = new double[fields * shortlist.groups().size()];
+    for (int bank = 0; bank < layout.banks(); bank++) {
+      int[] groups = groupOfTally.get(bank);
+      double[] part = TallySums.decode(courier.receive(bank, TallySums.TOPIC), groups.length);
+      for (int i = 0; i < part.length; i++) {
+        sums[fields * groups[i / fields] + i % fields] += part[i];
+      }
+    }
+    return shortlist.rank(
+        sums, member -> labelsOfMembers[Arrays.binarySearch(members, member)], k, clusters);
+  }
+}

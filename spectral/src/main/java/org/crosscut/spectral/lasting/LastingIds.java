@@ -1,0 +1,107 @@
+package org.crosscut.spectral.lasting;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Parallel;
+import org.crosscut.graph.Team;
+import org.crosscut.spectral.Solution;
+import org.crosscut.spectral.refine.ClusterTotals;
+import org.crosscut.spectral.refine.Refinement;
+
+/**
+ * Turns a fresh solution into one that differs from the last round's only where it must. In both
+ * methods {@code earlier} is by owned vertex: a label, {@link Overlaps#NEW} or {@link
+ * Overlaps#UNKNOWN}. Both are collective.
+ */
+public final class LastingIds {
+  /** A fresh solution that moves no more than this share of the accounts is taken as it is. */
+  private static final double QUIET_SHARE = 0.03;
+
+  /** The old partition's mean conductance may be this factor of the fresh one's, plus a slack. */
+  private static final double MEAN_FACTOR = 1.02;
+
+  private static final double MEAN_SLACK = 0.001;
+
+  /** The same for each rank, well inside the promise's factor of 2, 0.01 and k / 50 ranks. */
+  private static final double RANK_FACTOR = 1.2;
+
+  private static final double RANK_SLACK = 0.002;
+  private static final int CLUSTERS_A_SPARE_RANK = 100;
+
+  /** The fresh solution is fitted to this sample of the edges; one sweep evens that out. */
+  private static final int SWEEPS = 1;
+
+  private static final int GRAIN = 1 << 16;
+
+  private LastingIds() {}
+
+  /** The same partition, with each cluster and island named after its forerunner. */
+  public static Solution match(Graph graph, Solution fresh, int[] earlier, int k) {
+    Team team = graph.team();
+    Overlaps overlaps = Overlaps.count(graph, fresh.label(), earlier);
+    int limit = team.rank() == 0 ? k + fresh.islands() : 0;
+    int[] id = Collectives.broadcast(team, Matching.ids(overlaps, k, limit));
+    int[] label = new int[graph.slots()];
+    Arrays.parallelSetAll(label, slot -> id[fresh.label()[slot]]);
+    return new Solution(label, fresh.islands());
+  }
+
+  /**
+   * A graph without crisp clusters has many partitions that are about as good, and each round would
+   * pick another. So if the matched solution moves many accounts, this gives the earlier partition,
+   * refined on today's graph, provided that it is nearly as good. Islands are always today's.
+   */
+  public static Solution steady(
+      Graph graph, int[] accounts, Solution matched, int[] earlier, int k, long seed) {
+    int[] fresh = matched.label();
+    int[] old = fresh.clone();
+    Parallel.RangeSums restore =
+        (from, to, counts) -> {
+          for (int v = from; v < to; v++) {
+            if (fresh[v] < k && earlier[v] >= 0 && earlier[v] < k) {
+              old[v] = earlier[v];
+              counts[old[v] == fresh[v] ? 0 : 1] += accounts[v];
+            }
+          }
+        };
+    double[] stayedAndMoved =
+        Collectives.sum(graph.team(), Parallel.sums(graph.owned(), GRAIN, 2, restore));
+    if (stayedAndMoved[1] <= QUIET_SHARE * (stayedAndMoved[0] + stayedAndMoved[1])) {
+      return matched;
+    }
+    graph.refresh(old);
+    if (conductances(graph, accounts, old, k).length < k) {
+      return matched;
+    }
+    int[] refined = Refinement.refine(graph, accounts, old, k, SWEEPS, seed);
+    return isNearlyAsGood(
+            conductances(graph, accounts, refined, k), conductances(graph, accounts, fresh, k))
+        ? new Solution(refined, matched.islands())
+        : matched;
+  }
+
+  /** Ascending, for the clusters that have accounts. */
+  private static double[] conductances(Graph graph, int[] accounts, int[] label, int k) {
+    ClusterTotals totals = ClusterTotals.measure(graph, accounts, label, k);
+    double all = IntStream.range(0, k).mapToDouble(totals::volume).sum();
+    return IntStream.range(0, k)
+        .filter(c -> totals.accounts(c) > 0)
+        .mapToDouble(c -> {
+          double smaller = Math.min(totals.volume(c), all - totals.volume(c));
+          return totals.cut(c) == 0 ? 0 : totals.cut(c) / Math.max(totals.cut(c), smaller);
+        })
+        .sorted()
+        .toArray();
+  }
+
+  /** The ranks catch what a mean would hide: one cluster that has dissolved, or a new tight one. */
+  private static boolean isNearlyAsGood(double[] old, double[] fresh) {
+    int k = fresh.length;
+    int spare = k / CLUSTERS_A_SPARE_RANK;
+    return Arrays.stream(old).sum() <= MEAN_FACTOR * Arrays.stream(fresh).sum() + MEAN_SLACK * k
+        && IntStream.range(0, k)
+            .allMatch(i -> old[i] <= RANK_FACTOR * fresh[Math.min(k - 1, i + spare)] + RANK_SLACK);
+  }
+}

@@ -1,0 +1,73 @@
+package org.crosscut.spectral.lasting;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Parallel;
+
+/**
+ * The contingency table of two clusterings: cell i has {@code accounts[i]} accounts, labelled
+ * {@code now[i]} and formerly {@code before[i]}. Larger cells come first, and empty ones not at
+ * all. Only rank 0's copy has any cells.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Overlaps(int[] now, int[] before, int[] accounts) {
+  /** The earlier label of an account that the earlier clustering did not have. */
+  public static final int NEW = -1;
+
+  /** The earlier label of an account whose bank cannot say. Such accounts are in no cell. */
+  public static final int UNKNOWN = -2;
+
+  private static final int GRAIN = 1 << 16;
+
+  /** Both arrays are by owned vertex. Collective. */
+  public static Overlaps count(Graph graph, int[] label, int[] earlier) {
+    Long2IntOpenHashMap mine = new Long2IntOpenHashMap();
+    Parallel.map(
+            Math.ceilDiv(graph.owned(), GRAIN),
+            chunk -> countChunk(label, earlier, chunk * GRAIN, graph.owned()))
+        .forEach(chunk ->
+            chunk
+                .long2IntEntrySet()
+                .fastForEach(cell -> mine.addTo(cell.getLongKey(), cell.getIntValue())));
+    IntArrayList triples = new IntArrayList();
+    mine.forEach(
+        (key, count) -> triples.addAll(IntArrayList.of((int) (key >> 32), (int) key, count)));
+
+    int[] all = Collectives.gather(graph.team(), triples.toIntArray());
+    Long2IntOpenHashMap cells = new Long2IntOpenHashMap();
+    for (int i = 0; i < all.length; i += 3) {
+      cells.addTo(key(all[i], all[i + 1]), all[i + 2]);
+    }
+    long[] keys = cells.keySet().longStream().sorted().toArray();
+    int[] counts = Arrays.stream(keys).mapToInt(cells::get).toArray();
+    int[] order = IntStream.range(0, keys.length).toArray();
+    IntArrays.mergeSort(order, (a, b) -> Integer.compare(counts[b], counts[a]));
+    return new Overlaps(
+        Arrays.stream(order).map(i -> (int) (keys[i] >> 32)).toArray(),
+        Arrays.stream(order).map(i -> (int) keys[i]).toArray(),
+        Arrays.stream(order).map(i -> counts[i]).toArray());
+  }
+
+  private static Long2IntOpenHashMap countChunk(int[] label, int[] earlier, int from, int owned) {
+    Long2IntOpenHashMap cells = new Long2IntOpenHashMap();
+    for (int v = from, end = from + Math.min(GRAIN, owned - from); v < end; v++) {
+      if (earlier[v] != UNKNOWN) {
+        cells.addTo(key(label[v], earlier[v]), 1);
+      }
+    }
+    return cells;
+  }
+
+  private static long key(int now, int before) {
+    return (long) now << 32 | Integer.toUnsignedLong(before);
+  }
+
+  public int size() {
+    return accounts.length;
+  }
+}

@@ -1,0 +1,189 @@
+package org.crosscut.spectral.rings;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Partition;
+import org.crosscut.spectral.components.DisjointSets;
+
+/**
+ * Single-linkage clustering (Kruskal's order), then the disjoint nodes of its tree whose worths
+ * have the largest sum. A group whose own links outweigh its links to others is a node of that
+ * tree, whatever its shape and whatever the scale of its amounts.
+ *
+ * <p>Nodes are the vertices, and then one for each join, so a parent comes after its children.
+ */
+final class Dendrogram {
+  private static final int FEWEST_ACCOUNTS = 3;
+  private static final int MOST_ACCOUNTS = 256;
+
+  private static final double MOST_LEAK = 0.5;
+
+  /** A few large payments meet by chance, so a group of few links must be the tighter. */
+  private static final double LEAK_A_LINK = Double.parseDouble(System.getProperty("leak", "0.15"));
+
+  /** Two groups stay apart if the link is this many times below both their links and their cuts. */
+  private static final double GAP = Double.parseDouble(System.getProperty("gap", "3"));
+
+  private static final double EVEN = Double.parseDouble(System.getProperty("even", "0.5"));
+
+  /** A cut below this share of the volume is rounding noise. */
+  private static final double NO_CUT = 1e-9;
+
+  private static final int NONE = -1;
+
+  private final HeavyEdges heavy;
+  private final DisjointSets sets;
+  private final int[] bank;
+
+  /** By the root of a set, its newest node. */
+  private final int[] nodeOfRoot;
+
+  private final int[] parent;
+  private final int[] size;
+  private final double[] volume;
+  private final double[] inside;
+  private final double[] acrossBanks;
+  private final double[] squares;
+
+  /** The sum, and the sum of squares, of the links that made the joins below a node. */
+  private final double[] joins;
+
+  private final double[] joinSquares;
+  private int nodes;
+
+  private Dendrogram(HeavyEdges heavy, Partition banks) {
+    this.heavy = heavy;
+    this.nodes = heavy.ids().length;
+    int most = nodes + Math.min(nodes, heavy.edges().size());
+    this.sets = new DisjointSets(nodes);
+    this.bank = Arrays.stream(heavy.ids()).map(banks::owner).toArray();
+    this.nodeOfRoot = new int[nodes];
+    this.parent = new int[most];
+    this.size = new int[most];
+    this.volume = Arrays.copyOf(heavy.degree(), most);
+    this.inside = new double[most];
+    this.acrossBanks = new double[most];
+    this.squares = new double[most];
+    this.joins = new double[most];
+    this.joinSquares = new double[most];
+    Arrays.setAll(nodeOfRoot, v -> v);
+    Arrays.fill(parent, NONE);
+    Arrays.fill(size, 1);
+  }
+
+  /** The chosen groups, by their lowest member. {@code banks} gives each global id's bank. */
+  static List<Group> groups(HeavyEdges heavy, Partition banks) {
+    Dendrogram tree = new Dendrogram(heavy, banks);
+    for (int edge : heavy.heaviestFirst()) {
+      tree.add(edge);
+    }
+    return tree.collect(tree.choose());
+  }
+
+  private void add(int edge) {
+    EdgeList edges = heavy.edges();
+    int u = edges.from()[edge];
+    int v = edges.to()[edge];
+    double weight = edges.weight()[edge];
+    int node = nodeOfRoot[sets.find(u)];
+    int other = nodeOfRoot[sets.find(v)];
+    if (node != other) {
+      if (size[node] + size[other] > MOST_ACCOUNTS
+          || (standsAlone(node, weight) && standsAlone(other, weight))) {
+        return;
+      }
+      node = join(node, other, weight);
+      sets.union(u, v);
+      nodeOfRoot[sets.find(u)] = node;
+    }
+    inside[node] += weight;
+    squares[node] += weight * weight;
+    acrossBanks[node] += bank[u] == bank[v] ? 0 : weight;
+  }
+
+  /** Two rings joined by a stray payment have the conductance of each, so only this parts them. */
+  private boolean standsAlone(int node, double link) {
+    return isGroup(node) && GAP * link < Math.min(joins[node] / (size[node] - 1), cut(node));
+  }
+
+  private int join(int a, int b, double link) {
+    int node = nodes++;
+    parent[a] = node;
+    parent[b] = node;
+    size[node] = size[a] + size[b];
+    volume[node] = volume[a] + volume[b];
+    inside[node] = inside[a] + inside[b];
+    acrossBanks[node] = acrossBanks[a] + acrossBanks[b];
+    squares[node] = squares[a] + squares[b];
+    joins[node] = joins[a] + joins[b] + link;
+    joinSquares[node] = joinSquares[a] + joinSquares[b] + link * link;
+    return node;
+  }
+
+  private double cut(int node) {
+    return volume[node] - 2 * inside[node];
+  }
+
+  private double links(int node) {
+    return inside[node] * inside[node] / squares[node];
+  }
+
+  private boolean isComponent(int node) {
+    return cut(node) <= NO_CUT * volume[node];
+  }
+
+  private boolean isGroup(int node) {
+    return size[node] >= FEWEST_ACCOUNTS
+        && acrossBanks[node] > 0
+        && cut(node)
+            <= Math.min(MOST_LEAK, LEAK_A_LINK * (links(node) - 1)) * volume[node]
+                + NO_CUT * volume[node];
+  }
+
+  /**
+   * The money inside, discounted for what leaks. Evenness is 1 when all joins weigh the same, and
+   * keeps out the bystander whose largest payment happens to go to a member.
+   */
+  private double worth(int node) {
+    double kept = 2 * inside[node] / volume[node];
+    double evenness = joins[node] * joins[node] / joinSquares[node] / (size[node] - 1);
+    return inside[node] * kept * kept * StrictMath.pow(evenness, EVEN);
+  }
+
+  /** For each node, the chosen node at or above it, or {@link #NONE}. */
+  private int[] choose() {
+    int[] chosen = new int[nodes];
+    double[] best = new double[nodes];
+    for (int node = 0; node < nodes; node++) {
+      double own = isGroup(node) ? worth(node) : 0;
+      chosen[node] = own > best[node] || (own > 0 && isComponent(node)) ? node : NONE;
+      if (parent[node] != NONE) {
+        best[parent[node]] += Math.max(own, best[node]);
+      }
+    }
+    for (int node = nodes - 1; node >= 0; node--) {
+      if (parent[node] != NONE && chosen[parent[node]] != NONE) {
+        chosen[node] = chosen[parent[node]];
+      }
+    }
+    return chosen;
+  }
+
+  private List<Group> collect(int[] chosen) {
+    Int2ObjectLinkedOpenHashMap<IntArrayList> members = new Int2ObjectLinkedOpenHashMap<>();
+    for (int v = 0; v < bank.length; v++) {
+      if (chosen[v] != NONE) {
+        members.computeIfAbsent(chosen[v], _ -> new IntArrayList()).add(heavy.ids()[v]);
+      }
+    }
+    return members
+        .keySet()
+        .intStream()
+        .mapToObj(n ->
+            new Group(members.get(n).toIntArray(), volume[n], inside[n], acrossBanks[n], links(n)))
+        .toList();
+  }
+}
