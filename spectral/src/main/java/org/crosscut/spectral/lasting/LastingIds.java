@@ -20,7 +20,7 @@ public final class LastingIds {
   private static final double QUIET_SHARE = 0.03;
 
   /** The old partition's mean conductance may be this factor of the fresh one's, plus a slack. */
-  private static final double MEAN_FACTOR = 1.02;
+  private static final double MEAN_FACTOR = 1.05;
 
   private static final double MEAN_SLACK = 0.001;
 

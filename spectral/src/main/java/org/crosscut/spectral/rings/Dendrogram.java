@@ -22,12 +22,12 @@ final class Dendrogram {
   private static final double MOST_LEAK = 0.5;
 
   /** A few large payments meet by chance, so a group of few links must be the tighter. */
-  private static final double LEAK_A_LINK = Double.parseDouble(System.getProperty("leak", "0.15"));
+  private static final double LEAK_A_LINK = 0.15;
 
   /** Two groups stay apart if the link is this many times below both their links and their cuts. */
-  private static final double GAP = Double.parseDouble(System.getProperty("gap", "3"));
+  private static final double GAP = 5;
 
-  private static final double EVEN = Double.parseDouble(System.getProperty("even", "0.5"));
+  
 
   /** A cut below this share of the volume is rounding noise. */
   private static final double NO_CUT = 1e-9;
@@ -138,9 +138,11 @@ final class Dendrogram {
   private boolean isGroup(int node) {
     return size[node] >= FEWEST_ACCOUNTS
         && acrossBanks[node] > 0
-        && cut(node)
-            <= Math.min(MOST_LEAK, LEAK_A_LINK * (links(node) - 1)) * volume[node]
-                + NO_CUT * volume[node];
+        && (isComponent(node) || cut(node) <= mostLeak(node) * volume[node]);
+  }
+
+  private double mostLeak(int node) {
+    return Math.min(MOST_LEAK, LEAK_A_LINK * (links(node) - 1));
   }
 
   /**
@@ -150,7 +152,7 @@ final class Dendrogram {
   private double worth(int node) {
     double kept = 2 * inside[node] / volume[node];
     double evenness = joins[node] * joins[node] / joinSquares[node] / (size[node] - 1);
-    return inside[node] * kept * kept * StrictMath.pow(evenness, EVEN);
+    return inside[node] * kept * kept * Math.sqrt(evenness);
   }
 
   /** For each node, the chosen node at or above it, or {@link #NONE}. */

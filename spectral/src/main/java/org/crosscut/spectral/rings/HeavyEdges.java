@@ -64,7 +64,7 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
   }
 
   /** The weight of the vertex's edges that weigh at least {@code threshold}. */
-  static double weightFrom(Graph graph, int v, float threshold) {
+  private static double weightFrom(Graph graph, int v, float threshold) {
     float[] weight = graph.weight();
     double sum = 0;
     for (int e = graph.start()[v], end = graph.start()[v + 1]; e < end; e++) {
