@@ -27,8 +27,6 @@ final class Dendrogram {
   /** Two groups stay apart if the link is this many times below both their links and their cuts. */
   private static final double GAP = 5;
 
-  
-
   /** A cut below this share of the volume is rounding noise. */
   private static final double NO_CUT = 1e-9;
 
