@@ -8,7 +8,7 @@ import java.util.Locale;
 import org.crosscut.client.cluster.ClusterSpec;
 import org.crosscut.client.cluster.LocalCluster;
 import org.crosscut.client.cluster.TemporaryCluster;
-import org.crosscut.client.export.ClusterTable;
+import org.crosscut.client.export.PagedTable;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.client.http.RoundRequest;
@@ -52,7 +52,7 @@ final class DemoCommand extends Action {
       ClusterClient client = cluster.client();
       Steps.ingest(client, Ingest.check(input, "", terminal), terminal);
       Manifest manifest = Steps.round(client, RoundRequest.of(K), terminal);
-      showTightest(ClusterTable.fetch(client.hub(), manifest.id()).rows(), terminal);
+      showTightest(PagedTable.clusters(client.hub(), manifest.id()).rows(), terminal);
       offerConsole(client.file(), terminal);
     }
   }

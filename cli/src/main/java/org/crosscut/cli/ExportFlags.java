@@ -13,12 +13,12 @@ final class ExportFlags {
   @Option(names = "--out", required = true, paramLabel = "OUT", description = "The folder to fill.")
   Path out;
 
-  @Option(names = "--parquet", description = "Also write labels.parquet and clusters.parquet.")
+  @Option(names = "--parquet", description = "Also write each table as Parquet.")
   private boolean parquet;
 
   @Option(
       names = "--spreadsheet",
-      description = "Also write labels.spreadsheet.csv, whose ids a spreadsheet keeps as text.")
+      description = "Also write *.spreadsheet.csv, whose account ids a spreadsheet keeps as text.")
   private boolean spreadsheet;
 
   void export(ClusterClient cluster, long id, boolean audit, Terminal terminal) {

@@ -268,7 +268,7 @@ public final class LocalCluster implements AutoCloseable {
     if (isRunning(name)) {
       return false;
     }
-    // The link only copies bytes, and the hub's dense algebra has no scalar form.
+    // The link only copies bytes. The hub's dense algebra can be heavy even on a small graph.
     boolean quick =
         name.equals(Link.NAME)
             || (settings().spec().small() && !file().siteOf(name).equals(NodeConfig.HUB));

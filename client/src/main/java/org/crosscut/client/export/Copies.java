@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -17,21 +17,16 @@ import org.apache.parquet.schema.Types;
 
 /** Other forms of the exported CSV files, written beside them. */
 final class Copies {
-  static final String SPREADSHEET_LABELS = "labels.spreadsheet.csv";
-  static final String PARQUET_LABELS = "labels.parquet";
-  static final String PARQUET_CLUSTERS = "clusters.parquet";
+  static final String SPREADSHEET = ".spreadsheet.csv";
+  static final String PARQUET = ".parquet";
 
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
-  /** Every other column is text, account ids above all. */
-  private static final Map<String, PrimitiveTypeName> NUMBERS =
-      Map.of(
-          "cluster", PrimitiveTypeName.INT64,
-          "accounts", PrimitiveTypeName.INT64,
-          "banks", PrimitiveTypeName.INT64,
-          "volume", PrimitiveTypeName.DOUBLE,
-          "cut", PrimitiveTypeName.DOUBLE,
-          "conductance", PrimitiveTypeName.DOUBLE);
+  // Every other column is text, account ids above all.
+  private static final Set<String> WHOLE_NUMBERS =
+      Set.of("cluster", "candidate", "rank", "accounts", "banks");
+  private static final Set<String> REAL_NUMBERS =
+      Set.of("volume", "cut", "conductance", "cross_bank_share", "links", "score");
 
   private Copies() {}
 
@@ -39,13 +34,13 @@ final class Copies {
    * A spreadsheet drops leading zeros even inside quotes, rounds long numbers, and runs what begins
    * with "=". A formula that is one string literal prevents all three.
    */
-  static void writeForSpreadsheets(Path folder) throws IOException {
-    try (CsvReader<CsvRecord> rows = CsvFiles.rows(folder.resolve(Export.LABELS));
-        CsvWriter copy = CsvFiles.writer(folder.resolve(SPREADSHEET_LABELS))) {
-      copy.writeRecord(BYTE_ORDER_MARK + "bank", "account", "cluster");
-      for (CsvRecord row : rows) {
-        copy.writeRecord(literal(row.getField(0)), literal(row.getField(1)), row.getField(2));
-      }
+  static void writeForSpreadsheets(Path csv, Path guarded) throws IOException {
+    try (CsvReader<CsvRecord> reader = CsvReader.builder().ofCsvRecord(csv);
+        CsvWriter copy = CsvFiles.writer(guarded)) {
+      Iterator<CsvRecord> rows = reader.iterator();
+      copy.writeRecord(BYTE_ORDER_MARK + "bank", "account", rows.next().getField(2));
+      rows.forEachRemaining(row ->
+          copy.writeRecord(literal(row.getField(0)), literal(row.getField(1)), row.getField(2)));
     }
   }
 
@@ -53,12 +48,7 @@ final class Copies {
     return "=\"" + text.replace("\"", "\"\"") + '"';
   }
 
-  static void writeParquet(Path folder) throws IOException {
-    toParquet(folder.resolve(Export.LABELS), folder.resolve(PARQUET_LABELS));
-    toParquet(folder.resolve(Export.CLUSTERS), folder.resolve(PARQUET_CLUSTERS));
-  }
-
-  private static void toParquet(Path csv, Path parquet) throws IOException {
+  static void writeParquet(Path csv, Path parquet) throws IOException {
     try (CsvReader<CsvRecord> reader = CsvReader.builder().ofCsvRecord(csv)) {
       Iterator<CsvRecord> rows = reader.iterator();
       List<String> names = rows.next().getFields();
@@ -80,19 +70,20 @@ final class Copies {
   }
 
   private static Type typeOf(String column) {
-    PrimitiveTypeName number = NUMBERS.get(column);
-    return number == null
-        ? Types.required(PrimitiveTypeName.BINARY)
+    if (WHOLE_NUMBERS.contains(column)) {
+      return Types.required(PrimitiveTypeName.INT64).named(column);
+    }
+    return REAL_NUMBERS.contains(column)
+        ? Types.required(PrimitiveTypeName.DOUBLE).named(column)
+        : Types.required(PrimitiveTypeName.BINARY)
             .as(LogicalTypeAnnotation.stringType())
-            .named(column)
-        : Types.required(number).named(column);
+            .named(column);
   }
 
   private static Object valueOf(String column, String text) {
-    return switch (NUMBERS.getOrDefault(column, PrimitiveTypeName.BINARY)) {
-      case INT64 -> Long.valueOf(text);
-      case DOUBLE -> Double.valueOf(text);
-      default -> text;
-    };
+    if (WHOLE_NUMBERS.contains(column)) {
+      return Long.valueOf(text);
+    }
+    return REAL_NUMBERS.contains(column) ? Double.valueOf(text) : text;
   }
 }

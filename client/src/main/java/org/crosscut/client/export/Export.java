@@ -5,10 +5,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -29,27 +29,24 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class Export {
   static final String MANIFEST = "clustering.json";
-  static final String LABELS = "labels.csv";
-  static final String CLUSTERS = "clusters.csv";
   static final String SPARSIFIER = "sparsifier.csv";
+  static final String LABELS = "labels";
+  static final String MEMBERS = "members";
+  static final String CLUSTERS = "clusters";
+  static final String CANDIDATES = "candidates";
 
-  private static final List<String> FILES =
-      List.of(
-          MANIFEST,
-          LABELS,
-          CLUSTERS,
-          SPARSIFIER,
-          Copies.SPREADSHEET_LABELS,
-          Copies.PARQUET_LABELS,
-          Copies.PARQUET_CLUSTERS);
+  /** The tables whose rows are accounts, which only banks have. */
+  private static final List<String> ACCOUNT_TABLES = List.of(LABELS, MEMBERS);
 
-  /** Files beyond the three that every export has. */
+  private static final List<String> TABLES = List.of(LABELS, MEMBERS, CLUSTERS, CANDIDATES);
+
+  /** Files beyond those that every export has. */
   public enum Extra {
     /** The merged sparsifier, with its accounts named. */
     AUDIT,
-    /** The labels and the cluster table as Parquet. */
+    /** Every table as Parquet. */
     PARQUET,
-    /** The labels in a form whose ids a spreadsheet keeps as text. */
+    /** The tables of accounts in a form whose ids a spreadsheet keeps as text. */
     SPREADSHEET
   }
 
@@ -87,14 +84,19 @@ public final class Export {
     if (extras.contains(Extra.AUDIT)) {
       NamedSparsifier.write(cluster, id, draft, reporter);
     }
-    writeLabels();
-    ClusterTable.fetch(cluster.hub(), id).write(draft.resolve(CLUSTERS));
-    if (extras.contains(Extra.PARQUET)) {
-      reporter.progress("Writing Parquet");
-      Copies.writeParquet(draft);
+    for (String table : ACCOUNT_TABLES) {
+      gatherFromBanks(table);
+      if (extras.contains(Extra.SPREADSHEET)) {
+        Copies.writeForSpreadsheets(csv(table), draft.resolve(table + Copies.SPREADSHEET));
+      }
     }
-    if (extras.contains(Extra.SPREADSHEET)) {
-      Copies.writeForSpreadsheets(draft);
+    PagedTable.clusters(cluster.hub(), id).write(csv(CLUSTERS));
+    PagedTable.candidates(cluster.hub(), id).write(csv(CANDIDATES));
+    if (extras.contains(Extra.PARQUET)) {
+      for (String table : TABLES) {
+        reporter.progress("Writing " + table + Copies.PARQUET);
+        Copies.writeParquet(csv(table), draft.resolve(table + Copies.PARQUET));
+      }
     }
     return Json.MAPPER.treeToValue(manifest, Manifest.class);
   }
@@ -120,20 +122,26 @@ public final class Export {
     return manifest;
   }
 
-  private void writeLabels() throws IOException {
+  private Path csv(String table) {
+    return draft.resolve(table + ".csv");
+  }
+
+  /** Joins the banks' own parts of a table, under the first one's header. */
+  private void gatherFromBanks(String table) throws IOException {
     List<Path> parts =
         Tasks.map(
             cluster.banks(),
             bank -> {
-              Path part = draft.resolve("labels of " + bank);
-              cluster.site(bank).download("/v1/clusterings/" + id + "/labels", part).orFail();
+              Path part = draft.resolve(table + " of " + bank);
+              cluster.site(bank).download("/v1/clusterings/" + id + "/" + table, part).orFail();
               return part;
             });
-    try (OutputStream all = Files.newOutputStream(draft.resolve(LABELS))) {
-      all.write("bank,account,cluster\n".getBytes(StandardCharsets.UTF_8));
+    try (OutputStream all = Files.newOutputStream(csv(table))) {
       for (Path part : parts) {
         try (InputStream rows = new BufferedInputStream(Files.newInputStream(part))) {
-          skipLine(rows);
+          if (!part.equals(parts.getFirst())) {
+            skipLine(rows);
+          }
           rows.transferTo(all);
         }
         Files.delete(part);
@@ -149,10 +157,13 @@ public final class Export {
   }
 
   private static void moveIn(Path draft, Path out) throws IOException {
-    for (String name : FILES) {
+    List<String> names = new ArrayList<>(List.of(MANIFEST, SPARSIFIER));
+    TABLES.forEach(table -> names.addAll(List.of(table + ".csv", table + Copies.PARQUET)));
+    ACCOUNT_TABLES.forEach(table -> names.add(table + Copies.SPREADSHEET));
+    for (String name : names) {
       Files.deleteIfExists(out.resolve(name));
     }
-    for (String name : FILES.reversed()) {
+    for (String name : names.reversed()) {
       if (Files.exists(draft.resolve(name))) {
         Files.move(draft.resolve(name), out.resolve(name), StandardCopyOption.ATOMIC_MOVE);
       }

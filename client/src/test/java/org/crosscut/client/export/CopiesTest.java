@@ -18,14 +18,14 @@ class CopiesTest {
   @BeforeEach
   void export() throws IOException {
     Files.writeString(
-        folder.resolve(Export.LABELS), "bank,account,cluster\na,007,1\na,\"=\"\"x\"\"&1\",2\n");
-    Files.writeString(folder.resolve(Export.CLUSTERS), "cluster,conductance\n1,1.0E-9\n");
+        folder.resolve("labels.csv"), "bank,account,cluster\na,007,1\na,\"=\"\"x\"\"&1\",2\n");
+    Files.writeString(folder.resolve("clusters.csv"), "cluster,conductance\n1,1.0E-9\n");
   }
 
   @Test
   void spreadsheetsGetEachIdAsOneStringLiteral() throws IOException {
-    Copies.writeForSpreadsheets(folder);
-    try (var rows = CsvFiles.rows(folder.resolve(Copies.SPREADSHEET_LABELS))) {
+    Copies.writeForSpreadsheets(folder.resolve("labels.csv"), folder.resolve("guarded"));
+    try (var rows = CsvFiles.rows(folder.resolve("guarded"))) {
       assertEquals(
           List.of("=\"007\"", "=\"=\"\"x\"\"&1\""),
           rows.stream().map(row -> row.getField(1)).toList());
@@ -34,14 +34,14 @@ class CopiesTest {
 
   @Test
   void parquetKeepsIdsAsTextAndNumbersAsNumbers() throws IOException {
-    Copies.writeParquet(folder);
-    assertEquals(List.of("bank=a", "account=007", "cluster=1"), firstRow(Copies.PARQUET_LABELS));
-    assertEquals(List.of("cluster=1", "conductance=1.0E-9"), firstRow(Copies.PARQUET_CLUSTERS));
+    assertEquals(List.of("bank=a", "account=007", "cluster=1"), firstRow("labels.csv"));
+    assertEquals(List.of("cluster=1", "conductance=1.0E-9"), firstRow("clusters.csv"));
   }
 
   private List<String> firstRow(String name) throws IOException {
-    try (Stream<String[]> rows =
-        ParquetReader.streamContentToStrings(folder.resolve(name).toFile())) {
+    Path copy = folder.resolve(name + Copies.PARQUET);
+    Copies.writeParquet(folder.resolve(name), copy);
+    try (Stream<String[]> rows = ParquetReader.streamContentToStrings(copy.toFile())) {
       return List.of(rows.findFirst().orElseThrow());
     }
   }
