@@ -6,7 +6,6 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Parallel;
 import org.crosscut.spectral.refine.Tally;
-import org.crosscut.spectral.refine.Tune;
 
 /**
  * One turn of voting in {@link Regions}: finds the vertices that would change region. It reads the
@@ -17,7 +16,7 @@ final class Ballot {
   static final int TURNS_A_SWEEP = 2;
 
   /** A vertex whose region has this share of its votes does not vote again in the same series. */
-  private static final double FIRM_SHARE = Tune.d("rfirm", 0.6);
+  private static final double FIRM_SHARE = 0.6;
 
   private static final int GRAIN = 1 << 12;
 

@@ -7,7 +7,6 @@ import org.crosscut.graph.Graph;
 import org.crosscut.spectral.eigen.SpectralClustering;
 import org.crosscut.spectral.refine.Refinement;
 import org.crosscut.spectral.refine.Tally;
-import org.crosscut.spectral.refine.Tune;
 
 /**
  * The k clusters of a graph of aggregates that one rank holds whole.
@@ -18,18 +17,18 @@ import org.crosscut.spectral.refine.Tune;
  * cap has cut through a real community.
  */
 final class CoarseClusters {
-  private static final double OVERSIZED_SHARE = Tune.d("over", 0.19);
+  private static final double OVERSIZED_SHARE = 0.19;
 
   /** With fewer clusters than this, that share is no unusual size. */
   private static final int FEWEST_TO_BALANCE = 10;
 
   /** Splitting one community gives a conductance near 0.5. A cut below this is taken as real. */
-  private static final double REAL_CUT = 0.3;
+  private static final double REAL_CUT = 0.35;
 
   /** The same, against a cluster that holds most accounts and is then no use at all. */
   private static final double REAL_CUT_OF_MAJORITY = 0.45;
 
-  private static final double SMALL_SHARE_OF_MEAN = Tune.d("small", 0.1);
+  private static final double SMALL_SHARE_OF_MEAN = 0.03;
 
   /** Beyond this share of a cluster's volume, what a node would leave behind is rounding error. */
   private static final double MOST_SHARE_OF_CLUSTER = 0.999;
@@ -82,23 +81,17 @@ final class CoarseClusters {
         new CoarseClusters(nodes, SpectralClustering.coarse(nodes.graph(), nodes.volume(), k), k);
     boolean balancing = k >= FEWEST_TO_BALANCE;
     spectral.polish(closed, balancing ? Math.max(cap, spectral.largest()) : nodes.allAccounts());
-    int[] merged =
-        balancing && spectral.largest() > cap ? Merging.toExactly(nodes, closed, k, cap) : null;
+    // If rings take most eigenvectors, k-means deals the communities out among the rings at random.
+    boolean suspect = spectral.largest() > cap || 2 * closed > k;
+    int[] merged = balancing && suspect ? Merging.toExactly(nodes, closed, k, cap) : null;
     if (merged == null) {
       return spectral.label;
     }
     CoarseClusters capped = new CoarseClusters(nodes, merged, k);
     capped.polish(closed, cap);
-    if (Tune.i("v", 0) > 0)
-      System.out.printf(
-          "   spectral %.4f/%.3f %.2f capped %.4f/%.3f%n",
-          spectral.conductances().sum() / k,
-          spectral.worst(),
-          spectral.largest() / nodes.allAccounts(),
-          capped.conductances().sum() / k,
-          capped.worst());
     double realCut = 2 * spectral.largest() > nodes.allAccounts() ? REAL_CUT_OF_MAJORITY : REAL_CUT;
-    return capped.worst() <= Math.max(realCut, spectral.worst()) ? capped.label : spectral.label;
+    boolean better = capped.conductances().sum() <= spectral.conductances().sum();
+    return better || capped.worst() <= realCut ? capped.label : spectral.label;
   }
 
   /** The weight inside a node of few accounts is likely to be one large payment. */

@@ -2,7 +2,6 @@ package org.crosscut.spectral.multilevel;
 
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
-import org.crosscut.spectral.refine.Tune;
 
 /**
  * Damps one-off large payments, on whose two ends the bottom eigenvectors would otherwise sit.
@@ -11,8 +10,8 @@ import org.crosscut.spectral.refine.Tune;
  * a fixed factor. So where amounts span many orders of magnitude their order still decides.
  */
 final class Damping {
-  private static final double SHARE_OF_THE_REST = Tune.d("alpha", 0.25);
-  private static final double MOST_DAMPING = Tune.d("floor", 32);
+  private static final double SHARE_OF_THE_REST = 0.25;
+  private static final double MOST_DAMPING = 32;
   private static final int GRAIN = 1 << 12;
 
   private Damping() {}

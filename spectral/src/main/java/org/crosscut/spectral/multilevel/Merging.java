@@ -5,7 +5,6 @@ import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
 import org.crosscut.spectral.components.DisjointSets;
-import org.crosscut.spectral.refine.Tune;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,16 +17,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Merging {
   /** Added to a node's conductance, over its accounts: a scrap is bad however little it cuts. */
-  static final double SCRAP_CHARGE = Tune.d("scrap", 3);
+  static final double SCRAP_CHARGE = 3;
 
   /** A node holds at most this many times the mean accounts of the level before it. */
-  private static final double MOST_GROWTH = Tune.d("growth", 8);
+  private static final double MOST_GROWTH = 8;
 
   /** The same, of the level aimed at. */
-  private static final double MOST_UNEVENNESS = Tune.d("cap", 3);
+  private static final double MOST_UNEVENNESS = 3;
 
   /** A level this close to its target is not worth another contraction. */
-  private static final double SLACK = Tune.d("slack", 1.3);
+  private static final double SLACK = 1.3;
 
   /** A level that makes less than this share of the joins needed raises the cap. */
   private static final double SLOW_PROGRESS = 0.25;
@@ -138,9 +137,6 @@ final class Merging {
     }
     Arrays.setAll(nodeOf, node -> number[nodeOf[node]]);
     pending = count < number.length ? number : null;
-    if (Tune.i("v", 0) > 0)
-      System.out.println(
-          "   level " + number.length + " -> " + count + " entries " + nodes.graph().entries());
     return number.length - count;
   }
 

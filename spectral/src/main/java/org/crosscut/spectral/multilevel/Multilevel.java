@@ -6,7 +6,6 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Progress;
 import org.crosscut.spectral.refine.Refinement;
-import org.crosscut.spectral.refine.Tune;
 
 /**
  * Spectral clustering by Rayleigh-Ritz in the space of vectors that are constant on aggregates of
@@ -14,23 +13,22 @@ import org.crosscut.spectral.refine.Tune;
  */
 public final class Multilevel {
   /** A community of a fifth of the mean size then expects five seeds. */
-  private static final int SEEDS_A_CLUSTER = Tune.i("rpc", 24);
+  private static final int SEEDS_A_CLUSTER = 24;
 
-  /** A small graph can afford more seeds, up to this number and one in so many vertices. */
-  private static final int AFFORDABLE_SEEDS = Tune.i("fewest", 10_000);
-
-  private static final int FEWEST_VERTICES_A_SEED = 10;
+  /** Any graph can afford this many, and smaller regions lose fewer small communities. */
+  private static final int FEWEST_SEEDS = 10_000;
 
   /** A region grows by one hop a turn, so a large graph needs a seed for so many vertices. */
-  private static final int MOST_VERTICES_A_SEED = Tune.i("largest", 256);
+  private static final int MOST_VERTICES_A_SEED = 1024;
 
-  private static final double NODES_A_CLUSTER = Tune.d("m", 3);
-  private static final int SPARE_NODES = Tune.i("m0", 16);
+  private static final double MOST_SEED_SHARE = 0.5;
+  private static final int NODES_A_CLUSTER = 3;
+  private static final int SPARE_NODES = 16;
 
   /** However many rings there are, the other accounts need enough clusters to avoid a giant. */
   private static final int CLUSTERS_NOT_FOR_RINGS = 10;
 
-  private static final int REFINING_SWEEPS = Tune.i("sweeps", 4);
+  private static final int REFINING_SWEEPS = 4;
   private static final int GRAIN = 1 << 16;
 
   private final Graph graph;
@@ -114,30 +112,22 @@ public final class Multilevel {
     Graph damped = Damping.of(graph, degree);
     Regions regions = new Regions(damped, core.label, core.groups, core.free, k, seed);
     regions.grow(seedShare(core.free));
-    Tune.hook.accept("regions", core.label);
-    double[] volume = damped.degrees();
-    int fewest = (int) (NODES_A_CLUSTER * k) + SPARE_NODES;
-    int target;
-    do {
-      progress.stage("aggregates");
-      target = Math.max(fewest, regions.count() / Tune.i("shrink", 12));
-      Aggregates fine =
-          Aggregates.of(damped, core.trees.inherit(core.label), regions.count(), volume, accounts);
-      regions.renumber(Merging.toAbout(fine, core.groups, target, k + k / 4));
-      Tune.hook.accept("merged", core.label);
-      progress.stage("purify");
-      regions.purify();
-      Tune.hook.accept("purified", core.label);
-    } while (target > fewest && regions.count() > 2 * fewest && regions.count() < 2 * target);
+    progress.stage("aggregates");
+    int[] region = core.trees.inherit(core.label);
+    Aggregates fine = Aggregates.of(damped, region, regions.count(), damped.degrees(), accounts);
+    int target = NODES_A_CLUSTER * k + SPARE_NODES;
+    regions.renumber(Merging.toAbout(fine, core.groups, target, k + k / 4));
+    progress.stage("purify");
+    regions.purify();
     return regions.count();
   }
 
-  /** With regions of under three vertices, it is better to start from single vertices. */
+  /** A graph too small for its seeds starts from single vertices. */
   private double seedShare(long free) {
-    long affordable = Math.min(AFFORDABLE_SEEDS, free / FEWEST_VERTICES_A_SEED);
-    long seeds =
-        Math.max((long) SEEDS_A_CLUSTER * k, Math.max(affordable, free / MOST_VERTICES_A_SEED));
-    return 3 * seeds > free ? 1 : (double) seeds / free;
+    double wanted = (double) SEEDS_A_CLUSTER * k / free;
+    double least =
+        Math.clamp((double) FEWEST_SEEDS / free, 1.0 / MOST_VERTICES_A_SEED, MOST_SEED_SHARE);
+    return wanted > MOST_SEED_SHARE ? 1 : Math.max(wanted, least);
   }
 
   /** Aggregates are large enough to drown one payment, so this step uses the undamped weights. */
@@ -150,7 +140,6 @@ public final class Multilevel {
   /** Heavy groups are hidden meanwhile: a sampled graph would pad them with chance neighbours. */
   private int[] refine(int[] node, int[] cluster, int groups) {
     int[] open = Vertices.map(node.length, v -> node[v] < groups ? -1 : cluster[node[v]]);
-    Tune.hook.accept("spectral", open);
     int[] refined = Refinement.refine(graph, accounts, open, k, REFINING_SWEEPS, seed);
     return Vertices.map(
         node.length, v -> node[v] >= 0 && node[v] < groups ? cluster[node[v]] : refined[v]);

@@ -10,7 +10,6 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
-import org.crosscut.spectral.refine.Tune;
 
 /**
  * A cover of the graph by regions, grown from random seeds by plurality vote.
@@ -34,9 +33,11 @@ final class Regions {
   /** The label of a vertex that has no region yet. */
   static final int FREE = -2;
 
-  private static final double BUSY_IN_MEAN_DEGREES = Tune.d("busy", 4);
+  private static final double BUSY_IN_MEAN_DEGREES = 4;
   private static final int PROCESSOR_IN_MEAN_DEGREES = 16;
   private static final int PROCESSOR_IN_CLUSTER_SIZES = 2;
+  private static final double SIZABLE_SHARE_OF_CLUSTER = 0.125;
+  private static final double SIZABLE_REGIONS_A_CLUSTER = 1.1;
   private static final int RESEEDING_FACTOR = 4;
   private static final int GRAIN = 1 << 16;
 
@@ -48,12 +49,10 @@ final class Regions {
    */
   private record Series(int mostSweeps, double calmShare, double fewestRegionsACluster) {}
 
-  private static final Series START = new Series(Tune.i("quiet", 2), 0, 3);
-  private static final Series GROW =
-      new Series(Tune.i("grow", 8), Tune.d("gcalm", 0.2), Tune.d("gstop", 3));
+  private static final Series START = new Series(2, 0, 3);
+  private static final Series GROW = new Series(8, 0.2, 3);
   private static final Series FILL = new Series(2, 0, Double.POSITIVE_INFINITY);
-  private static final Series PURIFY =
-      new Series(Tune.i("purify", 10), Tune.d("pcalm", 0.01), Tune.d("stop", 1.5));
+  private static final Series PURIFY = new Series(10, 0.01, 1.5);
 
   private final Graph graph;
   private final int closed;
@@ -208,7 +207,6 @@ final class Regions {
     renumber(number);
   }
 
-  /** With fewer communities than k, unchecked voting would leave too few regions to choose from. */
   private void vote(Series series) {
     double fewest = series.fewestRegionsACluster * k;
     boolean everyone = fewest <= count();
@@ -222,12 +220,7 @@ final class Regions {
       List<IntArrayList> moves = ballot.moves(seed, turn++, everyone);
       long[] change = changes(moves);
       long moved = change[count()];
-      long sizable = (long) (Tune.d("sizable", 0.125) * vertices / k) + 1;
-      int before = regionsLeft(new long[change.length], sizable),
-          after = regionsLeft(change, sizable);
-      if (everyone
-          && (closed + regionsLeft(change, 1) < fewest
-              || (after < before && closed + after < Tune.d("keep", 1.1) * k))) {
+      if (everyone && leavesTooFew(change, fewest)) {
         everyone = false;
       } else {
         apply(moves, change);
@@ -254,12 +247,19 @@ final class Regions {
     return Collectives.sum(graph.team(), change);
   }
 
-  private int regionsLeft(long[] change, long least) {
-    int left = 0;
+  /** With fewer communities than k, unchecked voting would leave too few regions to choose from. */
+  private boolean leavesTooFew(long[] change, double fewest) {
+    double sizable = SIZABLE_SHARE_OF_CLUSTER * vertices / k;
+    int left = closed;
+    int sizableBefore = closed;
+    int sizableAfter = closed;
     for (int region = closed; region < size.length; region++) {
-      left += size[region] + change[region] >= least ? 1 : 0;
+      long after = size[region] + change[region];
+      left += after > 0 ? 1 : 0;
+      sizableBefore += size[region] > sizable ? 1 : 0;
+      sizableAfter += after > sizable ? 1 : 0;
     }
-    return left;
+    return left < fewest || sizableAfter < Math.min(sizableBefore, SIZABLE_REGIONS_A_CLUSTER * k);
   }
 
   private void apply(List<IntArrayList> moves, long[] change) {

@@ -5,7 +5,7 @@ import org.crosscut.graph.Graph;
 
 /** The last step of both methods: {@link Refinement} on edges that were never sparsified. */
 public final class RawRefinement {
-  private static final int SWEEPS = Tune.i("rawSweeps", 3);
+  private static final int SWEEPS = 3;
 
   private RawRefinement() {}
 

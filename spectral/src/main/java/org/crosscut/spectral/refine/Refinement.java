@@ -27,16 +27,16 @@ import org.crosscut.graph.Parallel;
  */
 public final class Refinement {
   /** The cut that a move against all of the evidence must save, in mean degrees. */
-  private static final double PRICE = Tune.d("price", 4);
+  private static final double PRICE = 4;
 
   /** A cluster of fewer accounts gives up no more for a move with the evidence than this one. */
   private static final double SMALL_CLUSTER_ACCOUNTS = 50;
 
   /** A vertex with this share of its weight in its own cluster is not examined. */
-  private static final float SETTLED_SHARE = (float) Tune.d("settled", 0.6);
+  private static final float SETTLED_SHARE = 0.6f;
 
   /** One with this share is not even looked at again. */
-  private static final float FIRM_SHARE = (float) Tune.d("firm", 0.75);
+  private static final float FIRM_SHARE = 0.75f;
 
   /** Totals are estimates, too rough to say what is left once more than this share has gone. */
   private static final double MOST_SHARE_OF_CLUSTER = 0.8;
