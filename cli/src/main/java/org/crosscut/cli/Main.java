@@ -56,6 +56,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       VerifyCommand.class,
       TableCommand.class,
       BenchCommand.class,
+      FaultsCommand.class,
       HelpCommand.class,
     })
 public final class Main {

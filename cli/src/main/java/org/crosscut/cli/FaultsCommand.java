@@ -1,0 +1,148 @@
+package org.crosscut.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Folders;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.cluster.ClusterSpec;
+import org.crosscut.client.cluster.LocalCluster;
+import org.crosscut.client.cluster.LocalCluster.Lifetime;
+import org.crosscut.client.http.ClusterClient;
+import org.crosscut.lab.faults.FaultRun;
+import org.crosscut.lab.faults.check.Checker;
+import org.crosscut.lab.faults.check.Findings;
+import org.crosscut.lab.faults.clients.Wire;
+import org.crosscut.lab.faults.history.History;
+import org.crosscut.lab.faults.history.Plan;
+import org.crosscut.lab.faults.nemesis.Schedule;
+import org.crosscut.lab.faults.nemesis.Sweep;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "faults",
+    description = "Ingests, reads and runs rounds while nodes fail, and then checks every promise.",
+    showDefaultValues = true,
+    footer = {
+      "  crosscut faults",
+      "  crosscut faults --banks 3 --count 20 --rate 5000",
+      "  crosscut faults --against cluster/ --seconds 300 --out run/",
+      "  crosscut faults --check run/"
+    })
+final class FaultsCommand extends Action {
+  private static final int VOTERS = 3;
+
+  /** Where the faults come from. By default, from a seeded schedule. */
+  static final class Source {
+    @Option(
+        names = "--sweep",
+        description = "Take one node at a time, at each moment of a round, and time the rounds.")
+    private boolean sweep;
+
+    @Option(
+        names = "--against",
+        paramLabel = "DIR",
+        description =
+            "Use this new cluster, which must keep audits, while you cause the faults. It is left full of made-up transfers.")
+    private @Nullable Path cluster;
+
+    @Option(names = "--check", paramLabel = "OUT", description = "Only check an earlier run again.")
+    private @Nullable Path earlier;
+  }
+
+  @ArgGroup private Source source = new Source();
+
+  @Option(names = "--count", paramLabel = "N", description = "Faults to cause.")
+  private int count = 200;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "With --against: how long to go on after the first clustering.")
+  private int seconds = 300;
+
+  @Option(
+      names = "--banks",
+      paramLabel = "N",
+      description = "Each has three nodes, as has the hub.")
+  private int banks = 9;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Transfers a second. One bank takes half.")
+  private int transfersASecond = 60_000;
+
+  @Option(names = "--accounts", paramLabel = "N", description = "The size of the graph.")
+  private int accounts = 20_000;
+
+  @Option(names = "--k", description = "Clusters, planted and sought.")
+  private int k = 30;
+
+  @Option(names = "--seed", description = "Default: a fresh one, which is printed.")
+  private @Nullable Long seed;
+
+  @Option(
+      names = "--out",
+      paramLabel = "OUT",
+      description =
+          "Keep the history and the nodes' logs here. Default: a temporary folder, kept if the test fails.")
+  private @Nullable Path out;
+
+  @Override
+  void run(Terminal terminal) throws IOException {
+    Path folder =
+        source.earlier != null
+            ? source.earlier
+            : out != null ? out : Files.createTempDirectory("crosscut-faults-");
+    History history = source.earlier != null ? History.read(folder) : record(folder, terminal);
+    Findings findings = Checker.check(history, terminal);
+    findings.lines().forEach(line -> terminal.print("%s", line));
+    if (!findings.broken().isEmpty()) {
+      throw new Failure(
+          "promises were broken with seed %d. The evidence is in %s."
+              .formatted(history.plan().seed(), folder));
+    }
+    if (source.earlier == null && out == null) {
+      Folders.delete(folder);
+    }
+  }
+
+  private History record(Path folder, Terminal terminal) throws IOException {
+    long chosen = Objects.requireNonNullElse(seed, ThreadLocalRandom.current().nextLong(1_000_000));
+    terminal.print("seed %d, history in %s", chosen, folder);
+    if (source.cluster != null) {
+      try (ClusterClient cluster = ClusterClient.open(source.cluster)) {
+        Plan plan = new Plan(chosen, cluster.banks(), accounts, k, transfersASecond);
+        return new FaultRun(plan, folder, terminal)
+            .record(cluster, Wire.to(cluster), _ -> Tasks.sleep(Duration.ofSeconds(seconds)));
+      }
+    }
+    List<String> names = IntStream.range(0, banks).mapToObj(bank -> "bank" + bank).toList();
+    FaultRun run =
+        new FaultRun(new Plan(chosen, names, accounts, k, transfersASecond), folder, terminal);
+    try (LocalCluster cluster = LocalCluster.at(folder.resolve("cluster"), Lifetime.OWNED)) {
+      cluster.up(
+          ClusterSpec.of(names, VOTERS)
+              .withAudit(true)
+              .withWan(ClusterSpec.DEFAULT_WAN_MBPS)
+              .forSmallGraphs(),
+          terminal);
+      List<String> sites = List.copyOf(cluster.client().file().sites().keySet());
+      return run.record(
+          cluster,
+          source.sweep
+              ? new Sweep(cluster, chosen, count)::run
+              : Schedule.draw(chosen, count, sites)::run);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package org.crosscut.lab.faults.check;
+
+import java.util.List;
+import java.util.Optional;
+import org.crosscut.lab.faults.history.Call;
+import org.crosscut.lab.faults.history.Fault;
+import org.crosscut.lab.faults.history.History;
+
+/** Checks that faults cost only time: sites come back, and rounds go on. */
+record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings findings) {
+  /** How long after a site's recovery the others may still take to find it. */
+  private static final long RECONNECT_MILLIS = 3000;
+
+  void run() {
+    for (Fault fault : history.faults()) {
+      findings.expect(
+          Promise.RECOVERY, fault.problem() == null, "after %s, %s", fault, fault.problem());
+    }
+    Optional<Call> crash =
+        history.calls().stream()
+            .filter(call -> call.status() >= 500 && !call.undecided())
+            .findFirst();
+    findings.expect(Promise.RECOVERY, crash.isEmpty(), "a node failed: %s", crash.orElse(null));
+    List<Integer> unknown = receipts.unknown();
+    findings.expect(
+        Promise.RECOVERY,
+        unknown.isEmpty(),
+        "no snapshot is certain, as these batches were never acknowledged: %s",
+        unknown);
+    long lastAcknowledged =
+        receipts.all().stream()
+            .mapToLong(receipt -> receipt.acknowledgment().answeredMillis())
+            .max()
+            .orElse(0);
+    findings.expect(
+        Promise.RECOVERY,
+        rounds.all().stream()
+            .anyMatch(round -> round.manifest() != null && round.askedMillis() >= lastAcknowledged),
+        "no round was published after the last batch");
+    for (Rounds.Round round : rounds.all()) {
+      if (round.published()) {
+        findings.expect(
+            Promise.RECOVERY,
+            round.manifest() != null,
+            "clustering %d could not be exported",
+            round.id());
+      }
+      if (!history.faults().isEmpty()) {
+        findings.expect(
+            Promise.ROUNDS_SURVIVE,
+            !round.refused() || mayRefuse(round),
+            "round %d was refused (%s), with only %s",
+            round.id(),
+            round.last().reason(),
+            during(round));
+      }
+    }
+  }
+
+  /** Only an outage may cost a round, or the bytes of retrying after several faults. */
+  private boolean mayRefuse(Rounds.Round round) {
+    List<Fault> faults = during(round);
+    return faults.stream()
+            .anyMatch(fault -> fault.kind().silencesSite() && fault.kind() != Fault.Kind.SHORT_CUT)
+        || (faults.size() > 1 && round.last().reason().contains("the bound"));
+  }
+
+  private List<Fault> during(Rounds.Round round) {
+    return history.faults().stream()
+        .filter(
+            fault -> fault.overlaps(round.askedMillis() - RECONNECT_MILLIS, round.endedMillis()))
+        .toList();
+  }
+}

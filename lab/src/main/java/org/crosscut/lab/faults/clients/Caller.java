@@ -1,0 +1,78 @@
+package org.crosscut.lab.faults.clients;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.http.HttpHeaders;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.crosscut.client.http.Reply;
+import org.crosscut.client.http.Request;
+import org.crosscut.lab.faults.history.Call;
+import org.crosscut.lab.faults.history.HistoryWriter;
+
+/** One thread's calls to a site, each of which goes into the history. */
+final class Caller {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** Without wandering, all callers would end up at the node that failed least recently. */
+  private static final double WANDER_SHARE = 0.02;
+
+  private final Wire wire;
+  private final HistoryWriter history;
+  private final String site;
+  private final List<String> nodes;
+  private final SplittableRandom random;
+  private int current;
+
+  Caller(
+      Wire wire, HistoryWriter history, String site, List<String> nodes, SplittableRandom random) {
+    this.wire = wire;
+    this.history = history;
+    this.site = site;
+    this.nodes = nodes;
+    this.random = random;
+    current = random.nextInt(nodes.size());
+  }
+
+  SplittableRandom random() {
+    return random;
+  }
+
+  /** Asks one node once, and returns its reply if that succeeded or was 404. */
+  Optional<Reply> call(Call.Kind kind, int subject, Request request) {
+    String node = nodes.get(current);
+    long sent = history.nowMillis();
+    Reply reply;
+    try {
+      reply = wire.ask(site, node, request.withTimeout(TIMEOUT));
+    } catch (IOException e) {
+      reply =
+          new Reply(
+              node,
+              Call.NO_REPLY,
+              HttpHeaders.of(Map.of(), (_, _) -> true),
+              e.toString().getBytes(UTF_8));
+    }
+    Call call =
+        new Call(
+            kind,
+            site,
+            node,
+            subject,
+            sent,
+            history.nowMillis(),
+            reply.status(),
+            reply.headers().firstValueAsLong("Crosscut-Clustering").orElse(0),
+            Boolean.parseBoolean(reply.headers().firstValue("Crosscut-Stale").orElse("")),
+            history.keep(reply.body()));
+    history.add(call);
+    if (call.undecided() || random.nextDouble() < WANDER_SHARE) {
+      current = (current + 1) % nodes.size();
+    }
+    return Optional.of(reply).filter(answer -> answer.succeeded() || answer.status() == 404);
+  }
+}

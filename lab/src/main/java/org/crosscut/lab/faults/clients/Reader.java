@@ -1,0 +1,38 @@
+package org.crosscut.lab.faults.clients;
+
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.http.Request;
+import org.crosscut.lab.faults.history.Call;
+import org.crosscut.lab.faults.history.Workload;
+
+/**
+ * An analyst who reads the latest clustering at one node, in every way there is.
+ *
+ * @param bank its number, or -1 at the hub
+ */
+record Reader(Caller caller, Workload workload, int bank) {
+  private static final Duration PAUSE = Duration.ofMillis(300);
+  private static final String LATEST = "/v1/clusterings/latest";
+
+  void readWhile(BooleanSupplier running) {
+    while (running.getAsBoolean()) {
+      int draw = caller.random().nextInt(bank < 0 ? 4 : 8);
+      if (draw < 3) {
+        caller.call(Call.Kind.READ_MANIFEST, 0, Request.get(LATEST));
+      } else if (draw == 3) {
+        caller.call(Call.Kind.READ_CLUSTERS, 0, Request.get(LATEST + "/clusters"));
+      } else if (draw == 4) {
+        caller.call(Call.Kind.READ_LABELS, 0, Request.get(LATEST + "/labels"));
+      } else {
+        int account = workload.anyAccount(bank, caller.random());
+        caller.call(
+            Call.Kind.READ_ACCOUNT,
+            account,
+            Request.get(LATEST + "/accounts/" + workload.name(account)));
+      }
+      Tasks.sleep(PAUSE);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package org.crosscut.lab.faults.clients;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.http.ClusterClient;
+import org.crosscut.client.http.Request;
+import org.crosscut.lab.faults.history.HistoryWriter;
+import org.crosscut.lab.faults.history.Plan;
+import org.crosscut.lab.faults.history.Workload;
+import org.crosscut.site.NodeConfig;
+import tools.jackson.databind.JsonNode;
+
+/** Runs all clients against a cluster, through any outage, until it is told to finish. */
+public final class Recorder implements AutoCloseable {
+  private static final int SENDERS_A_BANK = 12;
+  private static final Duration PATIENCE = Duration.ofMinutes(4);
+
+  /** Rounds begin once the graph has this many transfers an account. */
+  private static final int FIRST_ROUND_DENSITY = 5;
+
+  private final ClusterClient cluster;
+  private final Wire wire;
+  private final Workload workload;
+  private final HistoryWriter history;
+  private final Reporter reporter;
+  private final SplittableRandom random;
+  private final List<Feed> feeds;
+  private final RoundDriver rounds;
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final List<Future<?>> sending = new ArrayList<>();
+  private final List<Future<?>> publishing = new ArrayList<>();
+  private final List<Future<?>> background = new ArrayList<>();
+  private volatile boolean running = true;
+
+  public Recorder(
+      ClusterClient cluster, Wire wire, Plan plan, HistoryWriter history, Reporter reporter) {
+    this.cluster = cluster;
+    this.wire = wire;
+    this.history = history;
+    this.reporter = reporter;
+    workload = new Workload(plan);
+    random = new SplittableRandom(plan.seed());
+    feeds = plan.banks().stream().map(_ -> new Feed(workload)).toList();
+    rounds = new RoundDriver(cluster, plan, history.folder(), reporter);
+  }
+
+  /** Starts the clients, and returns once a first clustering is published. */
+  public void start() {
+    requireUnused();
+    List<String> banks = workload.plan().banks();
+    for (String site : cluster.file().sites().keySet()) {
+      int bank = banks.indexOf(site);
+      List<String> nodes = cluster.site(site).nodes();
+      for (String node : nodes) {
+        Reader reader = new Reader(caller(site, List.of(node)), workload, bank);
+        background.add(threads.submit(() -> reader.readWhile(() -> running)));
+      }
+      for (int sender = 0; bank >= 0 && sender < SENDERS_A_BANK; sender++) {
+        Caller caller = caller(site, nodes);
+        sending.add(threads.submit(() -> feeds.get(bank).send(caller)));
+      }
+    }
+    background.add(threads.submit(this::pace));
+    long needed = (long) FIRST_ROUND_DENSITY * workload.plan().accounts();
+    while (acknowledged() < needed) {
+      long before = acknowledged();
+      if (!Tasks.await(PATIENCE, () -> acknowledged() > before)) {
+        throw new Failure("the banks acknowledge nothing; see " + history.folder() + ".");
+      }
+    }
+    Caller hub = caller(NodeConfig.HUB, cluster.hub().nodes());
+    publishing.add(threads.submit(() -> rounds.drive(hub)));
+    publishing.add(threads.submit(rounds::export));
+    if (!Tasks.await(PATIENCE, () -> rounds.published() > 0)) {
+      throw new Failure("no round is published even without faults; see " + history.folder() + ".");
+    }
+  }
+
+  /**
+   * Learns the fate of every batch that was sent, and runs a last round over them all. If the
+   * cluster stays broken it gives up, which the history then shows.
+   */
+  public void finish() {
+    reporter.note("Finishing: the last batches, and a round over everything.");
+    feeds.forEach(Feed::close);
+    Tasks.await(PATIENCE, () -> sending.stream().allMatch(Future::isDone));
+    rounds.close();
+    Tasks.await(PATIENCE, () -> publishing.stream().allMatch(Future::isDone));
+    close();
+    Stream.of(sending, publishing, background).flatMap(List::stream).forEach(Tasks::result);
+  }
+
+  @Override
+  public void close() {
+    running = false;
+    feeds.forEach(Feed::abandon);
+    rounds.abandon();
+    threads.close();
+  }
+
+  /** Makes batches due at the plan's rate, however far behind a bank is. */
+  private void pace() {
+    Plan plan = workload.plan();
+    long began = history.nowMillis();
+    for (int batch = 0; running; batch++) {
+      long due = began + 1000L * batch * plan.batchRows() / plan.transfersASecond();
+      Tasks.sleep(Duration.ofMillis(due - history.nowMillis()));
+      feeds.get(workload.owner(batch)).offer(batch);
+      reporter.progress(
+          "%,d transfers acknowledged, %d rounds published"
+              .formatted(acknowledged(), rounds.published()));
+    }
+  }
+
+  private long acknowledged() {
+    return feeds.stream().mapToLong(Feed::acknowledgedBatches).sum() * workload.plan().batchRows();
+  }
+
+  private Caller caller(String site, List<String> nodes) {
+    return new Caller(wire, history, site, nodes, random.split());
+  }
+
+  /** Snapshots are rebuilt from the history alone, and made-up transfers cannot be taken back. */
+  private void requireUnused() {
+    boolean used =
+        !cluster.hub().send(Request.get("/v1/rounds")).orFail().json().path("rounds").isEmpty();
+    for (String bank : cluster.banks()) {
+      JsonNode peers =
+          cluster.site(bank).send(Request.get("/v1/reconciliation")).orFail().json().path("peers");
+      used |=
+          peers
+              .valueStream()
+              .anyMatch(peer ->
+                  peer.path("owned_rows").asLong() + peer.path("mirrored_rows").asLong() > 0);
+    }
+    if (used) {
+      throw new Failure(
+          "the fault test needs a new cluster, and this one has transfers or rounds.");
+    }
+  }
+}

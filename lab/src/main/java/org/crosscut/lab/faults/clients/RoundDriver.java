@@ -1,0 +1,115 @@
+package org.crosscut.lab.faults.clients;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.export.Export;
+import org.crosscut.client.http.ClusterClient;
+import org.crosscut.client.http.Reply;
+import org.crosscut.client.http.Request;
+import org.crosscut.client.http.RoundRequest;
+import org.crosscut.lab.faults.history.Call;
+import org.crosscut.lab.faults.history.History;
+import org.crosscut.lab.faults.history.Plan;
+
+/** An operator who asks for one round after another, and exports each that is published. */
+final class RoundDriver {
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration GAP = Duration.ofMillis(500);
+
+  /** Sites keep only a few clusterings, so rounds must not outrun their export. */
+  private static final int MOST_UNEXPORTED = 2;
+
+  private final ClusterClient cluster;
+  private final Plan plan;
+  private final Path folder;
+  private final Reporter reporter;
+  private final Queue<Integer> unexported = new ConcurrentLinkedQueue<>();
+  private volatile boolean closing;
+  private volatile boolean abandoned;
+  private volatile boolean asking = true;
+  private volatile int published;
+
+  RoundDriver(ClusterClient cluster, Plan plan, Path folder, Reporter reporter) {
+    this.cluster = cluster;
+    this.plan = plan;
+    this.folder = folder;
+    this.reporter = reporter;
+  }
+
+  int published() {
+    return published;
+  }
+
+  /** Ends with the first published round that is asked for from now on. */
+  void close() {
+    closing = true;
+  }
+
+  void abandon() {
+    abandoned = true;
+  }
+
+  /** Follows rounds by number, since one may begin although its request got no reply. */
+  void drive(Caller hub) {
+    int round = 1;
+    long last = Long.MAX_VALUE;
+    int newest = 0;
+    while (!abandoned && newest < last) {
+      Reply reply =
+          hub.call(Call.Kind.POLL_ROUND, round, Request.get("/v1/rounds/" + round)).orElse(null);
+      String state = reply == null ? "" : reply.json().path("state").asString("unknown");
+      if (state.equals("unknown") && unexported.size() <= MOST_UNEXPORTED) {
+        boolean isLast = closing;
+        long id = ask(hub, round);
+        last = isLast ? Math.min(last, id) : last;
+      } else if (state.equals("published")) {
+        newest = round++;
+        published = published + 1;
+        unexported.add(newest);
+        Tasks.sleep(GAP);
+      } else if (state.equals("refused")) {
+        round++;
+      } else {
+        Tasks.sleep(POLL);
+      }
+    }
+    asking = false;
+  }
+
+  /** The new round's id, or the largest number if the hub named none. */
+  private long ask(Caller hub, int round) {
+    RoundRequest request = new RoundRequest(plan.k(), null, plan.seed() + round, null, null);
+    Optional<Reply> reply =
+        hub.call(Call.Kind.ASK_ROUND, 0, Request.postJson("/v1/rounds", request))
+            .filter(Reply::succeeded);
+    if (reply.isEmpty()) {
+      Tasks.sleep(GAP);
+    }
+    return reply.map(accepted -> accepted.json().path("id").asLong()).orElse(Long.MAX_VALUE);
+  }
+
+  void export() {
+    while (!abandoned && (asking || !unexported.isEmpty())) {
+      Integer id = unexported.peek();
+      if (id == null) {
+        Tasks.sleep(POLL);
+        continue;
+      }
+      try {
+        Export.write(
+            cluster, id, History.export(folder, id), Set.of(Export.Extra.AUDIT), Reporter.SILENT);
+        unexported.remove();
+      } catch (Failure e) {
+        reporter.note("Clustering %d is not yet exported: %s".formatted(id, e.getMessage()));
+        Tasks.sleep(GAP);
+      }
+    }
+  }
+}

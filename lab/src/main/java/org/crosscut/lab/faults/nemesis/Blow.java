@@ -1,0 +1,32 @@
+package org.crosscut.lab.faults.nemesis;
+
+import java.time.Duration;
+import java.util.SplittableRandom;
+import org.crosscut.lab.faults.history.Fault;
+
+/**
+ * A fault to cause.
+ *
+ * @param length how long it lasts before it is undone
+ * @param seed picks among the nodes and files that fit
+ */
+public record Blow(Fault.Kind kind, String site, Duration length, long seed) {
+  /** Short cuts end before a round may be refused, and long ones after it must be. */
+  static Blow draw(Fault.Kind kind, String site, SplittableRandom random) {
+    int millis =
+        switch (kind) {
+          case KILL_LEADER,
+              KILL_FOLLOWER,
+              EMPTY_DISK,
+              OLD_DISK,
+              DAMAGED_DISK,
+              KILL_MAJORITY,
+              KILL_SITE ->
+              random.nextInt(4000);
+          case PAUSE_LEADER, PAUSE_FOLLOWER -> random.nextInt(500, 12_000);
+          case SHORT_CUT -> random.nextInt(1000, 5000);
+          case LONG_CUT -> random.nextInt(18_000, 22_000);
+        };
+    return new Blow(kind, site, Duration.ofMillis(millis), random.nextLong());
+  }
+}
