@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
@@ -34,7 +35,7 @@ final class RoundDriver {
   private volatile boolean closing;
   private volatile boolean abandoned;
   private volatile boolean asking = true;
-  private volatile int published;
+  private final AtomicInteger published = new AtomicInteger();
 
   RoundDriver(ClusterClient cluster, Plan plan, Path folder, Reporter reporter) {
     this.cluster = cluster;
@@ -44,7 +45,7 @@ final class RoundDriver {
   }
 
   int published() {
-    return published;
+    return published.get();
   }
 
   /** Ends with the first published round that is asked for from now on. */
@@ -71,7 +72,7 @@ final class RoundDriver {
         last = isLast ? Math.min(last, id) : last;
       } else if (state.equals("published")) {
         newest = round++;
-        published = published + 1;
+        published.incrementAndGet();
         unexported.add(newest);
         Tasks.sleep(GAP);
       } else if (state.equals("refused")) {
