@@ -38,6 +38,16 @@ class LabelTableTest {
         pairs);
   }
 
+  @Test
+  void manyAccountsAreLookedUpAtOnce() {
+    List<Label> labels = labels(5000);
+    LabelTable table = LabelTable.of(encode(labels.subList(0, 4000), new EdgeList()));
+    assertEquals(7, table.round());
+    assertArrayEquals(
+        IntStream.range(0, 5000).map(n -> n < 4000 ? labels.get(n).cluster() : -1).toArray(),
+        table.clustersOf(5000, n -> labels.get(n).account().getBytes(UTF_8)));
+  }
+
   static List<Label> labels(int count) {
     List<String> forms = List.of("00", "Zoë ", "a,\"b\"\n", "#");
     return IntStream.range(0, count)

@@ -8,6 +8,7 @@
  *   <li>{@code Seating} joins that numbering to the one agreed with the peers.
  *   <li>{@code Sparsifying} samples the share, and {@code Pages} codes the sample.
  *   <li>{@code Refining} improves the hub's labels on raw edges, and sums each cluster.
+ *   <li>{@code RingScoring} sums the hub's ring candidates.
  * </ol>
  *
  * <p>After alignment, all that leaves the bank goes through {@code Post}. {@link

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.crosscut.graph.Graph;
 import org.crosscut.graph.Partition;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Candidate.FoundAs;
@@ -13,6 +14,7 @@ import org.crosscut.protocol.outcome.ClusterTable;
 import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.Watchlist;
 import org.crosscut.spectral.rings.Group;
+import org.crosscut.spectral.rings.RingSearch;
 
 /**
  * The groups that the banks are asked to score. A group's number is its place here.
@@ -28,14 +30,16 @@ public record Shortlist(List<Group> groups, Partition banks) {
   /** A candidate counts as its cluster if they share this much of their union. */
   private static final double SAME_SET = 0.8;
 
-  /** The best of the groups, by the score that the sparsifier gives them. */
-  public static Shortlist of(List<Group> found, Partition banks) {
+  /**
+   * The best groups by the score that the sparsifier gives them; none except at rank 0. Collective.
+   */
+  public static Shortlist of(Graph graph, Partition banks, int[] label, int limit) {
     int places =
         Math.clamp(banks.total() / VERTICES_A_CANDIDATE, FEWEST_PLACES, Watchlist.MOST_GROUPS);
-    Comparator<Group> byScore =
-        Comparator.comparingDouble(
-            g -> Candidate.score(g.acrossBanks(), g.links(), 2 * g.inside() / g.volume()));
-    return new Shortlist(found.stream().sorted(byScore.reversed()).limit(places).toList(), banks);
+    RingSearch search =
+        new RingSearch(
+            banks, places, g -> Math.max(0, Candidate.score(g.acrossBanks(), g.links(), g.kept())));
+    return new Shortlist(search.find(graph, label, limit), banks);
   }
 
   /**

@@ -1,5 +1,5 @@
 /**
- * What the hub tells analysts beyond the labels, with no socket, disk or team. {@link
+ * What the hub tells analysts beyond the labels, with no socket or disk. {@link
  * org.crosscut.hub.analysis.Shortlist} chooses and ranks ring candidates, and {@link
  * org.crosscut.hub.analysis.Descent} says what has become of each cluster.
  */

@@ -88,7 +88,7 @@ public final class HubRound {
         Holds.measure(graph, solution.label(), k, merged.boundary()));
 
     progress.stage("refine at banks");
-    RingPost rings = new RingPost(merged);
+    RingPost rings = new RingPost(merged, solution.label(), limit);
     rings.send(courier);
     int[] label = post.receiveChanges(courier, k);
     ClusterTotals kept = ClusterTotals.measure(graph, accounts, label, k);

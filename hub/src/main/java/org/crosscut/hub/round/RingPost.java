@@ -20,8 +20,9 @@ import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.ClusterTable;
 import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.TallySums;
+import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.protocol.wire.Watchlist;
-import org.crosscut.spectral.rings.RingSearch;
+import org.crosscut.spectral.rings.Group;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,15 +43,15 @@ final class RingPost {
   /** By bank, the group that each of its tallies stands for. */
   private final List<int[]> groupOfTally = new ArrayList<>();
 
-  /** Collective. */
-  RingPost(Merged merged) {
+  /** Collective. {@code label} is by slot, and {@code limit} counts clusters and islands. */
+  RingPost(Merged merged, int[] label, int limit) {
     this.merged = merged;
     this.layout = merged.layout();
     this.team = merged.graph().team();
     Partition banks =
         new Partition(IntStream.rangeClosed(0, layout.banks()).map(layout::firstVertex).toArray());
-    this.shortlist = Shortlist.of(RingSearch.find(merged.graph(), banks), banks);
-    int[] all = Tables.join(shortlist.groups().stream().map(group -> group.members()).toList());
+    this.shortlist = Shortlist.of(merged.graph(), banks, label, limit);
+    int[] all = Tables.join(shortlist.groups().stream().map(Group::members).toList());
     Arrays.sort(all);
     this.members = Collectives.broadcast(team, all);
   }
@@ -108,9 +109,9 @@ final class RingPost {
 
   /** Where the payer's list of ghosts at the payee's bank begins among its seats. */
   private int firstGhostSeat(int payer, int payee) {
-    var header = layout.upload(payer).header();
+    UploadHeader header = layout.upload(payer).header();
     return header.vertices()
-        + header.peers().subList(0, payee).stream().mapToInt(peer -> peer.ghosts()).sum();
+        + header.peers().subList(0, payee).stream().mapToInt(UploadHeader.Peer::ghosts).sum();
   }
 
   /**

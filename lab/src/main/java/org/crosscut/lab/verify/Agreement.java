@@ -48,14 +48,18 @@ final class Agreement {
     IntOpenHashSet found = new IntOpenHashSet();
     overlaps.forEach((cell, shared) -> {
       int planted = (int) (cell >>> 32);
-      int union = plantedSize[planted] + foundSize[(int) cell] - shared;
-      if (rings.contains(planted) && shared >= RING_OVERLAP * union) {
+      if (rings.contains(planted)
+          && isSameRing(shared, plantedSize[planted], foundSize[(int) cell])) {
         found.add(planted);
       }
     });
     if (!rings.isEmpty()) {
       report.figure("rings_found", (double) found.size() / rings.size());
     }
+  }
+
+  static boolean isSameRing(int shared, int planted, int found) {
+    return shared >= RING_OVERLAP * (planted + found - shared);
   }
 
   /** Hubert and Arabie's index, from a contingency table's cells and its two margins. */

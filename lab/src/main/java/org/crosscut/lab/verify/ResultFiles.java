@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.crosscut.client.Failure;
 import org.crosscut.lab.central.Vertices;
@@ -56,6 +57,11 @@ final class ResultFiles {
 
   /** Gives {@code sink} the named columns of each row below the header. The array is reused. */
   static void read(Path file, List<String> names, Consumer<String[]> sink) {
+    read(file, names, List.of(), sink);
+  }
+
+  /** The same, followed by columns that read as empty if the file lacks them. */
+  static void read(Path file, List<String> names, List<String> optional, Consumer<String[]> sink) {
     long line = 1;
     try (InputStream bytes = open(file);
         CsvReader<CsvRecord> csv = CsvReader.builder().ofCsvRecord(bytes)) {
@@ -64,12 +70,13 @@ final class ResultFiles {
       if (!header.containsAll(names)) {
         throw new Failure(file + " needs the columns " + String.join(",", names) + ".");
       }
-      int[] columns = names.stream().mapToInt(header::indexOf).toArray();
+      int[] columns =
+          Stream.concat(names.stream(), optional.stream()).mapToInt(header::indexOf).toArray();
       String[] fields = new String[columns.length];
       while (rows.hasNext()) {
         CsvRecord row = rows.next();
         line = row.getStartingLineNumber();
-        Arrays.setAll(fields, column -> row.getField(columns[column]));
+        Arrays.setAll(fields, column -> columns[column] < 0 ? "" : row.getField(columns[column]));
         sink.accept(fields);
       }
     } catch (NumberFormatException failure) {

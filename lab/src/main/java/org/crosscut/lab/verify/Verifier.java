@@ -95,6 +95,18 @@ public final class Verifier {
     if (references.truth() != null) {
       Agreement.measure(references.truth(), whole.vertices(), label, report);
     }
+    checkCandidates(references.truth());
+  }
+
+  private void checkCandidates(@Nullable Path truth) {
+    if (!Files.exists(out.resolve(CandidateCheck.CANDIDATES))) {
+      report.skip("candidates", "there is no " + CandidateCheck.CANDIDATES);
+      return;
+    }
+    CandidateCheck candidates = new CandidateCheck(out, whole, report);
+    if (truth != null) {
+      candidates.measureRecall(truth);
+    }
   }
 
   private void checkCuts() {

@@ -94,6 +94,27 @@ class VerifierTest {
   }
 
   @Test
+  void candidatesAreCheckedAndTheirRecallIsGivenByShape() throws IOException {
+    StringBuilder members = new StringBuilder("bank,account,candidate\n");
+    StringBuilder truth = new StringBuilder("bank,account,cluster,ring,shape\n");
+    for (int account = 10; account < 20; account++) {
+      members.append("a,%s,1\n".formatted(account));
+      truth.append("a,%s,0,1,fan-in\na,%s,1,1,cycle\n".formatted(account, account + 10));
+    }
+    Files.writeString(folder.resolve("members.csv"), members);
+    Files.writeString(folder.resolve("truth.csv"), truth);
+    Files.writeString(folder.resolve("candidates.csv"), "rank,accounts,volume,cut\n1,10,92,2\n");
+    Report report = verify();
+    assertEquals(List.of(), report.failures());
+    assertEquals(0.5, report.figures().get("candidate_recall"));
+    assertEquals(1, report.figures().get("candidate_recall_fan_in"));
+    assertEquals(0, report.figures().get("candidate_recall_cycle"));
+
+    replace("candidates.csv", "92,2", "92,3");
+    assertEquals("candidates", verify().failures().getFirst().name());
+  }
+
+  @Test
   void theRandIndexMatchesAWorkedExample() {
     // Labels 0 0 1 2 against 0 0 1 1 agree on one pair, where chance would give a third of one.
     assertEquals(

@@ -16,25 +16,18 @@ import org.crosscut.spectral.components.DisjointSets;
  * <p>Nodes are the vertices, and then one for each join, so a parent comes after its children.
  */
 final class Dendrogram {
-  private static final int FEWEST_ACCOUNTS = 3;
-  private static final int MOST_ACCOUNTS = 256;
-
-  private static final double MOST_LEAK = 0.5;
-
-  /** A few large payments meet by chance, so a group of few links must be the tighter. */
-  private static final double LEAK_A_LINK = 0.15;
-
-  /** Two groups stay apart if the link is this many times below both their links and their cuts. */
+  /** Two groups stay apart if a link is this many times below both their links and their cuts. */
   private static final double GAP = 5;
 
-  /** A cut below this share of the volume is rounding noise. */
-  private static final double NO_CUT = 1e-9;
+  /** A component up to this size is taken whole, its light members included. */
+  private static final int WHOLE_COMPONENT_ACCOUNTS = 32;
 
   private static final int NONE = -1;
 
   private final HeavyEdges heavy;
   private final DisjointSets sets;
   private final int[] bank;
+  private final int mostAccounts;
 
   /** By the root of a set, its newest node. */
   private final int[] nodeOfRoot;
@@ -56,6 +49,7 @@ final class Dendrogram {
     this.heavy = heavy;
     this.nodes = heavy.ids().length;
     int most = nodes + Math.min(nodes, heavy.edges().size());
+    this.mostAccounts = Group.mostAccounts(banks);
     this.sets = new DisjointSets(nodes);
     this.bank = Arrays.stream(heavy.ids()).map(banks::owner).toArray();
     this.nodeOfRoot = new int[nodes];
@@ -89,7 +83,7 @@ final class Dendrogram {
     int node = nodeOfRoot[sets.find(u)];
     int other = nodeOfRoot[sets.find(v)];
     if (node != other) {
-      if (size[node] + size[other] > MOST_ACCOUNTS
+      if (size[node] + size[other] > mostAccounts
           || (standsAlone(node, weight) && standsAlone(other, weight))) {
         return;
       }
@@ -104,7 +98,10 @@ final class Dendrogram {
 
   /** Two rings joined by a stray payment have the conductance of each, so only this parts them. */
   private boolean standsAlone(int node, double link) {
-    return isGroup(node) && GAP * link < Math.min(joins[node] / (size[node] - 1), cut(node));
+    double meanJoin = joins[node] / (size[node] - 1);
+    // A far lighter link parts them even if it is all of their cut.
+    double cut = Math.max(volume[node] - 2 * inside[node], meanJoin / GAP);
+    return isGroup(node) && GAP * link < Math.min(meanJoin, cut);
   }
 
   private int join(int a, int b, double link) {
@@ -121,26 +118,13 @@ final class Dendrogram {
     return node;
   }
 
-  private double cut(int node) {
-    return volume[node] - 2 * inside[node];
-  }
-
-  private double links(int node) {
-    return inside[node] * inside[node] / squares[node];
-  }
-
-  private boolean isComponent(int node) {
-    return cut(node) <= NO_CUT * volume[node];
-  }
-
   private boolean isGroup(int node) {
-    return size[node] >= FEWEST_ACCOUNTS
-        && acrossBanks[node] > 0
-        && (isComponent(node) || cut(node) <= mostLeak(node) * volume[node]);
+    return size[node] >= Group.FEWEST_ACCOUNTS
+        && Group.isTight(volume[node], inside[node], acrossBanks[node], squares[node]);
   }
 
-  private double mostLeak(int node) {
-    return Math.min(MOST_LEAK, LEAK_A_LINK * (links(node) - 1));
+  private boolean isSmallComponent(int node) {
+    return size[node] <= WHOLE_COMPONENT_ACCOUNTS && Group.isComponent(volume[node], inside[node]);
   }
 
   /**
@@ -159,7 +143,7 @@ final class Dendrogram {
     double[] best = new double[nodes];
     for (int node = 0; node < nodes; node++) {
       double own = isGroup(node) ? worth(node) : 0;
-      chosen[node] = own > best[node] || (own > 0 && isComponent(node)) ? node : NONE;
+      chosen[node] = own > best[node] || (own > 0 && isSmallComponent(node)) ? node : NONE;
       if (parent[node] != NONE) {
         best[parent[node]] += Math.max(own, best[node]);
       }
@@ -183,7 +167,8 @@ final class Dendrogram {
         .keySet()
         .intStream()
         .mapToObj(n ->
-            new Group(members.get(n).toIntArray(), volume[n], inside[n], acrossBanks[n], links(n)))
+            new Group(
+                members.get(n).toIntArray(), volume[n], inside[n], acrossBanks[n], squares[n]))
         .toList();
   }
 }

@@ -1,27 +1,74 @@
 package org.crosscut.spectral.rings;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Partition;
 
-/** The search for ring candidates in a whole graph. */
-public final class RingSearch {
+/**
+ * The search for ring candidates in a whole graph.
+ *
+ * @param banks the ranges of global ids that the banks hold
+ * @param most how many groups to keep
+ * @param score by which they are chosen; never negative
+ */
+public record RingSearch(Partition banks, int most, ToDoubleFunction<Group> score) {
   /** Candidates are ranked by their money, so light edges could not make one of the best. */
   private static final int VERTICES_AN_EDGE = 8;
 
   /** A small graph is searched whole. */
   private static final int FEWEST_EDGES = 1 << 17;
 
-  private RingSearch() {}
+  /**
+   * At rank 0, disjoint groups, the best first; elsewhere, none. Collective.
+   *
+   * @param label by slot, each vertex's cluster or island, below {@code limit}
+   */
+  public List<Group> find(Graph graph, int[] label, int limit) {
+    long budget = Math.max(FEWEST_EDGES, banks.total() / VERTICES_AN_EDGE);
+    HeavyEdges heavy = HeavyEdges.gather(graph, graph.degrees(), budget, _ -> true);
+    List<Group> whole = new SmallClusters(graph, banks, label, limit).best(most, score);
+    return combine(Dendrogram.groups(heavy, banks), whole)
+        .sorted(Comparator.comparingDouble(score).reversed())
+        .limit(most)
+        .toList();
+  }
 
   /**
-   * At rank 0, disjoint groups of 3 to 256 vertices that span banks and keep at least half of their
-   * volume among themselves; elsewhere, none. Collective.
-   *
-   * @param banks the ranges of global ids that the banks hold
+   * A small cluster may be two rings, or one with bystanders, so it gives way to the linked groups
+   * that it meets, unless they miss most of its money.
    */
-  public static List<Group> find(Graph graph, Partition banks) {
-    long budget = Math.max(FEWEST_EDGES, graph.partition().total() / VERTICES_AN_EDGE);
-    return Dendrogram.groups(HeavyEdges.gather(graph, graph.degrees(), budget, _ -> true), banks);
+  private static Stream<Group> combine(List<Group> linked, List<Group> clusters) {
+    Int2IntOpenHashMap linkedOf = new Int2IntOpenHashMap();
+    for (int i = 0; i < linked.size(); i++) {
+      for (int member : linked.get(i).members()) {
+        linkedOf.put(member, i);
+      }
+    }
+    BitSet replaced = new BitSet();
+    List<Group> kept = new ArrayList<>();
+    for (Group cluster : clusters) {
+      int[] met =
+          Arrays.stream(cluster.members())
+              .filter(linkedOf::containsKey)
+              .map(linkedOf::get)
+              .distinct()
+              .toArray();
+      if (2 * Arrays.stream(met).mapToDouble(i -> linked.get(i).inside()).sum()
+          < cluster.inside()) {
+        Arrays.stream(met).forEach(replaced::set);
+        kept.add(cluster);
+      }
+    }
+    return Stream.concat(
+        IntStream.range(0, linked.size()).filter(i -> !replaced.get(i)).mapToObj(linked::get),
+        kept.stream());
   }
 }
