@@ -1,13 +1,14 @@
 package org.crosscut.bank.node;
 
 import io.javalin.http.Context;
-import java.io.IOException;
 import java.util.Objects;
 import org.crosscut.bank.round.AuditPseudonyms;
 import org.crosscut.ledger.LabelTable;
+import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
 import org.crosscut.site.http.Opened;
+import org.crosscut.site.http.Parameters;
 import org.crosscut.site.http.Shelf;
 import org.crosscut.site.node.Voter;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +29,13 @@ final class AccountRoutes {
   }
 
   void add(Api api) {
-    api.get(Shelf.PATH + "/labels", Api.ANALYSIS, this::labels);
-    api.get(Shelf.PATH + "/accounts/{account}", Api.ANALYSIS, this::account);
-    api.get(Shelf.PATH + "/audit/pseudonyms", Api.ADMIN, this::pseudonyms);
+    api.get(Shelf.PATH + "/labels", Api.ANALYSIS, Action.DOWNLOAD_LABELS, this::labels);
+    api.get(
+        Shelf.PATH + "/accounts/{account}", Api.ANALYSIS, Action.LOOK_UP_ACCOUNT, this::account);
+    // Browsers and proxies resolve a path segment of dots, however it is encoded.
+    api.get(Shelf.PATH + "/accounts", Api.ANALYSIS, Action.LOOK_UP_ACCOUNT, this::account);
+    api.get(
+        Shelf.PATH + "/audit/pseudonyms", Api.ADMIN, Action.DOWNLOAD_PSEUDONYMS, this::pseudonyms);
     new MemberRoutes(bank, shelf, this::table).add(api);
   }
 
@@ -38,15 +43,20 @@ final class AccountRoutes {
     return tables.get(Objects.requireNonNull(picked.clustering().files().labels()));
   }
 
-  private void labels(Context request) throws IOException {
-    table(shelf.pick(request)).writeCsv(bank, Api.csv(request));
+  private void labels(Context request) {
+    LabelTable table = table(shelf.pick(request));
+    Api.csv(request, out -> table.writeCsv(bank, out));
   }
 
   private void account(Context request) {
+    String account = Parameters.account(request);
+    if (account == null) {
+      throw new ApiError(400, "name the account, as in accounts/ID or accounts?account=ID");
+    }
     Shelf.Picked picked = shelf.pick(request);
     LabelTable.Label label =
         table(picked)
-            .find(request.pathParam("account"))
+            .find(account)
             .orElseThrow(
                 () -> new ApiError(404, "clustering " + picked.id() + " has no such account"));
     Integer rank =
@@ -56,8 +66,8 @@ final class AccountRoutes {
     Api.json(request, new Account(picked.id(), label.cluster(), picked.stale(), rank));
   }
 
-  private void pseudonyms(Context request) throws IOException {
+  private void pseudonyms(Context request) {
     byte[] kept = shelf.audit(request);
-    AuditPseudonyms.writeCsv(kept, Api.csv(request));
+    Api.csv(request, out -> AuditPseudonyms.writeCsv(kept, out));
   }
 }

@@ -4,10 +4,12 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.function.Function;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.protocol.outcome.Candidate;
+import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.CandidateRoutes;
 import org.crosscut.site.http.Shelf;
@@ -19,8 +21,8 @@ record MemberRoutes(String bank, Shelf shelf, Function<Shelf.Picked, LabelTable>
   private record Members(long clustering, boolean stale, List<String> accounts, List<Pair> pairs) {}
 
   void add(Api api) {
-    api.get(CandidateRoutes.PATH + "/members", Api.ANALYSIS, this::ofOne);
-    api.get(Shelf.PATH + "/members", Api.ANALYSIS, this::ofAll);
+    api.get(CandidateRoutes.PATH + "/members", Api.ANALYSIS, Action.READ_MEMBERS, this::ofOne);
+    api.get(Shelf.PATH + "/members", Api.ANALYSIS, Action.DOWNLOAD_MEMBERS, this::ofAll);
   }
 
   private void ofOne(Context request) {
@@ -37,11 +39,16 @@ record MemberRoutes(String bank, Shelf shelf, Function<Shelf.Picked, LabelTable>
     Api.json(request, new Members(picked.id(), picked.stale(), accounts, pairs));
   }
 
-  private void ofAll(Context request) throws IOException {
+  private void ofAll(Context request) {
     Shelf.Picked picked = shelf.pick(request);
     List<Candidate> candidates = shelf.outcome(picked.clustering()).candidates();
     LabelTable table = tables.apply(picked);
-    CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(Api.csv(request));
+    Api.csv(request, out -> writeCsv(candidates, table, out));
+  }
+
+  private void writeCsv(List<Candidate> candidates, LabelTable table, OutputStream out)
+      throws IOException {
+    CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(out);
     csv.writeRecord("bank", "account", "candidate");
     for (int rank = 1; rank <= candidates.size(); rank++) {
       for (LabelTable.Label member : table.ring(candidates.get(rank - 1).group()).members()) {

@@ -1,6 +1,7 @@
 package org.crosscut.bank.node;
 
 import io.javalin.http.Context;
+import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import org.crosscut.ledger.BadBatch;
 import org.crosscut.ledger.Intake;
@@ -17,10 +18,15 @@ final class TransferRoutes {
   private TransferRoutes() {}
 
   static void add(Api api, Intake intake) {
-    api.post("/v1/transfers", Api.INGEST, request -> submit(intake, request));
+    Counter saved =
+        api.metrics()
+            .counter("rows_saved_total", "New rows that this voter has acknowledged.", "kind");
+    saved.initLabelValues("owned");
+    saved.initLabelValues("mirrored");
+    api.post("/v1/transfers", Api.INGEST, request -> submit(intake, saved, request));
   }
 
-  private static void submit(Intake intake, Context request) throws IOException {
+  private static void submit(Intake intake, Counter saved, Context request) throws IOException {
     String key = request.header("Idempotency-Key");
     if (key == null) {
       throw new ApiError(400, "send an Idempotency-Key header, so that a retry counts once");
@@ -29,6 +35,9 @@ final class TransferRoutes {
       Receipt receipt = intake.submit(key, body(request));
       if (receipt.replayed()) {
         request.header("Idempotent-Replayed", "true");
+      } else {
+        saved.labelValues("owned").inc(receipt.owned());
+        saved.labelValues("mirrored").inc(receipt.mirrored());
       }
       Api.json(request, new Reply(receipt.position(), receipt.owned(), receipt.mirrored()));
     } catch (BadBatch e) {

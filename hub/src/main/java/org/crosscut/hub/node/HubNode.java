@@ -26,6 +26,7 @@ public final class HubNode {
       StatusRoutes.add(api, voter);
       ClusteringRoutes.add(api, shelf);
       HubRoutes.add(api, shelf, desk);
+      RoundWatch.start(voter, api);
       api.start();
       if (config.policy().schedule() != null) {
         Scheduler.start(voter, desk, config.policy().schedule());

@@ -1,12 +1,15 @@
 package org.crosscut.hub.node;
 
 import io.javalin.http.Context;
-import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.crosscut.hub.round.AuditGraph;
 import org.crosscut.protocol.Json;
+import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
+import org.crosscut.site.http.Call;
+import org.crosscut.site.http.Paging;
 import org.crosscut.site.http.Shelf;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -21,13 +24,19 @@ final class HubRoutes {
           .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .without(DeserializationFeature.ACCEPT_FLOAT_AS_INT);
 
+  private record Page(int total, List<RoundDesk.Standing> rounds) {}
+
   private HubRoutes() {}
 
   static void add(Api api, Shelf shelf, RoundDesk desk) {
-    api.post("/v1/rounds", Api.ADMIN, request -> open(desk, request));
-    api.get("/v1/rounds", Api.ANALYSIS_OR_ADMIN, r -> Api.json(r, Map.of("rounds", desk.rounds())));
+    api.post("/v1/rounds", Api.ADMIN, Action.REQUEST_ROUND, request -> open(desk, request));
+    api.get("/v1/rounds", Api.ANALYSIS_OR_ADMIN, request -> list(desk, request));
     api.get("/v1/rounds/{id}", Api.ANALYSIS_OR_ADMIN, request -> standing(desk, request));
-    api.get(Shelf.PATH + "/audit/sparsifier", Api.ADMIN, request -> sparsifier(shelf, request));
+    api.get(
+        Shelf.PATH + "/audit/sparsifier",
+        Api.ADMIN,
+        Action.DOWNLOAD_SPARSIFIER,
+        request -> sparsifier(shelf, request));
   }
 
   private static void open(RoundDesk desk, Context request) {
@@ -45,8 +54,15 @@ final class HubRoutes {
     if (asked == null) {
       throw new ApiError(400, "k, the number of clusters, is required");
     }
-    long id = desk.open(asked, Api.caller(request).name());
+    long id = desk.open(asked, Call.of(request).caller().name());
+    Call.of(request).aboutRound(id);
     Api.json(request.status(202), Map.of("id", id));
+  }
+
+  private static void list(RoundDesk desk, Context request) {
+    Paging paging = Paging.of(request);
+    List<RoundDesk.Standing> all = desk.rounds();
+    Api.json(request, new Page(all.size(), paging.rows(all.size(), all::get)));
   }
 
   private static void standing(RoundDesk desk, Context request) {
@@ -59,8 +75,8 @@ final class HubRoutes {
             .orElseThrow(() -> new ApiError(404, "the hub remembers no round " + id)));
   }
 
-  private static void sparsifier(Shelf shelf, Context request) throws IOException {
+  private static void sparsifier(Shelf shelf, Context request) {
     byte[] kept = shelf.audit(request);
-    AuditGraph.writeCsv(kept, Api.csv(request));
+    Api.csv(request, out -> AuditGraph.writeCsv(kept, out));
   }
 }

@@ -1,9 +1,7 @@
 package org.crosscut.hub.node;
 
+import java.time.Duration;
 import java.time.Instant;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.crosscut.protocol.control.HubState;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.node.Voter;
@@ -13,7 +11,7 @@ import org.slf4j.LoggerFactory;
 /** Asks for the nightly round whenever it is due and this node leads. */
 final class Scheduler {
   private static final Logger LOG = LoggerFactory.getLogger(Scheduler.class);
-  private static final long LOOK_SECONDS = 5;
+  private static final Duration LOOK = Duration.ofSeconds(5);
 
   private final Voter<HubState, ?, ?> voter;
   private final RoundDesk desk;
@@ -32,12 +30,7 @@ final class Scheduler {
   }
 
   static void start(Voter<HubState, ?, ?> voter, RoundDesk desk, NodeConfig.Schedule schedule) {
-    Scheduler scheduler = new Scheduler(voter, desk, schedule);
-    ScheduledExecutorService timer =
-        Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("schedule").factory());
-    timer.scheduleWithFixedDelay(scheduler::look, LOOK_SECONDS, LOOK_SECONDS, TimeUnit.SECONDS);
-    voter.node().<AutoCloseable>own(timer::shutdownNow);
+    voter.node().repeat("schedule", LOOK, new Scheduler(voter, desk, schedule)::look);
   }
 
   private void look() {

@@ -28,16 +28,18 @@ final class Access {
     this.keyFolder = keyFolder;
   }
 
-  /** The caller's grant, if it has one of the roles. */
-  Grant admit(@Nullable String authorization, Set<Role> anyOf) {
+  /** The grant of the caller's token. */
+  Grant identify(@Nullable String authorization) {
     if (authorization == null
         || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw new ApiError(401, "send the header Authorization: Bearer TOKEN");
     }
-    Grant grant =
-        tokens()
-            .find(authorization.substring(SCHEME.length()).strip(), Instant.now())
-            .orElseThrow(() -> new ApiError(401, "the token is not valid at this site"));
+    return tokens()
+        .find(authorization.substring(SCHEME.length()).strip(), Instant.now())
+        .orElseThrow(() -> new ApiError(401, "the token is not valid at this site"));
+  }
+
+  static void require(Grant grant, Set<Role> anyOf) {
     if (Collections.disjoint(grant.roles(), anyOf)) {
       String needed =
           anyOf.stream()
@@ -46,7 +48,6 @@ final class Access {
               .collect(Collectors.joining(" or "));
       throw new ApiError(403, "this call needs a token for " + needed);
     }
-    return grant;
   }
 
   private Tokens tokens() {

@@ -7,73 +7,83 @@ import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
 import io.javalin.http.HttpResponseException;
-import java.io.OutputStream;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import org.crosscut.net.raft.Unavailable;
 import org.crosscut.protocol.Json;
-import org.crosscut.site.Tokens.Grant;
 import org.crosscut.site.Tokens.Role;
+import org.crosscut.site.audit.AuditEntry.Action;
+import org.crosscut.site.metrics.Metrics;
 import org.crosscut.site.node.Node;
-import org.eclipse.jetty.http.UriCompliance;
-import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
-import org.eclipse.jetty.server.SecureRequestCustomizer;
-import org.eclipse.jetty.server.Server;
-import org.eclipse.jetty.server.ServerConnector;
-import org.eclipse.jetty.server.SslConnectionFactory;
-import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A voter's HTTPS server. Routes are added first, each with the roles that may call it. */
+/**
+ * A voter's HTTPS server. Routes are added first, each with the roles that may call it and, if it
+ * is recorded, its name in the audit log. A call is recorded before any of its reply is sent.
+ */
 public final class Api {
+  public static final Set<Role> NO_TOKEN = Set.of();
   public static final Set<Role> ANY_TOKEN = EnumSet.allOf(Role.class);
   public static final Set<Role> INGEST = Set.of(Role.INGEST);
   public static final Set<Role> ANALYSIS = Set.of(Role.ANALYSIS);
   public static final Set<Role> ADMIN = Set.of(Role.ADMIN);
   public static final Set<Role> ANALYSIS_OR_ADMIN = Set.of(Role.ANALYSIS, Role.ADMIN);
 
-  private static final Logger LOG = LoggerFactory.getLogger(Api.class);
-  private static final String CALLER = "caller";
+  static final String JSON = "application/json";
 
-  /** One call. It is open to all only if it names no role. */
-  public record Route(HandlerType method, String path, Set<Role> roles, Handler handler) {}
+  private static final Logger LOG = LoggerFactory.getLogger(Api.class);
 
   private final Node node;
   private final Access access;
+  private final Metrics metrics = new Metrics();
+  private final RequestMetrics requests = new RequestMetrics(metrics);
+  private final Auditor auditor;
   private final List<Route> routes = new ArrayList<>();
 
-  public Api(Node node) {
+  public Api(Node node) throws IOException {
     this.node = node;
     this.access = new Access(Path.of(node.config().keys()));
+    this.auditor = new Auditor(node, metrics);
+    get("/metrics", ANY_TOKEN, r -> r.contentType(Metrics.CONTENT_TYPE).result(metrics.scrape()));
+    get("/v1/audit", ADMIN, Action.READ_AUDIT_LOG, auditor::serve);
+  }
+
+  public Metrics metrics() {
+    return metrics;
+  }
+
+  public Auditor auditor() {
+    return auditor;
   }
 
   public void get(String path, Set<Role> roles, Handler handler) {
-    routes.add(new Route(HandlerType.GET, path, roles, handler));
+    routes.add(new Route(HandlerType.GET, path, roles, null, handler));
+  }
+
+  public void get(String path, Set<Role> roles, Action audited, Handler handler) {
+    routes.add(new Route(HandlerType.GET, path, roles, audited, handler));
   }
 
   public void post(String path, Set<Role> roles, Handler handler) {
-    routes.add(new Route(HandlerType.POST, path, roles, handler));
+    routes.add(new Route(HandlerType.POST, path, roles, null, handler));
   }
 
-  /** The grant that admitted the request. */
-  public static Grant caller(Context request) {
-    return Objects.requireNonNull(request.attribute(CALLER));
+  public void post(String path, Set<Role> roles, Action audited, Handler handler) {
+    routes.add(new Route(HandlerType.POST, path, roles, audited, handler));
   }
 
   public static void json(Context request, Object body) {
-    request.contentType("application/json").result(Json.write(body));
+    request.contentType(JSON).result(Json.write(body));
   }
 
-  /** Begins a CSV reply. */
-  public static OutputStream csv(Context request) {
-    return request.contentType("text/csv; charset=utf-8").outputStream();
+  /** Replies with CSV, which is streamed once the handler has returned. */
+  public static void csv(Context request, Call.Download rows) {
+    request.contentType("text/csv; charset=utf-8");
+    Call.of(request).download = rows;
   }
 
   /** Starts listening, until the node closes. */
@@ -88,59 +98,49 @@ public final class Api {
     config.startup.startupWatcherEnabled = false;
     config.http.compressionStrategy = CompressionStrategy.NONE;
     config.http.prefer405over404 = true;
-    config.jetty.addConnector(this::connector);
-    config.jetty.modifyServletContextHandler(
-        context -> context.getServletHandler().setDecodeAmbiguousURIs(true));
+    config.requestLogger.http(requests::count);
+    Jetty.configure(config, node);
     for (Route route : routes) {
-      config.routes.addHttpHandler(route.method, route.path, request -> serve(route, request));
+      requests.expect(route);
+      config.routes.addHttpHandler(route.method(), route.path(), request -> serve(route, request));
     }
     config.routes.exception(HttpResponseException.class, Api::fail);
     config.routes.exception(Exception.class, Api::fail);
   }
 
-  private ServerConnector connector(Server server, HttpConfiguration http) {
-    SslContextFactory.Server tls = new SslContextFactory.Server();
-    tls.setSslContext(node.credentials().siteContext());
-    // One certificate serves every name of the node, and clients verify it.
-    http.addCustomizer(new SecureRequestCustomizer(false));
-    // Account ids are any text, so a path segment may hold an encoded slash, percent sign or dot.
-    http.setUriCompliance(UriCompliance.UNSAFE);
-    ServerConnector connector =
-        new ServerConnector(
-            server,
-            1,
-            2,
-            new SslConnectionFactory(tls, "http/1.1"),
-            new HttpConnectionFactory(http));
-    connector.setHost(node.config().bind());
-    connector.setPort(node.config().self().httpPort());
-    return connector;
+  private void serve(Route route, Context request) throws Exception {
+    Call call = new Call(route, request);
+    request.header("Cache-Control", "no-store").header("X-Content-Type-Options", "nosniff");
+    try {
+      if (!route.roles().isEmpty()) {
+        call.caller = access.identify(request.header("Authorization"));
+        Access.require(call.caller, route.roles());
+      }
+      route.handler().handle(request);
+    } catch (Exception e) {
+      auditor.refused(call, Problem.of(e));
+      throw e;
+    }
+    auditor.granted(call, request.statusCode());
+    if (call.download != null) {
+      stream(call.download, request);
+    }
   }
 
-  private void serve(Route route, Context request) throws Exception {
-    if (!route.roles.isEmpty()) {
-      request.attribute(CALLER, access.admit(request.header("Authorization"), route.roles));
+  private static void stream(Call.Download download, Context request) {
+    try {
+      download.writeTo(request.outputStream());
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("{} broke off: {}", Call.of(request).route.path(), e.toString());
+      Jetty.abort(request.status(Problem.UNEXPECTED), e);
     }
-    request.header("Cache-Control", "no-store");
-    route.handler.handle(request);
   }
 
   private static void fail(Exception failure, Context request) {
-    int status =
-        switch (failure) {
-          case ApiError e -> e.status();
-          case HttpResponseException e -> e.getStatus();
-          case Unavailable _ -> 503;
-          default -> 500;
-        };
-    String detail = String.valueOf(failure.getMessage());
-    if (status == 500) {
+    Problem problem = Problem.of(failure);
+    if (problem.status() == Problem.UNEXPECTED) {
       LOG.error("{} failed", request.endpoint(), failure);
-      detail = "the node failed with " + failure.getClass().getSimpleName() + "; see its log";
     }
-    if (status == 503) {
-      request.header("Retry-After", "1");
-    }
-    json(request.status(status), Map.of("detail", detail));
+    problem.send(request);
   }
 }

@@ -44,11 +44,8 @@ public final class CandidateRoutes {
 
   /** The rank in the request's path, which is sure to be that of one of the candidates. */
   public static int rank(Context request, List<Candidate> candidates) {
-    String text = request.pathParam("rank");
-    if (!text.matches("\\d{1,9}")) {
-      throw new ApiError(400, "a rank is a whole number from 1, got " + text);
-    }
-    int rank = Integer.parseInt(text);
+    int rank = Parameters.number(request, "rank");
+    Call.of(request).aboutCandidate(rank);
     if (rank < 1 || rank > candidates.size()) {
       throw new ApiError(
           404, "no candidate has rank " + rank + "; this clustering has " + candidates.size());

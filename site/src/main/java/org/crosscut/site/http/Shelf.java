@@ -47,6 +47,7 @@ public final class Shelf {
               return find(id);
             })
             .orElseThrow(() -> missing(id));
+    Call.of(request).aboutRound(picked.id());
     request.header("Crosscut-Clustering", Long.toString(picked.id()));
     request.header("Crosscut-Stale", Boolean.toString(picked.stale));
     return picked;

@@ -4,11 +4,12 @@ import java.util.List;
 import java.util.Optional;
 import org.crosscut.protocol.control.SiteState;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.metrics.VoterMetrics;
 import org.crosscut.site.node.Bulletin;
 import org.crosscut.site.node.Voter;
 import org.jspecify.annotations.Nullable;
 
-/** A node's health. */
+/** A node's health, as JSON and as metrics. */
 public final class StatusRoutes {
   /**
    * The reply to {@code GET /v1/status}.
@@ -36,6 +37,7 @@ public final class StatusRoutes {
 
   public static void add(Api api, Voter<?, ?, ?> voter) {
     api.get("/v1/status", Api.ANY_TOKEN, request -> Api.json(request, status(voter)));
+    VoterMetrics.add(api.metrics(), voter);
   }
 
   public static Status status(Voter<?, ?, ?> voter) {
@@ -45,7 +47,7 @@ public final class StatusRoutes {
     return new Status(
         config.site(),
         config.name(),
-        voter.log().caughtUp() && told.isPresent(),
+        voter.ready(),
         voter.log().leader().orElse(null),
         voter.stale(state),
         told.stream()

@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.crosscut.graph.Aborted;
@@ -102,6 +105,15 @@ public final class Node implements AutoCloseable {
   /** A path in this node's data folder. */
   public Path path(String name) {
     return Path.of(config.data(), name);
+  }
+
+  /** Runs a task on a thread of its own, with a pause before each run, until the node closes. */
+  public void repeat(String name, Duration pause, Runnable task) {
+    ScheduledExecutorService timer =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name(name).factory());
+    timer.scheduleWithFixedDelay(task, pause.toMillis(), pause.toMillis(), TimeUnit.MILLISECONDS);
+    this.<AutoCloseable>own(timer::shutdownNow);
   }
 
   /** Has the part closed with the node, before all parts that were owned earlier. */

@@ -150,6 +150,11 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     return worker.bulletin(BULLETIN_LIFE_MILLIS);
   }
 
+  /** Whether this node has caught up and hears a leader. */
+  public boolean ready() {
+    return log.caughtUp() && bulletin().isPresent();
+  }
+
   /** Whether what this node serves from the state may not be the consortium's newest. */
   public boolean stale(SiteState state) {
     return bulletin()

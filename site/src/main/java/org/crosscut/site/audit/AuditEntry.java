@@ -1,0 +1,55 @@
+package org.crosscut.site.audit;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.time.Instant;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thing that was done or refused.
+ *
+ * @param by the token's name, or {@code schedule}; absent if the caller had no valid token
+ * @param address the caller's
+ * @param status of the HTTP reply
+ * @param round which is also the id of its clustering
+ * @param account as asked for; only a bank has calls that name one
+ * @param candidate a rank
+ * @param reason why a round was refused
+ */
+public record AuditEntry(
+    Instant at,
+    Action action,
+    @Nullable String by,
+    @Nullable String address,
+    @Nullable Integer status,
+    @Nullable Long round,
+    @Nullable String account,
+    @Nullable Integer candidate,
+    @Nullable String reason) {
+
+  /** The calls that are recorded, and then the steps of a round. */
+  public enum Action {
+    LOOK_UP_ACCOUNT,
+    DOWNLOAD_LABELS,
+    READ_MEMBERS,
+    DOWNLOAD_MEMBERS,
+    DOWNLOAD_PSEUDONYMS,
+    DOWNLOAD_SPARSIFIER,
+    READ_AUDIT_LOG,
+    REQUEST_ROUND,
+    ROUND_BEGAN,
+    ROUND_PUBLISHED,
+    ROUND_REFUSED;
+
+    @JsonValue
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** A step of a round, which no call stands behind. */
+  public static AuditEntry ofRound(
+      Instant at, Action step, String requestedBy, long round, @Nullable String reason) {
+    return new AuditEntry(at, step, requestedBy, null, null, round, null, null, reason);
+  }
+}

@@ -1,0 +1,98 @@
+package org.crosscut.site.http;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.javalin.http.Context;
+import io.prometheus.metrics.core.metrics.Counter;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.crosscut.site.audit.AuditEntry;
+import org.crosscut.site.audit.AuditEntry.Action;
+import org.crosscut.site.audit.AuditTrail;
+import org.crosscut.site.metrics.Metrics;
+import org.crosscut.site.node.Node;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a voter's audit log and serves it. Callers without a valid token have a trail of their own,
+ * so that they cannot push anybody else's lines out.
+ */
+public final class Auditor {
+  private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
+  private static final String MAIN = "main";
+  private static final String ANONYMOUS = "anonymous";
+  private static final long FILE_BYTES = 4 << 20;
+  private static final int MAIN_FILES = 64;
+  private static final int ANONYMOUS_FILES = 4;
+
+  private record Row(long number, @JsonUnwrapped AuditEntry entry) {}
+
+  private record Page(String node, long last, int damaged, List<Row> entries) {}
+
+  private final String nodeName;
+  private final AuditTrail main;
+  private final AuditTrail anonymous;
+  private final Counter failures;
+
+  Auditor(Node node, Metrics metrics) throws IOException {
+    nodeName = node.config().name();
+    main = node.own(new AuditTrail(node.path("audit/" + MAIN), FILE_BYTES, MAIN_FILES));
+    anonymous =
+        node.own(new AuditTrail(node.path("audit/" + ANONYMOUS), FILE_BYTES, ANONYMOUS_FILES));
+    failures = metrics.counter("audit_failures_total", "Audit lines that could not be written.");
+  }
+
+  /** The trail of rounds, and of callers with a valid token. */
+  public AuditTrail mainTrail() {
+    return main;
+  }
+
+  /** Whether the entry was written. */
+  public boolean write(AuditEntry entry) {
+    try {
+      (entry.by() == null ? anonymous : main).append(entry);
+      return true;
+    } catch (IOException e) {
+      failures.inc();
+      LOG.error("cannot write the audit log: {}", e.toString());
+      return false;
+    }
+  }
+
+  /** Records a call that is about to be answered. Accounts are not shown unrecorded. */
+  void granted(Call call, int status) {
+    Action action = call.route.audited();
+    if (action == null || write(call.entry(action, status, null))) {
+      return;
+    }
+    // A round has begun by now, and a full disk is just when the log needs reading.
+    if (action != Action.REQUEST_ROUND && action != Action.READ_AUDIT_LOG) {
+      throw new ApiError(503, "this node cannot write its audit log; ask another");
+    }
+  }
+
+  void refused(Call call, Problem problem) {
+    Action action = call.route.audited();
+    if (action != null) {
+      write(call.entry(action, problem.status(), reason(action, problem)));
+    }
+  }
+
+  /** Other details may quote the request, and at the hub no text of a caller's may be kept. */
+  private static @Nullable String reason(Action action, Problem problem) {
+    boolean hubRefused = problem.status() == 409 || problem.status() == 503;
+    return action == Action.REQUEST_ROUND && hubRefused ? problem.detail() : null;
+  }
+
+  void serve(Context request) throws IOException {
+    String trail = Parameters.choice(request, "trail", Set.of(MAIN, ANONYMOUS)).orElse(MAIN);
+    AuditTrail.Excerpt excerpt =
+        (trail.equals(MAIN) ? main : anonymous)
+            .read(Parameters.optionalLong(request, "after").orElse(0L), Paging.limit(request));
+    List<Row> rows =
+        excerpt.lines().stream().map(line -> new Row(line.number(), line.entry())).toList();
+    Api.json(request, new Page(nodeName, excerpt.last(), excerpt.damaged(), rows));
+  }
+}

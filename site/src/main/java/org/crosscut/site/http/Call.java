@@ -1,0 +1,79 @@
+package org.crosscut.site.http;
+
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Instant;
+import java.util.Objects;
+import org.crosscut.site.Tokens.Grant;
+import org.crosscut.site.audit.AuditEntry;
+import org.crosscut.site.audit.AuditEntry.Action;
+import org.jspecify.annotations.Nullable;
+
+/** What is known about a request so far: who asks, and for what. */
+public final class Call {
+  /** Longer than any account id, so that only junk is cut short in the audit log. */
+  private static final int MOST_ACCOUNT_CHARS = 256;
+
+  private static final String ATTRIBUTE = Call.class.getName();
+
+  /** Writes a reply that may be too large to hold. */
+  public interface Download {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  final Route route;
+  private final Context request;
+  @Nullable Grant caller;
+  @Nullable Download download;
+  private @Nullable Long round;
+  private @Nullable Integer candidate;
+
+  Call(Route route, Context request) {
+    this.route = route;
+    this.request = request;
+    request.attribute(ATTRIBUTE, this);
+  }
+
+  public static Call of(Context request) {
+    return Objects.requireNonNull(ifRouted(request));
+  }
+
+  static @Nullable Call ifRouted(Context request) {
+    return request.attribute(ATTRIBUTE);
+  }
+
+  /** The grant that admitted the request. */
+  public Grant caller() {
+    return Objects.requireNonNull(caller);
+  }
+
+  /** Notes the round or clustering that the request turned out to be about. */
+  public void aboutRound(long id) {
+    round = id;
+  }
+
+  void aboutCandidate(int rank) {
+    candidate = rank;
+  }
+
+  /** Takes no text from the request but a look-up's account, a call that the hub does not have. */
+  AuditEntry entry(Action action, int status, @Nullable String reason) {
+    String account = action == Action.LOOK_UP_ACCOUNT ? Parameters.account(request) : null;
+    return new AuditEntry(
+        Instant.now(),
+        action,
+        caller == null ? null : caller.name(),
+        request.ip(),
+        status,
+        round,
+        account == null ? null : account.substring(0, cutOff(account)),
+        candidate,
+        reason);
+  }
+
+  private static int cutOff(String account) {
+    int codePoints = account.codePointCount(0, account.length());
+    return account.offsetByCodePoints(0, Math.min(codePoints, MOST_ACCOUNT_CHARS));
+  }
+}

@@ -1,0 +1,66 @@
+package org.crosscut.site.http;
+
+import io.javalin.config.JavalinConfig;
+import io.javalin.http.Context;
+import java.nio.ByteBuffer;
+import org.crosscut.site.node.Node;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+
+/** All that reaches below Javalin to the server under it. */
+final class Jetty {
+  private Jetty() {}
+
+  static void configure(JavalinConfig config, Node node) {
+    config.jetty.addConnector((server, http) -> connector(node, server, http));
+    config.jetty.modifyServer(server -> server.setErrorHandler(Jetty::refuse));
+    config.jetty.modifyServletContextHandler(
+        context -> context.getServletHandler().setDecodeAmbiguousURIs(true));
+  }
+
+  /** Drops the connection, so that the client cannot take half a reply for a whole one. */
+  static void abort(Context request, Throwable cause) {
+    ServletContextRequest.getServletContextRequest(request.req()).getServletChannel().abort(cause);
+  }
+
+  private static ServerConnector connector(Node node, Server server, HttpConfiguration http) {
+    SslContextFactory.Server tls = new SslContextFactory.Server();
+    tls.setSslContext(node.credentials().siteContext());
+    // One certificate serves every name of the node, and clients verify it.
+    http.addCustomizer(new SecureRequestCustomizer(false));
+    // Account ids are any text, so a path segment may hold an encoded slash, percent sign or dot.
+    http.setUriCompliance(UriCompliance.UNSAFE);
+    ServerConnector connector =
+        new ServerConnector(
+            server,
+            1,
+            2,
+            new SslConnectionFactory(tls, "http/1.1"),
+            new HttpConnectionFactory(http));
+    connector.setHost(node.config().bind());
+    connector.setPort(node.config().self().httpPort());
+    return connector;
+  }
+
+  /** Answers a request too malformed to reach a route, in JSON like every other error. */
+  private static boolean refuse(Request request, Response response, Callback done) {
+    int status = response.getStatus();
+    Problem problem =
+        new Problem(status, "cannot read the request: " + HttpStatus.getMessage(status));
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, Api.JSON);
+    response.write(true, ByteBuffer.wrap(problem.body()), done);
+    return true;
+  }
+}

@@ -1,0 +1,56 @@
+package org.crosscut.site.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.javalin.http.Context;
+import java.net.URLDecoder;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a request's path and query. A value that is not allowed gives a 400 that names it. */
+public final class Parameters {
+  private Parameters() {}
+
+  /** The account id in the path or, where the route has none, in the query. */
+  public static @Nullable String account(Context request) {
+    if (!Call.of(request).route.path().endsWith("{account}")) {
+      return request.queryParam("account");
+    }
+    String[] segments = request.req().getRequestURI().split("/");
+    return URLDecoder.decode(segments[segments.length - 1].replace("+", "%2B"), UTF_8);
+  }
+
+  /** A whole number in the path. */
+  static int number(Context request, String name) {
+    return (int) parse(name, request.pathParam(name), 9);
+  }
+
+  /** A whole number in the query, which fits an int. */
+  static Optional<Integer> optionalNumber(Context request, String name) {
+    return Optional.ofNullable(request.queryParam(name)).map(text -> (int) parse(name, text, 9));
+  }
+
+  static Optional<Long> optionalLong(Context request, String name) {
+    return Optional.ofNullable(request.queryParam(name)).map(text -> parse(name, text, 18));
+  }
+
+  /** One of some words, in the query. */
+  static Optional<String> choice(Context request, String name, Collection<String> allowed) {
+    String text = request.queryParam(name);
+    if (text != null && !allowed.contains(text)) {
+      String words = allowed.stream().sorted().collect(Collectors.joining(", "));
+      throw new ApiError(400, name + " must be one of " + words + ", got " + text);
+    }
+    return Optional.ofNullable(text);
+  }
+
+  private static long parse(String name, String text, int mostDigits) {
+    if (!text.matches("\\d{1," + mostDigits + "}")) {
+      throw new ApiError(
+          400, name + " must be a whole number of at most " + mostDigits + " digits, got " + text);
+    }
+    return Long.parseLong(text);
+  }
+}

@@ -1,0 +1,39 @@
+package org.crosscut.site.http;
+
+import io.javalin.http.Context;
+import io.javalin.http.HttpResponseException;
+import java.util.Map;
+import org.crosscut.net.raft.Unavailable;
+import org.crosscut.protocol.Json;
+
+/** An error reply. */
+record Problem(int status, String detail) {
+  static final int UNEXPECTED = 500;
+
+  static Problem of(Exception failure) {
+    String message = String.valueOf(failure.getMessage());
+    return switch (failure) {
+      case ApiError e -> new Problem(e.status(), message);
+      case HttpResponseException e -> new Problem(e.getStatus(), message);
+      case Unavailable _ -> new Problem(503, message);
+      default ->
+          new Problem(
+              UNEXPECTED,
+              "the node failed with " + failure.getClass().getSimpleName() + "; see its log");
+    };
+  }
+
+  byte[] body() {
+    return Json.write(Map.of("detail", detail));
+  }
+
+  void send(Context request) {
+    if (status == 401) {
+      request.header("WWW-Authenticate", "Bearer");
+    }
+    if (status == 503) {
+      request.header("Retry-After", "1");
+    }
+    request.status(status).contentType(Api.JSON).result(body());
+  }
+}

@@ -1,0 +1,35 @@
+package org.crosscut.site.http;
+
+import io.javalin.http.Context;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import org.crosscut.site.metrics.Metrics;
+
+/** Counts and times requests. The label is the route's pattern, never the path that was sent. */
+final class RequestMetrics {
+  private static final String UNROUTED = "other";
+
+  private final Counter requests;
+  private final Histogram seconds;
+
+  RequestMetrics(Metrics metrics) {
+    requests = metrics.counter("http_requests_total", "Requests answered.", "route", "status");
+    seconds = metrics.latency("http_request_seconds", "Time to answer a request.", "route");
+  }
+
+  /** Lists the route from the start, so that a rate counts its first request too. */
+  void expect(Route route) {
+    seconds.initLabelValues(label(route));
+  }
+
+  void count(Context request, float millis) {
+    Call call = Call.ifRouted(request);
+    String route = call == null ? UNROUTED : label(call.route);
+    requests.labelValues(route, Integer.toString(request.statusCode())).inc();
+    seconds.labelValues(route).observe(millis / 1000.0);
+  }
+
+  private static String label(Route route) {
+    return route.method().name() + " " + route.path();
+  }
+}

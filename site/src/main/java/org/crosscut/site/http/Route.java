@@ -1,0 +1,17 @@
+package org.crosscut.site.http;
+
+import io.javalin.http.Handler;
+import io.javalin.http.HandlerType;
+import java.util.Set;
+import org.crosscut.site.Tokens.Role;
+import org.crosscut.site.audit.AuditEntry.Action;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call.
+ *
+ * @param roles any one of which admits a caller; the call is open to all only if there is none
+ * @param audited what the audit log calls it, if it is recorded
+ */
+record Route(
+    HandlerType method, String path, Set<Role> roles, @Nullable Action audited, Handler handler) {}

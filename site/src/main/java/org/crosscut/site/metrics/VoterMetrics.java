@@ -1,0 +1,126 @@
+package org.crosscut.site.metrics;
+
+import java.io.File;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.crosscut.net.raft.LogConfig;
+import org.crosscut.protocol.Manifest;
+import org.crosscut.protocol.control.Clustering;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.node.Bulletin;
+import org.crosscut.site.node.Voter;
+
+/** The health of a voter, its links and its disk, and the figures of its newest clustering. */
+public final class VoterMetrics {
+  private final Metrics metrics;
+  private final Voter<?, ?, ?> voter;
+  private final NodeConfig config;
+
+  private VoterMetrics(Metrics metrics, Voter<?, ?, ?> voter) {
+    this.metrics = metrics;
+    this.voter = voter;
+    this.config = voter.node().config();
+  }
+
+  public static void add(Metrics metrics, Voter<?, ?, ?> voter) {
+    VoterMetrics all = new VoterMetrics(metrics, voter);
+    all.addHealth();
+    all.addLinks();
+    all.addDisk();
+    all.addClustering();
+  }
+
+  private void addHealth() {
+    metrics.flag("ready", "1 if this voter has caught up and hears a leader.", voter::ready);
+    metrics.flag("leader", "1 if this voter leads its site.", voter.log()::isLeader);
+    metrics.gauge(
+        "log_term",
+        "The log's term, which rises with elections.",
+        () -> Optional.of(voter.log().term()));
+    metrics.flag("stale", "1 if reads here are marked stale.", () -> voter.stale(voter.state()));
+    metrics.gauges(
+        "node_up",
+        "1 if a node of this site answers the site's leader.",
+        "member",
+        () -> voter.bulletin().map(this::nodesUp).orElse(Map.of()));
+  }
+
+  private Map<String, Integer> nodesUp(Bulletin told) {
+    return config.members().stream()
+        .map(Member::name)
+        .collect(Collectors.toMap(name -> name, name -> told.down().contains(name) ? 0 : 1));
+  }
+
+  private void addLinks() {
+    metrics.gauges(
+        "site_reachable",
+        "1 unless this site's leader knows another site to be unreachable.",
+        "peer",
+        () ->
+            voter
+                .bulletin()
+                .map(told -> byPeer(site -> told.health().unreachable().contains(site) ? 0 : 1))
+                .orElse(Map.of()));
+    metrics.counters(
+        "link_sent_bytes_total",
+        "Bytes sent to another site, with TLS, retries and heartbeats.",
+        "peer",
+        () -> byPeer(voter.gateway().meter()::sent));
+    metrics.counters(
+        "link_received_bytes_total",
+        "Bytes received from another site, with TLS, retries and heartbeats.",
+        "peer",
+        () -> byPeer(voter.gateway().meter()::received));
+  }
+
+  private Map<String, Long> byPeer(IntToLongFunction value) {
+    return IntStream.rangeClosed(0, config.banks().size())
+        .filter(site -> site != config.siteNumber())
+        .boxed()
+        .collect(Collectors.toMap(config::siteName, value::applyAsLong));
+  }
+
+  private void addDisk() {
+    File data = new File(config.data());
+    metrics.gauge(
+        "disk_free_bytes",
+        "Usable space on the data disk.",
+        () -> Optional.of(data.getUsableSpace()));
+    metrics.gauge(
+        "disk_size_bytes", "The size of the data disk.", () -> Optional.of(data.getTotalSpace()));
+    metrics.gauge(
+        "disk_floor_bytes",
+        "The free space below which ingest is refused.",
+        () -> Optional.of(LogConfig.DEFAULT_FLOOR_BYTES));
+  }
+
+  private void addClustering() {
+    ofLatest("id", "id", Manifest::id);
+    ofLatest("vertices", "number of vertices", Manifest::vertices);
+    ofLatest(
+        "timestamp_seconds", "time of request", latest -> latest.requestedAt().getEpochSecond());
+    ofLatest("seconds", "time from request to result", latest -> latest.seconds().total());
+    ofLatest("bytes", "traffic between sites", latest -> latest.bytes().total());
+    ofLatest("bound_bytes", "bound on that traffic", latest -> latest.bytes().bound());
+    ofLatest("attempts", "number of attempts", Manifest::attempts);
+    metrics.gauges(
+        "clustering_stage_seconds",
+        "The newest clustering's time in each of the hub's stages.",
+        "stage",
+        () -> latest().map(manifest -> manifest.seconds().stages()).orElse(Map.of()));
+  }
+
+  private void ofLatest(String name, String what, Function<Manifest, Number> figure) {
+    metrics.gauge(
+        "clustering_" + name, "The newest clustering's " + what + ".", () -> latest().map(figure));
+  }
+
+  private Optional<Manifest> latest() {
+    return voter.state().latest().map(Clustering::manifest);
+  }
+}
