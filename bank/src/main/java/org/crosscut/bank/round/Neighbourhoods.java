@@ -9,18 +9,23 @@ import org.crosscut.graph.Parallel;
  * Albert and Kumara, 2007). They serve compression and cache locality, never the clustering.
  *
  * <p>Each account takes the commonest label among its payees. Ties go to the label that began at
- * the busier account, which saves sweeps. An account that pays nobody in the bank then joins one of
- * its payers. Amounts are not used, and nothing depends on how the accounts are numbered or dealt
- * to ranks.
+ * the busier account, which saves sweeps. An account that pays nobody in the bank, and every ghost,
+ * then joins one of its payers. Nothing depends on how the accounts are numbered or dealt to ranks.
  */
 final class Neighbourhoods {
-  /** The label of an account that takes no part. */
+  /** The label of an account that has none yet. */
   static final int NONE = Integer.MAX_VALUE;
 
   private static final int SWEEPS = 3;
 
   /** A sweep moves a quarter of the accounts at a time, so that news travels within it. */
   private static final int PHASES = 4;
+
+  /**
+   * An account with more payees counts only its heavy ones. In a dense graph everyone pays the
+   * bank's busiest account, whose label would otherwise win every first tie.
+   */
+  private static final int MANY_PAYEES = 48;
 
   private static final int TAG_BITS_IN_LABEL = 24;
   private static final int GRAIN = 1 << 14;
@@ -72,7 +77,7 @@ final class Neighbourhoods {
     Ballot ballot = new Ballot();
     for (int v = from; v < to; v++) {
       if (tag[v] % PHASES == phase && start[v + 1] > start[v]) {
-        int winner = ballot.winner(label, rows.target(), start[v], start[v + 1]);
+        int winner = ballot.winner(label, rows, start[v], start[v + 1]);
         voted[v] = winner != NONE;
         next[v] = voted[v] ? winner : label[v];
       }
@@ -91,7 +96,7 @@ final class Neighbourhoods {
     }
     rows.combineHaloIntoOwners(lowest, Math::min);
     for (int v = 0; v < rows.owned(); v++) {
-      label[v] = label[v] == NONE || voted[v] || lowest[v] == NONE ? label[v] : lowest[v];
+      label[v] = voted[v] || lowest[v] == NONE ? label[v] : lowest[v];
     }
   }
 
@@ -103,18 +108,20 @@ final class Neighbourhoods {
     private long[] table = new long[0];
 
     /** The commonest label, and among those the lowest; {@link #NONE} only if there is no other. */
-    int winner(int[] label, int[] target, int from, int to) {
+    int winner(int[] label, Graph rows, int from, int to) {
       int places = Integer.highestOneBit(to - from) << 3;
       if (table.length < places) {
         table = new long[places];
         keys = new int[places / 4];
       }
-      // Read first and count afterwards: a loop without branches overlaps its cache misses.
+      // Read first and count afterwards: a simple loop overlaps its cache misses.
       int votes = 0;
+      float least = to - from > MANY_PAYEES ? heaviest(rows.weight(), from, to) / 16 : 0;
       for (int e = from; e < to; e++) {
-        int key = NONE - label[target[e]];
-        keys[votes] = key;
-        votes += -key >>> 31;
+        if (least == 0 || rows.weight()[e] >= least) {
+          keys[votes] = NONE - label[rows.target()[e]];
+          votes += -keys[votes] >>> 31;
+        }
       }
       long best = 0;
       for (int i = 0; i < votes; i++) {
@@ -128,6 +135,14 @@ final class Neighbourhoods {
       }
       Arrays.fill(table, 0, places, 0);
       return NONE - (int) best;
+    }
+
+    private static float heaviest(float[] weight, int from, int to) {
+      float most = 0;
+      for (int e = from; e < to; e++) {
+        most = Math.max(most, weight[e]);
+      }
+      return most;
     }
   }
 }

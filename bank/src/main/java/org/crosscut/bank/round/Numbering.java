@@ -2,16 +2,15 @@ package org.crosscut.bank.round;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.bank.align.HashOrder;
 import org.crosscut.graph.Partition;
 import org.crosscut.ledger.Accounts;
 
 /**
- * The vertices of a bank's share: its own accounts block by block, then its ghosts bank by bank.
- * Within those they stand in hash order, so the numbering, and all that is drawn from it, is the
- * same whatever mirrors have added to the dictionary. Only rank 0 holds it.
+ * The vertices of a bank's share: its own accounts block by block, then its ghosts bank by bank and
+ * by a payer's block. Within those they stand in hash order, so the numbering, and all that is
+ * drawn from it, is the same whatever mirrors have added to the dictionary. Only rank 0 holds it.
  *
  * @param account each vertex's dictionary id
  * @param blockStarts each block's first vertex, then the number of own vertices. Block 0 is the
@@ -25,43 +24,51 @@ record Numbering(int[] account, int[] blockStarts, int[] ghostStarts) {
   private static final int SMALLEST_BLOCK = 16;
 
   /** {@code degree} and {@code neighbourhood} are by dictionary id. */
-  static Numbering of(
-      Accounts accounts, int banks, int[] degree, int[] neighbourhood, IntUnaryOperator hash) {
-    Int2IntOpenHashMap blockOf = blocks(neighbourhood);
-    int blocks = blockOf.size() + 1;
-    int[] live = IntStream.range(0, degree.length).filter(id -> degree[id] > 0).toArray();
-    int[] sorted = HashOrder.sort(live, hash, accounts::name);
-    int[] group = new int[degree.length];
+  static Numbering of(Share.Names names, int[] degree, int[] neighbourhood) {
+    Accounts accounts = names.accounts();
+    // Own accounts sort before every bank's ghosts.
+    int[] side = new int[degree.length];
     Arrays.parallelSetAll(
-        group,
-        id ->
-            neighbourhood[id] == Neighbourhoods.NONE
-                ? blocks + accounts.bank(id)
-                : blockOf.get(neighbourhood[id]));
-    int[] starts = new int[blocks + banks + 1];
-    for (int id : live) {
-      starts[group[id] + 1]++;
-    }
-    Arrays.parallelPrefix(starts, Integer::sum);
-    int[] next = starts.clone();
-    int[] account = new int[live.length];
-    for (int id : sorted) {
-      account[next[group[id]]++] = id;
-    }
+        side, id -> accounts.bank(id) == names.bank() ? 0 : 1 + accounts.bank(id));
+    int[] live = IntStream.range(0, degree.length).filter(id -> degree[id] > 0).toArray();
+    Int2IntOpenHashMap blockOf =
+        blocks(Arrays.stream(live).filter(id -> side[id] == 0).map(id -> neighbourhood[id]));
+    int[] block = new int[degree.length];
+    Arrays.parallelSetAll(block, id -> blockOf.get(neighbourhood[id]));
+
+    int blocks = blockOf.size() + 1;
+    int[] byHash = HashOrder.sort(live, names::hash, accounts::name);
+    int[] byBlock = sortStably(byHash, block, starts(live, block, blocks));
+    int[] sideStarts = starts(live, side, names.banks() + 1);
+    int[] account = sortStably(byBlock, side, sideStarts.clone());
     return new Numbering(
         account,
-        Arrays.copyOf(starts, blocks + 1),
-        Arrays.copyOfRange(starts, blocks, starts.length));
+        starts(Arrays.copyOf(account, sideStarts[1]), block, blocks),
+        Arrays.copyOfRange(sideStarts, 1, sideStarts.length));
+  }
+
+  /** Where each key's ids would begin if they were sorted by key, and then their number. */
+  private static int[] starts(int[] ids, int[] key, int keys) {
+    int[] starts = new int[keys + 1];
+    for (int id : ids) {
+      starts[key[id] + 1]++;
+    }
+    Arrays.parallelPrefix(starts, Integer::sum);
+    return starts;
+  }
+
+  private static int[] sortStably(int[] ids, int[] key, int[] next) {
+    int[] sorted = new int[ids.length];
+    for (int id : ids) {
+      sorted[next[key[id]]++] = id;
+    }
+    return sorted;
   }
 
   /** The block of each neighbourhood that is large enough; the map gives 0 for the others. */
-  private static Int2IntOpenHashMap blocks(int[] neighbourhood) {
+  private static Int2IntOpenHashMap blocks(IntStream neighbourhoods) {
     Int2IntOpenHashMap sizes = new Int2IntOpenHashMap();
-    for (int label : neighbourhood) {
-      if (label != Neighbourhoods.NONE) {
-        sizes.addTo(label, 1);
-      }
-    }
+    neighbourhoods.forEach(label -> sizes.addTo(label, 1));
     Int2IntOpenHashMap blockOf = new Int2IntOpenHashMap();
     sizes
         .keySet()

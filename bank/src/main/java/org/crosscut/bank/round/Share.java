@@ -22,7 +22,7 @@ record Share(Graph graph, int[] ghostStarts, Numbering numbering) {
 
   /** What rank 0 alone knows. The seed is secret, as the hub sees blocks that follow from it. */
   record Names(Accounts accounts, int banks, int bank, long seed) {
-    private int hash(int id) {
+    int hash(int id) {
       return (int) Hashing.mix(accounts.hash(id, seed), accounts.bank(id));
     }
 
@@ -48,7 +48,7 @@ record Share(Graph graph, int[] ghostStarts, Numbering numbering) {
     Numbering numbering = Numbering.NONE;
     int[] starts = NOTHING;
     if (names != null) {
-      numbering = Numbering.of(names.accounts, names.banks, degree, neighbourhood, names::hash);
+      numbering = Numbering.of(names, degree, neighbourhood);
       starts = numbering.balance(degree, team.size()).starts();
     }
     int[] vertexOfId = numbering.vertexOfAccount(degree.length);
