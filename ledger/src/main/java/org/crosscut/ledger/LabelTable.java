@@ -16,11 +16,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.ledger.store.BlockFile;
 import org.crosscut.ledger.store.ByteHash;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One bank's part of a clustering, readable with nothing but its own bytes. Safe for any thread.
@@ -67,19 +65,13 @@ public final class LabelTable {
   }
 
   /**
-   * The table of accounts 0 to {@code count - 1}. The bytes do not depend on their order.
+   * Begins the table of accounts 0 to {@code count - 1}. Ordering the names is most of the work,
+   * and can be done before the labels are known.
    *
    * @param name an account's id as UTF-8; called from several threads
-   * @param ringPairs pairs of accounts; those inside one candidate are kept
    */
-  public static byte[] encode(
-      long round,
-      int count,
-      IntFunction<byte[]> name,
-      int[] cluster,
-      int @Nullable [] candidate,
-      EdgeList ringPairs) {
-    return new LabelTableWriter(count, name, cluster, candidate).encode(round, ringPairs);
+  public static LabelTableWriter draft(int count, IntFunction<byte[]> name) {
+    return new LabelTableWriter(count, name);
   }
 
   /** Maps the file. The mapping ends when the table is collected, so readers need no lock. */

@@ -29,13 +29,12 @@ class LabelTableTest {
   @TempDir Path folder;
 
   static byte[] encode(List<Label> labels, EdgeList pairs) {
-    return LabelTable.encode(
-        7,
-        labels.size(),
-        account -> labels.get(account).account().getBytes(UTF_8),
-        labels.stream().mapToInt(Label::cluster).toArray(),
-        labels.stream().mapToInt(Label::candidate).toArray(),
-        pairs);
+    return LabelTable.draft(labels.size(), account -> labels.get(account).account().getBytes(UTF_8))
+        .encode(
+            7,
+            labels.stream().mapToInt(Label::cluster).toArray(),
+            labels.stream().mapToInt(Label::candidate).toArray(),
+            pairs);
   }
 
   @Test

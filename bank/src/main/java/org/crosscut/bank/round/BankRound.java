@@ -14,6 +14,7 @@ import org.crosscut.graph.Progress;
 import org.crosscut.graph.Team;
 import org.crosscut.ledger.Accounts;
 import org.crosscut.ledger.LabelTable;
+import org.crosscut.ledger.LabelTableWriter;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
@@ -75,12 +76,13 @@ public final class BankRound {
 
     progress.stage("solve at hub");
     IntFunction<byte[]> name = row -> seating.name(accounts, row);
-    byte[] audit = spec.audit() ? AuditPseudonyms.encode(seating.rows(), name) : null;
     if (previous == null) {
       post.sendEarlierLabels(Lineage.NO_ROUND, new int[0]);
     } else {
       post.sendEarlierLabels(previous.round(), previous.clustersOf(seating.rows(), name));
     }
+    LabelTableWriter draft = LabelTable.draft(seating.rows(), name);
+    byte[] audit = spec.audit() ? AuditPseudonyms.encode(seating.rows(), name) : null;
     Post.Labels assigned = post.receiveLabels();
 
     progress.stage("refine");
@@ -88,9 +90,7 @@ public final class BankRound {
 
     progress.stage("score at hub");
     RingScoring.Members members = RingScoring.lead(share, post, shards);
-    byte[] table =
-        LabelTable.encode(
-            spec.round(), labels.length, name, labels, members.groupOfRow(), members.pairs());
+    byte[] table = draft.encode(spec.round(), labels, members.groupOfRow(), members.pairs());
     return new BankResult(table, courier.receive(spec.hub(), Outcome.TOPIC), audit);
   }
 

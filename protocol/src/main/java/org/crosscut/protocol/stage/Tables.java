@@ -38,7 +38,7 @@ public final class Tables {
   /** The bytes as numbers from 0 to 255. Not collective. */
   public static int[] widen(byte[] bytes) {
     int[] values = new int[bytes.length];
-    Arrays.setAll(values, i -> bytes[i] & 0xff);
+    Arrays.parallelSetAll(values, i -> bytes[i] & 0xff);
     return values;
   }
 
