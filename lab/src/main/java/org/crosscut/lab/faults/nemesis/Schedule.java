@@ -1,21 +1,10 @@
-package org.crosscut.lab.faults.nemesis;
-
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.EnumMap;
-import java.util.List;
-import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.stream.Collectors;
-import org.crosscut.client.Tasks;
-import org.crosscut.lab.faults.history.Fault;
-
 /**
- * Blows that follow from a seed. Those at different sites overlap. A site takes its own one at a
- * time, because a restarting voter must hear from all the others before it counts again.
+ * Bursts of blows that follow from a seed. A burst falls on one round, which then gets time to end:
+ * under a steady hail nothing is published, and so nothing is checked. Blows at different sites
+ * overlap. A site takes its own one at a time, because a restarting voter must hear from all the
+ * others before it counts again.
  */
-public record Schedule(List<Step> steps) {
+public record Schedule(List<List<Step>> bursts) {
   /** In every 50 blows. Each outage of a whole site holds up all rounds, so those are few. */
   private static final Map<Fault.Kind, Integer> SHARES =
       new EnumMap<>(
@@ -32,10 +21,14 @@ public record Schedule(List<Step> steps) {
               Map.entry(Fault.Kind.SHORT_CUT, 3),
               Map.entry(Fault.Kind.LONG_CUT, 1)));
 
-  private static final int MEAN_GAP_MILLIS = 2000;
+  private static final int MOST_BLOWS_A_BURST = 6;
+  private static final int LONGEST_GAP_MILLIS = 2000;
 
-  /** A blow, and how long after the start it falls if its site has recovered from the last. */
-  public record Step(Duration at, Blow blow) {}
+  /** No round begins during an outage, and blows should fall then too. */
+  private static final Duration WAIT_FOR_ROUND = Duration.ofSeconds(2);
+
+  /** A blow, and the pause before it. It falls later if its site has yet to recover. */
+  public record Step(Duration gap, Blow blow) {}
 
   /** The first blows are one of each kind, and the rest come by their shares. */
   public static Schedule draw(long seed, int count, List<String> sites) {
@@ -50,33 +43,37 @@ public record Schedule(List<Step> steps) {
     }
     List<Step> steps = new ArrayList<>();
     List<String> turns = new ArrayList<>();
-    Duration at = Duration.ZERO;
     for (Fault.Kind kind : deck.subList(0, count)) {
       if (turns.isEmpty()) {
         turns.addAll(sites);
         Collections.shuffle(turns, random);
       }
-      at = at.plusMillis(random.nextInt(2 * MEAN_GAP_MILLIS));
-      steps.add(new Step(at, Blow.draw(kind, turns.removeLast(), random)));
+      Duration gap = Duration.ofMillis(random.nextInt(LONGEST_GAP_MILLIS));
+      steps.add(new Step(gap, Blow.draw(kind, turns.removeLast(), random)));
     }
-    return new Schedule(steps);
+    List<List<Step>> bursts = new ArrayList<>();
+    for (int first = 0; first < count; first += bursts.getLast().size()) {
+      bursts.add(steps.subList(first, Math.min(count, first + 1 + random.nextInt(MOST_BLOWS_A_BURST))));
+    }
+    return new Schedule(bursts);
   }
 
   /** A site that fails to recover is spared the rest of its blows. */
   public void run(Nemesis nemesis) {
-    long began = System.nanoTime();
-    Map<String, List<Step>> bySite =
-        steps.stream().collect(Collectors.groupingBy(step -> step.blow.site()));
-    Tasks.map(
-        List.copyOf(bySite.values()),
-        own -> {
-          for (Step step : own) {
-            Tasks.sleep(step.at.minusNanos(System.nanoTime() - began));
-            if (!nemesis.strike(step.blow)) {
-              return false;
-            }
-          }
-          return true;
-        });
+    RoundWatch rounds = new RoundWatch(nemesis.cluster().client().hub());
+    Map<String, CompletableFuture<Boolean>> recovered = new HashMap<>();
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (List<Step> burst : bursts) {
+        rounds.awaitAfter(rounds.newest(), WAIT_FOR_ROUND);
+        for (Step step : burst) {
+          Tasks.sleep(step.gap);
+          recovered.compute(step.blow.site(), (_, last) ->
+              Objects.requireNonNullElse(last, CompletableFuture.completedFuture(true))
+                  .thenApplyAsync(whole -> whole && nemesis.strike(step.blow), threads));
+        }
+        rounds.awaitEnd(rounds.newest());
+      }
+      recovered.values().forEach(Tasks::result);
+    }
   }
 }

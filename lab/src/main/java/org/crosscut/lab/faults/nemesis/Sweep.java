@@ -18,7 +18,6 @@ import tools.jackson.databind.JsonNode;
  */
 public record Sweep(LocalCluster cluster, long seed, int count) {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
-  private static final Duration POLL = Duration.ofMillis(10);
 
   private record Target(Fault.Kind kind, boolean atHub) {}
 
@@ -32,50 +31,27 @@ public record Sweep(LocalCluster cluster, long seed, int count) {
   public void run(Nemesis nemesis) {
     SplittableRandom random = new SplittableRandom(seed);
     List<String> banks = cluster.client().banks();
+    RoundWatch rounds = new RoundWatch(cluster.client().hub());
     int slices = Math.ceilDiv(count, TARGETS.size());
     for (int blow = 0; blow < count; blow++) {
       Target target = TARGETS.get(blow % TARGETS.size());
       String site = target.atHub ? NodeConfig.HUB : banks.get(random.nextInt(banks.size()));
       int slice = blow / TARGETS.size();
-      long quiet = awaitNextRound();
+      long quiet = awaitNext(rounds);
       double seconds = cluster.client().awaitRound(quiet, Reporter.SILENT).seconds().total();
-      long round = awaitNextRound();
-      Tasks.sleep(
-          Duration.ofMillis((long) (1000 * seconds * (slice + random.nextDouble()) / slices)));
-      Runnable untilOver =
-          () ->
-              Tasks.await(
-                  PATIENCE,
-                  () ->
-                      !newest().path("state").asString().equals("running")
-                          || newest().path("id").asLong() > round);
-      if (!nemesis.strike(
-          new Blow(target.kind, site, Duration.ZERO, random.nextLong()), untilOver)) {
+      long round = awaitNext(rounds);
+      Tasks.sleep(Duration.ofMillis((long) (1000 * seconds * (slice + random.nextDouble()) / slices)));
+      if (!nemesis.strike(new Blow(target.kind, site, Duration.ZERO, random.nextLong()), () -> rounds.awaitEnd(round))) {
         return;
       }
     }
   }
 
-  private long awaitNextRound() {
-    long before = newest().path("id").asLong();
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
-    while (newest().path("id").asLong() == before) {
-      if (System.nanoTime() - deadline > 0) {
-        throw new Failure("no round has begun since round " + before + ".");
-      }
-      Tasks.sleep(POLL);
+  private static long awaitNext(RoundWatch rounds) {
+    long before = rounds.newest();
+    if (!rounds.awaitAfter(before, PATIENCE)) {
+      throw new Failure("no round has begun since round " + before + ".");
     }
     return before + 1;
-  }
-
-  private JsonNode newest() {
-    return cluster
-        .client()
-        .hub()
-        .send(Request.get("/v1/rounds"))
-        .orFail()
-        .json()
-        .path("rounds")
-        .path(0);
   }
 }

@@ -1,0 +1,31 @@
+/** Lets blows be timed by the rounds that someone else asks for. */
+record RoundWatch(SiteClient hub) {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** The id of the newest round, or 0 if the hub cannot say. */
+  long newest() {
+    return standing().path("id").asLong(0);
+  }
+
+  /** Waits for a later round to begin, and returns whether one did. */
+  boolean awaitAfter(long round, Duration patience) {
+    return Tasks.await(patience, () -> newest() > round);
+  }
+
+  /** Waits, though not for ever, until this round or a later one is over. */
+  void awaitEnd(long round) {
+    Tasks.await(PATIENCE, () -> {
+      JsonNode newest = standing();
+      long over = newest.path("id").asLong(0) - (newest.has("ended_at") ? 0 : 1);
+      return over >= Math.max(1, round);
+    });
+  }
+
+  private JsonNode standing() {
+    try {
+      return hub.send(Request.get("/v1/rounds").withTimeout(Duration.ofSeconds(1))).json().path("rounds").path(0);
+    } catch (Failure silent) {
+      return Json.MAPPER.missingNode();
+    }
+  }
+}
