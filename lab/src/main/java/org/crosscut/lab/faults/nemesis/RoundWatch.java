@@ -1,3 +1,13 @@
+package org.crosscut.lab.faults.nemesis;
+
+import java.time.Duration;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.http.Request;
+import org.crosscut.client.http.SiteClient;
+import org.crosscut.protocol.Json;
+import tools.jackson.databind.JsonNode;
+
 /** Lets blows be timed by the rounds that someone else asks for. */
 record RoundWatch(SiteClient hub) {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -14,16 +24,21 @@ record RoundWatch(SiteClient hub) {
 
   /** Waits, though not for ever, until this round or a later one is over. */
   void awaitEnd(long round) {
-    Tasks.await(PATIENCE, () -> {
-      JsonNode newest = standing();
-      long over = newest.path("id").asLong(0) - (newest.has("ended_at") ? 0 : 1);
-      return over >= Math.max(1, round);
-    });
+    Tasks.await(
+        PATIENCE,
+        () -> {
+          JsonNode newest = standing();
+          long over = newest.path("id").asLong(0) - (newest.has("ended_at") ? 0 : 1);
+          return over >= Math.max(1, round);
+        });
   }
 
   private JsonNode standing() {
     try {
-      return hub.send(Request.get("/v1/rounds").withTimeout(Duration.ofSeconds(1))).json().path("rounds").path(0);
+      return hub.send(Request.get("/v1/rounds").withTimeout(Duration.ofSeconds(1)))
+          .json()
+          .path("rounds")
+          .path(0);
     } catch (Failure silent) {
       return Json.MAPPER.missingNode();
     }

@@ -1,3 +1,20 @@
+package org.crosscut.lab.faults.nemesis;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.crosscut.client.Tasks;
+import org.crosscut.lab.faults.history.Fault;
+
 /**
  * Bursts of blows that follow from a seed. A burst falls on one round, which then gets time to end:
  * under a steady hail nothing is published, and so nothing is checked. Blows at different sites
@@ -53,7 +70,8 @@ public record Schedule(List<List<Step>> bursts) {
     }
     List<List<Step>> bursts = new ArrayList<>();
     for (int first = 0; first < count; first += bursts.getLast().size()) {
-      bursts.add(steps.subList(first, Math.min(count, first + 1 + random.nextInt(MOST_BLOWS_A_BURST))));
+      bursts.add(
+          steps.subList(first, Math.min(count, first + 1 + random.nextInt(MOST_BLOWS_A_BURST))));
     }
     return new Schedule(bursts);
   }
@@ -67,9 +85,11 @@ public record Schedule(List<List<Step>> bursts) {
         rounds.awaitAfter(rounds.newest(), WAIT_FOR_ROUND);
         for (Step step : burst) {
           Tasks.sleep(step.gap);
-          recovered.compute(step.blow.site(), (_, last) ->
-              Objects.requireNonNullElse(last, CompletableFuture.completedFuture(true))
-                  .thenApplyAsync(whole -> whole && nemesis.strike(step.blow), threads));
+          recovered.compute(
+              step.blow.site(),
+              (_, last) ->
+                  Objects.requireNonNullElse(last, CompletableFuture.completedFuture(true))
+                      .thenApplyAsync(whole -> whole && nemesis.strike(step.blow), threads));
         }
         rounds.awaitEnd(rounds.newest());
       }

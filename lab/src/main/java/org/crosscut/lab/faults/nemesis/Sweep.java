@@ -7,10 +7,8 @@ import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.cluster.LocalCluster;
-import org.crosscut.client.http.Request;
 import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.site.NodeConfig;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Takes one node from a round, at moments spread evenly over its length. Undisturbed rounds run in
@@ -40,8 +38,11 @@ public record Sweep(LocalCluster cluster, long seed, int count) {
       long quiet = awaitNext(rounds);
       double seconds = cluster.client().awaitRound(quiet, Reporter.SILENT).seconds().total();
       long round = awaitNext(rounds);
-      Tasks.sleep(Duration.ofMillis((long) (1000 * seconds * (slice + random.nextDouble()) / slices)));
-      if (!nemesis.strike(new Blow(target.kind, site, Duration.ZERO, random.nextLong()), () -> rounds.awaitEnd(round))) {
+      Tasks.sleep(
+          Duration.ofMillis((long) (1000 * seconds * (slice + random.nextDouble()) / slices)));
+      if (!nemesis.strike(
+          new Blow(target.kind, site, Duration.ZERO, random.nextLong()),
+          () -> rounds.awaitEnd(round))) {
         return;
       }
     }
