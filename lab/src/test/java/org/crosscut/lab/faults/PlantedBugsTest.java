@@ -114,7 +114,10 @@ class PlantedBugsTest {
             real ->
                 (site, node, request) -> {
                   if (VICTIM.equals(request.headers().get("Idempotency-Key"))) {
-                    real.ask(site, node, Request.transfers("forgotten", request.body()));
+                    real.ask(
+                        site,
+                        node,
+                        Request.transfers("forgotten", new Workload(PLAN).body(VICTIM_BATCH)));
                   }
                   return real.ask(site, node, request);
                 });

@@ -1,0 +1,252 @@
+package org.crosscut.lab.guarantees;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.crosscut.bank.align.CapturedNames;
+import org.crosscut.client.cluster.ClusterSpec;
+import org.crosscut.client.http.Request;
+import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.lab.generate.Dataset;
+import org.crosscut.net.gateway.Capture;
+import org.crosscut.protocol.Json;
+import org.crosscut.protocol.control.Signal;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Raw edges stay home: plants ids and amounts, runs two rounds, and looks for them elsewhere. */
+class PrivacyTest {
+  private static final String MARK = "PLANTED";
+  private static final String PAYER = MARK + "-payer-at-0";
+  private static final String INNER_PAYEE = MARK + "-payee-at-0";
+  private static final String FOREIGN_PAYEE = MARK + "-unmirrored-payee-at-1";
+  private static final String MIRRORED_PAYEE = MARK + "-mirrored-payee-at-2";
+  private static final String ISLAND = MARK + "-island-at-0";
+
+  /** Each is the whole weight of an edge that no sparsifier can drop. The last is an island's. */
+  private static final List<BigDecimal> AMOUNTS =
+      Stream.of("7351462.93", "6118207.49", "8840513.71", "5276094.17")
+          .map(BigDecimal::new)
+          .toList();
+
+  private static final Set<String> BETWEEN_BANKS =
+      Set.of("offer", "request", "sketch", "names", "ghost-classes", "label-changes");
+  private static final Set<String> TO_THE_HUB =
+      Set.of(
+          "upload", "upload-part", "earlier-labels", "label-changes", "cluster-sums", "tally-sums");
+  private static final int HUB = Scene.BANKS.size();
+
+  private static Scene scene;
+  private static final List<String> hubReplies = new ArrayList<>();
+  private static final List<BigDecimal> exactAmounts = new ArrayList<>(AMOUNTS);
+  private static final List<List<String>> pseudonyms = new ArrayList<>();
+
+  @BeforeAll
+  static void plantAndRun() {
+    scene = new Scene(ClusterSpec.of(Scene.BANKS, 1).withAudit(true));
+    Dataset dataset = Scene.payments(3000, Scene.BANKS.size());
+    scene.ingest(dataset, 0);
+    String mirrored = "bank0,%s,bank2,%s,%s".formatted(PAYER, MIRRORED_PAYEE, AMOUNTS.get(2));
+    send("bank2", mirrored);
+    int ordinary =
+        IntStream.range(0, dataset.accounts())
+            .filter(account -> dataset.bankOf()[account] == 0)
+            .findFirst()
+            .orElseThrow();
+    send(
+        "bank0",
+        mirrored,
+        "bank0,%s,bank0,%s,100".formatted(PAYER, Dataset.accountName(ordinary)),
+        "bank0,%s,bank0,%s,%s".formatted(PAYER, INNER_PAYEE, AMOUNTS.get(0)),
+        "bank0,%s,bank1,%s,%s".formatted(PAYER, FOREIGN_PAYEE, AMOUNTS.get(1)),
+        "bank0,%s,bank0,%s-too,%s".formatted(ISLAND, ISLAND, AMOUNTS.get(3)));
+    exactAmounts.add(AMOUNTS.get(3).multiply(BigDecimal.TWO));
+    for (int round = 0; round < 2; round++) {
+      long id = scene.round().id();
+      exactAmounts.add(scene.client().manifest("bank0", id).cutOf("bank0").amount());
+      for (String page : List.of("", "/clusters", "/candidates", "/audit/sparsifier")) {
+        hubReplies.add(read("hub", id, page));
+      }
+      pseudonyms.add(read("bank0", id, "/audit/pseudonyms").lines().toList());
+    }
+    scene.cluster().down();
+  }
+
+  @AfterAll
+  static void close() {
+    scene.close();
+  }
+
+  @Test
+  void theHubsLinksDisksAndLogsHoldNoPlantedIdOrExactAmount() throws IOException {
+    assertFalse(capture("hub").isEmpty());
+    assertEquals(
+        List.of(),
+        find(
+            "hub",
+            Stream.concat(spellings(MARK), exactAmounts.stream().flatMap(PrivacyTest::spellings))));
+    for (Capture.Entry entry : capture("hub")) {
+      assertTrue(
+          isControl(entry) || entry.sent() || TO_THE_HUB.contains(format(entry)), entry.topic());
+    }
+  }
+
+  @Test
+  void noNumberThatTheHubDecodedIsAnExactAmount() {
+    List<Double> numbers =
+        hubReplies.stream()
+            .flatMap(reply -> Pattern.compile("\\d+(\\.\\d+)?(E-?\\d+)?").matcher(reply).results())
+            .map(found -> Double.valueOf(found.group()))
+            .toList();
+    for (BigDecimal amount : exactAmounts) {
+      double nearest =
+          numbers.stream()
+              .mapToDouble(number -> Math.abs(number / amount.doubleValue() - 1))
+              .min()
+              .orElseThrow();
+      assertTrue(nearest > 1e-6, amount + " reached the hub to a float's precision");
+      assertTrue(
+          nearest < 0.1, amount + " did not reach the hub even rounded, so this proves nothing");
+    }
+  }
+
+  @Test
+  void banksSendEachOtherOnlyPingsAlignmentClassesAndLabels() throws IOException {
+    for (String bank : Scene.BANKS) {
+      for (Capture.Entry entry : capture(bank)) {
+        if (entry.site() != HUB && entry.topic().equals(Capture.SIGNAL)) {
+          assertEquals(new Signal.Ping(), Json.read(entry.body(), Signal.class));
+        } else if (entry.site() != HUB && !isControl(entry)) {
+          assertTrue(BETWEEN_BANKS.contains(format(entry)), entry.topic());
+        }
+        String bytes = new String(entry.body(), ISO_8859_1);
+        assertFalse(
+            Stream.concat(spellings(MARK), exactAmounts.stream().flatMap(PrivacyTest::spellings))
+                .anyMatch(bytes::contains),
+            entry.topic());
+      }
+    }
+  }
+
+  @Test
+  void anIdCrossesOnlyToItsOwnBankAndOnlyAsAPayeeThatItLacks() throws IOException {
+    Set<String> crossed = new TreeSet<>();
+    for (String bank : Scene.BANKS) {
+      for (Capture.Entry entry : capture(bank)) {
+        if (!entry.sent() && !isControl(entry) && format(entry).equals("names")) {
+          CapturedNames.decode(entry.body()).forEach(name -> crossed.add(name + " to " + bank));
+        }
+      }
+    }
+    assertEquals(Set.of(FOREIGN_PAYEE + " to bank1"), crossed);
+  }
+
+  @Test
+  void anUninvolvedBanksDiskHoldsNoPlantedId() throws IOException {
+    assertEquals(
+        List.of(),
+        find(
+            "bank1",
+            Stream.of(PAYER, INNER_PAYEE, MIRRORED_PAYEE, ISLAND).flatMap(PrivacyTest::spellings)));
+    assertEquals(
+        List.of(),
+        find(
+            "bank2",
+            Stream.of(INNER_PAYEE, FOREIGN_PAYEE, ISLAND).flatMap(PrivacyTest::spellings)));
+  }
+
+  @Test
+  void theSearchFindsThemWhereTheyBelong() throws IOException {
+    assertFalse(find("bank0", spellings(INNER_PAYEE)).isEmpty());
+    assertFalse(find("bank0", exactAmounts.stream().flatMap(PrivacyTest::spellings)).isEmpty());
+  }
+
+  @Test
+  void pseudonymsChangeEveryRound() {
+    long kept = pseudonyms.get(0).stream().filter(Set.copyOf(pseudonyms.get(1))::contains).count();
+    assertTrue(kept < pseudonyms.get(0).size() / 10, kept + " accounts kept their pseudonym");
+  }
+
+  private static void send(String bank, String... rows) {
+    String csv = "from_bank,from_account,to_bank,to_account,amount\n" + String.join("\n", rows);
+    scene.client().site(bank).send(Request.transfers("planted", csv.getBytes(UTF_8))).orFail();
+  }
+
+  private static String read(String site, long id, String page) {
+    return scene
+        .client()
+        .site(site)
+        .send(Request.get("/v1/clusterings/" + id + page))
+        .orFail()
+        .text();
+  }
+
+  private static List<Capture.Entry> capture(String site) throws IOException {
+    return Capture.read(scene.cluster().data(site + "-1").resolve("link.capture"));
+  }
+
+  private static boolean isControl(Capture.Entry entry) {
+    return entry.topic().equals(Capture.SIGNAL)
+        || entry.topic().equals(Capture.GATEWAY)
+        || entry.body().length == 0;
+  }
+
+  /** Every message begins with the name of its format. */
+  private static String format(Capture.Entry entry) {
+    return new ByteReader(entry.body()).readString();
+  }
+
+  /** The files of the site's node, its capture and output among them, that hold any needle. */
+  private static List<Path> find(String site, Stream<String> needles) throws IOException {
+    List<String> all = needles.toList();
+    List<Path> holders = new ArrayList<>();
+    for (Path file : Scene.files(scene.cluster().folder().node(site + "-1"))) {
+      if (all.stream().anyMatch(Files.readString(file, ISO_8859_1)::contains)) {
+        holders.add(file);
+      }
+    }
+    return holders;
+  }
+
+  /** Needles have one character for each byte. */
+  private static Stream<String> spellings(String id) {
+    return Stream.of(
+            id.getBytes(UTF_8),
+            id.getBytes(UTF_16LE),
+            HexFormat.of().formatHex(id.getBytes(UTF_8)).getBytes(UTF_8))
+        .map(bytes -> new String(bytes, ISO_8859_1));
+  }
+
+  /** Forms of four bytes would turn up by chance; the test of decoded numbers covers those. */
+  private static Stream<String> spellings(BigDecimal amount) {
+    long cents = amount.movePointRight(2).longValue();
+    Stream<String> binary =
+        LongStream.of(cents, Double.doubleToLongBits(amount.doubleValue()))
+            .flatMap(bits -> LongStream.of(bits, Long.reverseBytes(bits)))
+            .mapToObj(bits ->
+                new String(ByteBuffer.allocate(Long.BYTES).putLong(bits).array(), ISO_8859_1));
+    return Stream.concat(
+        Stream.of(
+            amount.toPlainString(), Long.toString(cents), Double.toString(amount.doubleValue())),
+        binary);
+  }
+}

@@ -1,0 +1,99 @@
+package org.crosscut.lab.guarantees;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.crosscut.client.Folders;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.cluster.ClusterSpec;
+import org.crosscut.client.cluster.LocalCluster;
+import org.crosscut.client.http.Request;
+import org.crosscut.client.http.RoundRequest;
+import org.crosscut.client.http.SiteClient;
+import org.crosscut.lab.generate.Dataset;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Single faults, each placed where it matters, on two banks and a hub of three nodes each. */
+class SurvivalTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Request LABELS = Request.get("/v1/clusterings/latest/labels");
+
+  private static Scene scene;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void publish() {
+    Dataset dataset = Scene.payments(2000, 2);
+    scene = new Scene(ClusterSpec.of(dataset.bankNames(), 3));
+    cluster = scene.cluster();
+    scene.ingest(dataset, 0);
+    scene.round();
+  }
+
+  @AfterAll
+  static void close() {
+    scene.close();
+  }
+
+  @Test
+  void aRoundOutlastsAShortOutageWithNoSecondAttempt() {
+    cluster.link().cut("bank1");
+    long round = scene.client().startRound(RoundRequest.of(Scene.K));
+    Tasks.sleep(Duration.ofSeconds(4));
+    cluster.link().heal("bank1");
+    assertEquals(1, scene.client().awaitRound(round, Reporter.SILENT).attempts());
+  }
+
+  @Test
+  void aPausedLeaderIsLeftBehindAndServesTheSameWhenItWakes() throws IOException {
+    SiteClient bank = scene.client().site("bank0");
+    String sleeper = bank.findLeader().orElseThrow();
+    long round = scene.client().startRound(RoundRequest.of(Scene.K));
+    cluster.pause(sleeper);
+    try {
+      scene.client().awaitRound(round, Reporter.SILENT);
+    } finally {
+      cluster.resume(sleeper);
+    }
+    cluster.awaitHealthy(PATIENCE);
+    Request labels = Request.get("/v1/clusterings/" + round + "/labels");
+    Set<String> served = new HashSet<>();
+    for (String node : bank.nodes()) {
+      served.add(bank.ask(node, labels).orFail().text());
+    }
+    assertEquals(1, served.size());
+  }
+
+  @Test
+  void labelsOutliveEachDiskInTurnAndAreServedWithTheHubGone() throws IOException {
+    SiteClient bank = scene.client().site("bank0");
+    String leader = bank.findLeader().orElseThrow();
+    scene.round();
+    String published = bank.ask(leader, LABELS).orFail().text();
+    List<String> hub = scene.client().hub().nodes();
+    cluster.kill(hub.toArray(String[]::new));
+    for (String lost :
+        bank.nodes().stream().sorted(Comparator.comparing(node -> !node.equals(leader))).toList()) {
+      cluster.kill(lost);
+      Folders.delete(cluster.data(lost));
+      for (String survivor : bank.nodes()) {
+        assertTrue(
+            survivor.equals(lost) || bank.ask(survivor, LABELS).orFail().text().equals(published),
+            survivor);
+      }
+      cluster.start(lost, Reporter.SILENT);
+      assertEquals(published, bank.ask(lost, LABELS).orFail().text());
+    }
+    hub.forEach(cluster::launch);
+    cluster.awaitHealthy(PATIENCE);
+  }
+}
