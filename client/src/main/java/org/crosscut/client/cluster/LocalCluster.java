@@ -150,7 +150,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts a node unless it is running, and does not wait. */
   public void launch(String node) {
-    NodeConfig.Member self = NodeConfig.read(folder.config(node(node).name())).self();
+    NodeConfig.Member self = settings().topology().member(node);
     // A killed process leaves the process list a moment before the kernel closes its sockets.
     if (!Tasks.await(
         PORT_PATIENCE,
@@ -256,7 +256,7 @@ public final class LocalCluster implements AutoCloseable {
     if (block.base() != old.basePort()) {
       reporter.note("The cluster's ports were taken, so it has new ones: see cluster.json.");
     }
-    LocalSettings settings = new LocalSettings(spec, block.base(), old.linkToken());
+    LocalSettings settings = new LocalSettings(old.version(), spec, block.base(), old.linkToken());
     folder.reconfigure(settings.topology(), settings.shared());
     settings.write(folder.path());
     return Optional.of(block);
@@ -317,6 +317,6 @@ public final class LocalCluster implements AutoCloseable {
     return allNodes().stream()
         .filter(node -> node.name().equals(name))
         .findFirst()
-        .orElseThrow(() -> new Failure("there is no node " + name + "; 'status' lists them."));
+        .orElseThrow(() -> ClusterFile.noSuchNode(name));
   }
 }

@@ -74,7 +74,7 @@ record Readiness(ClusterClient client, Processes processes, Reporter reporter) {
       return "it does not answer";
     }
     if (goal != Goal.LISTENING && !status.ready()) {
-      return "it has not caught up with its site";
+      return "it is not ready (" + status.log() + ")";
     }
     if (goal != Goal.CONNECTED) {
       return null;

@@ -1,5 +1,6 @@
 package org.crosscut.client.cluster;
 
+import org.crosscut.client.http.ClusterFile;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -100,7 +101,12 @@ public record Topology(Map<String, List<Member>> sites) {
     return sites.getOrDefault(site, List.of());
   }
 
-  /** Each site's gateway addresses, in site order. */
+  Member member(String node) {
+return sites.values().stream().flatMap(List::stream).filter(member -> member.name().equals(node)).findFirst()
+.orElseThrow(() -> ClusterFile.noSuchNode(node));
+}
+
+/** Each site's gateway addresses, in site order. */
   Map<String, List<Address>> gateways() {
     Map<String, List<Address>> gateways = new LinkedHashMap<>();
     sites.forEach((site, members) ->

@@ -89,10 +89,12 @@ public record ClusterFile(Map<String, Site> sites, @Nullable Node link) {
     return sites.keySet().stream()
         .filter(site -> site(site).all().anyMatch(each -> each.name.equals(node)))
         .findFirst()
-        .orElseThrow(() -> new Failure("there is no node " + node + "; 'status' lists them."));
+        .orElseThrow(() -> noSuchNode(node));
   }
 
-  public ClusterFile withSite(String name, Site site) {
+  public static Failure noSuchNode(String node) { return new Failure("there is no node " + node + "; 'status' lists them."); }
+
+public ClusterFile withSite(String name, Site site) {
     Map<String, Site> changed = new LinkedHashMap<>(sites);
     changed.put(name, site);
     return new ClusterFile(changed, link);

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param ready whether it has caught up with its site's log, and hears a leader
  * @param unreachable the sites that its own cannot hear
  * @param down the nodes of its site that do not answer the leader
+ * @param log what its log is doing or waiting for
  */
 public record NodeStatus(
     String site,

@@ -40,7 +40,7 @@ public final class SiteClient implements AutoCloseable {
   /** Long enough for an election, or for a site's only node to restart. */
   public static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration DOWNLOAD_TIMEOUT = Duration.ofMinutes(30);
   private static final Duration FIRST_PAUSE = Duration.ofMillis(25);
