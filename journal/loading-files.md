@@ -1,0 +1,53 @@
+# Loading files
+
+A bank's log is for ever, and a wrong row can only be offset, never removed. So `ingest` must not save half
+of a bad file, must not save a file twice, and must not guess.
+
+## What makes two loads the same
+
+| Key made from | The same file again | Saved again as gzip or with CRLF | Two files that share a batch |
+|---|---|---|---|
+| Each batch's own content | safe | safe | **loses** the second, and any repeat within a file |
+| The file's bytes | safe | **doubles** | safe |
+| All transfers for the bank, as plain CSV | safe | safe | safe |
+
+The last was chosen. Its price is that no key is known until the whole file has been read, which checking
+requires anyway. A file that has grown is a new load, and the manual says so. The batches' text is now a
+format, so a test pins one key, computed separately in Python.
+
+One trap turned up while writing `ingest DIR north.csv`. As a file for all banks, its mirrors would go to
+their payers as owned rows, and double once those banks sent their own. A file named after a member is
+therefore that member's own, and the command says so.
+
+## Reading once
+
+The first version (`4ce5559`) parsed each file twice, to check and then to send, and compared batch digests
+in case the file changed in between. The second keeps the checked batches in an unlinked temporary file.
+The third also moves batching and hashing to a second thread. For 10 million rows into one bank with three
+voters, two or more runs each, on a shared machine at load 45 to 90:
+
+| | Client CPU-s | Checking | Sending |
+|---|---|---|---|
+| Parse twice | 24, 24 | 6.2, 7.9 s | 8.0, 9.6 s |
+| Spool | 14 to 19 | 5.1 to 8.6 s | 4.3 to 11.7 s |
+| **Spool and a second thread** | 16, 17 | 4.0, 5.1 s | 6.0, 6.9 s |
+
+Only the CPU column is steady enough to trust. The spool is also less code, and costs disk the size of the
+plain rows. Sending is bound by the bank's apply thread, which was 90% busy: 16 batches in flight were no
+faster than 6 (9.0 and 7.4 s, against 6.1 twice). So a bank takes about 1.6 million rows a second here, and
+the whole command, with its checking, about 0.9 million.
+
+## Ambiguous amounts
+
+`1,234` is always refused without `--decimal`, even when other rows show the mark, because a wrong guess is
+a factor of 1,000. `1.234` cannot be treated alike: it is the plain form, and real Ethereum amounts look
+like that. It is refused only when the file gives a reason for doubt, namely decimal commas elsewhere, or
+semicolons and no amount that shows the mark.
+
+A bank's own export may leave out its own bank. Assuming that for any missing column was my first plan, but
+a published Czech export has no payer's bank and calls the payee's `bank_to`: every transfer would have
+become internal, silently. A bank column may now be absent only if no unused column looks like one.
+
+Of 64 rewritten forms of one sample, 38 read the same, 13 were refused with their cause, and 12 changed
+values on purpose. The last was an id in decomposed Unicode, which stays a different id because banks
+compare bytes. One of the 12 showed that NUL padding stayed in ids; it is now dropped.
