@@ -9,9 +9,12 @@ of a bad file, must not save a file twice, and must not guess.
 |---|---|---|---|
 | Each batch's own content | safe | safe | **loses** the second, and any repeat within a file |
 | The file's bytes | safe | **doubles** | safe |
-| All transfers for the bank, as plain CSV | safe | safe | safe |
+| All transfers for that bank, as plain CSV | safe | safe | **loses** a bank's rows if only those repeat |
+| All of the file's transfers and other fields | safe | safe | safe |
 
-The last was chosen. Its price is that no key is known until the whole file has been read, which checking
+I built the third first, and saw its fault only while writing the manual: two months of standing orders
+differ just in a date column, and two nights' files for all banks can hold the same single row for a small
+bank. Either was answered "already saved". The last was chosen. Its price is that no key is known until the whole file has been read, which checking
 requires anyway. A file that has grown is a new load, and the manual says so. The batches' text is now a
 format, so a test pins one key, computed separately in Python.
 

@@ -15,8 +15,7 @@ import picocli.CommandLine.Option;
 
 /** The options of every command that reads an INPUT. */
 final class InputFlags {
-  static final String INPUT =
-      "A folder with a BANK.csv for each bank, or one file for all.";
+  static final String INPUT = "A folder with a BANK.csv for each bank, or one file for all.";
 
   @Option(
       names = "--columns",

@@ -89,8 +89,10 @@ final class StatusCommand extends FolderAction {
     if (!status.ready() || status.log().contains("full")) {
       notes.add(status.log());
     }
-    if (!status.ready()) { notes.add(status.log()); }
-if (status.stale()) {
+    if (!status.ready()) {
+      notes.add(status.log());
+    }
+    if (status.stale()) {
       notes.add("stale");
     }
     if (!status.unreachable().isEmpty()) {

@@ -9,20 +9,23 @@ import org.crosscut.site.NodeConfig.Address;
 import org.crosscut.site.Tokens;
 
 /**
- * {@code local.json}: this record as JSON, version 1. A local cluster's configuration follows from it.
+ * {@code local.json}: this record as JSON, version 1. A local cluster's configuration follows from
+ * it.
  *
  * @param basePort the start of its {@link PortBlock}
  * @param linkToken the secret that commands the link process
  */
 record LocalSettings(int version, ClusterSpec spec, int basePort, String linkToken) {
-private static final int VERSION = 1;
+  private static final int VERSION = 1;
   private static final String NAME = "local.json";
 
   LocalSettings {
-if (version != VERSION) { throw new IllegalArgumentException("expected version " + VERSION + ", found " + version); }
-}
+    if (version != VERSION) {
+      throw new IllegalArgumentException("expected version " + VERSION + ", found " + version);
+    }
+  }
 
-/** Makes a new local cluster's folder, and returns the claim on its ports. */
+  /** Makes a new local cluster's folder, and returns the claim on its ports. */
   static PortBlock makeCluster(ClusterFolder folder, ClusterSpec spec) {
     PortBlock block = PortBlock.claimAny(spec.nodes());
     LocalSettings settings = new LocalSettings(VERSION, spec, block.base(), Tokens.draw());

@@ -1,6 +1,5 @@
 package org.crosscut.client.cluster;
 
-import org.crosscut.client.http.ClusterFile;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -10,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.crosscut.client.Failure;
+import org.crosscut.client.http.ClusterFile;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Address;
 import org.crosscut.site.NodeConfig.Member;
@@ -102,11 +102,14 @@ public record Topology(Map<String, List<Member>> sites) {
   }
 
   Member member(String node) {
-return sites.values().stream().flatMap(List::stream).filter(member -> member.name().equals(node)).findFirst()
-.orElseThrow(() -> ClusterFile.noSuchNode(node));
-}
+    return sites.values().stream()
+        .flatMap(List::stream)
+        .filter(member -> member.name().equals(node))
+        .findFirst()
+        .orElseThrow(() -> ClusterFile.noSuchNode(node));
+  }
 
-/** Each site's gateway addresses, in site order. */
+  /** Each site's gateway addresses, in site order. */
   Map<String, List<Address>> gateways() {
     Map<String, List<Address>> gateways = new LinkedHashMap<>();
     sites.forEach((site, members) ->

@@ -92,9 +92,11 @@ public record ClusterFile(Map<String, Site> sites, @Nullable Node link) {
         .orElseThrow(() -> noSuchNode(node));
   }
 
-  public static Failure noSuchNode(String node) { return new Failure("there is no node " + node + "; 'status' lists them."); }
+  public static Failure noSuchNode(String node) {
+    return new Failure("there is no node " + node + "; 'status' lists them.");
+  }
 
-public ClusterFile withSite(String name, Site site) {
+  public ClusterFile withSite(String name, Site site) {
     Map<String, Site> changed = new LinkedHashMap<>(sites);
     changed.put(name, site);
     return new ClusterFile(changed, link);

@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
+import org.crosscut.client.Sha256;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.ingest.Batcher.Batch;
@@ -12,8 +13,20 @@ import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.Transfer;
 import org.crosscut.client.input.TransferInput;
 
-/** An INPUT whose every row has been checked, and which can now be sent. */
+/**
+ * An INPUT whose every row has been checked, and which can now be sent.
+ *
+ * <pre>
+ * Key = first 32 hex digits of SHA-256(loadId 0x00 batch* otherColumns 0x00) "-" firstRow "-" lastRow
+ * </pre>
+ *
+ * <p>The digest covers all of a file's batches, for whichever bank, and its unused columns, so two
+ * nights' files are two loads even if they differ only in their dates. It does not cover the file's
+ * bytes, so the same text saved another way, or compressed, is the same load.
+ */
 public final class Ingest implements AutoCloseable {
+  private static final int KEY_DIGITS = 32;
+
   private final List<String> banks;
   private final List<Spool> spools;
   private final Reporter reporter;
@@ -39,10 +52,10 @@ public final class Ingest implements AutoCloseable {
     }
   }
 
-  private Ingest(List<String> banks, String loadId, Reporter reporter) {
+  private Ingest(List<String> banks, Reporter reporter) {
     this.banks = banks;
     this.reporter = reporter;
-    spools = banks.stream().map(_ -> new Spool(loadId)).toList();
+    spools = banks.stream().map(_ -> new Spool()).toList();
   }
 
   /**
@@ -52,25 +65,33 @@ public final class Ingest implements AutoCloseable {
    * @throws Failure naming the first bad line
    */
   public static Ingest check(TransferInput input, String loadId, Reporter reporter) {
-    Ingest ingest = new Ingest(input.banks(), loadId, reporter);
+    Ingest ingest = new Ingest(input.banks(), reporter);
     try {
-      input.requireOneCurrency(Tasks.map(input.files(), ingest::spool));
+      input.requireOneCurrency(Tasks.map(input.files(), file -> ingest.spool(file, loadId)));
     } catch (RuntimeException failure) {
       ingest.close();
       throw failure;
     }
-    ingest.spools.forEach(Spool::seal);
+
     return ingest;
   }
 
   /** Files are read at once, but those of a folder each fill only their own bank's spool. */
-  private InputFile.Summary spool(InputFile file) {
+  private InputFile.Summary spool(InputFile file, String loadId) {
+    Sha256 content = new Sha256().add(loadId);
     List<Batcher> batchers =
-        spools.stream().map(spool -> new Batcher(banks, batch -> keep(batch, spool))).toList();
+        spools.stream()
+            .map(spool -> new Batcher(banks, batch -> keep(batch, spool, content)))
+            .toList();
     try (Relay<Transfer> relay = new Relay<>(transfer -> route(transfer, file, batchers))) {
       InputFile.Summary summary = file.read(relay);
       relay.finish();
       batchers.forEach(Batcher::flush);
+      String prefix = content.add(summary.otherColumns()).hex().substring(0, KEY_DIGITS);
+      file.holder()
+          .ifPresentOrElse(
+              bank -> spoolOf(bank).seal(prefix),
+              () -> spools.forEach(spool -> spool.seal(prefix)));
       summary.noteSkipped(file.path(), reporter);
       return summary;
     }
@@ -85,9 +106,14 @@ public final class Ingest implements AutoCloseable {
     }
   }
 
-  private void keep(Batch batch, Spool spool) {
+  private void keep(Batch batch, Spool spool, Sha256 content) {
+    content.add(batch.csv());
     spool.add(batch);
     reporter.progress("Checked %,d rows".formatted(rows.addAndGet(batch.rows())));
+  }
+
+  Spool spoolOf(int bank) {
+    return spools.get(bank);
   }
 
   /** The rows that will be sent, mirrors included. */
@@ -100,11 +126,11 @@ public final class Ingest implements AutoCloseable {
     AtomicLong saved = new AtomicLong();
     List<Sender> senders =
         IntStream.range(0, banks.size())
-            .filter(bank -> spools.get(bank).batches() > 0)
+            .filter(bank -> spoolOf(bank).batches() > 0)
             .mapToObj(bank ->
                 new Sender(
                     cluster.site(banks.get(bank)),
-                    spools.get(bank),
+                    spoolOf(bank),
                     more -> report(saved.addAndGet(more))))
             .toList();
     try {

@@ -5,40 +5,26 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import org.crosscut.client.Failure;
 import org.crosscut.client.ingest.Batcher.Batch;
 
 /**
- * All that one load sends to one bank, and its idempotency keys. The batches wait in a temporary
- * file that has no name, so nobody else can open it and no crash leaves it behind.
- *
- * <pre>
- * Key = hex(first 16 bytes of SHA-256(SHA-256(load id) batch*)) "-" firstRow "-" lastRow
- * </pre>
- *
- * <p>Keys cover the transfers and not the input's bytes, so the same file saved another way, or
- * compressed, is still the same load. One thread fills a spool; once it is sealed, any may read it.
+ * The batches that one load sends to one bank. They wait in a temporary file that has no name, so
+ * nobody else can open it and no crash leaves it behind. One thread fills a spool; once it is
+ * sealed, any may read it.
  */
 final class Spool implements AutoCloseable {
-  private static final int KEY_BYTES = 16;
-
-  private final MessageDigest digest = sha256();
   private final List<Place> places = new ArrayList<>();
   private final FileChannel file;
   private String prefix = "";
 
   private record Place(long firstRow, int rows, long offset, int bytes) {}
 
-  Spool(String loadId) {
-    digest.update(sha256().digest(loadId.getBytes(StandardCharsets.UTF_8)));
+  Spool() {
     try {
       file =
           FileChannel.open(
@@ -52,7 +38,7 @@ final class Spool implements AutoCloseable {
   }
 
   void add(Batch batch) {
-    digest.update(batch.csv());
+
     try {
       places.add(new Place(batch.firstRow(), batch.rows(), file.position(), batch.csv().length));
       ByteBuffer bytes = ByteBuffer.wrap(batch.csv());
@@ -64,8 +50,8 @@ final class Spool implements AutoCloseable {
     }
   }
 
-  void seal() {
-    prefix = HexFormat.of().formatHex(digest.digest(), 0, KEY_BYTES);
+  void seal(String keyPrefix) {
+    prefix = keyPrefix;
   }
 
   int batches() {
@@ -101,13 +87,5 @@ final class Spool implements AutoCloseable {
         "cannot keep a copy of the input in %s (%s). Nothing was sent. TMPDIR names another folder."
             .formatted(System.getProperty("java.io.tmpdir"), cause.getMessage()),
         cause);
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
   }
 }

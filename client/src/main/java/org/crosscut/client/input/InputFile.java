@@ -31,8 +31,11 @@ public final class InputFile {
    *
    * @param skipped the rows left out at the user's request
    * @param currency the one currency of its amounts; empty if unnamed or converted by rates
+   * @param otherColumns a digest that tells apart files which differ only in columns that are
+   *     ignored
    */
-  public record Summary(long transfers, Map<Skip, Long> skipped, String currency) {
+  public record Summary(
+      long transfers, Map<Skip, Long> skipped, String currency, String otherColumns) {
     /** Says how many rows were left out, so that none goes silently. */
     public void noteSkipped(Path file, Reporter reporter) {
       skipped.forEach((kind, rows) ->
@@ -82,7 +85,8 @@ public final class InputFile {
   Summary read(ToIntFunction<String> bankIndex, Consumer<Transfer> sink) {
     try (Table table = Table.open(path, options, holderName != null)) {
       RowReader rows = new RowReader(table, options, holderName, bankIndex);
-      return rows.finish(readRows(table, rows, sink));
+      long transfers = readRows(table, rows, sink);
+      return rows.finish(transfers, table.digestOfOtherColumns());
     } catch (BadInput bad) {
       throw new Failure(path + ": " + bad.getMessage());
     } catch (IOException failure) {

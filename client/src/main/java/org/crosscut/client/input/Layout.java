@@ -68,6 +68,10 @@ final class Layout {
     return Arrays.stream(fields).anyMatch(used -> used == field);
   }
 
+  int[] unusedFields() {
+    return unusedNamed(_ -> true);
+  }
+
   private int find(Column column, InputOptions options) {
     String wanted = wantedName(column, options);
     int[] found = fieldsNamed(name -> !name.isEmpty() && name.equals(wanted));

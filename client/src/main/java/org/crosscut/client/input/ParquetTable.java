@@ -12,10 +12,13 @@ import java.util.Spliterators;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
+import org.crosscut.client.Sha256;
+import org.crosscut.net.files.ContentName;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file. Only the columns in use are decoded. */
 final class ParquetTable implements Table {
+  private final Path file;
   private final MessageType schema;
   private final Layout layout;
   private final ParquetReader<String[], String[], Integer> reader;
@@ -23,6 +26,7 @@ final class ParquetTable implements Table {
   private long row;
 
   ParquetTable(Path file, InputOptions options, boolean hasHolder) throws IOException {
+    this.file = file;
     schema = readSchema(file);
     layout =
         new Layout(schema.getFields().stream().map(Type::getName).toList(), options, hasHolder);
@@ -74,11 +78,14 @@ final class ParquetTable implements Table {
       return rows.hasNext() ? rows.next() : null;
     } catch (RuntimeException | LinkageError unreadable) {
       // The library links its codecs by name, so one that it lacks shows as a missing class.
-      throw new BadInput(
-          "the data is damaged, or compressed with other than Snappy or Zstandard ("
-              + unreadable.getMessage()
-              + ").");
+      throw new BadInput("the data is damaged, or compressed with other than Snappy or Zstandard.");
     }
+  }
+
+  /** Other columns may be of types that cannot be decoded here, so the bytes stand in for them. */
+  @Override
+  public String digestOfOtherColumns() throws IOException {
+    return layout.unusedFields().length == 0 ? new Sha256().hex() : ContentName.of(file);
   }
 
   @Override

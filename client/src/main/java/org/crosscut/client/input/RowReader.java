@@ -88,9 +88,9 @@ final class RowReader {
     }
   }
 
-  InputFile.Summary finish(long transfers) {
+  InputFile.Summary finish(long transfers, String otherColumns) {
     amounts.finish();
-    return new InputFile.Summary(transfers, skipped, currency);
+    return new InputFile.Summary(transfers, skipped, currency, otherColumns);
   }
 
   /** An unquoted 1,234.50 makes two fields, and the first alone is a valid amount. */

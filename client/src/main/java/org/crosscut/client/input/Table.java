@@ -19,6 +19,9 @@ interface Table extends Closeable {
   /** The next row's fields in the header's order, or null at the end. */
   String @Nullable [] next() throws IOException;
 
+  /** A digest of what the columns that are not in use held. Ask after the last row. */
+  String digestOfOtherColumns() throws IOException;
+
   /** Where the last row is, for messages: "line 7". */
   String place();
 

@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.zip.GZIPInputStream;
+import org.crosscut.client.Sha256;
 import org.jspecify.annotations.Nullable;
 
 /** Separated values, perhaps gzipped, with any title lines above the header skipped. */
@@ -26,6 +27,8 @@ final class TextTable implements Table {
   private final Iterator<String[]> rows;
   private final Header header;
   private final Layout layout;
+  private final int[] otherFields;
+  private final Sha256 otherColumns = new Sha256();
 
   /** A row that may be the header, if {@code separator} is the file's. */
   private record Header(char separator, int row, long line, List<String> names, int score) {
@@ -40,6 +43,7 @@ final class TextTable implements Table {
       throws IOException {
     this.header = header;
     this.layout = layout;
+    otherFields = layout.unusedFields();
     reader = reader(file, options, header.separator, fields);
     rows = reader.iterator();
     for (int row = 0; row <= header.row; row++) {
@@ -117,11 +121,25 @@ final class TextTable implements Table {
   @Override
   public String @Nullable [] next() {
     try {
-      return rows.hasNext() ? rows.next() : null;
+      if (!rows.hasNext()) {
+        return null;
+      }
+      String[] row = rows.next();
+      for (int field : otherFields) {
+        if (field < row.length && !row[field].isEmpty()) {
+          otherColumns.add(row[field]);
+        }
+      }
+      return row;
     } catch (CsvParseException malformed) {
       Throwable cause = malformed.getCause() == null ? malformed : malformed.getCause();
       throw new BadInput("the quotes are malformed (" + cause.getMessage() + ").");
     }
+  }
+
+  @Override
+  public String digestOfOtherColumns() {
+    return otherColumns.hex();
   }
 
   @Override

@@ -1,0 +1,78 @@
+package org.crosscut.client.ingest;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.ingest.Batcher.Batch;
+import org.crosscut.client.input.InputOptions;
+import org.crosscut.client.input.Transfer;
+import org.crosscut.client.input.TransferInput;
+import org.crosscut.ledger.Intake;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class IngestTest {
+  private static final String HEADER = "from_bank,from_account,to_bank,to_account,amount,date\n";
+  private static final String NIGHT = HEADER + "a,1,b,2,9.5,Jan\n";
+
+  @TempDir Path folder;
+
+  @Test
+  void batchesOfTheWidestCharactersFitABankAndCoverEveryRow() {
+    long nextRow = 1;
+    for (Batch batch : batches(30_000, "€".repeat(42), "1")) {
+      assertTrue(batch.csv().length <= Intake.MAX_BATCH_BYTES);
+      assertEquals(nextRow, batch.firstRow());
+      nextRow += batch.rows();
+    }
+    assertEquals(30_001, nextRow);
+  }
+
+  @Test
+  void theSameRowsSavedAnotherWayAreTheSameLoad() throws IOException {
+    assertEquals(
+        keyAtFirstBank(NIGHT, ""),
+        keyAtFirstBank("Title\r\n" + NIGHT.replace(',', ';').replace("\n", "\r\n"), ""));
+  }
+
+  @Test
+  void aFileThatDiffersAnywhereIsANewLoadAtEveryBank() throws IOException {
+    String key = keyAtFirstBank(NIGHT, "");
+    assertNotEquals(key, keyAtFirstBank(NIGHT, "again"));
+    assertNotEquals(key, keyAtFirstBank(NIGHT.replace("Jan", "Feb"), ""));
+    assertNotEquals(key, keyAtFirstBank(NIGHT + "b,1,b,2,5,\n", ""));
+  }
+
+  /** If this fails, a load begun by the last release would be saved twice by this one. */
+  @Test
+  void keysNeverChange() throws IOException {
+    assertEquals(
+        "4c32652017169d43ca33ee2ee0ed2425-1-2",
+        keyAtFirstBank(HEADER + "a,\"x,y\",a,z,1.50,Jan\n".repeat(2), ""));
+  }
+
+  private String keyAtFirstBank(String text, String loadId) throws IOException {
+    Path file = Files.writeString(folder.resolve("all.csv"), text);
+    TransferInput input = TransferInput.open(file, InputOptions.DEFAULT, List.of("a", "b"));
+    try (Ingest ingest = Ingest.check(input, loadId, Reporter.SILENT)) {
+      return ingest.spoolOf(0).key(ingest.spoolOf(0).batch(0));
+    }
+  }
+
+  private static List<Batch> batches(int rows, String account, String amount) {
+    List<Batch> batches = new ArrayList<>();
+    Batcher batcher = new Batcher(List.of("a", "b"), batches::add);
+    for (int row = 0; row < rows; row++) {
+      batcher.add(new Transfer(0, account, 1, account, amount));
+    }
+    batcher.flush();
+    return batches;
+  }
+}
