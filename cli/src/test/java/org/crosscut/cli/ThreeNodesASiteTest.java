@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** One cluster's life, in order, with real processes: starting one for each step costs minutes. */
 @Timeout(300)
@@ -107,6 +108,31 @@ class ThreeNodesASiteTest {
     for (String bank : BANKS) {
       assertEquals(cut(without, bank).amount(), cut(with, bank).amount());
       assertNotEquals(cut(without, bank).position(), cut(with, bank).position());
+    }
+  }
+
+  @Test
+  @Order(3)
+  void theRingRanksFirstAndEachBankNamesOnlyItsOwnMembers() {
+    String latest = "/v1/clusterings/latest";
+    try (ClusterClient cluster = ClusterClient.open(folder())) {
+      JsonNode first = read(cluster.hub(), latest + "/candidates/1");
+      assertContains(first.path("reason").asString(), "accounts at 2 banks keep");
+      for (String name : BANKS) {
+        SiteClient bank = cluster.site(name);
+        JsonNode page = read(bank, latest + "/candidates?limit=1");
+        assertEquals(first.path("volume"), page.at("/candidates/0/volume"));
+        JsonNode members = read(bank, latest + "/candidates/1/members").path("accounts");
+        assertEquals(first.at("/accounts_by_bank/" + name).asInt(), members.size());
+        JsonNode account = read(bank, latest + "/accounts/" + members.get(0).asString());
+        assertEquals(1, account.path("candidate").asInt());
+      }
+      assertEquals(404, cluster.hub().send(Request.get(latest + "/candidates/1/members")).status());
+      assertEquals(404, cluster.hub().send(Request.get(latest + "/candidates/0")).status());
+      assertEquals(400, cluster.hub().send(Request.get(latest + "/candidates/x")).status());
+
+      JsonNode row = read(cluster.hub(), latest + "/clusters?offset=3&limit=1").at("/clusters/0");
+      assertEquals("steady [3]", row.path("change").asString() + " " + row.path("from"));
     }
   }
 
@@ -217,6 +243,10 @@ class ThreeNodesASiteTest {
   private static Manifest.Cut cut(Path out, String bank) {
     return Objects.requireNonNull(
         Folders.readJson(out.resolve("clustering.json"), Manifest.class).cuts().get(bank));
+  }
+
+  private static JsonNode read(SiteClient site, String path) {
+    return site.send(Request.get(path)).orFail().json();
   }
 
   private static Manifest latest(SiteClient site) {

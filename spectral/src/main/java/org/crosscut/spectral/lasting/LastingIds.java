@@ -24,8 +24,8 @@ public final class LastingIds {
 
   private static final double MEAN_SLACK = 0.001;
 
-  /** The same for each rank, well inside the promise's factor of 2, 0.01 and k / 50 ranks. */
-  private static final double RANK_FACTOR = 1.2;
+  /** The same for each rank, inside the promise's factor of 2, 0.01 and k / 50 ranks. */
+  private static final double RANK_FACTOR = 1.7;
 
   private static final double RANK_SLACK = 0.002;
   private static final int CLUSTERS_A_SPARE_RANK = 100;
