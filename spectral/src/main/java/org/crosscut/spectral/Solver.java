@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Method;
+import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Progress;
 import org.crosscut.graph.Refusal;
@@ -13,6 +14,8 @@ import org.crosscut.spectral.multilevel.Multilevel;
 
 /** Clusters a whole graph: the hub's merged sparsifier, or the centralized run's raw graph. */
 public final class Solver {
+  private static final int GRAIN = 1 << 16;
+
   private Solver() {}
 
   /** Throws {@link Refusal} if the method cannot cluster n vertices in this much memory. */
@@ -52,7 +55,14 @@ public final class Solver {
     } else {
       label = Multilevel.cluster(graph, accounts, island, k, seed, progress);
     }
-    Arrays.parallelSetAll(label, slot -> island[slot] < 0 ? label[slot] : k + island[slot]);
+    Parallel.forRange(
+        label.length,
+        GRAIN,
+        (from, to) -> {
+          for (int slot = from; slot < to; slot++) {
+            label[slot] = island[slot] < 0 ? label[slot] : k + island[slot];
+          }
+        });
     return new Solution(label, islands.count());
   }
 

@@ -102,7 +102,7 @@ record Aggregates(
         start[label[v] + 2]++;
       }
     }
-    Arrays.parallelPrefix(start, Integer::sum);
+    Arrays.setAll(start, i -> i == 0 ? 0 : start[i - 1] + start[i]);
     int[] members = new int[start[count + 1]];
     for (int v = 0; v < fine.owned(); v++) {
       if (label[v] >= 0) {

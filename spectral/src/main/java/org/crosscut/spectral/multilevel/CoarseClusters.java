@@ -1,7 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
-import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.eigen.SpectralClustering;
@@ -13,8 +12,9 @@ import org.crosscut.spectral.refine.Tally;
  *
  * <p>They come from its bottom k eigenvectors and k-means. On many real graphs that gives k - 1
  * fringes and one giant, which has a low conductance and no use. So when a cluster is oversized,
- * the aggregates are also merged down to k under a cap on size, and that result is taken unless the
- * cap has cut through a real community.
+ * the aggregates are also merged down to k under a cap on size. That result is taken if the giant
+ * held most accounts, or if its conductances are about as good. A looser rule would cut through a
+ * large true community at the hub and not in the centralized run.
  */
 final class CoarseClusters {
   private static final double OVERSIZED_SHARE = 0.19;
@@ -22,12 +22,12 @@ final class CoarseClusters {
   /** With fewer clusters than this, that share is no unusual size. */
   private static final int FEWEST_TO_BALANCE = 10;
 
-  /** Splitting one community gives a conductance near 0.5. A cut below this is taken as real. */
-  private static final double REAL_CUT = 0.35;
+  /** About as good: rank by rank, at most this many times the conductance, plus the slack. */
+  private static final double TOLERATED_FACTOR = 1.4;
 
-  /** The same, against a cluster that holds most accounts and is then no use at all. */
-  private static final double REAL_CUT_OF_MAJORITY = 0.45;
+  private static final double TOLERATED_SLACK = 0.025;
 
+  /** Below this share of the mean cluster's accounts, a node may be a scrap. */
   private static final double SMALL_SHARE_OF_MEAN = 0.03;
 
   /** Beyond this share of a cluster's volume, what a node would leave behind is rounding error. */
@@ -89,9 +89,8 @@ final class CoarseClusters {
     }
     CoarseClusters capped = new CoarseClusters(nodes, merged, k);
     capped.polish(closed, cap);
-    double realCut = 2 * spectral.largest() > nodes.allAccounts() ? REAL_CUT_OF_MAJORITY : REAL_CUT;
-    boolean better = capped.conductances().sum() <= spectral.conductances().sum();
-    return better || capped.worst() <= realCut ? capped.label : spectral.label;
+    boolean majority = 2 * spectral.largest() > nodes.allAccounts();
+    return majority || capped.isAboutAsGoodAs(spectral) ? capped.label : spectral.label;
   }
 
   /** The weight inside a node of few accounts is likely to be one large payment. */
@@ -110,12 +109,16 @@ final class CoarseClusters {
     return Arrays.stream(accounts).max().orElseThrow();
   }
 
-  private DoubleStream conductances() {
-    return IntStream.range(0, cut.length).mapToDouble(c -> cut[c] / volume[c]);
+  private double[] sortedConductances() {
+    return IntStream.range(0, cut.length).mapToDouble(c -> cut[c] / volume[c]).sorted().toArray();
   }
 
-  private double worst() {
-    return conductances().max().orElseThrow();
+  private boolean isAboutAsGoodAs(CoarseClusters other) {
+    double[] ours = sortedConductances();
+    double[] theirs = other.sortedConductances();
+    return Arrays.stream(ours).sum() <= Arrays.stream(theirs).sum()
+        || IntStream.range(0, ours.length)
+            .allMatch(rank -> ours[rank] <= TOLERATED_FACTOR * theirs[rank] + TOLERATED_SLACK);
   }
 
   private void add(int cluster, int node, int sign, double moreCut) {

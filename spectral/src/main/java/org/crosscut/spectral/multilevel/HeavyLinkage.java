@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.stream.IntStream;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.spectral.components.DisjointSets;
+import org.crosscut.spectral.rings.HeavyEdges;
 
 /**
  * Single-linkage clustering of a few heavy edges, keeping the groups that look like rings.
@@ -51,28 +52,20 @@ final class HeavyLinkage {
     this.cyclic = new boolean[degree.length];
   }
 
-  /**
-   * Each vertex's group, or -1. At most {@code most} groups, numbered by ascending conductance.
-   *
-   * @param degree each vertex's whole degree, light edges included
-   */
-  static int[] groups(EdgeList edges, double[] degree, int most) {
-    HeavyLinkage linkage = new HeavyLinkage(edges, degree);
-    linkage.link();
+  /** Each vertex's group, or -1. At most {@code most} groups, numbered by ascending conductance. */
+  static int[] groups(HeavyEdges heavy, int most) {
+    HeavyLinkage linkage = new HeavyLinkage(heavy.edges(), heavy.degree());
+    linkage.link(heavy.heaviestFirst());
     for (int round = 0; round < PRUNING_ROUNDS; round++) {
       linkage.prune();
     }
     return linkage.best(most);
   }
 
-  private void link() {
-    long[] order = new long[edges.size()];
-    Arrays.setAll(order, i -> (long) Float.floatToRawIntBits(edges.weight()[i]) << 32 | i);
-    Arrays.parallelSort(order);
+  private void link(int[] order) {
     DisjointSets sets = new DisjointSets(degree.length);
     Arrays.fill(members, 1);
-    for (int place = order.length - 1; place >= 0; place--) {
-      int i = (int) order[place];
+    for (int i : order) {
       int a = sets.find(edges.from()[i]);
       int b = sets.find(edges.to()[i]);
       double weight = edges.weight()[i];

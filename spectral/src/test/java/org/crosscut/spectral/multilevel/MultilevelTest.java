@@ -11,6 +11,7 @@ import org.crosscut.graph.Method;
 import org.crosscut.spectral.Planted;
 import org.crosscut.spectral.SmallGraphs;
 import org.crosscut.spectral.Solved;
+import org.crosscut.spectral.rings.HeavyEdges;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,8 +123,8 @@ class MultilevelTest {
 
   @Test
   void aLargeRealCommunityIsNotSplitForBalance() {
-    Planted graph = new Planted(1, 3000, 0, 0, 10);
-    for (int small = 0; small < 11; small++) {
+    Planted graph = new Planted(2, 2000, 0.02, 0, 10);
+    for (int small = 0; small < 10; small++) {
       int[] clique = graph.addAccounts(40, 1);
       Arrays.stream(clique).forEach(u -> Arrays.stream(clique).forEach(v -> graph.chain(25, u, v)));
     }
@@ -160,7 +161,8 @@ class MultilevelTest {
     edges.add(0, 10, 40);
     double[] degree = new double[20];
     Arrays.fill(degree, 210);
-    int[] group = HeavyLinkage.groups(edges, degree, 10);
+    int[] group =
+        HeavyLinkage.groups(new HeavyEdges(IntStream.range(0, 20).toArray(), degree, edges), 10);
     assertEquals(10, clusterOf(0, group).length);
     assertArrayEquals(new int[] {0, 1}, Arrays.stream(group).distinct().sorted().toArray());
   }
