@@ -20,7 +20,7 @@ final class AccountRoutes {
 
   private final String bank;
   private final Shelf shelf;
-  private final Opened<LabelTable> tables;
+  private final Opened<String, LabelTable> tables;
 
   AccountRoutes(Voter<?, ?, ?> voter, Shelf shelf) {
     this.bank = voter.node().config().site();

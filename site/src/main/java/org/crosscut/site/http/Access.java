@@ -7,9 +7,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.crosscut.site.Tokens;
 import org.crosscut.site.Tokens.Grant;
 import org.crosscut.site.Tokens.Role;
@@ -41,13 +41,12 @@ final class Access {
 
   static void require(Grant grant, Set<Role> anyOf) {
     if (Collections.disjoint(grant.roles(), anyOf)) {
-      String needed =
-          anyOf.stream()
-              .map(role -> role.name().toLowerCase(Locale.ROOT))
-              .sorted()
-              .collect(Collectors.joining(" or "));
-      throw new ApiError(403, "this call needs a token for " + needed);
+      throw new ApiError(403, "this call needs a token for " + String.join(" or ", names(anyOf)));
     }
+  }
+
+  static List<String> names(Set<Role> roles) {
+    return roles.stream().map(role -> role.name().toLowerCase(Locale.ROOT)).sorted().toList();
   }
 
   private Tokens tokens() {

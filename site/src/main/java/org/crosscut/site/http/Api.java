@@ -50,6 +50,7 @@ public final class Api {
     this.auditor = new Auditor(node, metrics);
     get("/metrics", ANY_TOKEN, r -> r.contentType(Metrics.CONTENT_TYPE).result(metrics.scrape()));
     get("/v1/audit", ADMIN, Action.READ_AUDIT_LOG, auditor::serve);
+    Assets.add(this);
   }
 
   public Metrics metrics() {

@@ -69,15 +69,23 @@ public final class Auditor {
     }
     // A round has begun by now, and a full disk is just when the log needs reading.
     if (action != Action.REQUEST_ROUND && action != Action.READ_AUDIT_LOG) {
-      throw new ApiError(503, "this node cannot write its audit log; ask another");
+      throw unrecorded();
     }
   }
 
   void refused(Call call, Problem problem) {
     Action action = call.route.audited();
-    if (action != null) {
-      write(call.entry(action, problem.status(), reason(action, problem)));
+    if (action == null || write(call.entry(action, problem.status(), reason(action, problem)))) {
+      return;
     }
+    // That an account is not there is an answer too.
+    if (problem.status() == 404) {
+      throw unrecorded();
+    }
+  }
+
+  private static ApiError unrecorded() {
+    return new ApiError(503, "this node cannot write its audit log; ask another");
   }
 
   /** Other details may quote the request, and at the hub no text of a caller's may be kept. */

@@ -5,12 +5,28 @@ import io.javalin.http.Context;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.crosscut.protocol.outcome.Candidate;
 
 /** The ranked ring candidates, which every site serves. They name no account. */
 public final class CandidateRoutes {
   /** The path of one candidate. */
   public static final String PATH = Shelf.PATH + "/candidates/{rank}";
+
+  private static final Map<String, Column> COLUMNS =
+      Map.of(
+          "rank", (rank, _) -> rank,
+          "accounts", (_, candidate) -> candidate.accounts(),
+          "banks", (_, candidate) -> candidate.banks(),
+          "volume", (_, candidate) -> candidate.volume(),
+          "conductance", (_, candidate) -> candidate.conductance(),
+          "cross_bank_share", (_, candidate) -> candidate.crossBankShare());
+
+  private interface Column {
+    double value(int rank, Candidate candidate);
+  }
 
   private record Row(
       int rank,
@@ -57,8 +73,23 @@ public final class CandidateRoutes {
     Paging paging = Paging.of(request);
     Shelf.Picked picked = shelf.pick(request);
     List<Candidate> all = shelf.outcome(picked.clustering()).candidates();
-    List<Row> rows = paging.rows(all.size(), place -> row(all, place + 1));
-    Api.json(request, new Page(picked.id(), picked.stale(), all.size(), rows));
+    int[] places = select(request, all);
+    List<Row> rows = paging.rows(places.length, i -> row(all, places[i] + 1));
+    Api.json(request, new Page(picked.id(), picked.stale(), places.length, rows));
+  }
+
+  private int[] select(Context request, List<Candidate> all) {
+    Optional<Integer> cluster = Parameters.optionalNumber(request, "cluster");
+    Optional<Integer> bank =
+        Parameters.choice(request, "bank", shelf.banks()).map(shelf.banks()::indexOf);
+    int[] places =
+        IntStream.range(0, all.size())
+            .filter(place -> cluster.isEmpty() || all.get(place).cluster() == cluster.get())
+            .filter(place -> bank.isEmpty() || all.get(place).accountsByBank().get(bank.get()) > 0)
+            .toArray();
+    Sorting sorting = Sorting.of(request, COLUMNS.keySet(), "rank");
+    Column column = Objects.requireNonNull(COLUMNS.get(sorting.column()));
+    return sorting.apply(places, place -> column.value(place + 1, all.get(place)));
   }
 
   private void one(Context request) {

@@ -30,7 +30,7 @@ public final class Shelf {
   }
 
   private final Voter<?, ?, ?> voter;
-  private final Opened<Outcome> outcomes;
+  private final Opened<String, Outcome> outcomes;
 
   public Shelf(Voter<?, ?, ?> voter) {
     this.voter = voter;

@@ -1,15 +1,17 @@
 package org.crosscut.site.http;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.crosscut.protocol.control.SiteState;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.Tokens.Grant;
 import org.crosscut.site.metrics.VoterMetrics;
 import org.crosscut.site.node.Bulletin;
 import org.crosscut.site.node.Voter;
 import org.jspecify.annotations.Nullable;
 
-/** A node's health, as JSON and as metrics. */
+/** A node's health, as JSON and as metrics, and what the caller's token allows. */
 public final class StatusRoutes {
   /**
    * The reply to {@code GET /v1/status}.
@@ -33,11 +35,20 @@ public final class StatusRoutes {
       String stage,
       @Nullable Long latest) {}
 
+  /** The reply to {@code GET /v1/token}. */
+  private record Token(String name, List<String> roles, @Nullable Instant expiresAt) {}
+
   private StatusRoutes() {}
 
   public static void add(Api api, Voter<?, ?, ?> voter) {
     api.get("/v1/status", Api.ANY_TOKEN, request -> Api.json(request, status(voter)));
+    api.get(
+        "/v1/token", Api.ANY_TOKEN, request -> Api.json(request, token(Call.of(request).caller())));
     VoterMetrics.add(api.metrics(), voter);
+  }
+
+  private static Token token(Grant grant) {
+    return new Token(grant.name(), Access.names(grant.roles()), grant.expiresAt());
   }
 
   public static Status status(Voter<?, ?, ?> voter) {

@@ -1,0 +1,122 @@
+package org.crosscut.site.http;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.javalin.http.Context;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.crosscut.protocol.control.Clustering;
+import org.crosscut.protocol.outcome.Cluster;
+import org.crosscut.protocol.outcome.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** The table of clusters and islands, which every site serves. */
+final class ClusterRoutes {
+  private static final String CLUSTER = "cluster";
+  private static final String ISLAND = "island";
+  private static final Map<String, ToDoubleFunction<Cluster>> COLUMNS =
+      Map.of(
+          CLUSTER,
+          Cluster::cluster,
+          "accounts",
+          Cluster::accounts,
+          "banks",
+          Cluster::banks,
+          "volume",
+          Cluster::volume,
+          "cut",
+          Cluster::cut,
+          "conductance",
+          Cluster::conductance);
+
+  private record Row(
+      int cluster,
+      long accounts,
+      int banks,
+      double volume,
+      double cut,
+      double conductance,
+      Map<String, Long> accountsByBank,
+      String change,
+      List<Integer> from) {}
+
+  /** {@code since} is the clustering that the rows' changes are measured from. */
+  private record Page(
+      long clustering, boolean stale, @Nullable Long since, int total, List<Row> clusters) {}
+
+  private record One(
+      long clustering, boolean stale, @Nullable Long since, @JsonUnwrapped Row row) {}
+
+  private record Query(
+      Clustering clustering, @Nullable String kind, @Nullable String change, Sorting sorting) {}
+
+  private final Shelf shelf;
+
+  /** There may be millions of islands, so turning a page must not sort them again. */
+  private final Opened<Query, int[]> orders = new Opened<>(this::select);
+
+  ClusterRoutes(Shelf shelf) {
+    this.shelf = shelf;
+  }
+
+  void add(Api api) {
+    api.get(Shelf.PATH + "/clusters", Api.ANALYSIS, this::page);
+    api.get(Shelf.PATH + "/clusters/{cluster}", Api.ANALYSIS, this::one);
+  }
+
+  private void page(Context request) {
+    Paging paging = Paging.of(request);
+    Shelf.Picked picked = shelf.pick(request);
+    Outcome outcome = shelf.outcome(picked.clustering());
+    int[] ids =
+        orders.get(
+            new Query(
+                picked.clustering(),
+                Parameters.choice(request, "kind", Set.of(CLUSTER, ISLAND)).orElse(null),
+                Parameters.choice(request, "change", Summary.CHANGES).orElse(null),
+                Sorting.of(request, COLUMNS.keySet(), CLUSTER)));
+    List<Row> rows = paging.rows(ids.length, place -> row(outcome, ids[place]));
+    Api.json(
+        request, new Page(picked.id(), picked.stale(), Summary.since(outcome), ids.length, rows));
+  }
+
+  private int[] select(Query query) {
+    Outcome outcome = shelf.outcome(query.clustering);
+    int size = outcome.clusters().size();
+    int k = Math.min(outcome.k(), size);
+    int[] ids =
+        IntStream.range(ISLAND.equals(query.kind) ? k : 0, CLUSTER.equals(query.kind) ? k : size)
+            .filter(id -> query.change == null || query.change.equals(Summary.change(outcome, id)))
+            .toArray();
+    ToDoubleFunction<Cluster> column = Objects.requireNonNull(COLUMNS.get(query.sorting.column()));
+    return query.sorting.apply(ids, id -> column.applyAsDouble(outcome.clusters().get(id)));
+  }
+
+  private void one(Context request) {
+    int id = Parameters.number(request, CLUSTER);
+    Shelf.Picked picked = shelf.pick(request);
+    Outcome outcome = shelf.outcome(picked.clustering());
+    if (id >= outcome.clusters().size()) {
+      throw new ApiError(404, "clustering " + picked.id() + " has no cluster " + id);
+    }
+    Api.json(
+        request, new One(picked.id(), picked.stale(), Summary.since(outcome), row(outcome, id)));
+  }
+
+  private Row row(Outcome outcome, int id) {
+    Cluster cluster = outcome.clusters().get(id);
+    return new Row(
+        id,
+        cluster.accounts(),
+        cluster.banks(),
+        cluster.volume(),
+        cluster.cut(),
+        cluster.conductance(),
+        cluster.accountsByName(shelf.banks()),
+        Summary.change(outcome, id),
+        outcome.lineage().from(id));
+  }
+}

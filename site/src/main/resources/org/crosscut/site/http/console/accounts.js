@@ -1,0 +1,62 @@
+/** @fileoverview A bank's account search. Ids are kept in this tab's memory and nowhere else. */
+
+import { find } from './api.js';
+import { candidateLink, clusterLink } from './columns.js';
+import { el, fill } from './dom.js';
+import { accountId, card, empty, heading, note, oneFieldForm } from './parts.js';
+import { table } from './table.js';
+
+const REMEMBERED = 50;
+
+/** Newest first: `{account, clustering, label}`, with a null label for an unknown account. */
+let lookUps = [];
+
+export function forgetLookUps() {
+  lookUps = [];
+}
+
+export function accountsPage(view) {
+  const results = el('div', { 'aria-live': 'polite' }, resultsOf(view));
+  const submit = async (account, field) => {
+    const label = await find(`${view.base}/accounts`, { account });
+    const earlier = lookUps.filter((other) => other.account !== account).slice(0, REMEMBERED - 1);
+    lookUps = [{ account, clustering: view.manifest.id, label }, ...earlier];
+    fill(results, resultsOf(view));
+    field.select();
+  };
+  const input = { type: 'text', spellcheck: 'false', class: 'account', 'data-first': true };
+  return [
+    heading('Find an account', `Its cluster and ring candidate in clustering ${view.manifest.id}.`),
+    el(
+      'div',
+      { class: 'card' },
+      oneFieldForm({ label: 'Account id', input, button: 'Look up', submit }),
+      note(
+        'Give the whole id: letter case, spaces and leading zeros count. Every look-up is recorded in the audit log.',
+      ),
+    ),
+    card('Results', null, results),
+  ];
+}
+
+function resultsOf(view) {
+  const rows = lookUps.filter((row) => row.clustering === view.manifest.id);
+  if (rows.length === 0) return empty('Nothing has been looked up yet.');
+  const cluster = ({ account, label }) => {
+    if (label !== null) return clusterLink(view, label.cluster);
+    const hint = account === account.trim() ? '' : ' The id as typed begins or ends with a space.';
+    return note(
+      `Not in this clustering: unknown at ${view.site}, or without a payment that counts.${hint}`,
+    );
+  };
+  const candidate = ({ label }) =>
+    label && (label.candidate === undefined ? note('none') : candidateLink(view, label.candidate));
+  return table(
+    [
+      { title: 'Account', cell: (row) => accountId(row.account) },
+      { title: 'Cluster', cell: cluster },
+      { title: 'Ring candidate', cell: candidate },
+    ],
+    rows,
+  );
+}

@@ -1,0 +1,33 @@
+/**
+ * @fileoverview The place in the console, kept in the URL's fragment so that every view can be
+ * linked to: `#/PAGE[/ITEM][?in=CLUSTERING&...]`. It never holds an account id.
+ */
+
+import { queryOf } from './api.js';
+
+export function currentAddress() {
+  const [path, query = ''] = location.hash.replace(/^#\/?/, '').split('?');
+  const [page, item] = path.split('/');
+  return { path, page, item, query: Object.fromEntries(new URLSearchParams(query)) };
+}
+
+export function href(path, query = {}) {
+  return `#/${path}${queryOf(query)}`;
+}
+
+/** A link that stays in the view's clustering, since ranks and sizes differ in the next. */
+export function hrefIn(view, path, query = {}) {
+  return href(path, { in: view.manifest.id, ...query });
+}
+
+/** This page with another query, from its first row unless an offset is given. */
+export function hrefWith(view, changes) {
+  return hrefIn(view, view.address.path, { ...view.address.query, offset: null, ...changes });
+}
+
+/** The token in a `#token=...` link, which is taken out of the address bar and this history entry. */
+export function takeLinkedToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get('token');
+  if (token !== null) history.replaceState(null, '', href(''));
+  return token;
+}

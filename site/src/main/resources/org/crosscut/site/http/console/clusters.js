@@ -1,0 +1,121 @@
+/** @fileoverview The table of clusters and islands, and the page of one. */
+
+import { href, hrefIn, hrefWith } from './address.js';
+import { get } from './api.js';
+import { bankLegend, bankMix } from './bars.js';
+import { candidateColumns, clusterColumns, clusterName, groupFigures } from './columns.js';
+import { el } from './dom.js';
+import { capitalized, count } from './format.js';
+import { card, choices, columns, empty, figures, heading, link, note, tag } from './parts.js';
+import { pagedTable, pageQuery, table } from './table.js';
+
+const LISTED_CANDIDATES = 10;
+const LISTED_SOURCES = 30;
+
+const MEANINGS = {
+  new: 'It does not stem from any cluster of',
+  grown: 'It has gained accounts since',
+  shrunk: 'It has lost accounts since',
+  split: 'It is one part of what was a single cluster in',
+  merged: 'It joins what were several clusters in',
+  steady: 'It is much as it was in',
+};
+
+export async function clustersPage(view) {
+  const { kind, change } = view.address.query;
+  const query = pageQuery(view, { sort: 'accounts', order: 'desc' });
+  const page = await get(`${view.base}/clusters`, { ...query, kind, change });
+  const compared = page.since !== undefined;
+  const shown = Object.entries(clusterColumns(view)).filter(
+    ([name]) => compared || name !== 'change',
+  );
+  const option = (name, label, value) => [
+    label,
+    hrefWith(view, { [name]: value }),
+    view.address.query[name] === value,
+  ];
+  return [
+    heading(
+      'Clusters',
+      `Clustering ${page.clustering} has ${count(view.manifest.k)}. `,
+      'An island is a small group with no payment to or from the rest.',
+    ),
+    el(
+      'div',
+      { class: 'filters' },
+      choices('Kind', [
+        option('kind', 'All', undefined),
+        option('kind', 'Clusters', 'cluster'),
+        option('kind', 'Islands', 'island'),
+      ]),
+      compared &&
+        choices('Change', [
+          option('change', 'Any change', undefined),
+          ...Object.keys(MEANINGS).map((name) => option('change', capitalized(name), name)),
+        ]),
+    ),
+    el(
+      'div',
+      { class: 'card' },
+      page.total === 0
+        ? empty('Nothing in this clustering matches.')
+        : [
+            pagedTable(
+              view,
+              shown.map(([, column]) => column),
+              page.clusters,
+              page.total,
+              query,
+            ),
+            bankLegend(view),
+          ],
+    ),
+  ];
+}
+
+export async function clusterPage(view) {
+  const cluster = await get(`${view.base}/clusters/${encodeURIComponent(view.address.item)}`);
+  const inside = await get(`${view.base}/candidates`, {
+    cluster: cluster.cluster,
+    limit: LISTED_CANDIDATES,
+  });
+  return [
+    heading(clusterName(view, cluster.cluster), `In clustering ${cluster.clustering}.`),
+    figures(...groupFigures(cluster)),
+    columns(bankMix(view, cluster), lineage(cluster)),
+    candidatesInside(view, cluster, inside),
+  ];
+}
+
+function lineage({ since, change, from }) {
+  if (since === undefined) {
+    return card('What changed', null, empty('There is no earlier clustering to compare it with.'));
+  }
+  const sources = from
+    .slice(0, LISTED_SOURCES)
+    .map((id, place) => [
+      place > 0 && ', ',
+      link(href(`clusters/${id}`, { in: since }), String(id)),
+    ]);
+  const more = from.length - sources.length;
+  return card(
+    'What changed',
+    tag(change),
+    el('p', {}, `${MEANINGS[change]} clustering ${since}.`),
+    from.length > 0 &&
+      note('Its accounts came from ', sources, more > 0 && ` and ${count(more)} more`, '.'),
+  );
+}
+
+function candidatesInside(view, { cluster }, { total, candidates }) {
+  const all =
+    total > candidates.length &&
+    link(hrefIn(view, 'candidates', { cluster }), `All ${count(total)}`);
+  return card(
+    'Ring candidates here',
+    all,
+    total === 0
+      ? empty('No ring candidate has most of its accounts here.')
+      : table(Object.values(candidateColumns(view)), candidates),
+  );
+}

@@ -1,0 +1,61 @@
+/** @fileoverview Numbers and times as text. The locale is fixed, so 1,234 means one thing. */
+
+const LOCALE = 'en-US';
+const WHOLE = new Intl.NumberFormat(LOCALE, { maximumFractionDigits: 0 });
+const THREE_DIGITS = new Intl.NumberFormat(LOCALE, { maximumSignificantDigits: 3 });
+const SIX_DIGITS = new Intl.NumberFormat(LOCALE, { maximumSignificantDigits: 6 });
+const COMPACT = new Intl.NumberFormat(LOCALE, { notation: 'compact', maximumSignificantDigits: 3 });
+const RELATIVE = new Intl.RelativeTimeFormat(LOCALE);
+const MOMENT = new Intl.DateTimeFormat('en-GB', {
+  day: 'numeric',
+  month: 'short',
+  year: 'numeric',
+  hour: '2-digit',
+  minute: '2-digit',
+  timeZoneName: 'short',
+});
+
+export const count = (value) => WHOLE.format(value);
+export const compact = (value) => COMPACT.format(value);
+export const ratio = (value) => value.toFixed(3);
+export const percent = (share) => `${Math.round(100 * share)}%`;
+export const moment = (instant) => MOMENT.format(new Date(instant));
+
+/** Sums are rounded before they leave a bank, so further digits would be noise. */
+export const amount = (value) => THREE_DIGITS.format(value);
+
+/** A bank’s own weights are not rounded, but are held in single precision. */
+export const weight = (value) => SIX_DIGITS.format(value);
+
+export function plural(number, noun) {
+  return `${count(number)} ${noun}${number === 1 ? '' : 's'}`;
+}
+
+export function bytes(value) {
+  const units = ['B', 'kB', 'MB', 'GB', 'TB'];
+  const step = Math.min(units.length - 1, Math.floor(Math.log10(Math.max(value, 1)) / 3));
+  return `${THREE_DIGITS.format(value / 1000 ** step)} ${units[step]}`;
+}
+
+export function seconds(value) {
+  const whole = Math.round(value);
+  if (whole >= 60) return `${Math.floor(whole / 60)} min ${whole % 60} s`;
+  return `${value.toFixed(value < 1 ? 2 : 1)} s`;
+}
+
+export function ago(instant) {
+  const minutes = Math.round((Date.now() - Date.parse(instant)) / 60000);
+  if (minutes < 1) return 'just now';
+  if (minutes < 90) return RELATIVE.format(-minutes, 'minute');
+  if (minutes < 48 * 60) return RELATIVE.format(-Math.round(minutes / 60), 'hour');
+  return RELATIVE.format(-Math.round(minutes / (24 * 60)), 'day');
+}
+
+export function capitalized(text) {
+  return text.charAt(0).toUpperCase() + text.slice(1);
+}
+
+/** A detail from the node, as a sentence. */
+export function sentence(text) {
+  return capitalized(text) + (text.endsWith('.') ? '' : '.');
+}

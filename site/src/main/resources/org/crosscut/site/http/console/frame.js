@@ -1,0 +1,53 @@
+/** @fileoverview What surrounds a page: the header, the window's title and the keyboard's focus. */
+
+import { href } from './address.js';
+import { byId, el, fill } from './dom.js';
+
+function brand() {
+  return el(
+    'a',
+    { class: 'brand', href: href('') },
+    el('img', { src: 'console/icon.svg', alt: '' }),
+    'Crosscut',
+  );
+}
+
+/** Each tab is a `[label, target, chosen]`. */
+export function showHeader(session, tabs, signOut) {
+  fill(
+    byId('header'),
+    brand(),
+    el('span', { class: 'site', title: `Node ${session.node}` }, session.site),
+    el(
+      'nav',
+      { 'aria-label': 'Sections' },
+      tabs.map(([label, target, chosen]) =>
+        el('a', { href: target, 'aria-current': chosen && 'page' }, label),
+      ),
+    ),
+    el('span', { class: 'note' }, session.name),
+    el('button', { class: 'quiet', on: { click: signOut } }, 'Sign out'),
+  );
+}
+
+export function showBareHeader() {
+  fill(byId('header'), brand());
+}
+
+export function showBusy() {
+  byId('main').setAttribute('aria-busy', 'true');
+}
+
+/** The focus stays on a control that the new page has too, such as a sort link. */
+export function showPage(content, site) {
+  const main = byId('main');
+  const held = document.activeElement?.getAttribute('data-focus');
+  fill(main, content).removeAttribute('aria-busy');
+  const title = main.querySelector('h1');
+  document.title = [title.textContent, site, 'Crosscut'].filter(Boolean).join(' · ');
+  const same = [...main.querySelectorAll('[data-focus]')].find(
+    (control) => control.getAttribute('data-focus') === held,
+  );
+  (same ?? main.querySelector('[data-first]') ?? title).focus({ preventScroll: true });
+  if (!same) window.scrollTo(0, 0);
+}

@@ -1,0 +1,96 @@
+/** @fileoverview The banners over every page: no contact, stale, superseded, and a running round. */
+
+import { href } from './address.js';
+import { byId, el, fill } from './dom.js';
+import { moment } from './format.js';
+import { link } from './parts.js';
+
+/** The steps of a round, and the stages that hub and banks report in each. Others are solving. */
+const STEPS = [
+  ['Cut', ['cutting', 'starting again']],
+  ['Sparsify', ['sparsify', 'build', 'resistances', 'sample']],
+  ['Solve', []],
+  ['Refine', ['labels', 'refine at banks']],
+  ['Publish', ['score', 'score at hub', 'publishing']],
+];
+const SOLVING = 2;
+const REFINING = 3;
+
+let shown = '';
+
+function banner(kind, lead, ...text) {
+  return el('div', { class: `notice ${kind}` }, el('p', {}, el('strong', {}, lead), ' ', text));
+}
+
+function whyStale(status) {
+  if (status.unreachable.length > 0) return `Cannot reach ${status.unreachable.join(', ')}.`;
+  if (!status.ready) return 'This node is out of touch with the rest of its site.';
+  return 'The last round was refused, or this site has yet to catch up with it.';
+}
+
+function stepOf({ site, stage }) {
+  // The hub refines its own solution while solving; a bank refines afterwards.
+  if (stage === 'refine' && site !== 'hub') return REFINING;
+  const step = STEPS.findIndex(([, stages]) => stages.includes(stage));
+  return step < 0 ? SOLVING : step;
+}
+
+function progress(status) {
+  const current = stepOf(status);
+  return el(
+    'div',
+    { class: 'notice running' },
+    el('p', {}, el('strong', {}, 'A round is running:'), ` ${status.stage}`),
+    el(
+      'ol',
+      { class: 'steps' },
+      STEPS.map(([name], step) =>
+        el(
+          'li',
+          { class: step < current && 'done', 'aria-current': step === current && 'step' },
+          name,
+        ),
+      ),
+    ),
+  );
+}
+
+function banners(status, manifest) {
+  const superseded = manifest !== null && status.latest > manifest.id;
+  return [
+    status.stale &&
+      manifest !== null &&
+      banner(
+        'stale',
+        'Stale.',
+        whyStale(status),
+        ` You are reading a complete clustering of the transfers up to ${moment(manifest.requested_at)}.`,
+      ),
+    superseded &&
+      banner(
+        'old',
+        `This is clustering ${manifest.id}.`,
+        link(href(''), `Clustering ${status.latest} is newer.`),
+      ),
+    status.stage !== '' && progress(status),
+  ];
+}
+
+/** The status is null if the node did not answer, and the manifest if no clustering is shown. */
+export function showNotices(status, manifest) {
+  const next = el(
+    'div',
+    {},
+    status === null
+      ? banner('stale', 'This node does not answer.', 'The page may be out of date. Trying again…')
+      : banners(status, manifest),
+  );
+  // Redrawing the same words would drop the focus, and a screen reader would repeat them.
+  if (next.textContent !== shown) fill(byId('notices'), next);
+  shown = next.textContent;
+}
+
+export function clearNotices() {
+  fill(byId('notices'));
+  shown = '';
+}

@@ -1,0 +1,82 @@
+/**
+ * @fileoverview Which page an address shows. A page is a function from a view to elements. A view
+ * is the session with the `address`, one clustering's `manifest`, and that clustering's `base` path,
+ * which all of the page's calls use so that it never mixes two.
+ */
+
+import { accountsPage } from './accounts.js';
+import { href } from './address.js';
+import { candidatePage, candidatesPage } from './candidates.js';
+import { clusterPage, clustersPage } from './clusters.js';
+import { el } from './dom.js';
+import { sentence } from './format.js';
+import { overviewPage } from './overview.js';
+import { heading, link, oneFieldForm } from './parts.js';
+import { roundsPage } from './rounds.js';
+
+const SECTIONS = [
+  { page: '', label: 'Overview', list: overviewPage },
+  { page: 'candidates', label: 'Ring candidates', list: candidatesPage, one: candidatePage },
+  { page: 'clusters', label: 'Clusters', list: clustersPage, one: clusterPage },
+  { page: 'accounts', label: 'Accounts', list: accountsPage, atBank: true },
+  { page: 'rounds', label: 'Rounds', list: roundsPage, atBank: false },
+];
+
+const TROUBLES = { 0: 'No answer', 403: 'Not allowed', 404: 'Not found', 503: 'Not available' };
+
+function sectionsAt({ atBank }) {
+  return SECTIONS.filter((section) => (section.atBank ?? atBank) === atBank);
+}
+
+/** The tabs stay in the clustering `within`, if one is given. */
+export function tabsOf(session, address, within) {
+  return sectionsAt(session).map(({ page, label }) => [
+    label,
+    href(page, { in: page === 'rounds' ? null : within }),
+    page === address.page,
+  ]);
+}
+
+export function pageOf(view) {
+  const section = sectionsAt(view).find(({ page }) => page === view.address.page);
+  const page = view.address.item ? section?.one : section?.list;
+  if (!page)
+    return troublePage({ status: 404, message: 'the console has no such page' }, view.refresh);
+  return view.manifest === null && page !== roundsPage ? nothingYetPage(view) : page(view);
+}
+
+function nothingYetPage(view) {
+  return heading(
+    'No clustering yet',
+    'This page will show the first as soon as a round publishes it. ',
+    view.atBank ? 'Rounds are started at the hub.' : link(href('rounds'), 'See the rounds.'),
+  );
+}
+
+export function troublePage(error, retry) {
+  return [
+    heading(TROUBLES[error.status] ?? 'Something went wrong', sentence(error.message)),
+    el(
+      'p',
+      { class: 'filters' },
+      el('button', { on: { click: retry } }, 'Try again'),
+      link(href(''), 'Go to the newest clustering'),
+    ),
+  ];
+}
+
+/** The problem, if there is one, is why the last token was dropped. */
+export function signInPage(problem, submit) {
+  return el(
+    'div',
+    { class: 'card sign-in' },
+    heading('Sign in', 'Paste an analysis token of this site. It is kept until you close the tab.'),
+    problem && el('p', { class: 'problem', role: 'alert' }, sentence(problem)),
+    oneFieldForm({
+      label: 'Token',
+      input: { type: 'password', 'data-first': true },
+      button: 'Sign in',
+      submit,
+    }),
+  );
+}

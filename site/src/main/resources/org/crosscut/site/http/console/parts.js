@@ -1,0 +1,96 @@
+/** @fileoverview The small pieces that pages are made of. */
+
+import { el } from './dom.js';
+
+/** Each page has one, and it takes the focus when the page opens. */
+export function heading(title, ...lead) {
+  return el(
+    'div',
+    { class: 'heading' },
+    el('h1', { tabindex: -1 }, title),
+    lead.length > 0 && el('p', {}, lead),
+  );
+}
+
+/** The aside stands beside the title: a link or a legend. */
+export function card(title, aside, ...body) {
+  return el(
+    'section',
+    { class: 'card', 'aria-label': title },
+    el('div', { class: 'card-head' }, el('h2', {}, title), aside),
+    body,
+  );
+}
+
+export function columns(...cards) {
+  return el('div', { class: 'columns' }, cards);
+}
+
+export function link(target, ...text) {
+  return el('a', { href: target }, text);
+}
+
+export function note(...text) {
+  return el('p', { class: 'note' }, text);
+}
+
+export function empty(...text) {
+  return el('p', { class: 'empty' }, text);
+}
+
+export function tag(text) {
+  return el('span', { class: 'tag', 'data-kind': text }, text);
+}
+
+/** Headline numbers, each a `[label, value, remark]`. */
+export function figures(...all) {
+  return el(
+    'dl',
+    { class: 'figures' },
+    all.map(([label, value, remark]) =>
+      el('div', {}, el('dt', {}, label), el('dd', {}, value), el('dd', { class: 'note' }, remark)),
+    ),
+  );
+}
+
+/** An id exactly as the bank has it: spaces kept, and its writing direction kept to itself. */
+export function accountId(id) {
+  return el('bdi', { class: 'account' }, id);
+}
+
+/** Links that choose one of several filters, each a `[label, target, chosen]`. */
+export function choices(name, options) {
+  return el(
+    'nav',
+    { class: 'choices', 'aria-label': name },
+    options.map(([label, target, chosen]) =>
+      el(
+        'a',
+        { href: target, 'aria-current': chosen && 'true', 'data-focus': `${name} ${label}` },
+        label,
+      ),
+    ),
+  );
+}
+
+/** A form with one field and one button. What `submit` throws is shown under them. */
+export function oneFieldForm({ label, input, button, submit }) {
+  const field = el('input', { required: true, autocomplete: 'off', 'data-focus': label, ...input });
+  const problem = el('p', { class: 'problem', role: 'alert' });
+  const send = async (event) => {
+    event.preventDefault();
+    problem.textContent = '';
+    try {
+      await submit(field.value, field);
+    } catch (error) {
+      problem.textContent = `That did not work: ${error.message}.`;
+    }
+  };
+  return el(
+    'form',
+    { on: { submit: send } },
+    el('label', {}, el('span', {}, label), field),
+    el('button', { type: 'submit' }, button),
+    problem,
+  );
+}

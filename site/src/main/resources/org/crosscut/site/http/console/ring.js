@@ -1,0 +1,107 @@
+/** @fileoverview Draws one bank's members of a ring on a circle, with the payments among them. */
+
+import { svg } from './dom.js';
+import { plural, weight } from './format.js';
+
+const WIDTH = 560;
+const HEIGHT = 440;
+const RADIUS = 150;
+const DOT = 6;
+const MOST_NAMED = 28;
+const MOST_NAME_CHARS = 14;
+const MOST_DRAWN_PAIRS = 500;
+
+/** From the busiest account along the heaviest pairs, so that a chain runs round the circle. */
+function seatingOrder(accounts, heaviestFirst) {
+  const neighbours = new Map(accounts.map((account) => [account, []]));
+  for (const { from, to } of heaviestFirst) {
+    neighbours.get(from).push(to);
+    neighbours.get(to).push(from);
+  }
+  const seated = new Set();
+  const seat = (account) => {
+    if (seated.has(account)) return;
+    seated.add(account);
+    neighbours.get(account).forEach(seat);
+  };
+  const degree = (account) => neighbours.get(account).length;
+  [...accounts].sort((a, b) => degree(b) - degree(a)).forEach(seat);
+  return [...seated];
+}
+
+function at(angle, radius) {
+  return { x: WIDTH / 2 + radius * Math.sin(angle), y: HEIGHT / 2 - radius * Math.cos(angle) };
+}
+
+/** Bends to one side, so that the two directions of a pair stay apart. */
+function arrow(pair, angles, heaviest) {
+  const from = at(angles.get(pair.from), RADIUS - DOT - 1);
+  const to = at(angles.get(pair.to), RADIUS - DOT - 3);
+  const bend = (middle, centre, across) => middle + 0.25 * (centre - middle) + 0.08 * across;
+  const x = bend((from.x + to.x) / 2, WIDTH / 2, to.y - from.y);
+  const y = bend((from.y + to.y) / 2, HEIGHT / 2, from.x - to.x);
+  return svg(
+    'path',
+    {
+      class: 'pair',
+      d: `M${from.x} ${from.y} Q${x} ${y} ${to.x} ${to.y}`,
+      'stroke-width': 0.8 + 2.4 * Math.sqrt(pair.weight / heaviest),
+      'marker-end': 'url(#arrowhead)',
+    },
+    svg('title', {}, `${pair.from} to ${pair.to}, weight ${weight(pair.weight)}`),
+  );
+}
+
+/** Keeps the end of a long id, where ids differ. */
+function shortened(account) {
+  const characters = Array.from(account);
+  if (characters.length <= MOST_NAME_CHARS) return account;
+  return `…${characters.slice(1 - MOST_NAME_CHARS).join('')}`;
+}
+
+function member(account, angle, named) {
+  const dot = at(angle, RADIUS);
+  const side = Math.sin(angle);
+  const centred = Math.abs(side) < 0.01;
+  const name = at(angle, RADIUS + (centred ? 28 : 14));
+  const anchor = side > 0 ? 'start' : 'end';
+  return svg(
+    'g',
+    { class: 'member' },
+    svg('title', {}, account),
+    svg('circle', { cx: dot.x, cy: dot.y, r: named ? DOT : DOT / 2 }),
+    named &&
+      svg(
+        'text',
+        { x: name.x, y: name.y + 4, 'text-anchor': centred ? 'middle' : anchor },
+        shortened(account),
+      ),
+  );
+}
+
+function arrowhead() {
+  const size = { markerWidth: 9, markerHeight: 9, markerUnits: 'userSpaceOnUse' };
+  return svg(
+    'marker',
+    { id: 'arrowhead', viewBox: '0 0 10 10', refX: 8, refY: 5, orient: 'auto', ...size },
+    svg('path', { d: 'M0 0 10 5 0 10z' }),
+  );
+}
+
+/** The pairs come heaviest first. The label says so if the lightest had to be left out. */
+export function ringDrawing(accounts, pairs, colour) {
+  const drawn = pairs.slice(0, MOST_DRAWN_PAIRS);
+  const order = seatingOrder(accounts, drawn);
+  const angles = new Map(order.map((account, i) => [account, (2 * Math.PI * i) / order.length]));
+  const which = drawn.length < pairs.length ? 'the heaviest ' : '';
+  const label = `${plural(accounts.length, 'account')} and ${which}${plural(drawn.length, 'pair')}`;
+  const frame = { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: 'img', 'aria-label': label };
+  return svg(
+    'svg',
+    { class: 'ring', ...frame, style: { '--colour': colour } },
+    svg('defs', {}, arrowhead()),
+    drawn.map((pair) => arrow(pair, angles, drawn[0].weight)),
+    order.map((account) => member(account, angles.get(account), order.length <= MOST_NAMED)),
+    svg('text', { class: 'caption', x: WIDTH / 2, y: HEIGHT - 4 }, label),
+  );
+}

@@ -1,0 +1,66 @@
+/** @fileoverview The hub's rounds: how the latest ended, and a form to ask for one. */
+
+import { href } from './address.js';
+import { get, post } from './api.js';
+import { el } from './dom.js';
+import { count, moment, seconds, sentence } from './format.js';
+import { card, empty, heading, link, note, oneFieldForm, tag } from './parts.js';
+import { table } from './table.js';
+
+const LISTED = 50;
+
+function duration(round) {
+  return (
+    round.ended_at && seconds((Date.parse(round.ended_at) - Date.parse(round.requested_at)) / 1000)
+  );
+}
+
+function outcome(round) {
+  if (round.state === 'published')
+    return link(href('', { in: round.id }), `Clustering ${round.id}`);
+  return round.reason && el('span', { class: 'wrap' }, sentence(round.reason));
+}
+
+export async function roundsPage(view) {
+  const { total, rounds } = await get('rounds', { limit: LISTED });
+  const history = table(
+    [
+      { title: 'Round', cell: (round) => String(round.id) },
+      { title: 'State', cell: (round) => tag(round.state) },
+      { title: 'Asked for', cell: (round) => moment(round.requested_at) },
+      { title: 'By', cell: (round) => round.requested_by },
+      { title: 'Took', numeric: true, cell: duration },
+      { title: 'Result', cell: outcome },
+    ],
+    rounds,
+  );
+  return [
+    heading('Rounds', 'A round publishes a whole clustering, or is refused and changes nothing.'),
+    view.roles.includes('admin') && requestForm(view),
+    card(
+      'History',
+      total > rounds.length && note(`the latest ${LISTED} of ${count(total)}`),
+      total === 0 ? empty('No round has been asked for yet.') : history,
+    ),
+  ];
+}
+
+/** Keeps the last round's settings, so that the next clustering can be compared with it. */
+function requestForm(view) {
+  const { k, epsilon, seed, method, group_size, weights } = view.manifest ?? {};
+  const submit = async (text) => {
+    await post('rounds', { k: Number(text), epsilon, seed, method, group_size, weights });
+    await view.refresh();
+  };
+  return el(
+    'div',
+    { class: 'card' },
+    oneFieldForm({
+      label: 'Number of clusters',
+      input: { type: 'number', min: 1, value: k },
+      button: 'Run a round',
+      submit,
+    }),
+    view.manifest && note(`Its other settings are those of clustering ${view.manifest.id}.`),
+  );
+}
