@@ -60,3 +60,9 @@ At the stand-in's size .996 keep their id. A later round costs 3.3% more CPU, ne
 banks' look-ups in last night's table, made while they wait for the hub. Searching each bucket by halves
 saved only a tenth of that, so we kept the plain scan. On the round's path are the hub's decoding and
 matching: 33 to 38 ms warm on a busy machine, and 440 ms the first time that a JVM runs them.
+
+## Banks that lack last night's labels
+
+At first their accounts were left out of the comparison. A test then called a cluster "shrunk" that went
+from 336 accounts to 330, because only 14 and then 12 were at banks that could say. They are now credited
+to their cluster's main source.

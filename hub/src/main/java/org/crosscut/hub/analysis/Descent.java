@@ -18,6 +18,7 @@ public final class Descent {
   private static final double STEADY_SHARE = 0.1;
 
   private final Overlaps overlaps;
+  private final int[] accounts;
   private final long[] sizeNow;
   private final long[] sizeBefore;
 
@@ -27,20 +28,39 @@ public final class Descent {
   private Descent(Overlaps overlaps, int ids, IntToLongFunction earlierSize) {
     this.overlaps = overlaps;
     this.sizeNow = new long[ids];
-    this.sizeBefore = new long[Arrays.stream(overlaps.before()).max().orElse(-1) + 1];
+    this.sizeBefore = new long[Arrays.stream(overlaps.before()).reduce(-1, Math::max) + 1];
     this.heirs = new int[sizeBefore.length];
+    this.accounts = overlaps.accounts().clone();
+    int[] unseen = new int[ids];
     for (int cell = 0; cell < overlaps.size(); cell++) {
-      sizeNow[overlaps.now()[cell]] += overlaps.accounts()[cell];
-      if (overlaps.before()[cell] >= 0) {
-        sizeBefore[overlaps.before()[cell]] += overlaps.accounts()[cell];
+      int before = overlaps.before()[cell];
+      sizeNow[overlaps.now()[cell]] += accounts[cell];
+      if (before >= 0) {
+        sizeBefore[before] += accounts[cell];
+      } else if (before == Overlaps.UNKNOWN) {
+        unseen[overlaps.now()[cell]] = accounts[cell];
       }
     }
     Arrays.setAll(sizeBefore, id -> Math.max(sizeBefore[id], earlierSize.applyAsLong(id)));
+    creditToMainSources(unseen);
+  }
+
+  /** Otherwise a few accounts at other banks would speak for a cluster whose own bank cannot. */
+  private void creditToMainSources(int[] unseen) {
+    for (int cell = 0; cell < overlaps.size(); cell++) {
+      int now = overlaps.now()[cell];
+      int before = overlaps.before()[cell];
+      if (before >= 0) {
+        accounts[cell] += unseen[now];
+        sizeBefore[before] += unseen[now];
+        unseen[now] = 0;
+      }
+    }
   }
 
   /**
    * @param ids the number of clusters and islands now
-   * @param earlierSize an earlier cluster's accounts at the banks that the overlaps cover, with
+   * @param earlierSize an earlier cluster's accounts at the banks that have its labels, with
    *     those that have left the graph; 0 if that is not known
    */
   public static Lineage of(long since, Overlaps overlaps, int ids, IntToLongFunction earlierSize) {
@@ -75,10 +95,9 @@ public final class Descent {
 
   private boolean isSource(int cell) {
     int before = overlaps.before()[cell];
-    long accounts = overlaps.accounts()[cell];
     return before >= 0
-        && (accounts >= SOURCE_SHARE * sizeNow[overlaps.now()[cell]]
-            || 2 * accounts > sizeBefore[before]);
+        && (accounts[cell] >= SOURCE_SHARE * sizeNow[overlaps.now()[cell]]
+            || 2L * accounts[cell] > sizeBefore[before]);
   }
 
   /** A large cluster that a ring has left is steady; only the ring has split. */
@@ -86,7 +105,7 @@ public final class Descent {
     int before = overlaps.before()[cell];
     double least = (1 - STEADY_SHARE) * sizeBefore[before];
     long size = sizeNow[overlaps.now()[cell]];
-    if (heirs[before] > 1 && overlaps.accounts()[cell] < least) {
+    if (heirs[before] > 1 && accounts[cell] < least) {
       return Change.SPLIT;
     }
     if (size > (1 + STEADY_SHARE) * sizeBefore[before]) {

@@ -19,7 +19,7 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
   /** The earlier label of an account that the earlier clustering did not have. */
   public static final int NEW = -1;
 
-  /** The earlier label of an account whose bank cannot say. Such accounts are in no cell. */
+  /** The earlier label of an account whose bank cannot say.  */
   public static final int UNKNOWN = -2;
 
   private static final int GRAIN = 1 << 16;
@@ -56,9 +56,7 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
   private static Long2IntOpenHashMap countChunk(int[] label, int[] earlier, int from, int owned) {
     Long2IntOpenHashMap cells = new Long2IntOpenHashMap();
     for (int v = from, end = from + Math.min(GRAIN, owned - from); v < end; v++) {
-      if (earlier[v] != UNKNOWN) {
-        cells.addTo(key(label[v], earlier[v]), 1);
-      }
+      cells.addTo(key(label[v], earlier[v]), 1);
     }
     return cells;
   }
