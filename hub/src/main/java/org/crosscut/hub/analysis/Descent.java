@@ -60,8 +60,8 @@ public final class Descent {
 
   /**
    * @param ids the number of clusters and islands now
-   * @param earlierSize an earlier cluster's accounts at the banks that have its labels, with
-   *     those that have left the graph; 0 if that is not known
+   * @param earlierSize an earlier cluster's accounts at the banks that have its labels, with those
+   *     that have left the graph; 0 if that is not known
    */
   public static Lineage of(long since, Overlaps overlaps, int ids, IntToLongFunction earlierSize) {
     return new Descent(overlaps, ids, earlierSize).lineage(since);

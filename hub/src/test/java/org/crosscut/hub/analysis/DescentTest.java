@@ -46,7 +46,8 @@ class DescentTest {
 
   @Test
   void aFewAccountsDoNotSpeakForThoseOfABankWithoutEarlierLabels() {
-    Overlaps overlaps = new Overlaps(new int[3], new int[] {Overlaps.UNKNOWN, 0, 1}, new int[] {300, 9, 4});
+    Overlaps overlaps =
+        new Overlaps(new int[3], new int[] {Overlaps.UNKNOWN, 0, 1}, new int[] {300, 9, 4});
     Lineage lineage = Descent.of(9, overlaps, 1, id -> id == 0 ? 14 : 500);
     assertEquals("STEADY[0]", lineage.change(0).name() + lineage.from(0));
   }

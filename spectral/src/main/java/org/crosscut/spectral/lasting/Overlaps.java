@@ -19,7 +19,7 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
   /** The earlier label of an account that the earlier clustering did not have. */
   public static final int NEW = -1;
 
-  /** The earlier label of an account whose bank cannot say.  */
+  /** The earlier label of an account whose bank cannot say. */
   public static final int UNKNOWN = -2;
 
   private static final int GRAIN = 1 << 16;
