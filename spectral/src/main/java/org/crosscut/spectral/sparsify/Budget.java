@@ -12,10 +12,12 @@ import org.crosscut.graph.codec.WeightCode;
  *     each vertex enough edges to be fitted.
  * @param slow the least rate, in units of the slow resistance. Fitting does not correct a weak cut
  *     and measurement sees it least well, but there are few, so a large factor costs little.
- * @param ghost the least rate, in units of a ghost's class. Its inverse caps the error that all
- *     payers together make at one account.
+ * @param ghost the least rate, in units of a ghost's class. Its inverse caps the error that one
+ *     bank makes at an account of another.
+ * @param payers how many equal parts an account's allowance for such errors is split into
  */
-record Budget(double limit, float rowVariance, float single, float slow, float ghost) {
+record Budget(
+    double limit, float rowVariance, float single, float slow, float ghost, float payers) {
   private static final double LIMIT_IN_EPSILONS = 0.88;
   private static final double ROW_DEVIATION_IN_EPSILONS = 0.41;
   private static final double GHOST_ERROR_IN_EPSILONS = 0.55;
@@ -30,7 +32,9 @@ record Budget(double limit, float rowVariance, float single, float slow, float g
   /** Beyond this the lower end of the range nears zero, and too few edges remain for fitting. */
   private static final double LOOSEST_EPSILON = 0.7;
 
-  static Budget of(double epsilon) {
+  static Budget of(double epsilon, int banks) {
+    // Independent errors add in quadrature, so beyond two peers a part shrinks only as a root.
+    double payers = Math.max(1, Math.min(banks - 1, Math.sqrt(2.0 * (banks - 1))));
     double aim = Math.min(epsilon, LOOSEST_EPSILON);
     double scale = 0.5 / aim;
     double deviation = ROW_DEVIATION_IN_EPSILONS * aim;
@@ -40,7 +44,8 @@ record Budget(double limit, float rowVariance, float single, float slow, float g
         (float) (deviation * deviation),
         (float) (SINGLE_AT_HALF * StrictMath.pow(scale, SINGLE_GROWTH)),
         (float) (SLOW_AT_HALF * scale * scale),
-        (float) (1 / (GHOST_ERROR_IN_EPSILONS * (aim - WeightCode.MAX_ERROR))));
+        (float) (payers / (GHOST_ERROR_IN_EPSILONS * (aim - WeightCode.MAX_ERROR))),
+        (float) payers);
   }
 
   /** The price that is right for a vertex with half of its weight in edges that are kept whole. */

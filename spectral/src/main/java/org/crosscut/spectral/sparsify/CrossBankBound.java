@@ -13,13 +13,11 @@ import org.crosscut.graph.Parallel;
  * <em>class</em>: the payee's resistance, rounded up to a power of two.
  */
 final class CrossBankBound {
-  /** Independent errors add in quadrature, so beyond three payers a share shrinks as a root. */
-  private static final double ROOT_FROM_PAYERS = 3;
-
-  /** A weak set's allowance is split among an unknown number of payments to all of its members. */
-  private static final float PAYERS_OF_A_WEAK_SET = 16;
-
-  private static final float CLASS_OVERSTATEMENT = 2;
+  /**
+   * A weak set's members all pass on its resistance, and payments to any of them err across the
+   * same cut. So that part of a class counts as if this many had to share one allowance.
+   */
+  private static final float PAYMENTS_INTO_A_WEAK_SET = 16;
 
   /** Resistance classes are float exponents, biased as in IEEE 754, and zero stands for none. */
   private static final int CLASSES = 256;
@@ -34,10 +32,8 @@ final class CrossBankBound {
     this.crossingRate = crossingRate;
   }
 
-  /** An account's class, raised so that its payers together stay within one allowance. */
-  static byte classOf(float local, float toBulk, int payingBanks) {
-    double payers = Math.max(1, Math.min(payingBanks, Math.sqrt(ROOT_FROM_PAYERS * payingBanks)));
-    int octave = octaveAbove((float) (payers * local + PAYERS_OF_A_WEAK_SET * toBulk));
+  static byte classOf(float local, float toBulk, Budget budget) {
+    int octave = octaveAbove(local + PAYMENTS_INTO_A_WEAK_SET / budget.payers() * toBulk);
     return octave < CLASSES - 1 ? (byte) octave : Sparsifier.NO_CLASS;
   }
 
@@ -67,7 +63,10 @@ final class CrossBankBound {
           int from = Math.clamp(ghostStarts[peer] - share.first(), 0, share.owned());
           int to = Math.clamp(ghostStarts[peer + 1] - share.first(), 0, share.owned());
           for (int ghost = from; ghost < to; ghost++) {
-            tally(share, resistances, ghost, vouched[ghost], weightByOctave, peer * CLASSES);
+            for (int e = share.start()[ghost]; e < share.start()[ghost + 1]; e++) {
+              float rate = rateOfEnds(resistances, share.target()[e], vouched[ghost], budget);
+              weightByOctave[peer * CLASSES + octaveAbove(rate)] += share.weight()[e];
+            }
           }
         });
     double[] total = Collectives.sum(share.team(), weightByOctave);
@@ -90,26 +89,27 @@ final class CrossBankBound {
     return peer;
   }
 
-  /** Files a ghost's edges by how far their ends are from the two bulks. */
-  private static void tally(
-      Graph share, Resistances resistances, int ghost, float vouched, double[] into, int offset) {
-    for (int e = share.start()[ghost]; e < share.start()[ghost + 1]; e++) {
-      int payer = share.target()[e];
-      float reach = resistances.local()[payer] + resistances.toBulk()[payer] + vouched;
-      into[offset + octaveAbove(reach)] += share.weight()[e];
-    }
+  /** The rate that an edge needs for the two outer legs alone. */
+  private static float rateOfEnds(
+      Resistances resistances, int payer, float vouched, Budget budget) {
+    float atPayer =
+        Math.max(
+            budget.single() * resistances.local()[payer],
+            budget.slow() * resistances.toBulk()[payer]);
+    return Math.max(atPayer, budget.ghost() * vouched);
   }
 
   /**
    * Edges of total weight W whose ends are within t of the bulks join the bulks with a resistance
    * of at most t + 1/W, since energy is convex. Heavy edges between remote corners do not help.
+   * This is the least such sum, in rates.
    */
   private static float cheapestCrossing(double[] weightByOctave, int offset, Budget budget) {
     double cheapest = Double.POSITIVE_INFINITY;
     double weight = 0;
     for (int octave = 1; octave < CLASSES - 1; octave++) {
       weight += weightByOctave[offset + octave];
-      cheapest = Math.min(cheapest, resistanceOf(octave) + budget.slow() / weight);
+      cheapest = Math.min(cheapest, resistanceOf(octave) / 2 + budget.slow() / weight);
     }
     return (float) cheapest;
   }
@@ -117,11 +117,6 @@ final class CrossBankBound {
   /** What the peer vouched for; infinite for an own account or a ghost without a class. */
   float vouched(int slot) {
     return vouched[slot];
-  }
-
-  /** A class overstates a ghost's resistance, as it is rounded up and split among the payers. */
-  float likelyResistance(int slot) {
-    return vouched[slot] / CLASS_OVERSTATEMENT;
   }
 
   /** The least sampling rate that the crossing to a ghost's bank allows. */

@@ -1,11 +1,13 @@
 package org.crosscut.spectral.sparsify;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
+import org.crosscut.spectral.components.Components;
 
 /**
  * One systematic sample of a share's edges.
@@ -17,11 +19,11 @@ import org.crosscut.graph.Hashing;
  * the ghost, or else the one with the higher resistance.
  *
  * <p>The other end is left to chance, and among millions some lose most of their edges. A second
- * walk tops those up.
+ * walk tops those up, and reconnects what has come apart.
  */
 final class Draw {
   /** A vertex is topped up to half of this shortfall, as a part of the limit on its error. */
-  private static final double SHORTFALL_IN_LIMITS = 0.4;
+  private static final double SHORTFALL_IN_LIMITS = 0.5;
 
   private final Graph share;
   private final int firstGhost;
@@ -55,14 +57,21 @@ final class Draw {
    */
   long sample(double limit) {
     bounded.reset();
-    kept.replace(
-        bothWays(Sweep.edges(share, KeptWeights.EDGES_A_ROW, rates::prefetch, this::decide)),
-        rates);
-    double shortfall = SHORTFALL_IN_LIMITS * limit;
-    kept.add(
-        bothWays(
-            Sweep.edges(share, 0, Sweep.NO_PREFETCH, (edges, v) -> topUp(edges, v, shortfall))),
-        rates);
+    Graph drawn =
+        bothWays(Sweep.edges(share, KeptWeights.EDGES_A_ROW, rates::prefetch, this::decide));
+    kept.replace(drawn, rates);
+    int[] component = Arrays.copyOf(Components.of(drawn), share.slots());
+    share.refresh(component);
+    List<EdgeList> added =
+        Sweep.edges(
+            share,
+            0,
+            Sweep.NO_PREFETCH,
+            (edges, v) -> {
+              topUp(edges, v, SHORTFALL_IN_LIMITS * limit);
+              reconnect(edges, v, component);
+            });
+    kept.add(bothWays(added), rates);
     return Collectives.sum(share.team(), bounded.sum());
   }
 
@@ -74,8 +83,6 @@ final class Draw {
     int[] target = share.target();
     float[] weight = share.weight();
     int id = share.globalId(v);
-    // The forest keeps the share connected. Only a leaf of it may fall off, on a peer's word.
-    boolean mayFallOff = id >= firstGhost && forestDegree(v) == 1;
     double position = Hashing.unit(Hashing.mix(seed, id, 0));
     int boundedHere = 0;
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
@@ -83,20 +90,17 @@ final class Draw {
       if (!decides(v, u)) {
         continue;
       }
-      float within = rates.within(v, u, e);
-      float across = id >= firstGhost ? rates.across(u, v) : Float.POSITIVE_INFINITY;
-      double probability = (double) weight[e] * Math.min(within, across);
-      boolean needed =
-          resistances.state()[e] == WeakCuts.FOREST && !(mayFallOff && across < within);
-      if (needed || !(probability < 1)) {
+      float rate = rates.rate(v, u, e);
+      double probability = (double) weight[e] * rate;
+      if (!(probability < 1)) {
         chosen.add(id, share.globalId(u), weight[e]);
         continue;
       }
-      boundedHere += across < within ? 1 : 0;
+      boundedHere += rates.restsOnPeer(v, u, e) ? 1 : 0;
       position += probability;
       if (position >= 1) {
         position -= 1;
-        chosen.add(id, share.globalId(u), 1 / Math.min(within, across));
+        chosen.add(id, share.globalId(u), 1 / rate);
       }
     }
     if (boundedHere > 0) {
@@ -119,7 +123,7 @@ final class Draw {
     for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
       if (mayAdd(v, e)) {
         int u = share.target()[e];
-        float quantum = 1 / rates.within(v, u, e);
+        float quantum = 1 / rates.rate(v, u, e);
         position += part * share.weight()[e] / quantum;
         if (position >= 1) {
           position -= 1;
@@ -129,12 +133,23 @@ final class Draw {
     }
   }
 
-  /** An edge dropped by the cross-bank bound stays so, as the ghost's allowance is spent. */
+  /** Restores the edges of the spanning forest between components that the sample has parted. */
+  private void reconnect(EdgeList chosen, int v, int[] component) {
+    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
+      int u = share.target()[e];
+      if (inForest(e) && component[u] != component[v] && decides(v, u) && !mayFallOff(v, u, e)) {
+        chosen.add(share.globalId(v), share.globalId(u), share.weight()[e]);
+      }
+    }
+  }
+
+  /** A ghost that joins nothing in the forest stays connected through its own bank's bulk. */
+  private boolean mayFallOff(int v, int u, int e) {
+    return rates.restsOnPeer(v, u, e) && forestDegree(v) == 1;
+  }
+
   private boolean mayAdd(int v, int e) {
-    int u = share.target()[e];
-    return kept.weight()[e] == 0
-        && !decides(v, u)
-        && (share.globalId(u) < firstGhost || rates.within(v, u, e) <= rates.across(v, u));
+    return kept.weight()[e] == 0 && !inForest(e) && !decides(v, share.target()[e]);
   }
 
   private boolean decides(int v, int u) {
@@ -146,10 +161,14 @@ final class Draw {
     return rates.root(v) > rates.root(u);
   }
 
+  private boolean inForest(int e) {
+    return resistances.state()[e] == WeakCuts.FOREST;
+  }
+
   private int forestDegree(int v) {
     int degree = 0;
     for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
-      degree += resistances.state()[e] == WeakCuts.FOREST ? 1 : 0;
+      degree += inForest(e) ? 1 : 0;
     }
     return degree;
   }

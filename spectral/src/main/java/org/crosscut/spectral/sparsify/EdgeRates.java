@@ -18,11 +18,13 @@ final class EdgeRates {
   private static final float MAX_PRICE_MOVE = 4;
 
   // A slot's numbers share a cache line: the root of its local resistance, as a product of two
-  // resistances could overflow; its price; and a factor on its edges' rates that repairs raise.
+  // resistances could overflow; its price; and a factor on its edges' rates that repairs raise; and
+  // the first again, but in the whole graph, which for a ghost is less.
   private static final int ROOT = 0;
   private static final int PRICE = 1;
   private static final int CAUTION = 2;
-  private static final int WIDTH = 3;
+  private static final int LIKELY_ROOT = 3;
+  private static final int WIDTH = 4;
 
   private final Graph share;
   private final Resistances resistances;
@@ -40,6 +42,8 @@ final class EdgeRates {
         share.slots(),
         slot -> {
           bySlot[slot * WIDTH + ROOT] = (float) Math.sqrt(resistances.local()[slot]);
+          bySlot[slot * WIDTH + LIKELY_ROOT] =
+              Math.min(root(slot), (float) Math.sqrt(bound.vouched(slot)));
           bySlot[slot * WIDTH + PRICE] = budget.firstPrice();
           bySlot[slot * WIDTH + CAUTION] = 1;
         });
@@ -62,9 +66,9 @@ final class EdgeRates {
     float variance = 0;
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       int u = target[e];
-      float scale = root(v) * root(u);
+      float scale = likelyRoot(v) * likelyRoot(u);
       float scaled = weight[e] * scale;
-      float quantum = scale / localRate(root(v), root(u), price(v) + price(u));
+      float quantum = scale / rate(v, u, e);
       variance += scaled * Math.max(0, quantum - scaled);
     }
     // Variance falls as the root of the price at least, and faster as edges come to be kept whole.
@@ -82,16 +86,36 @@ final class EdgeRates {
     share.refresh(bySlot, WIDTH);
   }
 
-  /** The rate that the share justifies by itself for entry e, between v and u. */
-  float within(int v, int u, int e) {
+  /** The rate of entry e, between v and u. It is the same from either end, and may be infinite. */
+  float rate(int v, int u, int e) {
+    float within = within(v, u, e);
+    if (isVouchedFor(v)) {
+      return Math.min(within, across(u, v));
+    }
+    return isVouchedFor(u) ? Math.min(within, across(v, u)) : within;
+  }
+
+  /** Whether the rate of an entry of v's row rests on what v's bank has said of v. */
+  boolean restsOnPeer(int v, int u, int e) {
+    return isVouchedFor(v) && across(u, v) < within(v, u, e);
+  }
+
+  /**
+   * Whether a slot is a ghost that its own bank knows to be better connected than it looks here.
+   */
+  boolean isVouchedFor(int slot) {
+    return likelyRoot(slot) < root(slot);
+  }
+
+  /** The rate that the share justifies by itself. */
+  private float within(int v, int u, int e) {
     float local = localRate(root(v), root(u), price(v) + price(u));
     return Math.max(local, budget.slow() * resistances.slow()[e]) * caution(v, u);
   }
 
-  /** The rate that the route through both banks' bulks justifies. It may be infinite. */
-  float across(int payer, int ghost) {
-    float ghostRoot = (float) Math.sqrt(bound.likelyResistance(ghost));
-    float ends = localRate(root(payer), ghostRoot, price(payer) + budget.firstPrice());
+  /** The rate that the route through both banks' bulks justifies. */
+  private float across(int payer, int ghost) {
+    float ends = localRate(root(payer), likelyRoot(ghost), price(payer) + budget.firstPrice());
     float middle = Math.max(budget.slow() * resistances.toBulk()[payer], bound.crossingRate(ghost));
     float allowance = budget.ghost() * bound.vouched(ghost);
     return Math.max(Math.max(ends, middle), allowance) * caution(payer, ghost);
@@ -104,6 +128,10 @@ final class EdgeRates {
 
   void prefetch(int from, int to) {
     Prefetch.neighbours(share, from, to, bySlot, WIDTH);
+  }
+
+  private float likelyRoot(int slot) {
+    return bySlot[slot * WIDTH + LIKELY_ROOT];
   }
 
   private float price(int slot) {

@@ -96,8 +96,7 @@ final class KeptWeights {
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       if (next < last && chosen.globalId(chosen.target()[next]) == share.globalId(target[e])) {
         weight[e] = chosen.weight()[next++];
-        // The rate within the share all but pins a ghost's edges, whose errors the peers add to.
-        mobility[e] = Math.min(weight[e], 1 / rates.within(v, target[e], e));
+        mobility[e] = Math.min(weight[e], 1 / rates.rate(v, target[e], e));
       } else if (dropOthers) {
         weight[e] = 0;
         mobility[e] = 0;
@@ -107,25 +106,19 @@ final class KeptWeights {
       movable += mobility[e];
     }
     missing[v] = lost - Math.min(changed / 2, lean / local[v]);
-    room[v] = movable;
+    // Fitting such a ghost would undo its raised edges, which stand for other ghosts' dropped ones.
+    room[v] = rates.isVouchedFor(v) ? 0 : movable;
   }
 
-  /**
-   * Fits the degrees, then rounds to the weight code. Collective.
-   *
-   * @param ground by owned vertex, its conductance outside the share. That absorbs its error, so a
-   *     ghost that a peer vouches for is hardly fitted. Fitting it would undo the raised weights of
-   *     the ghosts that were kept, which stand for those that were dropped.
-   */
-  void fitAndRoundInPlace(float[] ground) {
+  /** Fits the degrees, then rounds to the weight code. Collective. */
+  void fitAndRoundInPlace() {
     float[] pull = new float[share.slots()];
     float[] spare = new float[share.slots()];
     for (int sweep = 0; sweep < FIT_SWEEPS; sweep++) {
       float[] before = pull;
       float[] after = spare;
       boolean first = sweep == 0;
-      Sweep.rows(
-          share, v -> after[v] = nextPull(v, before[v], first ? 0 : gift(v, before), ground[v]));
+      Sweep.rows(share, v -> after[v] = nextPull(v, before[v], first ? 0 : gift(v, before)));
       share.refresh(after, 1);
       pull = after;
       spare = before;
@@ -144,8 +137,8 @@ final class KeptWeights {
     return gift;
   }
 
-  private float nextPull(int v, float pull, float gift, float ground) {
-    float wanted = room[v] > 0 ? (missing[v] - gift) / (room[v] + ground) : 0;
+  private float nextPull(int v, float pull, float gift) {
+    float wanted = room[v] > 0 ? (missing[v] - gift) / room[v] : 0;
     return Math.clamp(pull + DAMPING * (wanted - pull), -MAX_PULL, MAX_PULL);
   }
 

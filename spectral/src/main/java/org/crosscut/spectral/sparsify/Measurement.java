@@ -21,7 +21,7 @@ final class Measurement {
   /** The typical error at the early step that leaves room for the worst one, in limits. */
   private static final double EARLY_AIM = 0.62;
 
-  /** Rates never rise everywhere by more than would bring the worst error here, in limits. */
+  /** Rates never rise everywhere by more than would bring the final error here, in limits. */
   private static final double FINAL_AIM = 0.92;
 
   /** A vertex is blamed if it has this many times the mean of a witness's energy. */
@@ -32,6 +32,7 @@ final class Measurement {
   /** Rates rise everywhere by at least this once local repairs have failed a few times. */
   private static final float STUBBORN_RAISE = 1.1f;
 
+  private static final float MAX_RAISE = 1.3f;
   private static final int LOCAL_REPAIRS = 3;
 
   /** From this repair on all rates double, which ends with every edge kept. */
@@ -58,16 +59,12 @@ final class Measurement {
   }
 
   double error() {
-    return errorAt(steps);
+    return Math.max(errors[0][steps], errors[1][steps]);
   }
 
   /** False too if the arithmetic overflowed and the error is not a number. */
   boolean passed() {
     return error() <= limit;
-  }
-
-  private double errorAt(int step) {
-    return Math.max(errors[0][step], errors[1][step]);
   }
 
   private boolean mayYetFail() {
@@ -103,12 +100,12 @@ final class Measurement {
     if (repairs >= PATIENT_REPAIRS || Double.isNaN(error())) {
       return 2;
     }
-    if (repairs == 0) {
-      // One gross fault shows even at the early step, and is no reason to pay everywhere.
-      return 1;
-    }
+    // A fault at one place mostly errs to one side, so the milder side shows the typical row.
+    double early = Math.min(errors[0][EARLY_STEP], errors[1][EARLY_STEP]);
+    double late = Math.min(errors[0][steps], errors[1][steps]);
+    double excess = Math.min(early / EARLY_AIM, late / FINAL_AIM) / limit;
     // Errors fall as the root of the rates.
-    double excess = Math.min(errorAt(EARLY_STEP) / EARLY_AIM, error() / FINAL_AIM) / limit;
-    return (float) Math.clamp(excess * excess, repairs < LOCAL_REPAIRS ? 1 : STUBBORN_RAISE, 2);
+    return (float)
+        Math.clamp(excess * excess, repairs < LOCAL_REPAIRS ? 1 : STUBBORN_RAISE, MAX_RAISE);
   }
 }

@@ -28,20 +28,19 @@ public final class Prepared {
     return new Prepared(share.on(team), ghostStarts, resistances, budget, seed);
   }
 
-  /**
-   * The resistance class of each owned vertex, for the peers that pay it. Those of ghosts mean
-   * nothing.
-   *
-   * @param payingBanks by owned vertex, how many peers have it as a ghost
-   */
+  /** The same as {@link #classes()}. */
   public byte[] classes(byte[] payingBanks) {
+    return classes();
+  }
+
+  /** The resistance class of each owned vertex, for the peers that pay it. A ghost's is no use. */
+  public byte[] classes() {
     byte[] classes = new byte[share.owned()];
     Sweep.rows(
         share,
         v ->
             classes[v] =
-                CrossBankBound.classOf(
-                    resistances.local()[v], resistances.toBulk()[v], payingBanks[v]));
+                CrossBankBound.classOf(resistances.local()[v], resistances.toBulk()[v], budget));
     return classes;
   }
 
@@ -55,13 +54,13 @@ public final class Prepared {
   public Sample sample(byte[] ghostClasses) {
     CrossBankBound bound = CrossBankBound.of(share, ghostStarts, resistances, ghostClasses, budget);
     float[] ground = new float[share.owned()];
-    Sweep.rows(share, v -> ground[v] = 1 / bound.likelyResistance(v));
+    Sweep.rows(share, v -> ground[v] = 1 / bound.vouched(v));
     EdgeRates rates = EdgeRates.of(share, resistances, bound, budget);
     KeptWeights kept = new KeptWeights(share, resistances, budget);
     Draw draw = new Draw(share, ghostStarts[0], resistances, rates, kept, seed);
     for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
       long boundedEdges = draw.sample(budget.limit());
-      kept.fitAndRoundInPlace(ground);
+      kept.fitAndRoundInPlace();
       long probeSeed = Hashing.mix(seed, -1, repairs);
       ErrorProbe probe =
           new ErrorProbe(share, kept.weight(), resistances.degree(), ground, probeSeed);

@@ -40,6 +40,10 @@ public final class Sparsifier {
     }
     Resistances resistances = Resistances.estimate(share, Hashing.mix(seed, 0));
     return new Prepared(
-        share, ghostStarts.clone(), resistances, Budget.of(epsilon), Hashing.mix(seed, 1));
+        share,
+        ghostStarts.clone(),
+        resistances,
+        Budget.of(epsilon, ghostStarts.length - 1),
+        Hashing.mix(seed, 1));
   }
 }

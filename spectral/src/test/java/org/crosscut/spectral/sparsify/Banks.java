@@ -39,21 +39,15 @@ final class Banks {
   private final int accounts;
   private final EdgeList payments;
   private final List<Share> shares = new ArrayList<>();
-  private final byte[] payingBanks;
 
   /** Each payment belongs to the bank of its first end. */
   Banks(int accounts, EdgeList payments, IntUnaryOperator bankOf) {
     this.accounts = accounts;
     this.payments = payments;
-    this.payingBanks = new byte[accounts];
     int[] bank = IntStream.range(0, accounts).map(bankOf).toArray();
     int banks = Arrays.stream(bank).max().orElse(0) + 1;
     for (int self = 0; self < banks; self++) {
-      Share share = share(bank, banks, self);
-      shares.add(share);
-      for (int ghost = share.ghostStarts[0]; ghost < share.account.length; ghost++) {
-        payingBanks[share.account[ghost]]++;
-      }
+      shares.add(share(bank, banks, self));
     }
   }
 
@@ -118,7 +112,7 @@ final class Banks {
 
   private Prepared vouch(Team team, Share share, double epsilon, long seed, byte[] classes) {
     Prepared prepared = share.prepare(team, epsilon, seed);
-    byte[][] byRank = Collectives.gather(team, prepared.classes(share.owned(team, payingBanks)));
+    byte[][] byRank = Collectives.gather(team, prepared.classes());
     int v = 0;
     for (byte[] part : byRank) {
       for (int i = 0; i < part.length && v < share.ghostStarts[0]; i++) {

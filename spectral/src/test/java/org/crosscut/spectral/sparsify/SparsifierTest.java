@@ -82,7 +82,8 @@ class SparsifierTest {
         Banks banks = new Banks(160, edges, v -> v / accountsABank);
         Graph thinned = banks.sparsify(0.5, links, 2).graph();
         assertEquals(1, cutBelow(80, thinned) / cutBelow(80, banks.whole()), 0.3);
-        assertTrue(thinned.entries() < banks.whole().entries() * 0.75);
+        double keptPart = (double) thinned.entries() / banks.whole().entries();
+        assertTrue(keptPart < 0.75, keptPart + " kept of " + weights[0] + " at " + accountsABank);
       }
     }
   }
@@ -98,7 +99,7 @@ class SparsifierTest {
   @Test
   void aSampleThatMeasuresTooFarOffIsRepaired() {
     Graph graph = HardCase.EQUAL_AMOUNTS.build(1).whole();
-    Sample sample = sampleAlone(graph, new Budget(0.44, 1, 2, 2, 1));
+    Sample sample = sampleAlone(graph, new Budget(0.44, 1, 2, 2, 1, 1));
     assertTrue(sample.repairs() > 0);
     Graph thinned = Graph.build(Team.SOLO, graph.partition(), List.of(sample.kept()));
     assertEquals(ExactRange.of(graph, thinned).error(), sample.error(), 0.03);
@@ -109,7 +110,7 @@ class SparsifierTest {
   void aLimitThatNoRepairCanMeetIsRefused() {
     EdgeList triangle = clique(new EdgeList(), 0, 3, 1.08f);
     Graph graph = Graph.build(Team.SOLO, Partition.even(3, 1), List.of(triangle));
-    assertThrows(Refusal.class, () -> sampleAlone(graph, new Budget(0.01, 1, 2, 2, 1)));
+    assertThrows(Refusal.class, () -> sampleAlone(graph, new Budget(0.01, 1, 2, 2, 1, 1)));
   }
 
   private static Sample sampleAlone(Graph graph, Budget budget) {
