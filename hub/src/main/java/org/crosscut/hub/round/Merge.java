@@ -1,5 +1,6 @@
 package org.crosscut.hub.round;
 
+import java.util.stream.Gatherers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,7 +24,8 @@ import org.crosscut.protocol.wire.EdgePage;
  */
 record Merge(
     Partition partition, List<BankRows> rosters, List<EdgeList> inner, List<EdgeList> boundary) {
-  private static final int WAVE_BYTES = 64 << 20;
+  /** A wave is decoded while the next is on the links, and is all that rank 0 has to copy. */
+  private static final int PARTS_A_BANK = 2;
 
   /** Gives rank 0 each part once. */
   @FunctionalInterface
@@ -88,16 +90,6 @@ record Merge(
       }
     }
     parts.sort(Comparator.comparingInt(Part::number));
-    List<List<Part>> waves = new ArrayList<>();
-    long bytes = WAVE_BYTES;
-    for (Part part : parts) {
-      if (bytes >= WAVE_BYTES) {
-        waves.add(new ArrayList<>());
-        bytes = 0;
-      }
-      waves.getLast().add(part);
-      bytes += layout.upload(part.bank).partBytes(part.number);
-    }
-    return waves;
+    return parts.stream().gather(Gatherers.windowFixed(PARTS_A_BANK * layout.banks())).toList();
   }
 }

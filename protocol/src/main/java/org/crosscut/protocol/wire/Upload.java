@@ -130,10 +130,6 @@ public final class Upload {
     return lengths.length;
   }
 
-  public int partBytes(int number) {
-    return lengths[number];
-  }
-
   public long bytes() {
     return Arrays.stream(lengths).asLongStream().sum();
   }
