@@ -81,4 +81,6 @@ much as the labels and reveal more. They go against one palette for each peer.
 Sending each payee's id to its bank, the first alignment, cost 17.05 on the stand-in: more than all the
 rest. [ghosts.md](ghosts.md) has what replaced it.
 
+With banks assigned by hash, the dearest graph, a vertex costs 37 bytes with mirrors and 43 without.
+
 From 16× to 64× the bytes grew 1.17 times here, against a target of 1.15. Kept edges grew 1.24 times.

@@ -5,13 +5,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
-import org.crosscut.client.Sha256;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.ingest.Batcher.Batch;
 import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.Transfer;
 import org.crosscut.client.input.TransferInput;
+import org.crosscut.graph.codec.Sha256;
 
 /**
  * An INPUT whose every row has been checked, and which can now be sent.

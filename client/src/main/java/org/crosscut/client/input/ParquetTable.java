@@ -12,7 +12,7 @@ import java.util.Spliterators;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
-import org.crosscut.client.Sha256;
+import org.crosscut.graph.codec.Sha256;
 import org.crosscut.net.files.ContentName;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,6 @@
  * What formats are made of: {@link org.crosscut.graph.codec.ByteWriter} and {@link
  * org.crosscut.graph.codec.ByteReader} for fields, {@link org.crosscut.graph.codec.Packed} for bare
  * arrays, and {@link org.crosscut.graph.codec.Envelope} for a name, a version and a checksum.
- * Fixed-width numbers are little-endian.
+ * {@link org.crosscut.graph.codec.Sha256} names content. Fixed-width numbers are little-endian.
  */
 package org.crosscut.graph.codec;

@@ -1,9 +1,9 @@
 package org.crosscut.hub.round;
 
-import java.util.stream.Gatherers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;

@@ -4,10 +4,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 import java.util.regex.Pattern;
+import org.crosscut.graph.codec.Sha256;
 
 /** Names content by its SHA-256, in lower-case hexadecimal, so that a name checks its file. */
 public final class ContentName {
@@ -16,16 +14,16 @@ public final class ContentName {
   private ContentName() {}
 
   public static String of(byte[] content) {
-    return HexFormat.of().formatHex(sha256().digest(content));
+    return Sha256.hexOf(content);
   }
 
   public static String of(Path file) throws IOException {
-    MessageDigest digest = sha256();
+    Sha256 digest = new Sha256();
     byte[] buffer = new byte[1 << 16];
     try (InputStream in = Files.newInputStream(file)) {
-      for (int count; (count = in.read(buffer)) >= 0; ) digest.update(buffer, 0, count);
+      for (int count; (count = in.read(buffer)) >= 0; ) digest.add(buffer, count);
     }
-    return HexFormat.of().formatHex(digest.digest());
+    return digest.hex();
   }
 
   /** Whether the file can be read and has the named content. */
@@ -43,13 +41,5 @@ public final class ContentName {
       throw new IllegalArgumentException("expected 64 hexadecimal digits, found '" + name + "'");
     }
     return name;
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JDK has SHA-256", e);
-    }
   }
 }

@@ -1,12 +1,10 @@
 package org.crosscut.net.gateway;
 
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.crosscut.graph.codec.Sha256;
 import org.crosscut.net.gateway.Packet.Fingerprint;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +31,7 @@ final class HeldBodies {
   }
 
   static Fingerprint fingerprint(byte[] body) {
-    try {
-      byte[] digest = MessageDigest.getInstance("SHA-256").digest(body);
-      return new Fingerprint(body.length, HexFormat.of().formatHex(digest));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java runtime has SHA-256", e);
-    }
+    return new Fingerprint(body.length, Sha256.hexOf(body));
   }
 
   /** Keeps the body if there is room. Nothing is evicted, since the sender may count on it. */

@@ -1,7 +1,5 @@
 package org.crosscut.protocol.wire;
 
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -11,6 +9,7 @@ import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.graph.codec.Envelope;
 import org.crosscut.graph.codec.FormatException;
+import org.crosscut.graph.codec.Sha256;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 
@@ -92,7 +91,7 @@ public final class Upload {
       out.writeVarInt(bodies.get(number).length).writeBytes(hashes.get(number));
     }
     byte[] contents = out.toArray();
-    Stamp stamp = new Stamp(round, bank, header.peers().get(bank).cut(), hex(sha256(contents)));
+    Stamp stamp = new Stamp(round, bank, header.peers().get(bank).cut(), Sha256.hexOf(contents));
     return new Sealed(
         Envelope.seal(TOPIC, 1, stamp.write().writeBytes(contents).toArray()),
         Parallel.map(bodies.size(), number -> sealPart(stamp, number, bodies.get(number))));
@@ -108,7 +107,7 @@ public final class Upload {
     Stamp stamp = Stamp.read(in);
     byte[] contents = in.readBytes();
     in.expectEnd();
-    requireStamp(new Stamp(round, bank, stamp.cut, hex(sha256(contents))), stamp);
+    requireStamp(new Stamp(round, bank, stamp.cut, Sha256.hexOf(contents)), stamp);
     Upload upload = new Upload(stamp, contents);
     requireStamp(new Stamp(round, bank, upload.header.peers().get(bank).cut(), stamp.hash), stamp);
     return upload;
@@ -185,10 +184,6 @@ public final class Upload {
   }
 
   private static byte[] sha256(byte[] bytes) {
-    try {
-      return MessageDigest.getInstance("SHA-256").digest(bytes);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
+    return HexFormat.of().parseHex(Sha256.hexOf(bytes));
   }
 }

@@ -1,4 +1,4 @@
-package org.crosscut.client;
+package org.crosscut.graph.codec;
 
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -17,8 +17,18 @@ public final class Sha256 {
     }
   }
 
+  /** The digest of these bytes, in lower-case hexadecimal. */
+  public static String hexOf(byte[] bytes) {
+    return new Sha256().add(bytes).hex();
+  }
+
   public Sha256 add(byte[] bytes) {
-    digest.update(bytes);
+    return add(bytes, bytes.length);
+  }
+
+  /** Adds the first {@code count} bytes. */
+  public Sha256 add(byte[] bytes, int count) {
+    digest.update(bytes, 0, count);
     return this;
   }
 
