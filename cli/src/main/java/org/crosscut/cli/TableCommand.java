@@ -40,6 +40,9 @@ final class TableCommand extends Action {
   @Option(names = "--accounts", paramLabel = "N", description = "The size of each graph.")
   private int accounts = HardGraph.STANDARD_ACCOUNTS;
 
+  @Option(names = "--k", paramLabel = "K", description = "Default: as many as are planted.")
+  private @Nullable Integer k;
+
   @Option(names = "--seed", paramLabel = "S", description = "For the graphs and the rounds.")
   private long seed = 1;
 
@@ -63,8 +66,9 @@ final class TableCommand extends Action {
 
   @Override
   void run(Terminal terminal) throws IOException {
-    int k = HardGraph.k(accounts);
-    RoundSpec checked = new RoundSpec(0, k, epsilon, seed, method, groupSize, List.of(), true);
+    int clusters = k == null ? HardGraph.k(accounts) : k;
+    RoundSpec checked =
+        new RoundSpec(0, clusters, epsilon, seed, method, groupSize, List.of(), true);
     RoundRequest round = new RoundRequest(checked.k(), epsilon, seed, method.toString(), groupSize);
     TableRun table = new TableRun(accounts, seed, round, nodesPerSite, keep, terminal);
     Row.heading().forEach(line -> terminal.print("%s", line));

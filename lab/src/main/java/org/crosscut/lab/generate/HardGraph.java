@@ -44,9 +44,11 @@ public enum HardGraph {
     return Math.max(10, accounts / 1000);
   }
 
-  /** Whether the best k clusters are planted ones, so that any good run should find the same. */
+  /**
+   * Whether it has planted clusters. Wide amounts drown them: one payment is an account's weight.
+   */
   public boolean isPlanted() {
-    return this != GEOGRAPHY && this != WIDE_AMOUNTS && this != CHAINS && this != MANY_RINGS;
+    return this != GEOGRAPHY && this != WIDE_AMOUNTS;
   }
 
   public Dataset build(int accounts, long seed) {

@@ -39,6 +39,7 @@ public record Row(
           new Column("tiny", "tiny_clusters", "%.0f"),
           new Column("Rand index", "ari", "%.3f"),
           new Column("rings", "rings_found", "%.2f"),
+          new Column("as candidates", "candidate_recall", "%.2f"),
           new Column("seconds", "seconds", "%.1f"));
 
   static Row of(HardGraph graph, boolean mirrors, Report report) {

@@ -60,7 +60,9 @@ public record TableRun(
       TemporaryCluster temporary, TransferInput transfers, Path out, Reporter named) {
     temporary.cluster().up(ClusterSpec.of(transfers.banks(), nodesPerSite).withAudit(true), named);
     ClusterClient client = temporary.cluster().client();
-    Ingest.check(transfers, "", named).send(client);
+    try (Ingest checked = Ingest.check(transfers, "", named)) {
+      checked.send(client);
+    }
     long id = client.round(round, named).id();
     Export.write(client, id, out, Set.of(Export.Extra.AUDIT), named);
     temporary.cluster().down();
