@@ -1,14 +1,7 @@
 package org.crosscut.bank.round;
 
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
-import org.crosscut.bank.align.Aligner;
-import org.crosscut.bank.align.Alignment;
 import org.crosscut.bank.align.OrderKey;
-import org.crosscut.graph.Aborted;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Progress;
 import org.crosscut.graph.Team;
@@ -68,11 +61,17 @@ public final class BankRound {
         share(shards, snapshot.position(), new Share.Names(accounts, spec.hub(), bank, seed));
 
     progress.stage("resistances");
-    Seating seating = alignWhilePreparing(courier, snapshot, share, secret);
+    Seating seating;
+    int[] classes;
+    try (Aligning aligning =
+        new Aligning(courier, spec, bank, snapshot, share.numbering(), secret)) {
+      classes = sparsifying.classes(share, snapshot.position());
+      seating = aligning.await();
+    }
     Post post = new Post(spec, bank, snapshot.position(), courier, seating);
 
     progress.stage("sample");
-    sparsifying.upload(share, post);
+    sparsifying.upload(share, post, classes);
 
     progress.stage("solve at hub");
     IntFunction<byte[]> name = row -> seating.name(accounts, row);
@@ -98,8 +97,8 @@ public final class BankRound {
   public synchronized void assist(Team attemptTeam, IntFunction<EdgeList> shards) {
     team.renew(attemptTeam);
     Share share = share(shards, null, null);
-    sparsifying.begin(share);
-    sparsifying.upload(share, null);
+    sparsifying.classes(share, null);
+    sparsifying.assistUpload(share);
     Refining.assist(share, spec.seed());
     RingScoring.assist(share, shards);
   }
@@ -113,32 +112,5 @@ public final class BankRound {
           sparsifying.dropResistances();
           return Share.build(team, shards, names);
         });
-  }
-
-  /** Alignment is mostly waiting for other banks, so the resistances are estimated meanwhile. */
-  private Seating alignWhilePreparing(
-      Courier courier, Snapshot snapshot, Share share, byte[] secret) {
-    FutureTask<Seating> seating =
-        new FutureTask<>(() -> {
-          BitSet live = new BitSet();
-          Arrays.stream(share.numbering().account()).forEach(live::set);
-          Alignment alignment = Aligner.run(courier, spec, bank, snapshot, live, secret);
-          return Seating.of(share.numbering(), alignment, snapshot.accounts().size());
-        });
-    Thread.ofPlatform().daemon().name("align").start(seating);
-    try {
-      sparsifying.begin(share);
-      return seating.get();
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof RuntimeException cause) {
-        throw cause;
-      }
-      throw new IllegalStateException("alignment failed", e.getCause());
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new Aborted("interrupted", e);
-    } finally {
-      seating.cancel(true);
-    }
   }
 }

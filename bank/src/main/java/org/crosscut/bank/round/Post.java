@@ -35,17 +35,6 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
   /** The hub's clustering: its message, with labels and holds extended to all seats. */
   record Labels(int limit, byte[] totals, int[] labels, int[] holds) {}
 
-  /** By vertex, how many peers pay it. */
-  int[] payingBanks() {
-    int[] count = new int[seating.seats()];
-    for (int[] rows : seating.paidRows()) {
-      for (int row : rows) {
-        count[row]++;
-      }
-    }
-    return seating.toVertices(count);
-  }
-
   /** Tells each peer the classes of the accounts that it pays, and learns those of the ghosts. */
   Answers swapClasses(int[] classOfVertex) {
     int[] bySeat = new int[seating.seats()];

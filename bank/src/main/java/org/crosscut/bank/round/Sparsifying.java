@@ -40,11 +40,14 @@ final class Sparsifying {
     this.seed = Hashing.mix(spec.seed(), bank);
   }
 
-  /** Does the work that needs no peer, unless an earlier attempt has made it needless. */
-  void begin(Share share) {
-    if (!keptUpload.isHeldAtRankZero(share.graph().team())) {
-      prepared(share);
-    }
+  /** At rank 0, each vertex's class. This needs no peer. {@code cut} is null at other ranks. */
+  int[] classes(Share share, @Nullable Long cut) {
+    Team team = share.graph().team();
+    return keptClasses.getAtRankZero(
+        team,
+        cut,
+        NOTHING,
+        () -> Collectives.gather(team, Tables.widen(prepared(share).classes())));
   }
 
   /** Frees the resistances, which refer to the share and are the bulk of this stage's memory. */
@@ -52,28 +55,21 @@ final class Sparsifying {
     keptPrepared.drop();
   }
 
-  /** {@code post} is null except at rank 0. */
-  void upload(Share share, @Nullable Post post) {
-    Team team = share.graph().team();
-    int[] payingBanks = post == null ? NOTHING : post.payingBanks();
-    int[] classes =
-        keptClasses.getAtRankZero(
-            team,
-            post == null ? null : List.of(post.cut(), IntBuffer.wrap(payingBanks)),
-            NOTHING,
-            () -> classes(share, payingBanks));
-    if (post == null) {
-      keptUpload.getAtRankZero(
-          team,
-          null,
-          NO_UPLOAD,
-          () -> {
-            pages(share, sample(share, NOTHING), null);
-            return NO_UPLOAD;
-          });
-    } else {
-      post.upload(sealed(share, post, classes));
-    }
+  /** As rank 0. Collective with {@link #assistUpload}. */
+  void upload(Share share, Post post, int[] classes) {
+    post.upload(sealed(share, post, classes));
+    dropResistances();
+  }
+
+  void assistUpload(Share share) {
+    keptUpload.getAtRankZero(
+        share.graph().team(),
+        null,
+        NO_UPLOAD,
+        () -> {
+          pages(share, sample(share, NOTHING), null);
+          return NO_UPLOAD;
+        });
     dropResistances();
   }
 
@@ -110,11 +106,6 @@ final class Sparsifying {
         share.graph().team(),
         null,
         () -> Sparsifier.prepare(share.graph(), share.ghostStarts(), spec.epsilon(), seed));
-  }
-
-  private int[] classes(Share share, int[] payingBanks) {
-    byte[] classes = prepared(share).classes(Tables.toOwnedBytes(share.graph(), payingBanks));
-    return Collectives.gather(share.graph().team(), Tables.widen(classes));
   }
 
   private Sample sample(Share share, int[] classes) {

@@ -5,7 +5,8 @@
  * <ol>
  *   <li>{@code Share} builds the graph from the snapshot's {@code PayerRows}, in a {@code
  *       Numbering} that keeps {@code Neighbourhoods} together.
- *   <li>{@code Seating} joins that numbering to the one agreed with the peers.
+ *   <li>{@code Aligning} agrees another numbering with the peers, and {@code Seating} joins the
+ *       two.
  *   <li>{@code Sparsifying} samples the share, and {@code Pages} codes the sample.
  *   <li>{@code Refining} improves the hub's labels on raw edges, and sums each cluster.
  *   <li>{@code RingScoring} sums the hub's ring candidates.

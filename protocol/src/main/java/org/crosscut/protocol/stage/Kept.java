@@ -44,21 +44,12 @@ public final class Kept<T> {
    * in the rest of the team. Other ranks get {@code elsewhere}.
    */
   public T getAtRankZero(Team team, @Nullable Object inputs, T elsewhere, Supplier<T> compute) {
-    if (!saysRankZero(
-        team, part != null && part.rank == 0 && Objects.equals(part.inputs, inputs))) {
+    boolean held = part != null && part.rank == 0 && Objects.equals(part.inputs, inputs);
+    if (Collectives.broadcast(team, new byte[] {(byte) (held ? 1 : 0)})[0] == 0) {
       part = null;
       part = new Part<>(compute.get(), 0, team.rank(), team.size(), inputs);
     }
     return team.rank() == 0 ? Objects.requireNonNull(part).value : elsewhere;
-  }
-
-  /** Whether rank 0 holds a result, for whatever inputs. Collective. */
-  public boolean isHeldAtRankZero(Team team) {
-    return saysRankZero(team, part != null && part.rank == 0);
-  }
-
-  private static boolean saysRankZero(Team team, boolean answer) {
-    return Collectives.broadcast(team, new byte[answer ? 1 : 0]).length > 0;
   }
 
   /** Lets the result go. */

@@ -28,11 +28,6 @@ public final class Prepared {
     return new Prepared(share.on(team), ghostStarts, resistances, budget, seed);
   }
 
-  /** The same as {@link #classes()}. */
-  public byte[] classes(byte[] payingBanks) {
-    return classes();
-  }
-
   /** The resistance class of each owned vertex, for the peers that pay it. A ghost's is no use. */
   public byte[] classes() {
     byte[] classes = new byte[share.owned()];
