@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -23,7 +24,7 @@ public final class Parallel {
   private static final int THREADS =
       Math.max(
           1, Integer.getInteger("crosscut.threads", Runtime.getRuntime().availableProcessors()));
-  private static final ForkJoinPool POOL = new ForkJoinPool(THREADS);
+  private static final ForkJoinPool POOL = new ForkJoinPool(THREADS, Parallel::newThread, null, false);
   private static final ThreadLocal<@Nullable Boolean> ALONE = new InheritableThreadLocal<>();
 
   /** Works on the indices from {@code from}, inclusive, to {@code to}, exclusive. */
@@ -45,6 +46,13 @@ public final class Parallel {
   }
 
   private Parallel() {}
+
+  /** A round fills every core, and must give way to the threads that answer clients. */
+  private static ForkJoinWorkerThread newThread(ForkJoinPool pool) {
+    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+    thread.setPriority(Thread.MIN_PRIORITY);
+    return thread;
+  }
 
   public static int threads() {
     return THREADS;
