@@ -54,11 +54,18 @@ Stale within 10 s and refused within 15 s leave little room. Six seconds of sile
 unreachable, which leaves a heartbeat and a relay to the followers. Thirteen end a round: an
 election takes up to three, and a cut link of several seconds should only pause it. A new leader
 counts every site as unreachable until it has heard it. Otherwise an election in the middle of an
-outage would restart the six seconds. The price is a stale mark for about a second after each
-election.
+outage would restart the six seconds. The price is a stale mark at that site for about a second
+after each election. At first a new bank leader also told the hub of the peers that it had not yet
+heard, and one election made the hub refuse rounds over seven healthy banks. It now tells only of
+a full six seconds' silence.
 
 ## Counting bytes across deaths
 
 A gateway that dies takes its counters with it, yet retries count against the bound. Both ends of
 a link count it, and the hub takes the larger figure, so one survivor is enough. The hub logs the
 counts with each new attempt in case the survivor dies later.
+
+Only leaders' gateways were counted at first, on the guess that standbys are silent. The fault test
+showed otherwise: a restarted voter shakes hands with all 27 other voters, about 110 KB, and one
+small round was published at 2,405,495 bytes against a bound of 2,354,918 while its manifest said
+1,594,000. Standbys now add their counts to each answer that they give their leader.

@@ -24,7 +24,8 @@ public final class Parallel {
   private static final int THREADS =
       Math.max(
           1, Integer.getInteger("crosscut.threads", Runtime.getRuntime().availableProcessors()));
-  private static final ForkJoinPool POOL = new ForkJoinPool(THREADS, Parallel::newThread, null, false);
+  private static final ForkJoinPool POOL =
+      new ForkJoinPool(THREADS, Parallel::newThread, null, false);
   private static final ThreadLocal<@Nullable Boolean> ALONE = new InheritableThreadLocal<>();
 
   /** Works on the indices from {@code from}, inclusive, to {@code to}, exclusive. */

@@ -49,13 +49,7 @@ public record NodeConfig(
 
   /** A node of this site. One that is not a voter only computes, and uses only its RPC port. */
   public record Member(
-      String name,
-      String host,
-      boolean voter,
-      int httpPort,
-      int raftPort,
-      int rpcPort,
-      int gatewayPort) {}
+      String name, String host, boolean voter, int httpPort, int rpcPort, int gatewayPort) {}
 
   /** A host and port. */
   public record Address(String host, int port) {

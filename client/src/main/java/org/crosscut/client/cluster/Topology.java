@@ -22,7 +22,7 @@ import org.crosscut.site.NodeConfig.Member;
 public record Topology(Map<String, List<Member>> sites) {
   public static final int MOST_BANKS = 64;
 
-  static final int PORTS_A_NODE = 4;
+  static final int PORTS_A_NODE = 3;
   static final String LOOPBACK = "127.0.0.1";
 
   private static final int LAST_PORT = 65_535;
@@ -45,7 +45,7 @@ public record Topology(Map<String, List<Member>> sites) {
         }
         String name = site + "-" + (members.size() + 1);
         boolean voter = members.size() < placement.voters;
-        members.add(new Member(name, host, voter, port, port + 3, port + 1, port + 2));
+        members.add(new Member(name, host, voter, port, port + 1, port + 2));
       }
       sites.put(site, List.copyOf(members));
     });

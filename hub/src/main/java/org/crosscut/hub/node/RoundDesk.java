@@ -119,7 +119,7 @@ final class RoundDesk {
 
   /** The rounds that the hub remembers, newest first. */
   List<Standing> rounds() {
-    if (!voter.log().caughtUp()) {
+    if (!voter.serving()) {
       throw new Unavailable("this node is catching up; ask another");
     }
     if (voter.tenure().isEmpty()) {

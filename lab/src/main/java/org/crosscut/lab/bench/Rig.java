@@ -60,7 +60,9 @@ public final class Rig implements AutoCloseable {
   /** Does what the {@code ingest} command does, its check of the whole input included. */
   Ingest.Totals ingest(Path input) {
     TransferInput transfers = TransferInput.open(input, InputOptions.DEFAULT, client().banks());
-    return Ingest.check(transfers, "", reporter).send(client());
+    try (Ingest checked = Ingest.check(transfers, "", reporter)) {
+      return checked.send(client());
+    }
   }
 
   List<ProcessHandle> processes() {

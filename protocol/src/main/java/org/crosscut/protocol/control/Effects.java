@@ -26,6 +26,6 @@ public interface Effects<E, R> {
   /** The newest version of the site's state that all its live voters have applied. */
   long sharedVersion();
 
-  /** The bytes through this node's gateway since the process began. */
+  /** A running count of the bytes through the gateways of all the site's voters. */
   ByteCounts meter();
 }

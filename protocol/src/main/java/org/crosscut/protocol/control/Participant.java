@@ -164,6 +164,8 @@ public final class Participant implements Decider<BankState> {
   private void report(BankState state, long nowMillis) {
     Standing standing = standing(state);
     Map<Integer, Long> silent = silentBanks(nowMillis);
+    // A new leader has heard nobody yet, which is no news about them.
+    silent.values().removeIf(millis -> millis <= Timing.UNREACHABLE_MILLIS);
     Object gist = List.of(state.version(), shared.version(), standing.phase, silent.keySet());
     if (!reports.due(gist, nowMillis)) {
       return;

@@ -55,7 +55,7 @@ public final class Shelf {
 
   private Optional<Picked> find(String id) {
     SiteState state = voter.state();
-    if (!voter.log().caughtUp()) {
+    if (!voter.serving()) {
       throw new Unavailable("this node is catching up; ask another");
     }
     Optional<Clustering> found =

@@ -1,6 +1,7 @@
 package org.crosscut.site.node;
 
 import java.util.List;
+import org.crosscut.protocol.control.ByteCounts;
 import org.crosscut.protocol.control.Health;
 import org.crosscut.site.NodeConfig;
 
@@ -16,6 +17,14 @@ import org.crosscut.site.NodeConfig;
 public record Bulletin(
     long term, long version, long latest, long over, Health health, List<String> down) {
   static final String METHOD = "site.bulletin";
+
+  /**
+   * A voter's reply. Other nodes reply with no bytes.
+   *
+   * @param version of the state that it serves; the greatest possible if it serves nothing yet
+   * @param bytes through its gateway since its last reply: a standby's handshakes cross links too
+   */
+  record Answer(long version, ByteCounts bytes) {}
 
   /** The site's nodes that answer. */
   public List<String> up(NodeConfig config) {

@@ -3,8 +3,8 @@ package org.crosscut.site.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.protocol.Json;
+import org.crosscut.protocol.control.ByteCounts;
 import org.crosscut.site.NodeConfig.Member;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +24,7 @@ final class Crew {
   private final Node node;
   private final Runnable wake;
   private final List<Mate> mates;
+  private ByteCounts standbyBytes;
 
   private static final class Mate {
     final Member member;
@@ -50,6 +51,7 @@ final class Crew {
   Crew(Node node, Runnable wake) {
     this.node = node;
     this.wake = wake;
+    this.standbyBytes = ByteCounts.of(node.config().banks().size() + 1, _ -> 0, _ -> 0);
     this.mates =
         node.config().members().stream()
             .filter(member -> !member.name().equals(node.config().name()))
@@ -79,13 +81,24 @@ final class Crew {
     } else {
       mate.failures = 0;
       mate.answered = true;
-      long version = reply.length == 0 ? 0 : new ByteReader(reply).readVarLong();
-      if (version != mate.version) {
-        mate.version = version;
-        wake.run();
+      if (reply.length > 0) {
+        record(mate, Json.read(reply, Bulletin.Answer.class));
       }
     }
     notifyAll();
+  }
+
+  private void record(Mate voter, Bulletin.Answer answer) {
+    standbyBytes = standbyBytes.plus(answer.bytes());
+    if (answer.version() != voter.version) {
+      voter.version = answer.version();
+      wake.run();
+    }
+  }
+
+  /** What the other voters' gateways have counted in this tenure. */
+  synchronized ByteCounts standbyBytes() {
+    return standbyBytes;
   }
 
   synchronized List<String> down() {

@@ -2,8 +2,6 @@ package org.crosscut.site.node;
 
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.AttemptId;
@@ -115,12 +113,6 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
 
   @Override
   public ByteCounts meter() {
-    var meter = voter.gateway().meter();
-    return new ByteCounts(bySite(meter::sent), bySite(meter::received));
-  }
-
-  private List<Long> bySite(IntToLongFunction count) {
-    int sites = voter.node().config().banks().size() + 1;
-    return IntStream.range(0, sites).mapToLong(count).boxed().toList();
+    return voter.meter().plus(crew.standbyBytes());
   }
 }

@@ -12,7 +12,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.graph.codec.FormatException;
 import org.crosscut.net.gateway.Gateway;
 import org.crosscut.net.gateway.GatewayConfig;
@@ -22,6 +21,7 @@ import org.crosscut.net.raft.Unavailable;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Json;
+import org.crosscut.protocol.control.ByteCounts;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.control.SiteState;
@@ -58,6 +58,8 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final Semaphore wakeups = new Semaphore(0);
   private volatile @Nullable Leading<S, E, R> leading;
   private volatile boolean closed;
+  private volatile int caughtUpAtRestore = -1;
+  private ByteCounts toldBytes;
   private long tidiedMillis;
 
   private Voter(Node node, Worker<?> worker, Role<S, E, R> role) throws IOException {
@@ -68,6 +70,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     List<String> voters = config.voters().stream().map(Member::name).toList();
     files = node.own(new FileStore(node.path("files"), config.name(), voters, node.rpc()));
     gateway = node.own(new Gateway(gatewayConfig(node), node.credentials()));
+    toldBytes = ByteCounts.of(config.banks().size() + 1, _ -> 0, _ -> 0);
     LogConfig logConfig = LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), voters);
     log = node.own(ReplicatedLog.start(logConfig, role, node.rpc()));
   }
@@ -155,9 +158,22 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     return log.caughtUp() && bulletin().isPresent();
   }
 
+  /**
+   * Whether this node may answer reads: it has caught up since its state was last read from a disk,
+   * which may have been an old one. It goes on answering, marked stale, when it loses its leader.
+   */
+  public boolean serving() {
+    int restores = role.rounds().restores();
+    if (log.caughtUp()) {
+      caughtUpAtRestore = restores;
+    }
+    return caughtUpAtRestore == restores;
+  }
+
   /** Whether what this node serves from the state may not be the consortium's newest. */
   public boolean stale(SiteState state) {
     return bulletin()
+        .filter(_ -> log.caughtUp())
         .map(told -> told.health().stale() || told.latest() > state.latestAttempt().round())
         .orElse(true);
   }
@@ -181,15 +197,24 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     }
   }
 
-  /** Replies with the version that this voter serves; one that serves nothing holds nobody up. */
   private byte[] follow(Bulletin bulletin) {
     if (log.caughtUp() && bulletin.version() > state().version()) {
       tryToCatchUp();
     }
     worker.hear(bulletin);
-    return new ByteWriter()
-        .writeVarLong(log.caughtUp() ? state().version() : Long.MAX_VALUE)
-        .toArray();
+    long version = serving() ? state().version() : Long.MAX_VALUE;
+    return Json.write(new Bulletin.Answer(version, takeUntoldBytes()));
+  }
+
+  ByteCounts meter() {
+    int sites = node.config().banks().size() + 1;
+    return ByteCounts.of(sites, gateway.meter()::sent, gateway.meter()::received);
+  }
+
+  private synchronized ByteCounts takeUntoldBytes() {
+    ByteCounts before = toldBytes;
+    toldBytes = meter();
+    return toldBytes.since(before);
   }
 
   private void run() {
@@ -229,7 +254,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
       leader.tenure.announce(bulletin, nowMillis);
       leader.decider.step(state, nowMillis);
     }
-    if (nowMillis - tidiedMillis > TIDY_MILLIS && log.caughtUp()) {
+    if (serving() && log.caughtUp() && nowMillis - tidiedMillis > TIDY_MILLIS) {
       tidiedMillis = nowMillis;
       files.retain(state.files());
     }
@@ -243,6 +268,8 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
       LOG.info("no longer the leader");
       leading = null;
       before.tenure.end();
+      // It told the hub of these itself.
+      takeUntoldBytes();
       gateway.setActive(false, before.tenure.term());
     }
     if (leads && leading == null) {
