@@ -54,7 +54,10 @@ it again in block order. Voting among payees alone works on the ledger's rows as
 from about 27 CPU-seconds for nine banks to 13, with 10.24 bytes a vertex of edges on 500,000 accounts
 after three sweeps, and 10.23 after four.
 
-It then failed on dense graphs, which I saw only because the 64× roster was suspiciously small: each bank
+I feared that three sweeps would not reach across communities of 200,000 accounts, the size at full scale. They do:
+one bank of 1.6 million accounts in 8 communities took 12.10 bytes a vertex after three sweeps and 12.06 after eight.
+
+It did fail on dense graphs, which I saw only because the 64× roster was suspiciously small: each bank
 had become one block. Everyone pays the bank's busiest account, and it won every first tie. An account with
 over 48 payees now counts only those within a sixteenth of its heaviest.
 
@@ -83,4 +86,6 @@ rest. [ghosts.md](ghosts.md) has what replaced it.
 
 With banks assigned by hash, the dearest graph, a vertex costs 37 bytes with mirrors and 43 without.
 
-From 16× to 64× the bytes grew 1.17 times here, against a target of 1.15. Kept edges grew 1.24 times.
+From 16× to 64× the bytes grew 1.17 times here, against a target of 1.15. Kept edges grew 1.24 times, so the
+remedy lay in the sparsifier. With its change, at 172b1e6, the four densities cost 13.77, 18.65, 23.51 and 25.24: 1.71 times
+from 1× to 16×, and 1.07 from there to 64×.
