@@ -1,6 +1,7 @@
 package org.crosscut.spectral.sparsify;
 
 import java.util.Arrays;
+import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 
 /** Runs an {@link ErrorProbe} until its verdict is clear, and says how to repair a failure. */
@@ -8,10 +9,16 @@ final class Measurement {
   /** Enough to lift one vertex's fault out of the noise of a million others. */
   private static final int MIN_STEPS = 20;
 
+  /**
+   * A small share gets more steps, which cost little: up to this many visits of an entry in all.
+   */
+  private static final double CHEAP_VISITS = 3e7;
+
+  private static final int MAX_CHEAP_STEPS = 64;
   private static final int MAX_STEPS = 96;
 
   /** The search goes on while this many more steps like the last ones would reach the limit. */
-  private static final int LOOK_AHEAD_STEPS = 8;
+  private static final int LOOK_AHEAD_STEPS = 12;
 
   private static final int SLOPE_STEPS = 4;
 
@@ -49,7 +56,9 @@ final class Measurement {
     this.share = share;
     this.probe = probe;
     this.limit = limit;
-    while (steps < MIN_STEPS || (steps < MAX_STEPS && passed() && mayYetFail())) {
+    long entries = Collectives.sum(share.team(), (long) share.entries());
+    double least = Math.clamp(CHEAP_VISITS / entries, MIN_STEPS, MAX_CHEAP_STEPS);
+    while (steps < least || (steps < MAX_STEPS && passed() && mayYetFail())) {
       probe.step();
       steps++;
       for (int side = 0; side < ErrorProbe.SIDES; side++) {

@@ -168,15 +168,31 @@ final class WeakCuts {
     double[] cut = sets.sum(cutHere);
     double[] volume = sets.sum(volumeHere);
     double[] entries = sets.sum(entriesHere);
+    float beyondBulk = resistanceOfBulk(cut, volume, entries);
     Sweep.upTo(
-        graph.slots(), slot -> weigh(slot, cut[set[slot]], volume[set[slot]], entries[set[slot]]));
+        graph.slots(),
+        slot -> weigh(slot, cut[set[slot]], volume[set[slot]], entries[set[slot]], beyondBulk));
   }
 
-  private void weigh(int slot, double cut, double volume, double entries) {
+  /**
+   * That of the set with most of the entries, or zero if there is none yet. What lies outside it
+   * may never become one set, as its pieces can join the bulk in the round in which they meet.
+   */
+  private float resistanceOfBulk(double[] cut, double[] volume, double[] entries) {
+    double resistance = 0;
+    for (int set = 0; set < cut.length; set++) {
+      if (2 * entries[set] > allEntries) {
+        resistance = resistance(cut[set], volume[set]);
+      }
+    }
+    return (float) Collectives.max(graph.team(), resistance);
+  }
+
+  private void weigh(int slot, double cut, double volume, double entries, float beyondBulk) {
     float resistance = resistance(cut, volume);
     weakest[slot] = Math.max(weakest[slot], resistance);
     if (2 * entries <= allEntries) {
-      toBulk[slot] = Math.max(toBulk[slot], resistance);
+      toBulk[slot] = Math.max(toBulk[slot], Math.max(resistance, beyondBulk));
       if (cut > 0) {
         // One vast payment inside a set makes its volume vast, but its other members no farther.
         double hops = Math.min(volume, TYPICAL_WEIGHT_SLACK * entries * meanWeight[slot]) / cut;
