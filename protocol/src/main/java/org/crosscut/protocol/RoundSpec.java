@@ -32,8 +32,8 @@ public record RoundSpec(
     if (k < 1 || k > MOST_CLUSTERS) {
       throw new IllegalArgumentException("k must be from 1 to " + MOST_CLUSTERS + ", got " + k);
     }
-    if (!(epsilon >= 0.05 && epsilon < 1)) {
-      throw new IllegalArgumentException("epsilon must be from 0.05 to below 1, got " + epsilon);
+    if (!(epsilon >= 0.1 && epsilon < 1)) {
+      throw new IllegalArgumentException("epsilon must be from 0.1 to below 1, got " + epsilon);
     }
     if (groupSize < 1) {
       throw new IllegalArgumentException("the group size must be at least 1, got " + groupSize);
