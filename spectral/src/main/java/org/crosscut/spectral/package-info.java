@@ -1,2 +1,16 @@
-/** The mathematics: sparsifying, eigenvectors, k-means and refinement. */
+/**
+ * The mathematics. Nothing here does I/O; ranks talk only through a {@link
+ * org.crosscut.graph.Team}.
+ *
+ * <p>{@link org.crosscut.spectral.Solver} clusters a whole graph by either method.
+ *
+ * <ul>
+ *   <li>{@code sparsify}: thins a bank's edges, with the sparse products in {@code kernel}.
+ *   <li>{@code components}: finds the islands.
+ *   <li>{@code eigen}, {@code kmeans} and {@code dense}: eigenvectors, and clusters from them.
+ *   <li>{@code multilevel}: the default method, which runs those on aggregates of accounts.
+ *   <li>{@code refine}: moves single vertices, at the hub and at the banks.
+ *   <li>{@code rings} and {@code lasting}: ring candidates, and ids that last between rounds.
+ * </ul>
+ */
 package org.crosscut.spectral;

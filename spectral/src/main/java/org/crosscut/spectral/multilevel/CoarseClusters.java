@@ -25,10 +25,13 @@ final class CoarseClusters {
   /** About as good: rank by rank, at most this many times the conductance, plus the slack. */
   private static final double TOLERATED_FACTOR = 1.4;
 
-  private static final double TOLERATED_SLACK = 0.025;
+  private static final double TOLERATED_SLACK = 0.05;
 
-  /** Below this share of the mean cluster's accounts, a node may be a scrap. */
-  private static final double SMALL_SHARE_OF_MEAN = 0.03;
+  /** Below this share of the mean cluster, a dominated node gets no credit for its inner weight. */
+  private static final double SMALL_SHARE = 0.03;
+
+  /** At this share, any node gets half. */
+  private static final double DOUBTED_SHARE = 0.01;
 
   /** Beyond this share of a cluster's volume, what a node would leave behind is rounding error. */
   private static final double MOST_SHARE_OF_CLUSTER = 0.999;
@@ -95,12 +98,16 @@ final class CoarseClusters {
 
   /** The weight inside a node of few accounts is likely to be one large payment. */
   private static Aggregates withLessCreditForScraps(Aggregates nodes, int closed, int k) {
-    double small = nodes.allAccounts() / k * SMALL_SHARE_OF_MEAN;
+    double meanAccounts = nodes.allAccounts() / k;
     double[] cut = nodes.graph().degrees();
     double[] volume = new double[nodes.count()];
     for (int node = 0; node < volume.length; node++) {
-      boolean scrap = node >= closed && nodes.accounts()[node] < small && nodes.isDominated(node);
-      volume[node] = scrap && cut[node] > 0 ? cut[node] : Math.max(cut[node], nodes.volume()[node]);
+      double share = nodes.accounts()[node] / meanAccounts;
+      double credit =
+          share < SMALL_SHARE && nodes.isDominated(node) ? 0 : share / (share + DOUBTED_SHARE);
+      boolean trusted = node < closed || cut[node] == 0;
+      double inside = Math.max(0, nodes.volume()[node] - cut[node]);
+      volume[node] = cut[node] + (trusted ? inside : credit * inside);
     }
     return new Aggregates(nodes.graph(), volume, nodes.squares(), nodes.accounts(), nodes.links());
   }

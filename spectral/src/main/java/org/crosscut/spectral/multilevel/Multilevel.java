@@ -22,6 +22,7 @@ public final class Multilevel {
   private static final int MOST_VERTICES_A_SEED = 1024;
 
   private static final double MOST_SEED_SHARE = 0.5;
+  private static final double MOST_SHRINKING = 8;
   private static final int NODES_A_CLUSTER = 3;
   private static final int SPARE_NODES = 16;
 
@@ -113,13 +114,29 @@ public final class Multilevel {
     Regions regions = new Regions(damped, core.label, core.groups, core.free, k, seed);
     regions.grow(seedShare(core.free));
     progress.stage("aggregates");
-    int[] region = core.trees.inherit(core.label);
-    Aggregates fine = Aggregates.of(damped, region, regions.count(), damped.degrees(), accounts);
+    double[] volume = damped.degrees();
     int target = NODES_A_CLUSTER * k + SPARE_NODES;
-    regions.renumber(Merging.toAbout(fine, core.groups, target, k + k / 4));
+    // Small regions hide each other's kin in noise, so merging pauses for votes on the way.
+    while (regions.count() > MOST_SHRINKING * target) {
+      int before = regions.count();
+      double excess = (double) before / target;
+      double cycles = Math.ceil(Math.log(excess) / Math.log(MOST_SHRINKING));
+      merge(core, damped, volume, regions, (int) (before / Math.pow(excess, 1 / cycles)));
+      regions.regrow();
+      if (regions.count() >= before) {
+        break;
+      }
+    }
+    merge(core, damped, volume, regions, target);
     progress.stage("purify");
     regions.purify();
     return regions.count();
+  }
+
+  private void merge(Core core, Graph damped, double[] volume, Regions regions, int target) {
+    int[] region = core.trees.inherit(core.label);
+    Aggregates nodes = Aggregates.of(damped, region, regions.count(), volume, accounts);
+    regions.renumber(Merging.toAbout(nodes, core.groups, target, k + k / 4));
   }
 
   /** A graph too small for its seeds starts from single vertices. */

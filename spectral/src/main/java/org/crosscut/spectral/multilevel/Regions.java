@@ -36,8 +36,7 @@ final class Regions {
   private static final double BUSY_IN_MEAN_DEGREES = 4;
   private static final int PROCESSOR_IN_MEAN_DEGREES = 16;
   private static final int PROCESSOR_IN_CLUSTER_SIZES = 2;
-  private static final double SIZABLE_SHARE_OF_CLUSTER = 0.125;
-  private static final double SIZABLE_REGIONS_A_CLUSTER = 1.1;
+
   private static final int RESEEDING_FACTOR = 4;
   private static final int GRAIN = 1 << 16;
 
@@ -46,13 +45,16 @@ final class Regions {
    *
    * @param calmShare it ends early once a sweep would move less than this share of the vertices
    * @param fewestRegionsACluster only free vertices vote once a turn would leave fewer regions
+   * @param leadInMeanSizes a region this many times the mean size has its votes halved
    */
-  private record Series(int mostSweeps, double calmShare, double fewestRegionsACluster) {}
+  private record Series(
+      int mostSweeps, double calmShare, double fewestRegionsACluster, double leadInMeanSizes) {}
 
-  private static final Series START = new Series(2, 0, 3);
-  private static final Series GROW = new Series(8, 0.2, 3);
-  private static final Series FILL = new Series(2, 0, Double.POSITIVE_INFINITY);
-  private static final Series PURIFY = new Series(10, 0.01, 1.5);
+  private static final double UNLIMITED = Double.POSITIVE_INFINITY;
+  private static final Series START = new Series(2, 0, 3, 16);
+  private static final Series GROW = new Series(8, 0.1, 3, 16);
+  private static final Series FILL = new Series(2, 0, UNLIMITED, 16);
+  private static final Series PURIFY = new Series(10, 0.01, 1.5, UNLIMITED);
 
   private final Graph graph;
   private final int closed;
@@ -136,9 +138,18 @@ final class Regions {
   }
 
   /** Votes again. Once regions have been joined, a vertex's neighbours agree far more often. */
+  void regrow() {
+    voteAgain(GROW);
+  }
+
+  /** The same, until nearly all have settled, and with communities free to become one region. */
   void purify() {
+    voteAgain(PURIFY);
+  }
+
+  private void voteAgain(Series series) {
     mark(processors, OUT);
-    vote(PURIFY);
+    vote(series);
     startRegions(processors);
     dropEmpty();
   }
@@ -214,9 +225,7 @@ final class Regions {
     Ballot ballot = new Ballot(graph, label, closed, appeal);
     turn += Math.floorMod(-turn, TURNS_A_SWEEP);
     for (int end = turn + TURNS_A_SWEEP * series.mostSweeps; turn < end; ) {
-      for (int region = closed; region < appeal.length; region++) {
-        appeal[region] = (float) (1 / Math.sqrt(1 + (double) size[region] * k / vertices));
-      }
+      fillAppeal(appeal, series.leadInMeanSizes);
       List<IntArrayList> moves = ballot.moves(seed, turn++, everyone);
       long[] change = changes(moves);
       long moved = change[count()];
@@ -228,6 +237,19 @@ final class Regions {
           return;
         }
       }
+    }
+  }
+
+  /**
+   * One factor keeps a region within a cluster's size. The other keeps it in step with the rest:
+   * the first to grow would otherwise outvote the scattered labels of other communities.
+   */
+  private void fillAppeal(float[] appeal, double leadInMeanSizes) {
+    double alive = Arrays.stream(size).filter(members -> members > 0).count();
+    for (int region = closed; region < appeal.length; region++) {
+      double share = (double) size[region] / vertices;
+      appeal[region] =
+          (float) (1 / Math.sqrt(1 + share * k) / (1 + share * alive / leadInMeanSizes));
     }
   }
 
@@ -249,17 +271,11 @@ final class Regions {
 
   /** With fewer communities than k, unchecked voting would leave too few regions to choose from. */
   private boolean leavesTooFew(long[] change, double fewest) {
-    double sizable = SIZABLE_SHARE_OF_CLUSTER * vertices / k;
     int left = closed;
-    int sizableBefore = closed;
-    int sizableAfter = closed;
     for (int region = closed; region < size.length; region++) {
-      long after = size[region] + change[region];
-      left += after > 0 ? 1 : 0;
-      sizableBefore += size[region] > sizable ? 1 : 0;
-      sizableAfter += after > sizable ? 1 : 0;
+      left += size[region] + change[region] > 0 ? 1 : 0;
     }
-    return left < fewest || sizableAfter < Math.min(sizableBefore, SIZABLE_REGIONS_A_CLUSTER * k);
+    return left < fewest;
   }
 
   private void apply(List<IntArrayList> moves, long[] change) {

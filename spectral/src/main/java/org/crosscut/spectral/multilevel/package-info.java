@@ -9,7 +9,7 @@
  *   <li>{@code HeavyGroups} and {@code HeavyLinkage} find rings; each is one aggregate.
  *   <li>{@code Damping} cuts down one-off large payments.
  *   <li>{@code Regions} and {@code Ballot} cover the rest with regions, by plurality vote.
- *   <li>{@code Merging} joins regions into about 3k {@code Aggregates}, which vote once more.
+ *   <li>{@code Merging} joins regions into about 3k {@code Aggregates}, with more votes on the way.
  *   <li>{@code CoarseClusters} clusters those by their eigenvectors, on rank 0.
  *   <li>{@link org.crosscut.spectral.refine.Refinement} moves single vertices.
  * </ol>

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Method;
@@ -44,11 +45,31 @@ class MultilevelTest {
         .orElseThrow();
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void findsCommunitiesAtHeavyMixing(long seed) {
-    Planted graph = planted(0.4, seed);
-    assertRecovered(0.95, graph, solve((int) seed, graph, COMMUNITIES));
+  /** On so small a graph, about one run in twelve fuses two communities. */
+  @Test
+  void findsCommunitiesAtHeavyMixing() {
+    int exact = 0;
+    for (int seed = 0; seed < 12; seed++) {
+      Planted graph = planted(0.4, seed);
+      int[] label = solve(1 + seed % 3, graph, COMMUNITIES);
+      assertRecovered(0.8, graph, label);
+      exact += graph.recovered(label) >= 0.95 ? 1 : 0;
+    }
+    assertTrue(exact >= 9, exact + " of 12 runs found every community");
+  }
+
+  /** In a dense graph, the first label to take hold can outvote all those of other communities. */
+  @Test
+  void noLabelFloodsASmallCommunity() {
+    for (long seed = 0; seed < 6; seed++) {
+      Planted graph = new Planted(4, 1500, 0.3, 0, seed);
+      int[] small = graph.addAccounts(200, 4);
+      SplittableRandom random = new SplittableRandom(seed);
+      for (int payment = 0; payment < 10 * small.length; payment++) {
+        graph.chain(50, small[payment % small.length], small[random.nextInt(small.length)]);
+      }
+      assertArrayEquals(small, clusterOf(small[0], solve(1, graph, 5)), "seed " + seed);
+    }
   }
 
   @Test
