@@ -28,6 +28,7 @@
     <module>client</module>
     <module>lab</module>
     <module>cli</module>
+    <module>webtest</module>
   </modules>
 
   <properties>

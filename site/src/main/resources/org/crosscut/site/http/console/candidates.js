@@ -44,6 +44,7 @@ export async function candidatesPage(view) {
       page.total === 0
         ? empty('This clustering has no such candidate.')
         : [
+            bankLegend(view),
             pagedTable(
               view,
               Object.values(candidateColumns(view)),
@@ -51,7 +52,6 @@ export async function candidatesPage(view) {
               page.total,
               query,
             ),
-            bankLegend(view),
           ],
     ),
   ];

@@ -60,6 +60,7 @@ export async function clustersPage(view) {
       page.total === 0
         ? empty('Nothing in this clustering matches.')
         : [
+            bankLegend(view),
             pagedTable(
               view,
               shown.map(([, column]) => column),
@@ -67,7 +68,6 @@ export async function clustersPage(view) {
               page.total,
               query,
             ),
-            bankLegend(view),
           ],
     ),
   ];
@@ -95,7 +95,7 @@ function lineage({ since, change, from }) {
     .slice(0, LISTED_SOURCES)
     .map((id, place) => [
       place > 0 && ', ',
-      link(href(`clusters/${id}`, { in: since }), String(id)),
+      link(href(`clusters/${id}`, { in: since }), `cluster ${id}`),
     ]);
   const more = from.length - sources.length;
   return card(
@@ -103,7 +103,7 @@ function lineage({ since, change, from }) {
     tag(change),
     el('p', {}, `${MEANINGS[change]} clustering ${since}.`),
     from.length > 0 &&
-      note('Its accounts came from ', sources, more > 0 && ` and ${count(more)} more`, '.'),
+      note('Its accounts were then in ', sources, more > 0 && ` and ${count(more)} more`, '.'),
   );
 }
 

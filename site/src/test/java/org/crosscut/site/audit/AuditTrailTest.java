@@ -1,0 +1,111 @@
+package org.crosscut.site.audit;
+
+import java.util.List;
+import java.util.Set;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.crosscut.net.files.Disk;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import org.crosscut.graph.codec.FormatException;
+import org.crosscut.site.audit.AuditEntry.Action;
+
+class AuditTrailTest {
+  private static final int FILE_BYTES = 1000;
+  private static final int FILES = 4;
+
+  @TempDir Path folder;
+
+  private static AuditEntry lookUp(String account) {
+    return new AuditEntry(Instant.EPOCH, Action.LOOK_UP_ACCOUNT, "ann", "::1", 200, 1L, account, null, null);
+  }
+
+  private static List<Long> numbers(AuditTrail.Excerpt excerpt) {
+    return excerpt.lines().stream().map(AuditLine::number).toList();
+  }
+
+  private static List<String> accounts(AuditTrail.Excerpt excerpt) {
+    return excerpt.lines().stream().map(line -> String.valueOf(line.entry().account())).toList();
+  }
+
+  private AuditTrail open() throws IOException {
+    return new AuditTrail(folder, FILE_BYTES, FILES);
+  }
+
+  @Test
+  void rotationBoundsTheDiskAndEveryKeptLineCanBePagedTo() throws IOException {
+    for (int restart = 0; restart < 10; restart++) {
+      try (AuditTrail trail = open()) {
+        for (int i = 0; i < 10; i++) trail.append(lookUp("a"));
+      }
+    }
+    assertEquals(FILES, Disk.list(folder).size());
+    assertTrue(Disk.bytesUnder(folder) < FILES * (FILE_BYTES + 200));
+    try (AuditTrail trail = open()) {
+      long oldest = numbers(trail.read(0, 1)).getFirst();
+      assertTrue(oldest > 1 && oldest < 90);
+      for (long after = oldest - 1; after <= 101; after++) {
+        assertEquals(
+            LongStream.rangeClosed(after + 1, 100).limit(7).boxed().toList(), numbers(trail.read(after, 7)));
+      }
+    }
+  }
+
+  @Test
+  void anIdCannotForgeALine() throws IOException {
+    String forged = "é🏦\"}\r\n" + AuditLine.of(2, lookUp("forged")).encode() + "\n";
+    try (AuditTrail trail = open()) {
+      trail.append(lookUp(forged));
+      assertEquals(List.of(forged), accounts(trail.read(0, 9)));
+    }
+  }
+
+  @Test
+  void aLineTornAtAnyByteIsReportedAndHarmsNoOther() throws IOException {
+    String whole = AuditLine.of(1, lookUp("first")).encode() + "\n";
+    String torn = AuditLine.of(2, lookUp("torn")).encode();
+    for (int length = 1; length < torn.length(); length++) {
+      Files.writeString(folder.resolve("0000000000000001.jsonl"), whole + torn.substring(0, length));
+      try (AuditTrail trail = open()) {
+        trail.append(lookUp("next"));
+        assertEquals(List.of("first", "next"), accounts(trail.read(0, 9)));
+        assertEquals(1, trail.read(0, 9).damaged());
+      }
+    }
+  }
+
+  @Test
+  void anAlteredLineOrAnotherVersionIsNotBelieved() {
+    String line = AuditLine.of(1, lookUp("007")).encode();
+    assertEquals(Optional.empty(), AuditLine.decode(line.replace("ann", "bob")));
+    String later = new AuditLine(2, 1, lookUp("007")).encode();
+    assertThrows(FormatException.class, () -> AuditLine.decode(later));
+  }
+
+  @Test
+  void linesFromManyThreadsAreNumberedWithoutGaps() throws IOException {
+    try (AuditTrail trail = new AuditTrail(folder, 20_000, 100)) {
+      IntStream.range(0, 2000).parallel().forEach(i -> {
+        try {
+          trail.append(lookUp("a" + i));
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      });
+      AuditTrail.Excerpt all = trail.read(0, 9999);
+      assertEquals(LongStream.rangeClosed(1, 2000).boxed().toList(), numbers(all));
+      assertEquals(2000, Set.copyOf(accounts(all)).size());
+      assertEquals(Optional.of(lookUp("a7")), trail.newest(entry -> "a7".equals(entry.account())));
+    }
+  }
+}

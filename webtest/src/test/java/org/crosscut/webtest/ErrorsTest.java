@@ -1,0 +1,116 @@
+package org.crosscut.webtest;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import tools.jackson.databind.JsonNode;
+import org.crosscut.client.http.Reply;
+import org.crosscut.client.http.Request;
+import org.crosscut.ledger.Intake;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import static org.crosscut.webtest.Published.LATEST;
+import static org.crosscut.webtest.Published.batch;
+@ExtendWith(Published.Shared.class)
+class ErrorsTest {
+  private final Published cluster;
+
+  ErrorsTest(Published cluster) {
+    this.cluster = cluster;
+  }
+
+  @Test
+  void aKeySavesOneBodyOnce() {
+    Caller bank = cluster.as("bank0", "ingest");
+    Reply first = bank.expect(200, batch("once", "bank0,x,bank0,x,1", "bank1,y,bank0,x,2"));
+    Reply again = bank.expect(200, batch("once", "bank0,x,bank0,x,1", "bank1,y,bank0,x,2"));
+    assertEquals("1 1", Caller.fields(first.json(), "owned", "mirrored"));
+    assertEquals(first.text(), again.text());
+    assertEquals(Optional.of("true"), again.headers().firstValue("Idempotent-Replayed"));
+    bank.expect(409, batch("once", "bank0,x,bank0,x,3"));
+  }
+
+  @Test
+  void aBadRowNamesItsLineAndSavesNothingOfItsBatch() {
+    Caller bank = cluster.at("bank0");
+    JsonNode before = bank.json("/v1/reconciliation");
+    Reply reply = bank.expect(400, batch("bad", "bank0,a,bank1,b,5", "bank0,a,bank1,b,five"));
+    assertTrue(reply.detail().startsWith("line 3"), reply.detail());
+    assertEquals(before, bank.json("/v1/reconciliation"));
+  }
+
+  @Test
+  void aBatchNeedsAKeyAndHasALimit() {
+    Caller bank = cluster.at("bank0");
+    byte[] rows = batch("", "bank0,a,bank1,b,5").body();
+    Reply keyless = bank.expect(400, new Request("/v1/transfers", Map.of(), rows, Duration.ZERO));
+    assertTrue(keyless.detail().contains("Idempotency-Key"));
+    bank.expect(413, Request.transfers("large", new byte[Intake.MAX_BATCH_BYTES + 1]));
+  }
+
+  @Test
+  void aRefusalReachesAClientThatIsStillSending() {
+    Request large = Request.transfers("large", new byte[Intake.MAX_BATCH_BYTES]);
+    for (int attempt = 0; attempt < 5; attempt++) {
+      cluster.with("bank0", "expired").expect(401, large);
+    }
+  }
+
+  @Test
+  void aWrongRoundRequestBeginsNoRound() {
+    Caller hub = cluster.at("hub");
+    for (String body :
+        List.of(
+            "", "null", "[]", "{", "{}", "{\"k\":0}", "{\"k\":2.5}", "{\"k\":\"many\"}",
+            "{\"k\":2,\"epsilon\":1}", "{\"k\":2,\"method\":\"magic\"}", "{\"k\":2,\"epsilom\":0.3}")) {
+      hub.expect(400, new Request("/v1/rounds", Map.of(), body.getBytes(UTF_8), Duration.ZERO));
+    }
+    hub.expect(413, new Request("/v1/rounds", Map.of(), new byte[2_000_000], Duration.ZERO));
+    assertEquals(2, hub.json("/v1/rounds").path("total").asInt());
+  }
+
+  @Test
+  void whatDoesNotExistIsNotFound() {
+    for (String path :
+        List.of(
+            "/v1/clusterings/3", "/v1/clusterings/newest", "/v1/clusterings/3/labels",
+            LATEST + "/accounts/nobody", LATEST + "/clusters/999999", LATEST + "/candidates/0",
+            LATEST + "/candidates/999999/members", "/v2/status", "/console/absent.js",
+            "/console/..%2FApi.class", "/console/..%2Fopenapi.json")) {
+      cluster.at("bank0").expect(404, path);
+    }
+    cluster.at("hub").expect(404, "/v1/rounds/3");
+  }
+
+  @Test
+  void aWrongParameterIsNamed() {
+    Map.of(
+            "/clusters?offset=-1", "offset",
+            "/clusters?limit=1e3", "limit",
+            "/clusters?order=up", "order",
+            "/clusters/first", "cluster",
+            "/candidates?bank=nowhere", "bank",
+            "/candidates/99999999999", "rank",
+            "/accounts", "account")
+        .forEach((path, name) ->
+            assertTrue(cluster.at("bank0").expect(400, LATEST + path).detail().contains(name)));
+  }
+
+  @Test
+  void aRequestThatReachesNoRouteIsRefusedInJsonToo() {
+    Caller bank = cluster.at("bank0");
+    Map.of(
+            405, Request.get("/v1/transfers"),
+            414, Request.get(LATEST + "/accounts/" + "9".repeat(9000)))
+        .forEach((status, request) -> {
+          Reply reply = bank.askUnchecked(request);
+          assertEquals(status, reply.status());
+          assertTrue(reply.json().has("detail"), reply.text());
+        });
+  }
+}

@@ -1,0 +1,152 @@
+package org.crosscut.webtest;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.TestInstance;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.http.Reply;
+import org.crosscut.client.http.Request;
+import org.crosscut.client.cluster.LocalCluster;
+import org.crosscut.client.cluster.ClusterSpec;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+
+/** One bank of three voters and a hub, from before the first round until the bank is lost. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class LifetimeTest {
+  private static final Request ROUND = Request.postJson("/v1/rounds", Map.of("k", 2));
+  private static final String LOOK_UP = Published.LATEST + "/accounts/a";
+
+  private final Consortium consortium =
+      new Consortium(
+          ClusterSpec.of(List.of("north"), 1).withSizes(new ClusterSpec.Size(3, 0), new ClusterSpec.Size(1, 0)));
+  private final LocalCluster cluster = consortium.cluster();
+  private final Caller hub = consortium.at("hub");
+  private final Caller bank = consortium.at("north");
+  private final List<String> voters = bank.client().nodes();
+
+  @AfterAll
+  void stop() {
+    consortium.close();
+  }
+
+  @Test
+  @Order(1)
+  void beforeTheFirstRoundNothingIsFound() {
+    hub.expect(404, Published.LATEST);
+    bank.expect(404, Published.LATEST + "/labels");
+    assertFalse(hub.metrics().containsKey("crosscut_clustering_id"));
+    consortium.save(
+        "north",
+        Published.batch("square", "north,a,north,b,9", "north,b,north,c,1", "north,c,north,d,9", "north,d,north,a,1"));
+  }
+
+  @Test
+  @Order(2)
+  void aRefusedRoundGivesItsReasonEverywhere() {
+    hub.expect(202, Request.postJson("/v1/rounds", Map.of("k", 50)));
+    Consortium.await("it is refused", () -> hub.roundSteps().contains("round_refused 1 operator"));
+    String reason = hub.json("/v1/rounds/1").path("reason").asString();
+    assertTrue(hub.json("/v1/audit").findValuesAsString("reason").contains(reason));
+    assertEquals(1, hub.metric("crosscut_round_refused"));
+  }
+
+  @Test
+  @Order(3)
+  void theConsoleFollowsARoundAndAnOutage() {
+    try (Chromium browser = new Chromium(consortium.entry("hub"))) {
+      browser.open("#token=" + consortium.entry("hub").token(), "No clustering yet");
+      browser.link("Rounds").click();
+      browser.page().getByLabel("Number of clusters").fill("2");
+      voters.forEach(cluster::pause);
+      try {
+        browser.page().keyboard().press("Enter");
+        assertThat(browser.notices()).containsText("A round is running");
+      } finally {
+        voters.forEach(cluster::resume);
+      }
+      browser.link("Clustering 2").click();
+      browser.awaitHeading("Clustering 2");
+      assertThat(browser.card("Top ring candidates")).containsText("No small group");
+      cluster.link().cut("north");
+      assertThat(browser.notices()).containsText("Stale. Cannot reach north.");
+      browser.photograph("stale");
+      cluster.link().heal("north");
+      assertThat(browser.notices()).isEmpty();
+      cluster.kill(hub.client().nodes().getFirst());
+      assertThat(browser.notices()).containsText("This node does not answer.");
+      browser.link("Rounds").click();
+      browser.awaitHeading("No answer");
+      cluster.start(hub.client().nodes().getFirst(), Reporter.SILENT);
+      browser.awaitHeading("Rounds");
+      browser.photograph("rounds");
+    }
+  }
+
+  @Test
+  @Order(4)
+  void aSecondRoundConflictsWithOneThatIsRunning() {
+    cluster.awaitHealthy(Consortium.PATIENCE);
+    voters.forEach(cluster::pause);
+    long id;
+    try {
+      id = hub.expect(202, ROUND).json().path("id").asLong();
+      hub.expect(409, ROUND);
+      assertEquals("running", hub.json("/v1/rounds/" + id).path("state").asString());
+    } finally {
+      voters.forEach(cluster::resume);
+    }
+    cluster.client().awaitRound(id, Reporter.SILENT);
+    assertTrue(hub.expect(404, Published.LATEST + "/audit/sparsifier").detail().contains("--audit"));
+  }
+
+  @Test
+  @Order(5)
+  void eachStepOfARoundIsLoggedOnceAcrossACrash() {
+    String node = hub.client().nodes().getFirst();
+    cluster.kill(node);
+    cluster.start(node, Reporter.SILENT);
+    cluster.awaitHealthy(Consortium.PATIENCE);
+    long last = consortium.round(2).id();
+    Consortium.await("it is logged", () -> hub.roundSteps().contains("round_published " + last + " operator"));
+    assertEquals(2 * last, hub.roundSteps().size());
+    assertEquals(2 * last, Set.copyOf(hub.roundSteps()).size());
+  }
+
+  @Test
+  @Order(6)
+  void noAccountIsShownWhileTheAuditLogCannotBeWritten() throws IOException {
+    Path blocker = Files.createFile(cluster.data(voters.getFirst()).resolve("audit"));
+    bank.expect(503, LOOK_UP);
+    bank.expect(503, LOOK_UP + "bsent");
+    bank.expect(503, Published.LATEST + "/labels");
+    bank.expect(200, Published.LATEST);
+    assertEquals(3, bank.metric("crosscut_audit_failures_total"));
+    Files.delete(blocker);
+    bank.expect(200, LOOK_UP);
+  }
+
+  @Test
+  @Order(7)
+  void withoutAQuorumBatchesAndRoundsAreUnavailable() {
+    cluster.kill(voters.get(1), voters.get(2));
+    Reply refusal = bank.expect(503, Published.batch("late", "north,a,north,b,1"));
+    assertTrue(refusal.headers().firstValue("Retry-After").isPresent());
+    Consortium.await("the hub notices", () -> hub.metric("crosscut_site_reachable{peer=\"north\"}") == 0);
+    assertEquals("cannot reach north", hub.expect(503, ROUND).detail());
+    assertEquals(1, hub.metric("crosscut_stale"));
+    assertTrue(hub.json(Published.LATEST).path("stale").asBoolean());
+  }
+}
