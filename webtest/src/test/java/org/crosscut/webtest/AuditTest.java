@@ -1,21 +1,22 @@
 package org.crosscut.webtest;
 
-import java.util.List;
-import java.util.Map;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.time.Instant;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import tools.jackson.databind.JsonNode;
-import org.crosscut.client.http.Request;
-import org.crosscut.net.files.Disk;
+import static org.crosscut.webtest.Published.LATEST;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import static org.crosscut.webtest.Published.LATEST;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.crosscut.client.http.Request;
+import org.crosscut.net.files.Disk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import tools.jackson.databind.JsonNode;
+
 @ExtendWith(Published.Shared.class)
 class AuditTest {
   private final Published cluster;
@@ -29,16 +30,20 @@ class AuditTest {
     Caller analyst = cluster.as("bank0", "analysis");
     Instant began = Instant.now();
     List<JsonNode> entries =
-        cluster.at("bank0").audited("main", () -> {
-          analyst.get(LATEST + "/accounts/007");
-          analyst.get("/v1/clusterings/1/accounts/nobody");
-          analyst.get(LATEST + "/labels");
-          analyst.get(LATEST + "/candidates/1/members");
-          analyst.get(LATEST + "/members");
-          analyst.get(LATEST + "/clusters");
-          analyst.get(LATEST + "/audit/pseudonyms");
-          cluster.as("bank0", "ingest").get(LATEST + "/accounts/7");
-        });
+        cluster
+            .at("bank0")
+            .audited(
+                "main",
+                () -> {
+                  analyst.get(LATEST + "/accounts/007");
+                  analyst.get("/v1/clusterings/1/accounts/nobody");
+                  analyst.get(LATEST + "/labels");
+                  analyst.get(LATEST + "/candidates/1/members");
+                  analyst.get(LATEST + "/members");
+                  analyst.get(LATEST + "/clusters");
+                  analyst.get(LATEST + "/audit/pseudonyms");
+                  cluster.as("bank0", "ingest").get(LATEST + "/accounts/7");
+                });
     assertEquals(
         List.of(
             "look_up_account analysis 200 2 007 -",
@@ -57,7 +62,8 @@ class AuditTest {
 
   @Test
   void callersWithoutATokenHaveATrailOfTheirOwn() {
-    Runnable lookUp = () -> cluster.with("bank0", "guess").get(LATEST + "/accounts/" + "7".repeat(999));
+    Runnable lookUp =
+        () -> cluster.with("bank0", "guess").get(LATEST + "/accounts/" + "7".repeat(999));
     assertEquals(List.of(), cluster.at("bank0").audited("main", lookUp));
     JsonNode entry = cluster.at("bank0").audited("anonymous", lookUp).getFirst();
     assertEquals("- 401 " + "7".repeat(256), Caller.fields(entry, "by", "status", "account"));

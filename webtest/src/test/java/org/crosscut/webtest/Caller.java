@@ -1,16 +1,17 @@
 package org.crosscut.webtest;
 
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import tools.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.SiteClient;
-import static org.junit.jupiter.api.Assertions.assertEquals;
+import tools.jackson.databind.JsonNode;
 
 /** Calls a site's first node with one token, and holds every reply to the description. */
 record Caller(SiteClient client, Description description) {

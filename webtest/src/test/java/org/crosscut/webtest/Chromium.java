@@ -1,28 +1,32 @@
 package org.crosscut.webtest;
 
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.microsoft.playwright.Browser;
+import com.microsoft.playwright.BrowserType;
+import com.microsoft.playwright.Locator;
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Playwright;
+import com.microsoft.playwright.assertions.PlaywrightAssertions;
+import com.microsoft.playwright.options.AriaRole;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.ArrayList;
 import java.util.stream.Stream;
-import java.io.File;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import org.crosscut.client.http.ClusterFile;
-import com.microsoft.playwright.Playwright;
-import com.microsoft.playwright.Page;
-import com.microsoft.playwright.Locator;
-import com.microsoft.playwright.BrowserType;
-import com.microsoft.playwright.Browser;
-import com.microsoft.playwright.options.AriaRole;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
-import com.microsoft.playwright.assertions.PlaywrightAssertions;
 
-/** One tab of the Chromium on PATH. Closing it fails if a script did, or a request left the node. */
+/**
+ * One tab of the Chromium on PATH. Closing it fails if a script did, or a request left the node.
+ */
 final class Chromium implements AutoCloseable {
-  private static final List<String> NAMES = List.of("chromium", "chromium-browser", "google-chrome");
+  private static final List<String> NAMES =
+      List.of("chromium", "chromium-browser", "google-chrome");
 
   private final Playwright playwright;
   private final Page page;
@@ -32,10 +36,12 @@ final class Chromium implements AutoCloseable {
   /** Skips the calling test if there is no browser. None is ever downloaded. */
   Chromium(ClusterFile.Site site) {
     Optional<Path> program = find();
-    assumeTrue(program.isPresent(), "the console is not tested, as none of " + NAMES + " is on PATH");
+    assumeTrue(
+        program.isPresent(), "the console is not tested, as none of " + NAMES + " is on PATH");
     origin = site.nodes().getFirst().url() + "/";
     playwright =
-        Playwright.create(new Playwright.CreateOptions().setEnv(Map.of("PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD", "1")));
+        Playwright.create(
+            new Playwright.CreateOptions().setEnv(Map.of("PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD", "1")));
     page =
         playwright
             .chromium()
@@ -43,7 +49,8 @@ final class Chromium implements AutoCloseable {
                 new BrowserType.LaunchOptions()
                     .setExecutablePath(program.orElseThrow())
                     .setArgs(List.of("--disable-gpu", "--disable-quic", "--no-proxy-server")))
-            .newPage(new Browser.NewPageOptions().setIgnoreHTTPSErrors(true).setViewportSize(1280, 800));
+            .newPage(
+                new Browser.NewPageOptions().setIgnoreHTTPSErrors(true).setViewportSize(1280, 800));
     page.setDefaultTimeout(Consortium.PATIENCE.toMillis());
     PlaywrightAssertions.setDefaultAssertionTimeout(Consortium.PATIENCE.toMillis());
     watchForProblems();
@@ -90,7 +97,8 @@ final class Chromium implements AutoCloseable {
   }
 
   Locator card(String title) {
-    return page.getByRole(AriaRole.REGION, new Page.GetByRoleOptions().setName(title).setExact(true));
+    return page.getByRole(
+        AriaRole.REGION, new Page.GetByRoleOptions().setName(title).setExact(true));
   }
 
   Locator notices() {
@@ -99,7 +107,10 @@ final class Chromium implements AutoCloseable {
 
   /** Leaves a picture in target/screenshots, for a person to look at. */
   void photograph(String name) {
-    page.screenshot(new Page.ScreenshotOptions().setFullPage(true).setPath(Path.of("target/screenshots", name + ".png")));
+    page.screenshot(
+        new Page.ScreenshotOptions()
+            .setFullPage(true)
+            .setPath(Path.of("target/screenshots", name + ".png")));
   }
 
   @Override

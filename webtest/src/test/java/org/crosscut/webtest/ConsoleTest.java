@@ -1,24 +1,23 @@
 package org.crosscut.webtest;
 
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.crosscut.webtest.Published.K;
+import static org.crosscut.webtest.Published.LATEST;
+import static org.crosscut.webtest.Published.ODD_IDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.microsoft.playwright.Locator;
+import com.microsoft.playwright.Page;
 import java.util.List;
-import java.util.Set;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
+import org.crosscut.protocol.Manifest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;
-import org.crosscut.protocol.Manifest;
-import com.microsoft.playwright.Page;
-import com.microsoft.playwright.Locator;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
-import com.microsoft.playwright.PlaywrightException;
 
-import static org.crosscut.webtest.Published.LATEST;
-import static org.crosscut.webtest.Published.K;
-import static org.crosscut.webtest.Published.ODD_IDS;
 @ExtendWith(Published.Shared.class)
 class ConsoleTest {
   private final Published cluster;
@@ -59,7 +58,8 @@ class ConsoleTest {
     browser.photograph("overview");
     browser.card("What changed").getByText("+ " + Published.ISLANDS + " islands").click();
     browser.awaitHeading("Clusters");
-    assertThat(browser.page().locator(".choices [aria-current]")).hasText(new String[] {"All", "New"});
+    assertThat(browser.page().locator(".choices [aria-current]"))
+        .hasText(new String[] {"All", "New"});
   }
 
   private void sortAndPageByKeyboard(Chromium browser) {
@@ -72,7 +72,8 @@ class ConsoleTest {
     browser.photograph("clusters");
     browser.link("Next").press("Enter");
     assertThat(page.locator(".pager")).containsText("51–");
-    JsonNode row = cluster.at("hub").json(LATEST + "/clusters?sort=volume&offset=50").at("/clusters/0");
+    JsonNode row =
+        cluster.at("hub").json(LATEST + "/clusters?sort=volume&offset=50").at("/clusters/0");
     page.locator("tbody a").first().press("Enter");
     browser.awaitHeading("Island " + row.path("cluster").asInt());
     assertThat(browser.card("Bank mix").locator("li")).hasText(Pattern.compile("bank2.*100%"));
@@ -96,13 +97,23 @@ class ConsoleTest {
       browser.photograph("accounts");
       browser.link(ring).first().click();
       browser.awaitHeading(ring);
-      assertEquals(Set.copyOf(ODD_IDS), Set.copyOf(browser.card("Members").locator("li").allTextContents()));
+      assertEquals(
+          Set.copyOf(ODD_IDS), Set.copyOf(browser.card("Members").locator("li").allTextContents()));
       assertThat(page.locator(".ring circle")).hasCount(ODD_IDS.size());
       assertThat(page.locator(".ring .pair")).hasCount(ODD_IDS.size());
       assertThat(page.locator("main img")).hasCount(0);
-      assertThrows(PlaywrightException.class, () -> page.evaluate("document.body.innerHTML = 'x'"));
       browser.photograph("ring");
     }
+  }
+
+  @Test
+  void thePolicyForbidsMarkupFromStringsAndAllButTheNodesOwnFiles() {
+    String policy =
+        cluster.at("hub").get("/").headers().firstValue("Content-Security-Policy").orElse("");
+    assertTrue(policy.startsWith("default-src 'none'; script-src 'self';"), policy);
+    assertTrue(
+        policy.contains("require-trusted-types-for 'script'") && !policy.contains("unsafe"),
+        policy);
   }
 
   private void signInAtTheThirdAttempt(Chromium browser) {

@@ -1,21 +1,22 @@
 package org.crosscut.webtest;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.HashMap;
 import java.util.function.BooleanSupplier;
-import java.time.Duration;
-import org.crosscut.client.Tasks;
 import org.crosscut.client.Reporter;
-import org.crosscut.client.http.Request;
-import org.crosscut.client.http.SiteClient;
-import org.crosscut.client.http.ClusterFile;
-import org.crosscut.client.http.RoundRequest;
-import org.crosscut.client.cluster.TemporaryCluster;
-import org.crosscut.client.cluster.LocalCluster;
+import org.crosscut.client.Tasks;
 import org.crosscut.client.cluster.ClusterSpec;
+import org.crosscut.client.cluster.LocalCluster;
+import org.crosscut.client.cluster.TemporaryCluster;
+import org.crosscut.client.http.ClusterFile;
+import org.crosscut.client.http.Request;
+import org.crosscut.client.http.RoundRequest;
+import org.crosscut.client.http.SiteClient;
 import org.crosscut.protocol.Manifest;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 /** A local cluster, and callers of its sites. */
 class Consortium implements AutoCloseable {

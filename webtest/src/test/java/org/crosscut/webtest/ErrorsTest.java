@@ -1,21 +1,22 @@
 package org.crosscut.webtest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.crosscut.webtest.Published.LATEST;
+import static org.crosscut.webtest.Published.batch;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
-import tools.jackson.databind.JsonNode;
 import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.ledger.Intake;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import tools.jackson.databind.JsonNode;
 
-import static org.crosscut.webtest.Published.LATEST;
-import static org.crosscut.webtest.Published.batch;
 @ExtendWith(Published.Shared.class)
 class ErrorsTest {
   private final Published cluster;
@@ -66,8 +67,17 @@ class ErrorsTest {
     Caller hub = cluster.at("hub");
     for (String body :
         List.of(
-            "", "null", "[]", "{", "{}", "{\"k\":0}", "{\"k\":2.5}", "{\"k\":\"many\"}",
-            "{\"k\":2,\"epsilon\":1}", "{\"k\":2,\"method\":\"magic\"}", "{\"k\":2,\"epsilom\":0.3}")) {
+            "",
+            "null",
+            "[]",
+            "{",
+            "{}",
+            "{\"k\":0}",
+            "{\"k\":2.5}",
+            "{\"k\":\"many\"}",
+            "{\"k\":2,\"epsilon\":1}",
+            "{\"k\":2,\"method\":\"magic\"}",
+            "{\"k\":2,\"epsilom\":0.3}")) {
       hub.expect(400, new Request("/v1/rounds", Map.of(), body.getBytes(UTF_8), Duration.ZERO));
     }
     hub.expect(413, new Request("/v1/rounds", Map.of(), new byte[2_000_000], Duration.ZERO));
@@ -78,10 +88,17 @@ class ErrorsTest {
   void whatDoesNotExistIsNotFound() {
     for (String path :
         List.of(
-            "/v1/clusterings/3", "/v1/clusterings/newest", "/v1/clusterings/3/labels",
-            LATEST + "/accounts/nobody", LATEST + "/clusters/999999", LATEST + "/candidates/0",
-            LATEST + "/candidates/999999/members", "/v2/status", "/console/absent.js",
-            "/console/..%2FApi.class", "/console/..%2Fopenapi.json")) {
+            "/v1/clusterings/3",
+            "/v1/clusterings/newest",
+            "/v1/clusterings/3/labels",
+            LATEST + "/accounts/nobody",
+            LATEST + "/clusters/999999",
+            LATEST + "/candidates/0",
+            LATEST + "/candidates/999999/members",
+            "/v2/status",
+            "/console/absent.js",
+            "/console/..%2FApi.class",
+            "/console/..%2Fopenapi.json")) {
       cluster.at("bank0").expect(404, path);
     }
     cluster.at("hub").expect(404, "/v1/rounds/3");

@@ -1,37 +1,51 @@
 package org.crosscut.webtest;
 
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Order;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.TestInstance;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.client.Reporter;
+import org.crosscut.client.cluster.ClusterSpec;
+import org.crosscut.client.cluster.LocalCluster;
 import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
-import org.crosscut.client.cluster.LocalCluster;
-import org.crosscut.client.cluster.ClusterSpec;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import org.crosscut.net.files.Disk;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 
 /** One bank of three voters and a hub, from before the first round until the bank is lost. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LifetimeTest {
   private static final Request ROUND = Request.postJson("/v1/rounds", Map.of("k", 2));
-  private static final String LOOK_UP = Published.LATEST + "/accounts/a";
+  private static final int ACCOUNTS = 2000;
+
+  /** Ids so long that a download's first part is sent before its last is read. */
+  private static final String PREFIX = "x".repeat(100);
+
+  private static final String LOOK_UP = Published.LATEST + "/accounts/" + PREFIX + 1;
 
   private final Consortium consortium =
       new Consortium(
-          ClusterSpec.of(List.of("north"), 1).withSizes(new ClusterSpec.Size(3, 0), new ClusterSpec.Size(1, 0)));
+          ClusterSpec.of(List.of("north"), 1)
+              .withSizes(new ClusterSpec.Size(3, 0), new ClusterSpec.Size(1, 0)));
   private final LocalCluster cluster = consortium.cluster();
   private final Caller hub = consortium.at("hub");
   private final Caller bank = consortium.at("north");
@@ -46,17 +60,18 @@ class LifetimeTest {
   @Order(1)
   void beforeTheFirstRoundNothingIsFound() {
     hub.expect(404, Published.LATEST);
-    bank.expect(404, Published.LATEST + "/labels");
+    bank.expect(404, Published.LATEST + "/clusters");
     assertFalse(hub.metrics().containsKey("crosscut_clustering_id"));
-    consortium.save(
-        "north",
-        Published.batch("square", "north,a,north,b,9", "north,b,north,c,1", "north,c,north,d,9", "north,d,north,a,1"));
+    Stream<String> rows =
+        IntStream.range(0, ACCOUNTS)
+            .mapToObj(i -> "north,%s%d,north,%s%d,1".formatted(PREFIX, i, PREFIX, i % 2));
+    consortium.save("north", Published.batch("two stars", rows.toArray(String[]::new)));
   }
 
   @Test
   @Order(2)
   void aRefusedRoundGivesItsReasonEverywhere() {
-    hub.expect(202, Request.postJson("/v1/rounds", Map.of("k", 50)));
+    hub.expect(202, Request.postJson("/v1/rounds", Map.of("k", ACCOUNTS + 1)));
     Consortium.await("it is refused", () -> hub.roundSteps().contains("round_refused 1 operator"));
     String reason = hub.json("/v1/rounds/1").path("reason").asString();
     assertTrue(hub.json("/v1/audit").findValuesAsString("reason").contains(reason));
@@ -109,7 +124,8 @@ class LifetimeTest {
       voters.forEach(cluster::resume);
     }
     cluster.client().awaitRound(id, Reporter.SILENT);
-    assertTrue(hub.expect(404, Published.LATEST + "/audit/sparsifier").detail().contains("--audit"));
+    assertTrue(
+        hub.expect(404, Published.LATEST + "/audit/sparsifier").detail().contains("--audit"));
   }
 
   @Test
@@ -120,7 +136,8 @@ class LifetimeTest {
     cluster.start(node, Reporter.SILENT);
     cluster.awaitHealthy(Consortium.PATIENCE);
     long last = consortium.round(2).id();
-    Consortium.await("it is logged", () -> hub.roundSteps().contains("round_published " + last + " operator"));
+    Consortium.await(
+        "it is logged", () -> hub.roundSteps().contains("round_published " + last + " operator"));
     assertEquals(2 * last, hub.roundSteps().size());
     assertEquals(2 * last, Set.copyOf(hub.roundSteps()).size());
   }
@@ -130,7 +147,7 @@ class LifetimeTest {
   void noAccountIsShownWhileTheAuditLogCannotBeWritten() throws IOException {
     Path blocker = Files.createFile(cluster.data(voters.getFirst()).resolve("audit"));
     bank.expect(503, LOOK_UP);
-    bank.expect(503, LOOK_UP + "bsent");
+    bank.expect(503, LOOK_UP + "absent");
     bank.expect(503, Published.LATEST + "/labels");
     bank.expect(200, Published.LATEST);
     assertEquals(3, bank.metric("crosscut_audit_failures_total"));
@@ -140,11 +157,29 @@ class LifetimeTest {
 
   @Test
   @Order(7)
+  void aDownloadThatFailsMidwayDoesNotEndAsIfWhole() throws IOException {
+    assertEquals(
+        ACCOUNTS + 1, bank.expect(200, Published.LATEST + "/labels").text().lines().count());
+    for (Path file : Disk.list(cluster.data(voters.getFirst()).resolve("files"))) {
+      int name = Files.readString(file, ISO_8859_1).lastIndexOf(PREFIX);
+      if (name >= 0) {
+        try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
+          open.seek(name);
+          open.write('n');
+        }
+      }
+    }
+    assertThrows(UncheckedIOException.class, () -> bank.get(Published.LATEST + "/labels"));
+  }
+
+  @Test
+  @Order(8)
   void withoutAQuorumBatchesAndRoundsAreUnavailable() {
     cluster.kill(voters.get(1), voters.get(2));
     Reply refusal = bank.expect(503, Published.batch("late", "north,a,north,b,1"));
     assertTrue(refusal.headers().firstValue("Retry-After").isPresent());
-    Consortium.await("the hub notices", () -> hub.metric("crosscut_site_reachable{peer=\"north\"}") == 0);
+    Consortium.await(
+        "the hub notices", () -> hub.metric("crosscut_site_reachable{peer=\"north\"}") == 0);
     assertEquals("cannot reach north", hub.expect(503, ROUND).detail());
     assertEquals(1, hub.metric("crosscut_stale"));
     assertTrue(hub.json(Published.LATEST).path("stale").asBoolean());

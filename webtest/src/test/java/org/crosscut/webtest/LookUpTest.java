@@ -1,18 +1,19 @@
 package org.crosscut.webtest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.crosscut.webtest.Published.LATEST;
+import static org.crosscut.webtest.Published.ODD_IDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import de.siegmar.fastcsv.reader.CsvReader;
+import java.net.URLEncoder;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import java.net.URLEncoder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;
-import de.siegmar.fastcsv.reader.CsvReader;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import static org.crosscut.webtest.Published.LATEST;
-import static org.crosscut.webtest.Published.ODD_IDS;
 @ExtendWith(Published.Shared.class)
 class LookUpTest {
   private final Published cluster;
@@ -27,14 +28,18 @@ class LookUpTest {
     Map<String, Integer> labels = new HashMap<>();
     CsvReader.builder()
         .ofNamedCsvRecord(bank.get(LATEST + "/labels").text())
-        .forEach(row -> labels.put(row.getField("account"), Integer.valueOf(row.getField("cluster"))));
+        .forEach(
+            row -> labels.put(row.getField("account"), Integer.valueOf(row.getField("cluster"))));
     for (String id : ODD_IDS) {
       String encoded = URLEncoder.encode(id, UTF_8);
       for (String path : List.of("/" + encoded.replace("+", "%20"), "?account=" + encoded)) {
         List<JsonNode> entries =
             bank.audited(
                 "main",
-                () -> assertEquals(labels.get(id), bank.json(LATEST + "/accounts" + path).path("cluster").asInt()));
+                () ->
+                    assertEquals(
+                        labels.get(id),
+                        bank.json(LATEST + "/accounts" + path).path("cluster").asInt()));
         assertEquals(id, entries.getFirst().path("account").asString(), path);
       }
     }
@@ -59,7 +64,8 @@ class LookUpTest {
   @Test
   void anOlderClusteringAnswersAsStale() {
     Caller bank = cluster.at("bank0");
-    assertEquals("1 true", Caller.fields(bank.json("/v1/clusterings/1/accounts/7"), "clustering", "stale"));
+    assertEquals(
+        "1 true", Caller.fields(bank.json("/v1/clusterings/1/accounts/7"), "clustering", "stale"));
     assertEquals("2", Caller.fields(bank.json(LATEST + "/accounts/7"), "clustering"));
   }
 }

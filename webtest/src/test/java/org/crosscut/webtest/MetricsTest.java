@@ -1,24 +1,25 @@
 package org.crosscut.webtest;
 
+import static org.crosscut.webtest.Published.LATEST;
+import static org.crosscut.webtest.Published.SITES;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
-import java.util.regex.Pattern;
 import java.util.regex.MatchResult;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.crosscut.client.http.Request;
 import org.crosscut.protocol.Manifest;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertFalse;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 
-import static org.crosscut.webtest.Published.LATEST;
-import static org.crosscut.webtest.Published.SITES;
 @ExtendWith(Published.Shared.class)
 class MetricsTest {
   private final Published cluster;
@@ -35,7 +36,8 @@ class MetricsTest {
     named.removeAll(served());
     assertEquals(Set.of(), named);
     String samples = cluster.at("bank0").get("/metrics").text();
-    matches(alerts, "route=\"[^\"]+\"").forEach(route -> assertTrue(samples.contains(route), route));
+    matches(alerts, "route=\"[^\"]+\"")
+        .forEach(route -> assertTrue(samples.contains(route), route));
   }
 
   @Test

@@ -1,23 +1,23 @@
 package org.crosscut.webtest;
 
-import java.util.List;
-import java.util.stream.Stream;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
+import static org.crosscut.webtest.Published.SITES;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.io.IOException;
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.crosscut.protocol.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
-import org.crosscut.protocol.Json;
-import org.crosscut.protocol.Manifest;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
-import static org.crosscut.webtest.Published.SITES;
 @ExtendWith(Published.Shared.class)
 class OpenApiTest {
   private final Published cluster;
@@ -76,7 +76,11 @@ class OpenApiTest {
     deep.withObject("/cuts/bank0").put("secret", 1);
     assertEquals(List.of(), cluster.description().violations(schema, real));
     for (JsonNode wrong :
-        List.of(deep, real.deepCopy().put("extra", 1), real.deepCopy().without("k"), real.deepCopy().put("k", "8"))) {
+        List.of(
+            deep,
+            real.deepCopy().put("extra", 1),
+            real.deepCopy().without("k"),
+            real.deepCopy().put("k", "8"))) {
       assertNotEquals(List.of(), cluster.description().violations(schema, wrong));
     }
   }

@@ -1,17 +1,18 @@
 package org.crosscut.webtest;
 
-import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.extension.ParameterResolver;
-import org.junit.jupiter.api.extension.ParameterContext;
-import org.junit.jupiter.api.extension.ExtensionContext;
-import org.crosscut.client.http.Request;
 import org.crosscut.client.cluster.ClusterSpec;
-import org.crosscut.lab.generate.Payments;
+import org.crosscut.client.http.Request;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.DatasetFiles;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.crosscut.lab.generate.Payments;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolver;
 
 /**
  * Three banks with two published clusterings, shared by the tests that run no further round. The
@@ -27,9 +28,33 @@ final class Published extends Consortium {
   /** Accounts at bank0. With one account at bank1, they form a ring. */
   static final List<String> ODD_IDS =
       List.of(
-          "007", "7", "a/b", "/", "a//b/", "../labels", ".", "..", "v1.2", "100%", "%2F", "%2B",
-          "%", "+", "a+b", "a b", " padded ", "a;b=c", "a?b#c&d", "a\\b", "Zoë", "口座🏦", "=1+1",
-          "a,\"b\"", "two\nlines", "{account}", MARKUP);
+          "007",
+          "7",
+          "a/b",
+          "/",
+          "a//b/",
+          "../labels",
+          ".",
+          "..",
+          "v1.2",
+          "100%",
+          "%2F",
+          "%2B",
+          "%",
+          "+",
+          "a+b",
+          "a b",
+          " padded ",
+          "a;b=c",
+          "a?b#c&d",
+          "a\\b",
+          "Zoë",
+          "口座🏦",
+          "=1+1",
+          "a,\"b\"",
+          "two\nlines",
+          "{account}",
+          MARKUP);
 
   /** Gives a test's constructor the one instance, which closes when all tests have run. */
   static final class Shared implements ParameterResolver {

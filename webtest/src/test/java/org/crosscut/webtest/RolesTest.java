@@ -1,20 +1,21 @@
 package org.crosscut.webtest;
 
-import java.util.List;
-import java.util.Set;
-import java.util.Optional;
-import java.util.HashSet;
+import static org.crosscut.webtest.Published.LATEST;
+import static org.crosscut.webtest.Published.SITES;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.crosscut.client.cluster.SiteTokens;
+import org.crosscut.client.http.Reply;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.crosscut.client.http.Reply;
-import org.crosscut.client.cluster.SiteTokens;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import static org.crosscut.webtest.Published.SITES;
-import static org.crosscut.webtest.Published.LATEST;
 @ExtendWith(Published.Shared.class)
 class RolesTest {
   private final Published cluster;
@@ -83,6 +84,7 @@ class RolesTest {
   }
 
   private Caller rotated(Duration grace) {
-    return cluster.with("bank2", SiteTokens.rotate(cluster.cluster().folder(), "bank2", "analysis", grace));
+    return cluster.with(
+        "bank2", SiteTokens.rotate(cluster.cluster().folder(), "bank2", "analysis", grace));
   }
 }

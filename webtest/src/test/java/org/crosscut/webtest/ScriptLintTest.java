@@ -1,29 +1,31 @@
 package org.crosscut.webtest;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Test;
-import org.crosscut.net.files.Disk;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.javascript.jscomp.AbstractCommandLineRunner;
+import com.google.javascript.jscomp.BlackHoleErrorManager;
+import com.google.javascript.jscomp.CheckLevel;
 import com.google.javascript.jscomp.Compiler;
 import com.google.javascript.jscomp.CompilerOptions;
-import com.google.javascript.jscomp.SourceFile;
-import com.google.javascript.jscomp.CheckLevel;
 import com.google.javascript.jscomp.DiagnosticGroups;
-import com.google.javascript.jscomp.WarningLevel;
-import com.google.javascript.jscomp.AbstractCommandLineRunner;
 import com.google.javascript.jscomp.JSError;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
-import com.google.javascript.jscomp.BlackHoleErrorManager;
+import com.google.javascript.jscomp.SourceFile;
+import com.google.javascript.jscomp.WarningLevel;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.crosscut.net.files.Disk;
+import org.junit.jupiter.api.Test;
 
 /** Lints the console with the Closure Compiler, which needs no Node.js. Nothing is emitted. */
 class ScriptLintTest {
-  private static final Path CONSOLE = Path.of("../site/src/main/resources/org/crosscut/site/http/console");
+  private static final Path CONSOLE =
+      Path.of("../site/src/main/resources/org/crosscut/site/http/console");
 
   @Test
   void theConsoleIsClean() throws IOException {
@@ -46,7 +48,8 @@ class ScriptLintTest {
             "export function f() { return undeclared; }",
             "export function f() { const unused = 1; }",
             "import { one } from './library.js'; one(1, 2);")) {
-      assertNotEquals(List.of(), findings(List.of(library, SourceFile.fromCode("wrong.js", mistake))), mistake);
+      assertNotEquals(
+          List.of(), findings(List.of(library, SourceFile.fromCode("wrong.js", mistake))), mistake);
     }
   }
 
@@ -59,7 +62,10 @@ class ScriptLintTest {
     // The fields of replies are declared in the OpenAPI description, not in the scripts.
     options.setWarningLevel(DiagnosticGroups.MISSING_PROPERTIES, CheckLevel.OFF);
     Compiler compiler = new Compiler(new BlackHoleErrorManager());
-    compiler.compile(AbstractCommandLineRunner.getBuiltinExterns(CompilerOptions.Environment.BROWSER), modules, options);
+    compiler.compile(
+        AbstractCommandLineRunner.getBuiltinExterns(CompilerOptions.Environment.BROWSER),
+        modules,
+        options);
     return Stream.concat(compiler.getErrors().stream(), compiler.getWarnings().stream())
         .map(JSError::toString)
         .toList();

@@ -1,20 +1,21 @@
 package org.crosscut.webtest;
 
-import java.util.List;
-import java.util.Map;
+import static org.crosscut.webtest.Published.K;
+import static org.crosscut.webtest.Published.LATEST;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import static org.crosscut.webtest.Published.LATEST;
-import static org.crosscut.webtest.Published.K;
 @ExtendWith(Published.Shared.class)
 class TablesTest {
   private final Published cluster;
@@ -27,7 +28,8 @@ class TablesTest {
   void pagesOfEveryOrderHoldEachRowOnceWithTiesInTheTablesOwnOrder() {
     Map.of(
             "clusters", List.of("cluster", "accounts", "banks", "volume", "cut", "conductance"),
-            "candidates", List.of("rank", "accounts", "banks", "volume", "conductance", "cross_bank_share"))
+            "candidates",
+                List.of("rank", "accounts", "banks", "volume", "conductance", "cross_bank_share"))
         .forEach((table, columns) -> columns.forEach(column -> checkOrders(table, column)));
   }
 
@@ -77,6 +79,11 @@ class TablesTest {
   }
 
   private List<JsonNode> rows(String table, String query) {
-    return cluster.at("hub").json(LATEST + "/" + table + "?" + query).path(table).valueStream().toList();
+    return cluster
+        .at("hub")
+        .json(LATEST + "/" + table + "?" + query)
+        .path(table)
+        .valueStream()
+        .toList();
   }
 }

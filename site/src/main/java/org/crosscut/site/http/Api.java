@@ -41,6 +41,7 @@ public final class Api {
   private final Access access;
   private final Metrics metrics = new Metrics();
   private final RequestMetrics requests = new RequestMetrics(metrics);
+  private final UnreadBodies unread = new UnreadBodies();
   private final Auditor auditor;
   private final List<Route> routes = new ArrayList<>();
 
@@ -105,8 +106,8 @@ public final class Api {
       requests.expect(route);
       config.routes.addHttpHandler(route.method(), route.path(), request -> serve(route, request));
     }
-    config.routes.exception(HttpResponseException.class, Api::fail);
-    config.routes.exception(Exception.class, Api::fail);
+    config.routes.exception(HttpResponseException.class, this::fail);
+    config.routes.exception(Exception.class, this::fail);
   }
 
   private void serve(Route route, Context request) throws Exception {
@@ -137,11 +138,12 @@ public final class Api {
     }
   }
 
-  private static void fail(Exception failure, Context request) {
+  private void fail(Exception failure, Context request) {
     Problem problem = Problem.of(failure);
     if (problem.status() == Problem.UNEXPECTED) {
       LOG.error("{} failed", request.endpoint(), failure);
     }
+    unread.discard(request);
     problem.send(request);
   }
 }

@@ -54,11 +54,14 @@ final class Jetty {
     return connector;
   }
 
-  /** Answers a request too malformed to reach a route, in JSON like every other error. */
+  /** Answers what no route could, such as a malformed request, in JSON like every other error. */
   private static boolean refuse(Request request, Response response, Callback done) {
     int status = response.getStatus();
-    Problem problem =
-        new Problem(status, "cannot read the request: " + HttpStatus.getMessage(status));
+    String detail =
+        status == Problem.UNEXPECTED
+            ? "the node failed; see its log"
+            : "cannot read the request: " + HttpStatus.getMessage(status);
+    Problem problem = new Problem(status, detail);
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, Api.JSON);
     response.write(true, ByteBuffer.wrap(problem.body()), done);
     return true;

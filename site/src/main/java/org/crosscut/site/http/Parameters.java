@@ -1,9 +1,6 @@
 package org.crosscut.site.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.javalin.http.Context;
-import java.net.URLDecoder;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -15,11 +12,7 @@ public final class Parameters {
 
   /** The account id in the path or, where the route has none, in the query. */
   public static @Nullable String account(Context request) {
-    if (!Call.of(request).route.path().endsWith("{account}")) {
-      return request.queryParam("account");
-    }
-    String[] segments = request.req().getRequestURI().split("/");
-    return URLDecoder.decode(segments[segments.length - 1].replace("+", "%2B"), UTF_8);
+    return request.pathParamMap().getOrDefault("account", request.queryParam("account"));
   }
 
   /** A whole number in the path. */

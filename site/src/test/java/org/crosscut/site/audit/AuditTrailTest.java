@@ -1,24 +1,24 @@
 package org.crosscut.site.audit;
 
-import java.util.List;
-import java.util.Set;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.crosscut.graph.codec.FormatException;
+import org.crosscut.net.files.Disk;
+import org.crosscut.site.audit.AuditEntry.Action;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.crosscut.net.files.Disk;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-
-import org.crosscut.graph.codec.FormatException;
-import org.crosscut.site.audit.AuditEntry.Action;
 
 class AuditTrailTest {
   private static final int FILE_BYTES = 1000;
@@ -27,7 +27,8 @@ class AuditTrailTest {
   @TempDir Path folder;
 
   private static AuditEntry lookUp(String account) {
-    return new AuditEntry(Instant.EPOCH, Action.LOOK_UP_ACCOUNT, "ann", "::1", 200, 1L, account, null, null);
+    return new AuditEntry(
+        Instant.EPOCH, Action.LOOK_UP_ACCOUNT, "ann", "::1", 200, 1L, account, null, null);
   }
 
   private static List<Long> numbers(AuditTrail.Excerpt excerpt) {
@@ -56,7 +57,8 @@ class AuditTrailTest {
       assertTrue(oldest > 1 && oldest < 90);
       for (long after = oldest - 1; after <= 101; after++) {
         assertEquals(
-            LongStream.rangeClosed(after + 1, 100).limit(7).boxed().toList(), numbers(trail.read(after, 7)));
+            LongStream.rangeClosed(after + 1, 100).limit(7).boxed().toList(),
+            numbers(trail.read(after, 7)));
       }
     }
   }
@@ -75,7 +77,8 @@ class AuditTrailTest {
     String whole = AuditLine.of(1, lookUp("first")).encode() + "\n";
     String torn = AuditLine.of(2, lookUp("torn")).encode();
     for (int length = 1; length < torn.length(); length++) {
-      Files.writeString(folder.resolve("0000000000000001.jsonl"), whole + torn.substring(0, length));
+      Files.writeString(
+          folder.resolve("0000000000000001.jsonl"), whole + torn.substring(0, length));
       try (AuditTrail trail = open()) {
         trail.append(lookUp("next"));
         assertEquals(List.of("first", "next"), accounts(trail.read(0, 9)));
@@ -95,13 +98,15 @@ class AuditTrailTest {
   @Test
   void linesFromManyThreadsAreNumberedWithoutGaps() throws IOException {
     try (AuditTrail trail = new AuditTrail(folder, 20_000, 100)) {
-      IntStream.range(0, 2000).parallel().forEach(i -> {
-        try {
-          trail.append(lookUp("a" + i));
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
-      });
+      IntStream.range(0, 2000)
+          .parallel()
+          .forEach(i -> {
+            try {
+              trail.append(lookUp("a" + i));
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
       AuditTrail.Excerpt all = trail.read(0, 9999);
       assertEquals(LongStream.rangeClosed(1, 2000).boxed().toList(), numbers(all));
       assertEquals(2000, Set.copyOf(accounts(all)).size());

@@ -1,5 +1,6 @@
 /** @fileoverview Calls the node that served the page. The token lasts as long as the tab. */
 
+const storage = window.sessionStorage;
 const TOKEN = 'crosscut.token';
 const PATIENCE_MILLIS = 20000;
 
@@ -12,15 +13,15 @@ export class ApiError extends Error {
 }
 
 export function hasToken() {
-  return sessionStorage.getItem(TOKEN) !== null;
+  return storage.getItem(TOKEN) !== null;
 }
 
 export function keepToken(token) {
-  sessionStorage.setItem(TOKEN, token);
+  storage.setItem(TOKEN, token);
 }
 
 export function forgetToken() {
-  sessionStorage.removeItem(TOKEN);
+  storage.removeItem(TOKEN);
 }
 
 /** The query string for the values that are set, with its question mark. */
@@ -31,7 +32,7 @@ export function queryOf(values) {
 
 async function call(path, options) {
   // Encoding leaves a real token as it is, and keeps a mistyped one a legal header.
-  const headers = { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN))}` };
+  const headers = { Authorization: `Bearer ${encodeURIComponent(storage.getItem(TOKEN) ?? '')}` };
   let reply;
   try {
     reply = await fetch(`v1/${path}`, { ...options, headers });

@@ -64,7 +64,7 @@ function banners(status, manifest) {
         'stale',
         'Stale.',
         whyStale(status),
-        ` You are reading a complete clustering of the transfers up to ${moment(manifest.requested_at)}.`,
+        ` Clustering ${manifest.id} is complete, but only up to ${moment(manifest.requested_at)}.`,
       ),
     superseded &&
       banner(

@@ -7,6 +7,7 @@ const WIDTH = 560;
 const HEIGHT = 440;
 const RADIUS = 150;
 const DOT = 6;
+const BEND = 0.1;
 const MOST_NAMED = 28;
 const MOST_NAME_CHARS = 14;
 const MOST_DRAWN_PAIRS = 500;
@@ -33,19 +34,27 @@ function at(angle, radius) {
   return { x: WIDTH / 2 + radius * Math.sin(angle), y: HEIGHT / 2 - radius * Math.cos(angle) };
 }
 
+function towards(point, target, distance) {
+  const share = distance / Math.hypot(target.x - point.x, target.y - point.y);
+  return { x: point.x + share * (target.x - point.x), y: point.y + share * (target.y - point.y) };
+}
+
 /** Bends to one side, so that the two directions of a pair stay apart. */
 function arrow(pair, angles, heaviest) {
-  const from = at(angles.get(pair.from), RADIUS - DOT - 1);
-  const to = at(angles.get(pair.to), RADIUS - DOT - 3);
-  const bend = (middle, centre, across) => middle + 0.25 * (centre - middle) + 0.08 * across;
-  const x = bend((from.x + to.x) / 2, WIDTH / 2, to.y - from.y);
-  const y = bend((from.y + to.y) / 2, HEIGHT / 2, from.x - to.x);
+  const payer = at(angles.get(pair.from), RADIUS);
+  const payee = at(angles.get(pair.to), RADIUS);
+  const bend = {
+    x: (payer.x + payee.x) / 2 + BEND * (payee.y - payer.y),
+    y: (payer.y + payee.y) / 2 + BEND * (payer.x - payee.x),
+  };
+  const from = towards(payer, bend, DOT);
+  const to = towards(payee, bend, DOT + 2);
   return svg(
     'path',
     {
       class: 'pair',
-      d: `M${from.x} ${from.y} Q${x} ${y} ${to.x} ${to.y}`,
-      'stroke-width': 0.8 + 2.4 * Math.sqrt(pair.weight / heaviest),
+      d: `M${from.x} ${from.y} Q${bend.x} ${bend.y} ${to.x} ${to.y}`,
+      'stroke-width': 0.7 + 1.8 * Math.sqrt(pair.weight / heaviest),
       'marker-end': 'url(#arrowhead)',
     },
     svg('title', {}, `${pair.from} to ${pair.to}, weight ${weight(pair.weight)}`),

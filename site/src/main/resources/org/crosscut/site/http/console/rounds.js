@@ -3,7 +3,7 @@
 import { href } from './address.js';
 import { get, post } from './api.js';
 import { el } from './dom.js';
-import { count, moment, seconds, sentence } from './format.js';
+import { count, moment, seconds } from './format.js';
 import { card, empty, heading, link, note, oneFieldForm, tag } from './parts.js';
 import { table } from './table.js';
 
@@ -18,7 +18,7 @@ function duration(round) {
 function outcome(round) {
   if (round.state === 'published')
     return link(href('', { in: round.id }), `Clustering ${round.id}`);
-  return round.reason && el('span', { class: 'wrap' }, sentence(round.reason));
+  return round.reason && el('span', { class: 'wrap' }, round.reason);
 }
 
 export async function roundsPage(view) {
