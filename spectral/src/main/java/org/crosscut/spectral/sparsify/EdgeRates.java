@@ -17,13 +17,19 @@ final class EdgeRates {
   private static final int PRICING_SWEEPS = 2;
   private static final float MAX_PRICE_MOVE = 4;
 
-  // A slot's numbers share a cache line: the root of its local resistance, as a product of two
-  // resistances could overflow; its price; and a factor on its edges' rates that repairs raise; and
-  // the first again, but in the whole graph, which for a ghost is less.
+  // A slot's four numbers lie together, so that reading them is one cache miss.
+
+  /** The root of the local resistance, as a product of two resistances could overflow. */
   private static final int ROOT = 0;
-  private static final int PRICE = 1;
-  private static final int CAUTION = 2;
-  private static final int LIKELY_ROOT = 3;
+
+  /** The same in the whole graph, which for a ghost with a class may be less. */
+  private static final int LIKELY_ROOT = 1;
+
+  private static final int PRICE = 2;
+
+  /** A factor on the rates of the slot's edges, which repairs raise. */
+  private static final int CAUTION = 3;
+
   private static final int WIDTH = 4;
 
   private final Graph share;

@@ -48,6 +48,7 @@ public final class Prepared {
    */
   public Sample sample(byte[] ghostClasses) {
     CrossBankBound bound = CrossBankBound.of(share, ghostStarts, resistances, ghostClasses, budget);
+    // For the measurement, a ghost's class stands for the rest of its edges, at its own bank.
     float[] ground = new float[share.owned()];
     Sweep.rows(share, v -> ground[v] = 1 / bound.vouched(v));
     EdgeRates rates = EdgeRates.of(share, resistances, bound, budget);

@@ -16,7 +16,7 @@ import org.crosscut.spectral.kernel.Kernel;
 final class SlowModes {
   private static final int WIDTH = 8;
 
-  /** Enough to leave under 1% of the amplitude of a damped mode. */
+  /** Enough to leave about 1% of the amplitude of a damped mode. */
   static final int STEPS = 12;
 
   /** The filter damps eigenvalues of the normalized Laplacian from here to 2. */
