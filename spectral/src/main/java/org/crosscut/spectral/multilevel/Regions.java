@@ -37,6 +37,8 @@ final class Regions {
   private static final int PROCESSOR_IN_MEAN_DEGREES = 16;
   private static final int PROCESSOR_IN_CLUSTER_SIZES = 2;
 
+  private static final double SIZABLE_SHARE_OF_CLUSTER = 0.125;
+  private static final double SIZABLE_REGIONS_A_CLUSTER = 1.1;
   private static final int RESEEDING_FACTOR = 4;
   private static final int GRAIN = 1 << 16;
 
@@ -271,11 +273,18 @@ final class Regions {
 
   /** With fewer communities than k, unchecked voting would leave too few regions to choose from. */
   private boolean leavesTooFew(long[] change, double fewest) {
+    double sizable = SIZABLE_SHARE_OF_CLUSTER * vertices / k;
     int left = closed;
+    int sizableBefore = closed;
+    int sizableAfter = closed;
     for (int region = closed; region < size.length; region++) {
-      left += size[region] + change[region] > 0 ? 1 : 0;
+      long after = size[region] + change[region];
+      left += after > 0 ? 1 : 0;
+      sizableBefore += size[region] > sizable ? 1 : 0;
+      sizableAfter += after > sizable ? 1 : 0;
     }
-    return left < fewest;
+    double enough = SIZABLE_REGIONS_A_CLUSTER * k;
+    return left < fewest || (sizableBefore >= enough && sizableAfter < enough);
   }
 
   private void apply(List<IntArrayList> moves, long[] change) {
