@@ -58,7 +58,9 @@ a load of 103 it was 25 and 30 ms. The first seconds of a cold JVM had a p99 of 
 ## Elections
 
 A Ratis follower looks at the clock once a timeout, so it notices a death after one to two timeouts.
-900–1,200 ms is about the longest that keeps a failover under 3 s. No run changed its leader
+The first choice, 900–1,200 ms, seemed the longest that keeps a failover under 3 s. It forgot split
+votes, which cost a third timeout: the fault test saw 3 of 127 failovers take 3.1 to 3.5 s. The timeout
+is now 640–850 ms, so that three fit. With the first choice, no run changed its leader
 unprovoked, even at a load of 120. Twelve failovers, half by `SIGKILL` and half by `SIGSTOP`, took 1.1 to
 2.1 s from the signal to the next acknowledgment.
 

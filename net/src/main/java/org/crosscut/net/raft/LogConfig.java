@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  *
  * @param folder holds the log and its checkpoints; on the same file system as the machine's files
  * @param voters the names of all voters, as the site's {@code Rpc} knows them; fixed for good
- * @param electionTimeout the silence after which followers may replace their leader
+ * @param electionTimeout the longest that a follower waits in silence before it stands
  * @param checkpointBytes how much log forces a checkpoint
  * @param checkpointIdle how long the log must be idle before a checkpoint empties it
  * @param floorBytes the free space below which only control entries are accepted
@@ -48,7 +48,7 @@ public record LogConfig(
         folder,
         self,
         voters,
-        Duration.ofMillis(900),
+        Duration.ofMillis(850),
         64L << 20,
         Duration.ofSeconds(5),
         DEFAULT_FLOOR_BYTES,

@@ -58,8 +58,9 @@ final class RatisSettings {
     boolean alone = config.voters().size() == 1;
     Duration timeout = config.electionTimeout();
     // A follower checks once a timeout, so it notices a death within twice the maximum.
-    Rpc.setTimeoutMin(properties, time(timeout));
-    Rpc.setTimeoutMax(properties, time(timeout.multipliedBy(4).dividedBy(3)));
+    // A split vote costs a third maximum, and all three must fit the 3 s that ingest may pause.
+    Rpc.setTimeoutMin(properties, time(timeout.multipliedBy(3).dividedBy(4)));
+    Rpc.setTimeoutMax(properties, time(timeout));
     // Standing early is harmless: the pre-vote protects a live leader.
     Duration first = alone ? Duration.ofMillis(5) : config.heartbeat();
     Rpc.setFirstElectionTimeoutMin(properties, time(first));
