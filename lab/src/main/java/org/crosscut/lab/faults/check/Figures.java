@@ -22,6 +22,9 @@ record Figures(History history, Receipts receipts, Rounds rounds, Findings findi
   private static final double ROUND_TARGET_FACTOR = 1.5;
   private static final double ROUND_TARGET_SLACK_SECONDS = 5;
 
+  /** An acknowledgment this soon after a kill may be the old leader's last. */
+  private static final long DYING_MILLIS = 400;
+
   void add() {
     LongSummaryStatistics acknowledged =
         receipts.all().stream()
@@ -57,20 +60,18 @@ record Figures(History history, Receipts receipts, Rounds rounds, Findings findi
     addRoundCosts();
   }
 
-  /** From the kill until a request that was sent after it is acknowledged as new. */
   private void addIngestGaps() {
     double[] gaps =
         history.faults().stream()
             .filter(fault -> fault.kind() == Fault.Kind.KILL_LEADER)
             .flatMapToDouble(fault ->
                 receipts.at(fault.site()).stream()
-                    .filter(receipt ->
-                        receipt.acknowledgment().sentMillis() > fault.beganMillis()
-                            && !fault.nodes().contains(receipt.acknowledgment().node()))
-                    .mapToDouble(receipt ->
-                        (receipt.acknowledgment().answeredMillis() - fault.beganMillis()) / 1000.0)
+                    .mapToLong(
+                        receipt -> receipt.acknowledgment().answeredMillis() - fault.beganMillis())
+                    .filter(millis -> millis > DYING_MILLIS)
                     .min()
-                    .stream())
+                    .stream()
+                    .mapToDouble(millis -> millis / 1000.0))
             .sorted()
             .toArray();
     if (gaps.length > 0) {

@@ -20,6 +20,7 @@ record StaleCheck(History history, Rounds rounds, Findings findings) {
     List<Call> reads =
         history.calls().stream().filter(call -> call.kind().name().startsWith("READ")).toList();
     checkOvertaken(reads.stream().filter(read -> read.clustering() > 0).toList());
+    checkServed(reads);
     for (Fault fault : history.faults()) {
       if (fault.kind().silencesSite()) {
         checkMarks(fault, reads);
@@ -67,12 +68,21 @@ record StaleCheck(History history, Rounds rounds, Findings findings) {
             read.sentMillis() - outage.beganMillis(),
             outage,
             read);
-      } else if (read.status() != Call.NO_REPLY && !isStruck(read)) {
+      }
+    }
+  }
+
+  /** Whatever befalls its peers, a node that was left alone serves the last clustering. */
+  private void checkServed(List<Call> reads) {
+    for (Call read : reads) {
+      if (read.status() != Call.NO_REPLY
+          && history.faults().stream()
+              .anyMatch(fault -> fault.overlaps(read.sentMillis(), read.sentMillis()))
+          && !isStruck(read)) {
         findings.expect(
             Promise.STALE_NEVER_PARTIAL,
-            false,
-            "no clustering was served during %s: %s",
-            outage,
+            read.clustering() > 0 && !read.undecided(),
+            "no clustering was served: %s",
             read);
       }
     }

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Something that was done to a site. Times are by {@link HistoryWriter#nowMillis}.
  *
- * @param beganMillis from when it was certainly in force
- * @param undoneMillis until when it was
+ * @param beganMillis when it was caused
+ * @param undoneMillis when its undoing began
  * @param healedMillis when all of the site's nodes were ready again, or the wait for that ended
  * @param stage what the hub and the site were doing, if a round was running
  * @param problem why the site did not recover, if it did not
