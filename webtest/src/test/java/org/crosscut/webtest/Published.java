@@ -16,7 +16,7 @@ import org.junit.jupiter.api.extension.ParameterResolver;
 
 /**
  * Three banks with two published clusterings, shared by the tests that run no further round. The
- * second has islands, which the first lacks.
+ * second has many new islands.
  */
 final class Published extends Consortium {
   static final List<String> SITES = List.of("bank0", "hub");

@@ -47,7 +47,7 @@ public final class AuditTrail implements AutoCloseable {
   private final long fileBytes;
   private final int filesKept;
   private final AtomicBoolean syncDue = new AtomicBoolean();
-  private @Nullable FileOutputStream out;
+  private volatile @Nullable FileOutputStream out;
   private long written;
   private volatile long last;
 
@@ -71,7 +71,8 @@ public final class AuditTrail implements AutoCloseable {
       if (written >= fileBytes) {
         close();
       }
-      (out == null ? open() : out).write(line);
+      FileOutputStream open = out;
+      (open == null ? open() : open).write(line);
     } catch (IOException e) {
       // Part of the line may have been written. Opening the file again ends it.
       close();
@@ -142,10 +143,13 @@ public final class AuditTrail implements AutoCloseable {
 
   private void sync() {
     syncDue.set(false);
+    if (out == null) {
+      return;
+    }
     try {
       // Through a handle of its own, so that appends do not wait. Closing syncs the older files.
       Disk.sync(files().getLast());
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException e) {
       LOG.warn("cannot sync the audit log in {}: {}", folder, e.toString());
     }
   }

@@ -15,6 +15,7 @@ import { find, forgetToken, get, hasToken, keepToken } from './api.js';
 import { showBareHeader, showBusy, showHeader, showPage } from './frame.js';
 import { clearNotices, showNotices } from './notices.js';
 import { pageOf, signInPage, tabsOf, troublePage } from './pages.js';
+import { showsRunningRound } from './rounds.js';
 
 const IDLE_POLL_MILLIS = 1000;
 const ROUND_POLL_MILLIS = 250;
@@ -91,8 +92,11 @@ async function draw() {
 function isOutdated(before, now) {
   const { page, query } = currentAddress();
   if (before === null) return manifest === null;
-  if (page === 'rounds') return before.latest !== now.latest || !before.stage !== !now.stage;
-  return before.latest !== now.latest && (manifest === null || (page === '' && !query.in));
+  if (page === 'rounds' && showsRunningRound() !== (now.stage !== '')) return true;
+  return (
+    before.latest !== now.latest &&
+    (manifest === null || (['', 'rounds'].includes(page) && !query.in))
+  );
 }
 
 async function checkStatus() {

@@ -21,6 +21,10 @@ function outcome(round) {
   return round.reason && el('span', { class: 'wrap' }, round.reason);
 }
 
+export function showsRunningRound() {
+  return document.querySelector('[data-kind="running"]') !== null;
+}
+
 export async function roundsPage(view) {
   const { total, rounds } = await get('rounds', { limit: LISTED });
   const history = table(

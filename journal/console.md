@@ -1,0 +1,45 @@
+# The console and the HTTP description
+
+## No framework
+
+The console is a handful of small pages and must load nothing from outside. A framework would add Node.js to
+a Maven build. Plain modules need one 40-line helper that makes elements, in which any string becomes a
+text node. Trusted Types make that a rule of the browser: assigning `innerHTML` from a test was blocked.
+
+The Closure Compiler lints the modules, since it comes from Maven Central. It and Playwright's driver
+are large, and Maven fetches a module's test libraries even when tests are skipped. So these tests have
+a module of their own, which `bin/crosscut` does not build.
+
+## Sorting at the node
+
+With 1,000,000 islands a browser cannot hold the table. The node radix-sorts the ids and keeps the last
+three orders. On a real cluster, at a load near 190 on 32 cores, the first page of an order took 0.2 to
+0.7 s, a page at row 900,000 of the same order 14 ms, and the summary 0.8 s once and then 12 ms.
+
+## One clustering a page
+
+Ranks belong to one clustering. A page resolves `latest` once and names that id in every further call
+and link. Only the overview moves on by itself; a candidate that is being read gets a banner instead.
+
+## A written description, held by tests
+
+Generating OpenAPI from the routes would make the two agree by construction, and so check nothing. It
+is written apart, and every reply in every HTTP test is validated against it, with undocumented fields
+refused. The server's own list of routes comes from its metrics, which name each from the start.
+
+## What the tests and the screenshots found
+
+- A 401 or 413 on a 4 MB batch reached Java's client as "header parser received no bytes". The node
+  had answered and closed with the body unread, which resets the connection, so an expired token looked
+  like a dead node. It now reads the body away first, for at most 16 clients at once.
+- A CSV download that failed midway went to the error handler, which has no way to take back a 200. It
+  now drops the connection.
+- A URL parser resolves `accounts/%2E%2E` to the parent path, so no browser can look up the id `..` by
+  path. Hence `accounts?account=`.
+- Wrong guess: I expected Javalin to decode `%252B` twice, and decoded the path myself. It does not, and
+  that code is gone.
+- Arrows that bent towards the centre turned a cycle into a row of scallops with no visible direction.
+  They now run from dot to dot. Bank-mix bars scaled to the largest bank made a 50% share look whole.
+
+The example alerts were also loaded into a real Prometheus that scraped a hub and a bank. All 15 rules
+evaluated without error. Their thresholds are guesses, and none was watched until it fired.
