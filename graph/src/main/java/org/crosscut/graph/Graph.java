@@ -1,7 +1,10 @@
 package org.crosscut.graph;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntConsumer;
 
 /**
  * One rank's part of an undirected weighted graph, in compressed sparse rows.
@@ -121,6 +124,20 @@ public final class Graph {
   /** Fills the halo slots with their owners' values. Collective. */
   public void refresh(int[] bySlot) {
     halo.plan().fetch(bySlot, bySlot, owned());
+  }
+
+  /**
+   * Refreshes a halo that was right until its owners changed some vertices, and sends only those.
+   * Collective.
+   *
+   * @param changed lists this rank's changed vertices; a team of one never calls it
+   */
+  public void refreshChanged(int[] bySlot, Consumer<IntConsumer> changed) {
+    if (team.size() > 1) {
+      BitSet marks = new BitSet(owned());
+      changed.accept(marks::set);
+      halo.plan().fetchChanged(bySlot, marks, bySlot, owned());
+    }
   }
 
   /** Fills the halo slots with their owners' values. Collective. */

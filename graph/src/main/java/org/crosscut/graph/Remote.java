@@ -2,7 +2,10 @@ package org.crosscut.graph;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntBinaryOperator;
 
 /**
@@ -84,6 +87,38 @@ public final class Remote {
             into[offset + indices[i]] = (int) INTS.get(message, i * Integer.BYTES);
           }
         });
+  }
+
+  /** A message has a bit for each served id, and then the values of those that have changed. */
+  void fetchChanged(int[] owned, BitSet changed, int[] into, int offset) {
+    byte[][] messages = new byte[served.length][];
+    Parallel.forEach(
+        served.length, rank -> messages[rank] = packChanged(served[rank], owned, changed));
+    byte[][] arrived = team.exchange(messages);
+    Parallel.forEach(
+        arrived.length, rank -> unpackChanged(places[rank], arrived[rank], into, offset));
+  }
+
+  private static byte[] packChanged(int[] ids, int[] owned, BitSet changed) {
+    int end = Math.ceilDiv(ids.length, Byte.SIZE);
+    byte[] message = new byte[Math.toIntExact(end + (long) ids.length * Integer.BYTES)];
+    for (int i = 0; i < ids.length; i++) {
+      if (changed.get(ids[i])) {
+        message[i / Byte.SIZE] |= (byte) (1 << i % Byte.SIZE);
+        INTS.set(message, end, owned[ids[i]]);
+        end += Integer.BYTES;
+      }
+    }
+    return Arrays.copyOf(message, end);
+  }
+
+  private static void unpackChanged(int[] places, byte[] message, int[] into, int offset) {
+    int next = Math.ceilDiv(places.length, Byte.SIZE);
+    BitSet changed = BitSet.valueOf(ByteBuffer.wrap(message, 0, next));
+    for (int i = changed.nextSetBit(0); i >= 0; i = changed.nextSetBit(i + 1)) {
+      into[offset + places[i]] = (int) INTS.get(message, next);
+      next += Integer.BYTES;
+    }
   }
 
   void fetch(double[] owned, int width, double[] into, int offset) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -40,6 +41,29 @@ class GraphTest {
             })
         .forEach(built::putAll);
     assertEquals(expected(n, 4 * n, merge), built);
+  }
+
+  @Property(seed = "5", tries = 30)
+  void sendingOnlyChangesKeepsTheHaloRight(
+      @ForAll @IntRange(min = 1, max = 500) int n, @ForAll @IntRange(min = 1, max = 5) int ranks) {
+    LocalTeams.run(
+        ranks,
+        team -> {
+          Graph graph = build(team, n, 2 * n);
+          int[] values = new int[graph.slots()];
+          for (int every : new int[] {7, 1, 1000, 2}) {
+            int[] changed =
+                IntStream.range(0, graph.owned())
+                    .filter(v -> graph.globalId(v) % every == 0)
+                    .toArray();
+            Arrays.stream(changed).forEach(v -> values[v] -= graph.globalId(v) + every);
+            int[] expected = values.clone();
+            graph.refresh(expected);
+            graph.refreshChanged(values, Arrays.stream(changed)::forEach);
+            assertArrayEquals(expected, values);
+          }
+          return true;
+        });
   }
 
   @Property(seed = "3", tries = 30)

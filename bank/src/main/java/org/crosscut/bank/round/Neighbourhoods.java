@@ -1,6 +1,7 @@
 package org.crosscut.bank.round;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
 
@@ -41,6 +42,7 @@ final class Neighbourhoods {
     this.tag = tag;
     this.label = new int[rows.slots()];
     Arrays.parallelSetAll(label, v -> v < rows.owned() ? firstLabel(tag[v], degree[v]) : NONE);
+    rows.refresh(label);
     this.next = label.clone();
     this.voted = new boolean[rows.owned()];
   }
@@ -55,9 +57,8 @@ final class Neighbourhoods {
     Neighbourhoods search = new Neighbourhoods(rows, tag, degree);
     for (int step = 0; step < SWEEPS * PHASES; step++) {
       int phase = step % PHASES;
-      rows.refresh(search.label);
       Parallel.forRange(rows.owned(), GRAIN, (from, to) -> search.vote(phase, from, to));
-      System.arraycopy(search.next, 0, search.label, 0, rows.owned());
+      search.adoptVotes();
     }
     search.joinPayers();
     return search.label;
@@ -82,6 +83,12 @@ final class Neighbourhoods {
         next[v] = voted[v] ? winner : label[v];
       }
     }
+  }
+
+  private void adoptVotes() {
+    rows.refreshChanged(
+        next, IntStream.range(0, rows.owned()).filter(v -> next[v] != label[v])::forEach);
+    System.arraycopy(next, 0, label, 0, label.length);
   }
 
   private void joinPayers() {

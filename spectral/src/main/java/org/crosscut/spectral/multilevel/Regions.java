@@ -5,6 +5,7 @@ import static org.crosscut.spectral.multilevel.Ballot.TURNS_A_SWEEP;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
@@ -184,7 +185,7 @@ final class Regions {
     }
     long[] left = Collectives.sum(graph.team(), leaving);
     Arrays.setAll(size, region -> size[region] - left[region]);
-    graph.refresh(label);
+    graph.refreshChanged(label, Arrays.stream(owned)::forEach);
   }
 
   /** Starts regions at a share of the free vertices. False if there are no free vertices. */
@@ -209,7 +210,7 @@ final class Regions {
     }
     size = Arrays.copyOf(size, before + numbers.total());
     Arrays.fill(size, before, size.length, 1);
-    graph.refresh(label);
+    graph.refreshChanged(label, Arrays.stream(owned)::forEach);
   }
 
   private void dropEmpty() {
@@ -297,6 +298,12 @@ final class Regions {
           }
         });
     Arrays.setAll(size, region -> size[region] + change[region]);
-    graph.refresh(label);
+    graph.refreshChanged(label, mark -> moves.forEach(pairs -> forMoved(pairs, mark)));
+  }
+
+  private static void forMoved(IntArrayList pairs, IntConsumer action) {
+    for (int i = 0; i < pairs.size(); i += 2) {
+      action.accept(pairs.getInt(i));
+    }
   }
 }

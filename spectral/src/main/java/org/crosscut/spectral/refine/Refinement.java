@@ -161,7 +161,8 @@ public final class Refinement {
       }
     }
     totals = totals.plus(Collectives.sum(graph.team(), change));
-    graph.refresh(label);
+    graph.refreshChanged(
+        label, mark -> chunks.forEach(moves -> moves.forEach(move -> mark.accept(move.vertex))));
   }
 
   /** One chunk's scratch space, and the moves that it has chosen. */
