@@ -6,6 +6,7 @@ communities and rings, and give nearly the same answer on the sparsifier as on t
 φ is mean conductance on the raw graph and ARI the adjusted Rand index. *Central* is the method on
 the whole graph; *round* is sparsifier, hub and nine banks in one process. Payments graphs have
 100,000 accounts and k = 100 unless stated. Other work loaded the machine, so we compare CPU seconds.
+The first version was tried before the sparsifier existed, on edges sampled by degree.
 
 ## No sketch
 
@@ -65,8 +66,9 @@ for 256 on communities of 200,000 (ARI .987).
 
 A ring of six is too small for a seed to meet, so heavy edges are linked apart, heaviest first. Two
 things went wrong on sparsifiers only. Sampling makes a few light trees look tight: the stand-in had
-242 groups for 200 rings, and false ones took clusters. Requiring conductance + 1 / members ≤ 0.3
-left 200. And one reweighted edge fused two rings, so two finished cycles are never joined.
+242 groups for 200 rings. We now require conductance + 1 / members ≤ 0.3, and find 200; but the
+sampler changed between those two counts, so the rule may not deserve all the credit. And one
+reweighted edge fused two rings, so two finished cycles are never joined.
 
 ## The coarse problem
 

@@ -22,7 +22,7 @@ thins an account's light edges, so the hub sees less evidence and follows more l
 
 The price is set by the smaller cluster, which keeps outsiders out of rings. On a sparsifier the
 evidence is too thin even for that: at 40% mixing, rings of 8 and 17 grew to 11 and 22. The hub now
-hides rings while it refines.
+hides rings while it refines. That saved the second; the first has 11 in the centralized run too.
 
 ## When evidence should count
 
