@@ -16,6 +16,7 @@ import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.stage.Kept;
 import org.crosscut.protocol.stage.LastingTeam;
 import org.crosscut.protocol.wire.Parcels;
+import org.crosscut.protocol.wire.Watchlist;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,30 +66,43 @@ public final class BankRound {
     int[] classes;
     try (Aligning aligning =
         new Aligning(courier, spec, bank, snapshot, share.numbering(), secret)) {
-      classes = sparsifying.classes(share, snapshot.position());
+      classes = isGrouped() ? new int[0] : sparsifying.classes(share, snapshot.position());
       seating = aligning.await();
     }
     Post post = new Post(spec, bank, snapshot.position(), courier, seating);
 
     progress.stage("sample");
-    sparsifying.upload(share, post, classes);
+    Grouping grouping = isGrouped() ? Grouping.lead(share, post, seed) : null;
+    Post toHub = grouping == null ? post : grouping.post();
+    if (grouping == null) {
+      sparsifying.upload(share, post, classes);
+    } else {
+      grouping.upload();
+    }
 
     progress.stage("solve at hub");
     IntFunction<byte[]> name = row -> seating.name(accounts, row);
     if (previous == null) {
-      post.sendEarlierLabels(Lineage.NO_ROUND, new int[0]);
+      toHub.sendEarlierLabels(Lineage.NO_ROUND, new int[0]);
     } else {
-      post.sendEarlierLabels(previous.round(), previous.clustersOf(seating.rows(), name));
+      Seating sent = toHub.seating();
+      toHub.sendEarlierLabels(
+          previous.round(), previous.clustersOf(sent.rows(), row -> sent.name(accounts, row)));
     }
     LabelTableWriter draft = LabelTable.draft(seating.rows(), name);
-    byte[] audit = spec.audit() ? AuditPseudonyms.encode(seating.rows(), name) : null;
-    Post.Labels assigned = post.receiveLabels();
+    byte[] audit =
+        spec.audit()
+            ? AuditPseudonyms.encode(
+                seating.rows(), grouping == null ? name : grouping.inGroupOrder(name))
+            : null;
+    Post.Labels assigned = grouping == null ? post.receiveLabels() : grouping.receiveLabels();
 
     progress.stage("refine");
     int[] labels = Refining.lead(share, spec.seed(), post, assigned);
 
     progress.stage("score at hub");
-    RingScoring.Members members = RingScoring.lead(share, post, shards);
+    Watchlist list = grouping == null ? post.receiveWatchlist() : grouping.receiveWatchlist();
+    RingScoring.Members members = RingScoring.lead(share, post, list, shards);
     byte[] table = draft.encode(spec.round(), labels, members.groupOfRow(), members.pairs());
     return new BankResult(table, courier.receive(spec.hub(), Outcome.TOPIC), audit);
   }
@@ -97,10 +111,18 @@ public final class BankRound {
   public synchronized void assist(Team attemptTeam, IntFunction<EdgeList> shards) {
     team.renew(attemptTeam);
     Share share = share(shards, null, null);
-    sparsifying.classes(share, null);
-    sparsifying.assistUpload(share);
-    Refining.assist(share, spec.seed());
+    if (isGrouped()) {
+      Grouping.assist(share, spec, bank);
+    } else {
+      sparsifying.classes(share, null);
+      sparsifying.assistUpload(share);
+    }
+    Refining.assist(share, spec.seed(), isGrouped());
     RingScoring.assist(share, shards);
+  }
+
+  private boolean isGrouped() {
+    return spec.groupSize() > 1;
   }
 
   private Share share(

@@ -16,6 +16,7 @@ import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.EarlierLabels;
 import org.crosscut.protocol.wire.GhostClasses;
 import org.crosscut.protocol.wire.GhostLabels;
+import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.Upload;
@@ -100,8 +101,10 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
           return LabelChanges.encode(
               Tables.select(before, rows), Tables.select(after, rows), spec.k());
         });
-    byte[] own = LabelChanges.encode(before, Arrays.copyOf(after, seating.rows()), spec.k());
-    courier.send(spec.hub(), LabelChanges.TOPIC, own);
+    if (spec.groupSize() == 1) {
+      byte[] own = LabelChanges.encode(before, Arrays.copyOf(after, seating.rows()), spec.k());
+      courier.send(spec.hub(), LabelChanges.TOPIC, own);
+    }
   }
 
   /** Brings the ghosts' labels, which are by seat, up to date. */
@@ -112,8 +115,21 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
         LabelChanges.applyInPlace(arrived[peer], spec.k(), labels, starts[peer], starts[peer + 1]));
   }
 
-  void sendSums(ClusterSums sums, int limit) {
-    courier.send(spec.hub(), ClusterSums.TOPIC, sums.encode(limit));
+  void sendSums(String topic, ClusterSums sums, int limit) {
+    courier.send(spec.hub(), topic, sums.encode(limit));
+  }
+
+  void sendNumbers(String topic, int[] numbers) {
+    courier.send(spec.hub(), topic, GroupNumbers.encode(numbers));
+  }
+
+  /** Sends each peer a list, and returns theirs by bank. */
+  int[][] swapNumbers(String topic, IntFunction<int[]> forPeer) {
+    sendToPeers(topic, peer -> GroupNumbers.encode(forPeer.apply(peer)));
+    byte[][] arrived = receiveFromPeers(peer -> courier.receive(peer, topic));
+    int[][] lists = new int[spec.hub()][0];
+    forEachPeer(peer -> lists[peer] = GroupNumbers.decode(arrived[peer]));
+    return lists;
   }
 
   Watchlist receiveWatchlist() {

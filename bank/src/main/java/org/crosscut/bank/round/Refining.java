@@ -7,6 +7,7 @@ import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Team;
 import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.ClusterSums;
+import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.refine.RawRefinement;
 
@@ -32,7 +33,16 @@ final class Refining {
     post.sendChanges(hub.labels(), labels);
     post.receiveChangesInPlace(labels);
 
-    int limit = hub.limit();
+    sendSums(ClusterSums.TOPIC, share, post, hub.limit(), labels);
+    if (post.spec().groupSize() > 1) {
+      // Refined labels split groups, so the hub can check its cuts only under its own.
+      sendSums(GroupNumbers.SUMS_TOPIC, share, post, hub.limit(), hub.labels());
+    }
+    return Arrays.copyOf(labels, seating.rows());
+  }
+
+  private static void sendSums(String topic, Share share, Post post, int limit, int[] labels) {
+    Seating seating = post.seating();
     double[] sums = sum(share.graph(), limit, seating.toVertices(labels));
     int[] accounts = new int[limit];
     for (int row = 0; row < seating.rows(); row++) {
@@ -40,13 +50,17 @@ final class Refining {
     }
     double[] inside = Arrays.copyOf(sums, limit);
     post.sendSums(
-        ClusterSums.ofAll(accounts, inside, Arrays.copyOfRange(sums, limit, 2 * limit)), limit);
-    return Arrays.copyOf(labels, seating.rows());
+        topic,
+        ClusterSums.ofAll(accounts, inside, Arrays.copyOfRange(sums, limit, 2 * limit)),
+        limit);
   }
 
-  static void assist(Share share, long seed) {
+  static void assist(Share share, long seed, boolean grouped) {
     refine(share, seed, new byte[0], NOTHING, NOTHING);
     sum(share.graph(), 0, NOTHING);
+    if (grouped) {
+      sum(share.graph(), 0, NOTHING);
+    }
   }
 
   /** The arguments after the seed, and the result, are rank 0's, by vertex. */

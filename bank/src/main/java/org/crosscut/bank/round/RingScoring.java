@@ -23,9 +23,8 @@ final class RingScoring {
   private RingScoring() {}
 
   /** As rank 0. Collective with {@link #assist}. */
-  static Members lead(Share share, Post post, IntFunction<EdgeList> shards) {
+  static Members lead(Share share, Post post, Watchlist list, IntFunction<EdgeList> shards) {
     Seating seating = post.seating();
-    Watchlist list = post.receiveWatchlist();
     int[] tallyOfSeat = new int[seating.seats()];
     Arrays.fill(tallyOfSeat, -1);
     int[] groupOfRow = new int[seating.rows()];

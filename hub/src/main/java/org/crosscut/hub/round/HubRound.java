@@ -1,7 +1,6 @@
 package org.crosscut.hub.round;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -19,6 +18,7 @@ import org.crosscut.protocol.stage.LastingTeam;
 import org.crosscut.protocol.stage.Relay;
 import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.EarlierLabels;
+import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.protocol.wire.Parcels;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.spectral.Solution;
@@ -59,14 +59,20 @@ public final class HubRound {
       Team attemptTeam, @Nullable Courier courier, @Nullable Outcome previous, Progress progress) {
     team.renew(attemptTeam);
     progress.stage("sparsify");
-    Layout layout = admit(courier);
+    boolean grouped = spec.groupSize() > 1;
+    GroupSizes sizes =
+        GroupSizes.read(
+            team,
+            courier == null || !grouped
+                ? List.of()
+                : fromEachBank(courier, GroupNumbers.SIZES_TOPIC));
+    Layout layout = admit(courier, sizes);
     List<Upload.Stamp> stamps = layout.uploads().stream().map(Upload::stamp).toList();
 
     progress.stage("merge");
     Merged merged = keptMerged.get(team, stamps, () -> merge(courier, layout));
     Graph graph = merged.graph();
-    int[] accounts = new int[graph.owned()];
-    Arrays.fill(accounts, 1);
+    int[] accounts = sizes.owned(graph);
     int k = spec.k();
     Solution fresh =
         keptSolution.get(
@@ -88,32 +94,37 @@ public final class HubRound {
         Holds.measure(graph, solution.label(), k, merged.boundary()));
 
     progress.stage("refine at banks");
-    RingPost rings = new RingPost(merged, solution.label(), limit);
+    RingPost rings = new RingPost(merged, accounts, solution.label(), limit);
     rings.send(courier);
-    int[] label = post.receiveChanges(courier, k);
+    int[] label = grouped ? solution.label() : post.receiveChanges(courier, k);
     ClusterTotals kept = ClusterTotals.measure(graph, accounts, label, k);
     Lineage lineage = history.lineage(label, limit, previous);
     int[] ringLabels = rings.labelsOfMembers(label);
 
     progress.stage("score");
-    ClusterTable table = courier == null ? null : receiveSums(courier, limit);
+    ClusterTable table = courier == null ? null : receiveSums(courier, ClusterSums.TOPIC, limit);
+    ClusterTable checked =
+        courier == null || !grouped ? table : receiveSums(courier, GroupNumbers.SUMS_TOPIC, limit);
     Relay.checkAtRankZero(
         team,
-        () -> Promises.checkClusters(spec, layout.vertices(), Objects.requireNonNull(table), kept));
+        () ->
+            Promises.checkClusters(
+                spec, sizes.accounts(layout), Objects.requireNonNull(checked), kept));
     return courier == null || table == null
         ? null
         : conclude(
             courier,
             merged,
+            sizes.accounts(layout),
             new Outcome(
                 spec.round(), k, table, rings.receive(courier, ringLabels, k, table), lineage));
   }
 
   /** Reads the uploads' indexes, and refuses a round that they already show cannot succeed. */
-  private Layout admit(@Nullable Courier courier) {
+  private Layout admit(@Nullable Courier courier, GroupSizes sizes) {
     List<byte[]> indexes = courier == null ? List.of() : fromEachBank(courier, Upload.TOPIC);
     Layout layout = Layout.of(spec.round(), Relay.broadcast(team, indexes));
-    Promises.checkUploads(spec, layout);
+    Promises.checkUploads(spec, layout, sizes.accounts(layout));
     long memoryBytes = Collectives.sum(team, Runtime.getRuntime().maxMemory());
     Solver.checkFeasible(layout.vertices(), spec.k(), spec.method(), memoryBytes);
     for (int bank = 0; courier != null && bank < layout.banks(); bank++) {
@@ -139,13 +150,13 @@ public final class HubRound {
     return new Merged(layout, merge.build(team), merge.rosters(), merge.boundary(), audit);
   }
 
-  private ClusterTable receiveSums(Courier courier, int limit) {
-    List<byte[]> sums = fromEachBank(courier, ClusterSums.TOPIC);
+  private ClusterTable receiveSums(Courier courier, String topic, int limit) {
+    List<byte[]> sums = fromEachBank(courier, topic);
     return ClusterTable.of(
         limit, sums.stream().map(sum -> ClusterSums.decode(sum, limit)).toList());
   }
 
-  private HubResult conclude(Courier courier, Merged merged, Outcome outcome) {
+  private HubResult conclude(Courier courier, Merged merged, int accounts, Outcome outcome) {
     byte[] encoded = outcome.encode();
     Layout layout = merged.layout();
     for (int bank = 0; bank < layout.banks(); bank++) {
@@ -153,7 +164,7 @@ public final class HubRound {
     }
     return new HubResult(
         encoded,
-        layout.vertices(),
+        accounts,
         layout.uploads().stream().mapToLong(upload -> upload.stamp().cut()).toArray(),
         layout.uploads().stream().map(upload -> upload.header().errors()).toList(),
         spec.audit() ? AuditGraph.encode(spec, layout.indexes(), merged.audit()) : null);

@@ -17,13 +17,13 @@ final class Promises {
   private Promises() {}
 
   /** What can be judged from the uploads' indexes, before their edges are read. */
-  static void checkUploads(RoundSpec spec, Layout layout) {
+  static void checkUploads(RoundSpec spec, Layout layout, int accounts) {
     long bytes = layout.uploads().stream().mapToLong(Upload::bytes).sum();
-    long bound = spec.boundBytes(layout.vertices());
+    long bound = spec.boundBytes(accounts);
     if (bytes > bound) {
       throw refusal(
           "the sparsifiers take %d bytes, above the bound of %d for %d vertices at epsilon %s",
-          bytes, bound, layout.vertices(), spec.epsilon());
+          bytes, bound, accounts, spec.epsilon());
     }
     for (int bank = 0; bank < layout.banks(); bank++) {
       double error =

@@ -23,6 +23,7 @@ import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.protocol.wire.Watchlist;
 import org.crosscut.spectral.rings.Group;
+import org.crosscut.spectral.rings.Ungrouped;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,13 +45,13 @@ final class RingPost {
   private final List<int[]> groupOfTally = new ArrayList<>();
 
   /** Collective. {@code label} is by slot, and {@code limit} counts clusters and islands. */
-  RingPost(Merged merged, int[] label, int limit) {
+  RingPost(Merged merged, int[] accounts, int[] label, int limit) {
     this.merged = merged;
     this.layout = merged.layout();
     this.team = merged.graph().team();
     Partition banks =
         new Partition(IntStream.rangeClosed(0, layout.banks()).map(layout::firstVertex).toArray());
-    this.shortlist = Shortlist.of(merged.graph(), banks, label, limit);
+    this.shortlist = Shortlist.of(Ungrouped.of(merged.graph(), accounts), banks, label, limit);
     int[] all = Tables.join(shortlist.groups().stream().map(Group::members).toList());
     Arrays.sort(all);
     this.members = Collectives.broadcast(team, all);

@@ -77,7 +77,7 @@ class PromisesTest {
   }
 
   private static void checkUpload(Upload.Sealed upload) {
-    Promises.checkUploads(SPEC, Layout.of(1, List.of(upload.index())));
+    Promises.checkUploads(SPEC, Layout.of(1, List.of(upload.index())), 4);
   }
 
   /** The sparsifier joins the two clusters by a weight of 1. */

@@ -26,6 +26,7 @@ record Aggregates(
   private static final int CHUNKS = 512;
   private static final double FEWEST_EFFECTIVE_ACCOUNTS = 4;
   private static final double CHAIN_SHARE = 0.8;
+  private static final int MOST_STRETCHES = 3;
 
   int count() {
     return volume.length;
@@ -63,7 +64,7 @@ record Aggregates(
         volumes[label[v]] += volume[v];
         squares[label[v]] += volume[v] * volume[v];
         sizes[label[v]] += accounts[v];
-        links[label[v]] += accounts[v] == 1 && start[v + 1] - start[v] == 2 ? 1 : 0;
+        links[label[v]] += isLink(start[v + 1] - start[v], accounts[v]) ? accounts[v] : 0;
       }
     }
     Team team = fine.team();
@@ -73,6 +74,11 @@ record Aggregates(
         Collectives.sum(team, squares),
         Collectives.sum(team, sizes),
         Collectives.sum(team, links));
+  }
+
+  /** A group may hold several stretches of a chain, and has two neighbours for each. */
+  private static boolean isLink(int neighbours, int accounts) {
+    return neighbours >= 2 && neighbours <= 2 * Math.min(accounts, MOST_STRETCHES);
   }
 
   /** Merges the nodes that share a number below {@code count}. Collective. */

@@ -1,9 +1,11 @@
 package org.crosscut.spectral.multilevel;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.rings.HeavyEdges;
+import org.crosscut.spectral.rings.Ungrouped;
 
 /**
  * Finds small groups that several heavy edges hold together: cycles, chains, stars or any other
@@ -26,9 +28,10 @@ final class HeavyGroups {
    * @param label by slot, with the halo filled on return; only {@link Regions#FREE} vertices join a
    *     group
    */
-  static int labelInPlace(Graph graph, double[] degree, int[] label, int most) {
-    long wanted =
-        graph.partition().total() / VERTICES_A_HEAVY_EDGE + (long) HEAVY_EDGES_A_GROUP * most;
+  static int labelInPlace(Graph whole, int[] accounts, double[] degree, int[] label, int most) {
+    Graph graph = Ungrouped.of(whole, accounts);
+    long all = Collectives.sum(graph.team(), Arrays.stream(accounts).asLongStream().sum());
+    long wanted = all / VERTICES_A_HEAVY_EDGE + (long) HEAVY_EDGES_A_GROUP * most;
     long edges = Collectives.sum(graph.team(), graph.entries()) / 2;
     long budget = Math.min(wanted, (long) (MOST_HEAVY_SHARE * edges));
     HeavyEdges heavy = HeavyEdges.gather(graph, degree, budget, v -> label[v] == Regions.FREE);

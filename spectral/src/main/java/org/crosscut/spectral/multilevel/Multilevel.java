@@ -100,7 +100,7 @@ public final class Multilevel {
         Vertices.map(
             graph.slots(),
             v -> v < owned && island[v] < 0 && !trees.isPeeled(v) ? Regions.FREE : Regions.OUT);
-    int groups = HeavyGroups.labelInPlace(graph, degree, label, mostGroups);
+    int groups = HeavyGroups.labelInPlace(graph, accounts, degree, label, mostGroups);
     Parallel.RangeSum free =
         (from, to) -> Arrays.stream(label, from, to).filter(id -> id == Regions.FREE).count();
     double allFree = Collectives.sum(graph.team(), Parallel.sum(owned, GRAIN, free));

@@ -1,0 +1,170 @@
+package org.crosscut.bank.round;
+
+import java.util.Arrays;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Hashing;
+import org.crosscut.graph.Parallel;
+import org.crosscut.graph.Partition;
+import org.crosscut.graph.Team;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.stage.Tables;
+import org.crosscut.protocol.wire.GroupNumbers;
+import org.crosscut.protocol.wire.Roster;
+import org.crosscut.protocol.wire.Watchlist;
+import org.crosscut.spectral.multilevel.BankRegions;
+import org.crosscut.spectral.refine.Holds;
+import org.crosscut.spectral.rings.HeavyEdges;
+
+/**
+ * A bank's share as the hub sees it when accounts are grouped: another share and seating, whose
+ * vertices are groups. It carries the hub's answers back to the accounts. Only rank 0 holds it.
+ *
+ * @param groupSeat by an account's seat, its group's
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
+  private static final int[] NOTHING = new int[0];
+  private static final int GRAIN = 1 << 13;
+
+  /** As rank 0. Collective with {@link #assist}. */
+  static Grouping lead(Share accounts, Post post, long secretSeed) {
+    Seating seating = post.seating();
+    HeavyEdges heavy = RingRemedy.heavyEdges(accounts);
+    int[] tag = RingRemedy.chosen().tags(heavy, post, secretSeed);
+    int[] region = new int[seating.seats()];
+    Arrays.fill(region, -1);
+    seating.toSeatsInPlace(regions(accounts, post.spec()), region);
+    Groups groups = Groups.cut(Arrays.copyOf(region, seating.rows()), tag, post.spec().groupSize());
+    post.sendNumbers(GroupNumbers.SIZES_TOPIC, groups.sizes());
+
+    int[][] paid = new int[post.spec().hub()][];
+    Arrays.setAll(paid, peer -> groups.touchedBy(seating.paidRows()[peer]));
+    int[][] places =
+        post.swapNumbers(
+            GroupNumbers.GHOSTS_TOPIC, peer -> groups.places(seating.paidRows()[peer], paid[peer]));
+    int[] groupSeat = Arrays.copyOf(groups.ofRow(), seating.seats());
+    int[] starts = new int[paid.length + 1];
+    starts[0] = groups.count();
+    for (int peer = 0; peer < paid.length; peer++) {
+      for (int i = 0; i < places[peer].length; i++) {
+        groupSeat[seating.ghostStarts()[peer] + i] = starts[peer] + places[peer][i];
+      }
+      starts[peer + 1] = starts[peer] + Arrays.stream(places[peer]).max().orElse(-1) + 1;
+    }
+
+    Contracted contracted = contract(accounts, seating.toVertices(groupSeat), starts);
+    Roster roster = new Roster(groups.blocks(), groups.block(), paid);
+    Seating seats =
+        new Seating(
+            seating.alignment(),
+            roster,
+            roster.blockStarts(),
+            starts,
+            contracted.seatOfVertex,
+            Tables.select(seating.pseudonymOfRow(), groups.leaders()),
+            paid);
+    return new Grouping(
+        contracted.share,
+        new Post(post.spec(), post.bank(), post.cut(), post.courier(), seats),
+        groups,
+        groupSeat);
+  }
+
+  /** Nothing is kept for another attempt, which would make the same groups again. */
+  void upload() {
+    Sparsifying sparsifying = new Sparsifying(post.spec(), post.bank());
+    sparsifying.upload(share, post, sparsifying.classes(share, post.cut()));
+  }
+
+  /** As any other rank, for {@link #lead} and then {@link #upload}. */
+  static void assist(Share accounts, RoundSpec spec, int bank) {
+    RingRemedy.heavyEdges(accounts);
+    regions(accounts, spec);
+    Share share = contract(accounts, NOTHING, NOTHING).share;
+    Sparsifying sparsifying = new Sparsifying(spec, bank);
+    sparsifying.classes(share, null);
+    sparsifying.assistUpload(share);
+  }
+
+  private static int[] regions(Share share, RoundSpec spec) {
+    Graph graph = share.graph();
+    int k = Math.max(1, (int) (spec.k() * Double.parseDouble(System.getProperty("g.k", "1"))));
+    if (Boolean.getBoolean("g.direct")) {
+      k = Math.max(1, share.own() / spec.groupSize() / 6);
+    }
+    return Tables.fromSlots(
+        graph,
+        BankRegions.of(graph, share.own(), spec.groupSize(), k, Hashing.mix(spec.seed(), -1)));
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Contracted(Share share, int[] seatOfVertex) {}
+
+  /** A share has no vertex without edges, so such groups are left out. The arrays are rank 0's. */
+  private static Contracted contract(Share accounts, int[] seatOfAccount, int[] seatStarts) {
+    Graph graph = accounts.graph();
+    Team team = graph.team();
+    int[] starts = Collectives.broadcast(team, seatStarts);
+    int[] seat = Tables.toSlots(graph, seatOfAccount);
+    long[] leaves = new long[starts[starts.length - 1]];
+    Parallel.forRange(
+        graph.owned(),
+        GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            for (int e = graph.start()[v]; leaves[seat[v]] == 0 && e < graph.start()[v + 1]; e++) {
+              if (seat[graph.target()[e]] != seat[v]) {
+                leaves[seat[v]] = 1;
+              }
+            }
+          }
+        });
+    long[] linked = Collectives.sum(team, leaves);
+    int[] live = IntStream.range(0, linked.length).filter(s -> linked[s] > 0).toArray();
+    int[] before = new int[linked.length + 1];
+    Arrays.setAll(before, s -> s == 0 ? 0 : before[s - 1] + Long.signum(linked[s - 1]));
+    Arrays.parallelSetAll(seat, v -> linked[seat[v]] > 0 ? before[seat[v]] : -1);
+    Graph small = graph.contract(seat, Partition.even(live.length, team.size()));
+    return new Contracted(new Share(small, Tables.select(before, starts), Numbering.NONE), live);
+  }
+
+  /**
+   * Every account starts with its group's label. A group's hold is an average that would keep its
+   * strays in the wrong cluster, so it is dropped. One account stands for a pinned group.
+   */
+  Post.Labels receiveLabels() {
+    Post.Labels hub = post.receiveLabels();
+    int[] holds = new int[groupSeat.length];
+    int[] leader = groups.leaders();
+    int[] sizes = groups.sizes();
+    for (int group = 0; group < sizes.length; group++) {
+      int hold = hub.holds()[group];
+      holds[leader[group]] = sizes[group] == 1 || hold == Holds.CLASSES - 1 ? hold : 0;
+    }
+    return new Post.Labels(
+        hub.limit(), hub.totals(), Tables.select(hub.labels(), groupSeat), holds);
+  }
+
+  /** The names by row, sorted by group, so that the groups' sizes tell whose group is which. */
+  IntFunction<byte[]> inGroupOrder(IntFunction<byte[]> name) {
+    long[] keys = new long[groups.ofRow().length];
+    Arrays.setAll(keys, row -> (long) groupSeat[row] << Integer.SIZE | row);
+    Arrays.sort(keys);
+    return place -> name.apply((int) keys[place]);
+  }
+
+  Watchlist receiveWatchlist() {
+    Watchlist list = post.receiveWatchlist();
+    int[] tallyOfGroup = new int[post.seating().seats()];
+    Arrays.fill(tallyOfGroup, -1);
+    for (int i = 0; i < list.seats().length; i++) {
+      tallyOfGroup[list.seats()[i]] = list.tally()[i];
+    }
+    int[] tally = Tables.select(tallyOfGroup, groupSeat);
+    int[] seats = IntStream.range(0, tally.length).filter(seat -> tally[seat] >= 0).toArray();
+    return new Watchlist(list.groups(), list.tallies(), seats, Tables.select(tally, seats));
+  }
+}

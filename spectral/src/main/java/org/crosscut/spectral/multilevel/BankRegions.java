@@ -1,0 +1,74 @@
+package org.crosscut.spectral.multilevel;
+
+import static org.crosscut.spectral.multilevel.Regions.FREE;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Graph;
+
+/**
+ * The hub's aggregation, run on one bank's share. Ghosts take part, since accounts that pay the
+ * same ghosts belong together even if they never pay each other. A region never spans two
+ * components, so groups cut from it leave the islands as they are.
+ */
+public final class BankRegions {
+  private static final double MOST_SEED_SHARE = 0.5;
+  private static final int MOST_ADOPTING_TURNS = 8;
+
+  private BankRegions() {}
+
+  /**
+   * Each slot's region. One has fewer than {@code least} of the bank's own accounts only if no
+   * larger region is near. Collective.
+   *
+   * @param own the global ids below this are the bank's own accounts
+   * @param k how many clusters the share is taken to touch
+   */
+  public static int[] of(Graph share, int own, int least, int k, long seed) {
+    int regionsACluster = Integer.getInteger("g.nodes", 3);
+    int vertices = share.partition().total();
+    int[] label = Vertices.map(share.slots(), _ -> FREE);
+    if (vertices == 0) {
+      return label;
+    }
+    double[] degree = share.degrees();
+    share.refresh(degree);
+    Graph damped = Damping.of(share, degree);
+    Regions regions = new Regions(damped, label, 0, vertices, k, seed);
+    regions.grow(Math.min(MOST_SEED_SHARE, 24.0 * k / vertices));
+    if (regionsACluster > 0) {
+      int[] ones = Vertices.map(share.owned(), _ -> 1);
+      Aggregates fine = Aggregates.of(damped, label, regions.count(), damped.degrees(), ones);
+      regions.renumber(Merging.toAbout(fine, 0, regionsACluster * k, k));
+      regions.purify();
+    }
+    return withoutSmall(damped, label, regions.count(), own, least, seed);
+  }
+
+  /** The members of small regions vote for a large one. */
+  private static int[] withoutSmall(
+      Graph graph, int[] region, int count, int own, int least, long seed) {
+    long[] counted = new long[count];
+    for (int v = 0; v < graph.owned() && graph.first() + v < own; v++) {
+      counted[region[v]]++;
+    }
+    long[] size = Collectives.sum(graph.team(), counted);
+    int[] label = Vertices.map(region.length, v -> size[region[v]] < least ? FREE : region[v]);
+    float[] appeal = new float[count];
+    Arrays.fill(appeal, 1);
+    Ballot ballot = new Ballot(graph, label, 0, appeal);
+    long moved = 1;
+    for (int turn = 0; turn < MOST_ADOPTING_TURNS && moved > 0; turn++) {
+      moved = 0;
+      for (IntArrayList pairs : ballot.moves(seed, turn, false)) {
+        for (int i = 0; i < pairs.size(); i += 2, moved++) {
+          label[pairs.getInt(i)] = pairs.getInt(i + 1);
+        }
+      }
+      graph.refresh(label);
+      moved = Collectives.sum(graph.team(), moved);
+    }
+    return Vertices.map(label.length, v -> label[v] == FREE ? region[v] : label[v]);
+  }
+}
