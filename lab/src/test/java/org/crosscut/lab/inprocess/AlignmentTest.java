@@ -15,9 +15,11 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.bank.align.Aligner;
@@ -151,6 +153,7 @@ class AlignmentTest {
   private List<Named> align(World world, long round, Switchboard board) throws IOException {
     RoundSpec spec = new RoundSpec(round, 1, 0.5, 1, Method.MULTILEVEL, 1, BANKS, false);
     Path root = Files.createTempDirectory(folder, "ledgers");
+    Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
     try {
       return LocalTeams.run(
           BANKS.size(),
@@ -164,6 +167,11 @@ class AlignmentTest {
               return named(
                   Aligner.run(board.courier(bank), spec, bank, snapshot, live, secret),
                   snapshot.accounts());
+            } catch (RuntimeException e) {
+              // As on real nodes, one bank's failure calls the attempt off for those that wait.
+              failures.add(e);
+              board.abort();
+              throw failures.element();
             }
           });
     } finally {
