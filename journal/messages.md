@@ -63,3 +63,23 @@ skipped, was a sixth of the hub's time.
 
 Two of my own loops had the same trouble when warm. Coding a page of edges was one long method, called 12 times a
 bank, and took 4.7 CPU-seconds against 1.0 for decoding. Split into a method for each row, it takes 1.1.
+
+## Where it stands
+
+The same set-up at 02cc1d7, one run each. Seconds, then CPU-seconds of all nodes.
+
+| Options | First round | Second | Peak memory |
+|---|---|---|---|
+| As shipped | 9.4, 198 | 8.2, 169 | 12.7 GiB |
+| As shipped, on a host that was short of CPU | 10.1, 205 | 9.2, 190 | 13.3 |
+| 16 threads a node | 8.9, 171 | 8.0, 154 | 12.7 |
+| Still lower compile thresholds | 8.9, 182 | 8.0, 160 | 12.5 |
+| No speculation on untaken branches | 9.5, 189 | 8.9, 178 | 12.8 |
+| A 1 GiB heap from the start, touched in advance | 8.5, 176 | 7.1, 142 | 16.3 |
+
+Only the last gain is larger than the spread between runs, and it passes the 16 GiB limit, so none was kept.
+A bank's collector shrinks the heap and grows it again several times in a round, which is the likely cause.
+A floor between the two settings is untried.
+
+In the second shipped round, banks took 4.3 s until their uploads, the merge 0.5, the solve 1.7, labels 0.2,
+refinement 0.6 and publication 0.8.
