@@ -155,6 +155,27 @@ public final class Graph {
     halo.plan().fetch(bySlot, width, bySlot, owned());
   }
 
+  /**
+   * Refreshes with half the bytes, for vectors that may be a little off. The owned rows are first
+   * rounded in place to 8 significant bits, so all ranks still see one and the same vector. A team
+   * of one has nothing to save, and does not round. Collective.
+   */
+  public void roundAndRefresh(float[] bySlot, int width) {
+    if (team.size() == 1) {
+      return;
+    }
+    Parallel.forRange(
+        owned() * width,
+        ROWS_A_CHUNK * width,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
+            int bits = Float.floatToRawIntBits(bySlot[i]);
+            bySlot[i] = Float.intBitsToFloat((bits + (1 << (Short.SIZE - 1))) & (-1 << Short.SIZE));
+          }
+        });
+    halo.plan().fetchUpperHalves(bySlot, width, bySlot, owned());
+  }
+
   /** Adds the values in halo slots to their owners' entries. Collective. */
   public void addHaloToOwners(double[] bySlot) {
     halo.plan().addTo(bySlot, bySlot, owned());

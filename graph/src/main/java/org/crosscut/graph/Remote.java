@@ -15,6 +15,7 @@ import java.util.function.IntBinaryOperator;
  * <p>Arrays called {@code owned} are indexed by global id minus this rank's first id.
  */
 public final class Remote {
+  private static final VarHandle SHORTS = view(short[].class);
   private static final VarHandle INTS = view(int[].class);
   private static final VarHandle FLOATS = view(float[].class);
   private static final VarHandle DOUBLES = view(double[].class);
@@ -142,6 +143,31 @@ public final class Remote {
             int row = (offset + indices[i]) * width;
             for (int j = 0; j < width; j++) {
               into[row + j] = (float) FLOATS.get(message, (i * width + j) * Float.BYTES);
+            }
+          }
+        });
+  }
+
+  /** Sends the upper half of each number's bits. */
+  void fetchUpperHalves(float[] owned, int width, float[] into, int offset) {
+    Move pack =
+        (indices, from, to, message) -> {
+          for (int i = from; i < to; i++) {
+            int row = indices[i] * width;
+            for (int j = 0; j < width; j++) {
+              short half = (short) (Float.floatToRawIntBits(owned[row + j]) >> Short.SIZE);
+              SHORTS.set(message, (i * width + j) * Short.BYTES, half);
+            }
+          }
+        };
+    unpack(
+        send(served, width * Short.BYTES, pack),
+        (indices, from, to, message) -> {
+          for (int i = from; i < to; i++) {
+            int row = (offset + indices[i]) * width;
+            for (int j = 0; j < width; j++) {
+              short half = (short) SHORTS.get(message, (i * width + j) * Short.BYTES);
+              into[row + j] = Float.intBitsToFloat(half << Short.SIZE);
             }
           }
         });

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -62,6 +63,30 @@ class GraphTest {
             graph.refreshChanged(values, Arrays.stream(changed)::forEach);
             assertArrayEquals(expected, values);
           }
+          return true;
+        });
+  }
+
+  @Property(seed = "6", tries = 30)
+  void roundedRowsAreCloseAndTheSameAtOwnerAndHalo(
+      @ForAll @IntRange(min = 1, max = 500) int n, @ForAll @IntRange(min = 1, max = 5) int ranks) {
+    IntToDoubleFunction exact = i -> Math.scalb(Hashing.unit(Hashing.mix(6, i)) - 0.5, i % 99 - 50);
+    LocalTeams.run(
+        ranks,
+        team -> {
+          Graph graph = build(team, n, 2 * n);
+          float[] rows = new float[2 * graph.slots()];
+          for (int i = 0; i < 2 * graph.owned(); i++) {
+            rows[i] = (float) exact.applyAsDouble(2 * graph.first() + i);
+          }
+          graph.roundAndRefresh(rows, 2);
+          for (int i = 0; i < rows.length; i++) {
+            double expected = exact.applyAsDouble(2 * graph.globalId(i / 2) + i % 2);
+            assertEquals(expected, rows[i], Math.abs(expected) / 256);
+          }
+          float[] owners = rows.clone();
+          graph.refresh(owners, 2);
+          assertArrayEquals(owners, rows);
           return true;
         });
   }

@@ -23,6 +23,8 @@ record Numbering(int[] account, int[] blockStarts, int[] ghostStarts) {
   /** Naming a smaller block costs more bits than it saves. */
   private static final int SMALLEST_BLOCK = 16;
 
+  private static final int RANKS_TO_SPARE_ONE = 6;
+
   /** {@code degree} and {@code neighbourhood} are by dictionary id. */
   static Numbering of(Share.Names names, int[] degree, int[] neighbourhood) {
     Accounts accounts = names.accounts();
@@ -90,13 +92,17 @@ record Numbering(int[] account, int[] blockStarts, int[] ghostStarts) {
     return vertex;
   }
 
-  /** Ranges with about equal numbers of edges, since an own account has many and a ghost few. */
+  /**
+   * Ranges with about equal numbers of edges, since an own account has many and a ghost few. In a
+   * large team rank 0 gets none: it aligns meanwhile, and every step would wait for it.
+   */
   Partition balance(int[] degree, int ranks) {
     long total = Arrays.stream(degree).asLongStream().sum() + account.length;
     int[] starts = new int[ranks + 1];
+    int spared = ranks >= RANKS_TO_SPARE_ONE ? 1 : 0;
     long work = 0;
     for (int rank = 1, v = 0; rank < ranks; starts[rank++] = v) {
-      while (work < total * rank / ranks) {
+      while (work < total * (rank - spared) / (ranks - spared)) {
         work += degree[account[v++]] + 1;
       }
     }

@@ -31,10 +31,11 @@ public interface Kernel {
   void stepRowsInPlace(
       Graph graph, float[] rowScale, Step step, float[] x, float[] y, int width, int from, int to);
 
-  /** Refreshes the halo of {@code x}, then steps every owned row on all cores. Collective. */
+  /**
+ * Refreshes {@code x} by {@link Graph#roundAndRefresh}, then steps every owned row on all cores. Collective. */
   default void stepInPlace(
       Graph graph, float[] rowScale, Step step, float[] x, float[] y, int width) {
-    graph.refresh(x, width);
+    graph.roundAndRefresh(x, width);
     Parallel.forRange(
         graph.owned(),
         1 << 11,

@@ -67,7 +67,8 @@ final class ErrorProbe {
 
   /** Takes one step on both sides, in two supersteps. Collective. */
   void step() {
-    share.refresh(trial.x, SIDES);
+    // Any trial will do, as long as its products are taken of the same numbers everywhere.
+    share.roundAndRefresh(trial.x, SIDES);
     double[] products =
         Parallel.sums(
             share.owned(),
