@@ -32,7 +32,9 @@ public interface Kernel {
       Graph graph, float[] rowScale, Step step, float[] x, float[] y, int width, int from, int to);
 
   /**
- * Refreshes {@code x} by {@link Graph#roundAndRefresh}, then steps every owned row on all cores. Collective. */
+   * Refreshes {@code x} by {@link Graph#roundAndRefresh}, then steps every owned row on all cores.
+   * Collective.
+   */
   default void stepInPlace(
       Graph graph, float[] rowScale, Step step, float[] x, float[] y, int width) {
     graph.roundAndRefresh(x, width);
