@@ -6,7 +6,7 @@ import org.crosscut.graph.Method;
 /**
  * What a round was asked to do. The same for all its attempts, at every site.
  *
- * @param groupSize the least number of accounts that a vertex sent to the hub stands for
+ * @param groupSize the least size that banks aim at for the groups of accounts that the hub sees
  * @param banks the members; a bank's site number is its place here, and the hub's is their count
  * @param audit whether sites keep what is needed to name the merged graph again
  * @param weights one of {@link #WEIGHTS}: what a pair's transfers add up to
@@ -66,5 +66,10 @@ public record RoundSpec(
   public long boundBytes(long vertices) {
     double growing = vertices * Math.log(Math.max(vertices, 1)) / Math.log(2) / (epsilon * epsilon);
     return (long) growing + OVERHEAD_BYTES_A_BANK * banks.size();
+  }
+
+  /** Whether the hub's vertices are groups of accounts. */
+  public boolean hasGroups() {
+    return groupSize > 1;
   }
 }

@@ -6,16 +6,17 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.graph.codec.Envelope;
 
 /**
- * The account behind each row of a bank's upload, which names the hub's audit graph again. It is
- * made only in an audited round, and stays at the bank.
+ * The account, or the group of accounts, behind each row of a bank's upload, which names the hub's
+ * audit graph again. It is made only in an audited round, and stays at the bank.
  *
  * <pre>
- * Pseudonyms = Envelope("audit-pseudonyms", 1, name:bytes*)      by row
+ * Pseudonyms = Envelope("audit-pseudonyms", 2, (row:varint name:bytes)*)
  * </pre>
  */
 public final class AuditPseudonyms {
@@ -23,22 +24,22 @@ public final class AuditPseudonyms {
 
   private AuditPseudonyms() {}
 
-  static byte[] encode(int rows, IntFunction<byte[]> name) {
+  static byte[] encode(int accounts, IntUnaryOperator row, IntFunction<byte[]> name) {
     ByteWriter out = new ByteWriter();
-    for (int row = 0; row < rows; row++) {
-      out.writeBytes(name.apply(row));
+    for (int account = 0; account < accounts; account++) {
+      out.writeVarInt(row.applyAsInt(account)).writeBytes(name.apply(account));
     }
-    return Envelope.seal(NAME, 1, out.toArray());
+    return Envelope.seal(NAME, 2, out.toArray());
   }
 
   /** Writes {@code pseudonym,account} with a header. It flushes the stream and leaves it open. */
   public static void writeCsv(byte[] encoded, OutputStream out) throws IOException {
-    ByteReader in = Envelope.read(NAME, 1, encoded);
+    ByteReader in = Envelope.read(NAME, 2, encoded);
     CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(out);
     try {
       csv.writeRecord("pseudonym", "account");
-      for (int row = 0; in.remaining() > 0; row++) {
-        csv.writeRecord(Integer.toString(row), in.readString());
+      while (in.remaining() > 0) {
+        csv.writeRecord(Integer.toString(in.readVarInt()), in.readString());
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();

@@ -1,6 +1,7 @@
 package org.crosscut.bank.round;
 
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import org.crosscut.bank.align.OrderKey;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Progress;
@@ -66,14 +67,13 @@ public final class BankRound {
     int[] classes;
     try (Aligning aligning =
         new Aligning(courier, spec, bank, snapshot, share.numbering(), secret)) {
-      classes = isGrouped() ? new int[0] : sparsifying.classes(share, snapshot.position());
+      classes = spec.hasGroups() ? new int[0] : sparsifying.classes(share, snapshot.position());
       seating = aligning.await();
     }
     Post post = new Post(spec, bank, snapshot.position(), courier, seating);
 
     progress.stage("sample");
-    Grouping grouping = isGrouped() ? Grouping.lead(share, post, seed) : null;
-    Post toHub = grouping == null ? post : grouping.post();
+    Grouping grouping = spec.hasGroups() ? Grouping.lead(share, post) : null;
     if (grouping == null) {
       sparsifying.upload(share, post, classes);
     } else {
@@ -82,23 +82,23 @@ public final class BankRound {
 
     progress.stage("solve at hub");
     IntFunction<byte[]> name = row -> seating.name(accounts, row);
-    if (previous == null) {
-      toHub.sendEarlierLabels(Lineage.NO_ROUND, new int[0]);
+    long since = previous == null ? Lineage.NO_ROUND : previous.round();
+    int[] earlier = previous == null ? new int[0] : previous.clustersOf(seating.rows(), name);
+    if (grouping == null) {
+      post.sendEarlierLabels(since, earlier);
     } else {
-      Seating sent = toHub.seating();
-      toHub.sendEarlierLabels(
-          previous.round(), previous.clustersOf(sent.rows(), row -> sent.name(accounts, row)));
+      grouping.sendEarlierLabels(since, earlier);
     }
     LabelTableWriter draft = LabelTable.draft(seating.rows(), name);
-    byte[] audit =
-        spec.audit()
-            ? AuditPseudonyms.encode(
-                seating.rows(), grouping == null ? name : grouping.inGroupOrder(name))
-            : null;
+    IntUnaryOperator sentAs = row -> grouping == null ? row : grouping.groupSeat()[row];
+    byte[] audit = spec.audit() ? AuditPseudonyms.encode(seating.rows(), sentAs, name) : null;
     Post.Labels assigned = grouping == null ? post.receiveLabels() : grouping.receiveLabels();
 
     progress.stage("refine");
     int[] labels = Refining.lead(share, spec.seed(), post, assigned);
+    if (grouping != null) {
+      grouping.report(assigned, labels, earlier);
+    }
 
     progress.stage("score at hub");
     Watchlist list = grouping == null ? post.receiveWatchlist() : grouping.receiveWatchlist();
@@ -111,18 +111,14 @@ public final class BankRound {
   public synchronized void assist(Team attemptTeam, IntFunction<EdgeList> shards) {
     team.renew(attemptTeam);
     Share share = share(shards, null, null);
-    if (isGrouped()) {
+    if (spec.hasGroups()) {
       Grouping.assist(share, spec, bank);
     } else {
       sparsifying.classes(share, null);
       sparsifying.assistUpload(share);
     }
-    Refining.assist(share, spec.seed(), isGrouped());
+    Refining.assist(share, spec.seed(), spec.hasGroups());
     RingScoring.assist(share, shards);
-  }
-
-  private boolean isGrouped() {
-    return spec.groupSize() > 1;
   }
 
   private Share share(

@@ -1,7 +1,6 @@
 package org.crosscut.bank.round;
 
 import java.util.Arrays;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
@@ -14,9 +13,9 @@ import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.protocol.wire.Roster;
 import org.crosscut.protocol.wire.Watchlist;
+import org.crosscut.spectral.lasting.Overlaps;
 import org.crosscut.spectral.multilevel.BankRegions;
 import org.crosscut.spectral.refine.Holds;
-import org.crosscut.spectral.rings.HeavyEdges;
 
 /**
  * A bank's share as the hub sees it when accounts are grouped: another share and seating, whose
@@ -30,21 +29,23 @@ record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
   private static final int GRAIN = 1 << 13;
 
   /** As rank 0. Collective with {@link #assist}. */
-  static Grouping lead(Share accounts, Post post, long secretSeed) {
+  static Grouping lead(Share accounts, Post post) {
     Seating seating = post.seating();
-    HeavyEdges heavy = RingRemedy.heavyEdges(accounts);
-    int[] tag = RingRemedy.chosen().tags(heavy, post, secretSeed);
+    int[] isHeavyEnd = HeavyEnds.agree(HeavyEnds.find(accounts), post);
     int[] region = new int[seating.seats()];
     Arrays.fill(region, -1);
     seating.toSeatsInPlace(regions(accounts, post.spec()), region);
-    Groups groups = Groups.cut(Arrays.copyOf(region, seating.rows()), tag, post.spec().groupSize());
+    Groups groups =
+        Groups.cut(Arrays.copyOf(region, seating.rows()), isHeavyEnd, post.spec().groupSize());
     post.sendNumbers(GroupNumbers.SIZES_TOPIC, groups.sizes());
 
     int[][] paid = new int[post.spec().hub()][];
     Arrays.setAll(paid, peer -> groups.touchedBy(seating.paidRows()[peer]));
     int[][] places =
         post.swapNumbers(
-            GroupNumbers.GHOSTS_TOPIC, peer -> groups.places(seating.paidRows()[peer], paid[peer]));
+            GroupNumbers.GHOSTS_TOPIC,
+            peer -> groups.places(seating.paidRows()[peer], paid[peer]),
+            post::ghosts);
     int[] groupSeat = Arrays.copyOf(groups.ofRow(), seating.seats());
     int[] starts = new int[paid.length + 1];
     starts[0] = groups.count();
@@ -81,7 +82,7 @@ record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
 
   /** As any other rank, for {@link #lead} and then {@link #upload}. */
   static void assist(Share accounts, RoundSpec spec, int bank) {
-    RingRemedy.heavyEdges(accounts);
+    HeavyEnds.find(accounts);
     regions(accounts, spec);
     Share share = contract(accounts, NOTHING, NOTHING).share;
     Sparsifying sparsifying = new Sparsifying(spec, bank);
@@ -91,13 +92,10 @@ record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
 
   private static int[] regions(Share share, RoundSpec spec) {
     Graph graph = share.graph();
-    int k = Math.max(1, (int) (spec.k() * Double.parseDouble(System.getProperty("g.k", "1"))));
-    if (Boolean.getBoolean("g.direct")) {
-      k = Math.max(1, share.own() / spec.groupSize() / 6);
-    }
     return Tables.fromSlots(
         graph,
-        BankRegions.of(graph, share.own(), spec.groupSize(), k, Hashing.mix(spec.seed(), -1)));
+        BankRegions.of(
+            graph, share.own(), spec.groupSize(), spec.k(), Hashing.mix(spec.seed(), -1)));
   }
 
   @SuppressWarnings("ArrayRecordComponent")
@@ -142,18 +140,40 @@ record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
     int[] sizes = groups.sizes();
     for (int group = 0; group < sizes.length; group++) {
       int hold = hub.holds()[group];
-      holds[leader[group]] = sizes[group] == 1 || hold == Holds.CLASSES - 1 ? hold : 0;
+      holds[leader[group]] = sizes[group] == 1 || hold == Holds.PINNED ? hold : 0;
     }
     return new Post.Labels(
         hub.limit(), hub.totals(), Tables.select(hub.labels(), groupSeat), holds);
   }
 
-  /** The names by row, sorted by group, so that the groups' sizes tell whose group is which. */
-  IntFunction<byte[]> inGroupOrder(IntFunction<byte[]> name) {
-    long[] keys = new long[groups.ofRow().length];
-    Arrays.setAll(keys, row -> (long) groupSeat[row] << Integer.SIZE | row);
-    Arrays.sort(keys);
-    return place -> name.apply((int) keys[place]);
+  /** One account speaks for each group. That is enough to match ids; {@link #report} is exact. */
+  void sendEarlierLabels(long round, int[] earlier) {
+    post.sendEarlierLabels(
+        round, earlier.length == 0 ? earlier : Tables.select(earlier, groups.leaders()));
+  }
+
+  /**
+   * Tells the hub where refinement moved the accounts that are alone, and how all accounts' labels
+   * overlap with their earlier ones.
+   *
+   * @param earlier by row, or empty if the bank has no clustering
+   */
+  void report(Post.Labels assigned, int[] labels, int[] earlier) {
+    int[] leader = groups.leaders();
+    int[] sizes = groups.sizes();
+    int[] before = Tables.select(assigned.labels(), leader);
+    int[] after = new int[before.length];
+    Arrays.setAll(after, group -> sizes[group] == 1 ? labels[leader[group]] : before[group]);
+    post.sendChangesToHub(before, after);
+
+    int[] ones = new int[labels.length];
+    Arrays.fill(ones, 1);
+    Overlaps cells = Overlaps.count(Team.SOLO, ones, labels, Arrays.copyOf(earlier, labels.length));
+    post.sendNumbers(
+        GroupNumbers.OVERLAPS_TOPIC,
+        IntStream.range(0, cells.size())
+            .flatMap(i -> IntStream.of(cells.now()[i], cells.before()[i] + 1, cells.accounts()[i]))
+            .toArray());
   }
 
   Watchlist receiveWatchlist() {

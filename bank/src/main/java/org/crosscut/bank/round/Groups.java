@@ -1,6 +1,5 @@
 package org.crosscut.bank.round;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -8,8 +7,8 @@ import org.crosscut.protocol.stage.Tables;
 
 /**
  * A bank's accounts, cut into groups of G to 2G - 1 within each region. Smaller groups are left
- * where a region is small, where a {@link RingRemedy} asks for them, and for accounts that only
- * other banks pay: the share says nothing of those, not even their component.
+ * where a region is small, for {@link HeavyEnds}, and for accounts that only other banks pay: the
+ * share says nothing of those, not even their component.
  *
  * @param ofRow each account's group
  * @param block by group, ascending: its region if that has several groups, else 0
@@ -19,22 +18,18 @@ record Groups(int[] ofRow, int[] block) {
   private static final int FEWEST_GROUPS_IN_BLOCK = 4;
 
   /** Both arrays are by row; {@code region} is negative for an account that the share lacks. */
-  static Groups cut(int[] region, int[] tag, int least) {
+  static Groups cut(int[] region, int[] isHeavyEnd, int least) {
     int[] ofRow = new int[region.length];
     IntArrayList block = new IntArrayList();
-    Int2IntOpenHashMap groupOfTag = new Int2IntOpenHashMap();
     IntArrayList[] members = new IntArrayList[Arrays.stream(region).max().orElse(-1) + 1];
     Arrays.setAll(members, _ -> new IntArrayList());
     for (int row = 0; row < region.length; row++) {
-      if (tag[row] == RingRemedy.ORDINARY && region[row] >= 0) {
+      if (isHeavyEnd[row] == 0 && region[row] >= 0) {
         members[region[row]].add(row);
-        continue;
-      }
-      if (tag[row] <= RingRemedy.ALONE || !groupOfTag.containsKey(tag[row])) {
-        groupOfTag.put(tag[row], block.size());
+      } else {
+        ofRow[row] = block.size();
         block.add(0);
       }
-      ofRow[row] = groupOfTag.get(tag[row]);
     }
     Arrays.sort(members, (a, b) -> Integer.compare(a.size(), b.size()));
     int blocks = 0;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Parallel;
 import org.crosscut.protocol.Courier;
@@ -101,10 +102,14 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
           return LabelChanges.encode(
               Tables.select(before, rows), Tables.select(after, rows), spec.k());
         });
-    if (spec.groupSize() == 1) {
-      byte[] own = LabelChanges.encode(before, Arrays.copyOf(after, seating.rows()), spec.k());
-      courier.send(spec.hub(), LabelChanges.TOPIC, own);
+    if (!spec.hasGroups()) {
+      sendChangesToHub(before, after);
     }
+  }
+
+  void sendChangesToHub(int[] before, int[] after) {
+    byte[] own = LabelChanges.encode(before, Arrays.copyOf(after, seating.rows()), spec.k());
+    courier.send(spec.hub(), LabelChanges.TOPIC, own);
   }
 
   /** Brings the ghosts' labels, which are by seat, up to date. */
@@ -124,11 +129,12 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
   }
 
   /** Sends each peer a list, and returns theirs by bank. */
-  int[][] swapNumbers(String topic, IntFunction<int[]> forPeer) {
+  int[][] swapNumbers(String topic, IntFunction<int[]> forPeer, IntUnaryOperator expectedLength) {
     sendToPeers(topic, peer -> GroupNumbers.encode(forPeer.apply(peer)));
     byte[][] arrived = receiveFromPeers(peer -> courier.receive(peer, topic));
     int[][] lists = new int[spec.hub()][0];
-    forEachPeer(peer -> lists[peer] = GroupNumbers.decode(arrived[peer]));
+    forEachPeer(
+        peer -> lists[peer] = GroupNumbers.decode(arrived[peer], expectedLength.applyAsInt(peer)));
     return lists;
   }
 
@@ -140,7 +146,7 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
     courier.send(spec.hub(), TallySums.TOPIC, sums);
   }
 
-  private int ghosts(int peer) {
+  int ghosts(int peer) {
     return seating.ghostStarts()[peer + 1] - seating.ghostStarts()[peer];
   }
 

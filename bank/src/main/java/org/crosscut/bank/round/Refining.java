@@ -34,7 +34,7 @@ final class Refining {
     post.receiveChangesInPlace(labels);
 
     sendSums(ClusterSums.TOPIC, share, post, hub.limit(), labels);
-    if (post.spec().groupSize() > 1) {
+    if (post.spec().hasGroups()) {
       // Refined labels split groups, so the hub can check its cuts only under its own.
       sendSums(GroupNumbers.SUMS_TOPIC, share, post, hub.limit(), hub.labels());
     }

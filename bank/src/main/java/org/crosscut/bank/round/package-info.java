@@ -7,6 +7,8 @@
  *       Numbering} that keeps {@code Neighbourhoods} together.
  *   <li>{@code Aligning} agrees another numbering with the peers, and {@code Seating} joins the
  *       two.
+ *   <li>If the round has groups, {@code Grouping} cuts all but the {@code HeavyEnds} into {@code
+ *       Groups}, and stands between the accounts and the hub.
  *   <li>{@code Sparsifying} samples the share, and {@code Pages} codes the sample.
  *   <li>{@code Refining} improves the hub's labels on raw edges, and sums each cluster.
  *   <li>{@code RingScoring} sums the hub's ring candidates.

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Partition;
 import org.crosscut.protocol.outcome.Candidate;
@@ -33,44 +34,55 @@ public record Shortlist(List<Group> groups, Partition banks) {
   /**
    * The best groups by the score that the sparsifier gives them; none except at rank 0. Collective.
    */
-  public static Shortlist of(Graph graph, Partition banks, int[] label, int limit) {
-    int places =
-        Math.clamp(banks.total() / VERTICES_A_CANDIDATE, FEWEST_PLACES, Watchlist.MOST_GROUPS);
+  public static Shortlist of(Graph graph, int[] accounts, Partition banks, int[] label, int limit) {
+    long all = Collectives.sum(graph.team(), Arrays.stream(accounts).asLongStream().sum());
+    int places = Math.clamp(all / VERTICES_A_CANDIDATE, FEWEST_PLACES, Watchlist.MOST_GROUPS);
     RingSearch search =
         new RingSearch(
             banks, places, g -> Math.max(0, Candidate.score(g.acrossBanks(), g.links(), g.kept())));
-    return new Shortlist(search.find(graph, label, limit), banks);
+    return new Shortlist(search.find(graph, accounts, label, limit), banks);
   }
 
   /**
    * The groups that keep at least half of their money on raw edges too, best first.
    *
    * @param sums all banks' {@link TallySums} added up, by group
+   * @param accountsOf each member's number of accounts
    * @param clusterOf each member's final label
    */
   public List<Candidate> rank(
-      double[] sums, IntUnaryOperator clusterOf, int k, ClusterTable clusters) {
+      double[] sums,
+      IntUnaryOperator accountsOf,
+      IntUnaryOperator clusterOf,
+      int k,
+      ClusterTable clusters) {
     return IntStream.range(0, groups.size())
-        .mapToObj(number -> candidate(number, sums, clusterOf, k, clusters))
+        .mapToObj(number -> candidate(number, sums, accountsOf, clusterOf, k, clusters))
         .filter(candidate -> 2 * candidate.cut() <= candidate.volume())
         .sorted(Comparator.<Candidate>comparingDouble(Candidate::score).reversed())
         .toList();
   }
 
   private Candidate candidate(
-      int number, double[] sums, IntUnaryOperator clusterOf, int k, ClusterTable clusters) {
+      int number,
+      double[] sums,
+      IntUnaryOperator accountsOf,
+      IntUnaryOperator clusterOf,
+      int k,
+      ClusterTable clusters) {
     Group group = groups.get(number);
     long[] byBank = new long[banks.ranks()];
     Int2IntOpenHashMap byCluster = new Int2IntOpenHashMap();
     int main = -1;
     for (int member : group.members()) {
-      byBank[banks.owner(member)]++;
+      int accounts = accountsOf.applyAsInt(member);
+      byBank[banks.owner(member)] += accounts;
       int cluster = clusterOf.applyAsInt(member);
-      byCluster.addTo(cluster, 1);
+      byCluster.addTo(cluster, accounts);
       main = byCluster.get(cluster) > byCluster.get(main) ? cluster : main;
     }
     int shared = byCluster.get(main);
-    long union = group.members().length + clusters.get(main).accounts() - shared;
+    long union = Arrays.stream(byBank).sum() + clusters.get(main).accounts() - shared;
     FoundAs whole = main < k ? FoundAs.CLUSTER : FoundAs.ISLAND;
 
     double across = sums[TallySums.FIELDS * number + TallySums.ACROSS_BANKS];

@@ -27,6 +27,11 @@ record GroupSizes(int total, int[] byVertex) {
     return total > 0 ? total : layout.vertices();
   }
 
+  /** At rank 0, the accounts of the vertex with this global id. */
+  int of(int vertex) {
+    return total > 0 ? byVertex[vertex] : 1;
+  }
+
   /** By owned vertex. Collective. */
   int[] owned(Graph graph) {
     if (total > 0) {

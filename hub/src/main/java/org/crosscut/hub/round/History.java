@@ -2,6 +2,7 @@ package org.crosscut.hub.round;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
@@ -15,6 +16,7 @@ import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.stage.Relay;
 import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.EarlierLabels;
+import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.lasting.LastingIds;
 import org.crosscut.spectral.lasting.Overlaps;
@@ -68,7 +70,7 @@ final class History {
     if (since == Lineage.NO_ROUND) {
       return fresh;
     }
-    Solution matched = LastingIds.match(graph, fresh, earlier, spec.k());
+    Solution matched = LastingIds.match(graph, accounts, fresh, earlier, spec.k());
     // Who asks for the textbook method asks for the clusters of tonight's eigenvectors.
     return spec.method() == Method.TEXTBOOK
         ? matched
@@ -79,12 +81,28 @@ final class History {
    * Right at rank 0 only. Without the hub's outcome of the earlier round, accounts that have left
    * the graph go unnoticed.
    */
-  Lineage lineage(int[] label, int ids, @Nullable Outcome previous) {
+  Lineage lineage(Supplier<Overlaps> overlaps, int ids, @Nullable Outcome previous) {
     if (since == Lineage.NO_ROUND) {
       return Lineage.none(ids);
     }
-    return Descent.of(
-        since, Overlaps.count(graph, label, earlier), ids, id -> earlierSize(previous, id));
+    return Descent.of(since, overlaps.get(), ids, id -> earlierSize(previous, id));
+  }
+
+  Overlaps overlaps(int[] accounts, int[] label) {
+    return Overlaps.count(graph.team(), accounts, label, earlier);
+  }
+
+  /** With groups the hub lacks the accounts' labels, so the banks count. Not collective. */
+  Overlaps overlaps(List<byte[]> messages) {
+    List<int[]> byBank = messages.stream().map(GroupNumbers::decode).toList();
+    for (int bank = 0; bank < byBank.size(); bank++) {
+      boolean isWitness = Arrays.binarySearch(witnesses, bank) >= 0;
+      int[] triples = byBank.get(bank);
+      for (int i = 1; i < triples.length; i += 3) {
+        triples[i] = isWitness ? triples[i] - 1 : Overlaps.UNKNOWN;
+      }
+    }
+    return Overlaps.of(Tables.join(byBank));
   }
 
   private long earlierSize(@Nullable Outcome previous, int id) {

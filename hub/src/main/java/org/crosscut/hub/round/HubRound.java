@@ -59,13 +59,8 @@ public final class HubRound {
       Team attemptTeam, @Nullable Courier courier, @Nullable Outcome previous, Progress progress) {
     team.renew(attemptTeam);
     progress.stage("sparsify");
-    boolean grouped = spec.groupSize() > 1;
-    GroupSizes sizes =
-        GroupSizes.read(
-            team,
-            courier == null || !grouped
-                ? List.of()
-                : fromEachBank(courier, GroupNumbers.SIZES_TOPIC));
+
+    GroupSizes sizes = GroupSizes.read(team, aboutGroups(courier, GroupNumbers.SIZES_TOPIC));
     Layout layout = admit(courier, sizes);
     List<Upload.Stamp> stamps = layout.uploads().stream().map(Upload::stamp).toList();
 
@@ -96,15 +91,24 @@ public final class HubRound {
     progress.stage("refine at banks");
     RingPost rings = new RingPost(merged, accounts, solution.label(), limit);
     rings.send(courier);
-    int[] label = grouped ? solution.label() : post.receiveChanges(courier, k);
-    ClusterTotals kept = ClusterTotals.measure(graph, accounts, label, k);
-    Lineage lineage = history.lineage(label, limit, previous);
+    int[] label = post.receiveChanges(courier, k);
+    // Refined labels split groups, so their cuts are checked under the hub's own.
+    ClusterTotals kept =
+        ClusterTotals.measure(graph, accounts, spec.hasGroups() ? solution.label() : label, k);
+    List<byte[]> counted = aboutGroups(courier, GroupNumbers.OVERLAPS_TOPIC);
+    Lineage lineage =
+        history.lineage(
+            () -> spec.hasGroups() ? history.overlaps(counted) : history.overlaps(accounts, label),
+            limit,
+            previous);
     int[] ringLabels = rings.labelsOfMembers(label);
 
     progress.stage("score");
     ClusterTable table = courier == null ? null : receiveSums(courier, ClusterSums.TOPIC, limit);
     ClusterTable checked =
-        courier == null || !grouped ? table : receiveSums(courier, GroupNumbers.SUMS_TOPIC, limit);
+        courier == null || !spec.hasGroups()
+            ? table
+            : receiveSums(courier, GroupNumbers.SUMS_TOPIC, limit);
     Relay.checkAtRankZero(
         team,
         () ->
@@ -117,7 +121,11 @@ public final class HubRound {
             merged,
             sizes.accounts(layout),
             new Outcome(
-                spec.round(), k, table, rings.receive(courier, ringLabels, k, table), lineage));
+                spec.round(),
+                k,
+                table,
+                rings.receive(courier, sizes, ringLabels, k, table),
+                lineage));
   }
 
   /** Reads the uploads' indexes, and refuses a round that they already show cannot succeed. */
@@ -168,6 +176,11 @@ public final class HubRound {
         layout.uploads().stream().mapToLong(upload -> upload.stamp().cut()).toArray(),
         layout.uploads().stream().map(upload -> upload.header().errors()).toList(),
         spec.audit() ? AuditGraph.encode(spec, layout.indexes(), merged.audit()) : null);
+  }
+
+  /** Empty except at rank 0 of a round with groups. */
+  private List<byte[]> aboutGroups(@Nullable Courier courier, String topic) {
+    return courier == null || !spec.hasGroups() ? List.of() : fromEachBank(courier, topic);
   }
 
   private List<byte[]> fromEachBank(Courier courier, String topic) {

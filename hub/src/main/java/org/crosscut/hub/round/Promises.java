@@ -14,10 +14,19 @@ final class Promises {
   /** A bank's sums are rounded, so a cut is only known to lie within this of what they add to. */
   private static final double ROUNDING = 0.004;
 
+  /** With fewer, clusters come out poor, and one group could hold a whole clustered component. */
+  private static final int FEWEST_GROUPS_A_CLUSTER = 20;
+
   private Promises() {}
 
   /** What can be judged from the uploads' indexes, before their edges are read. */
   static void checkUploads(RoundSpec spec, Layout layout, int accounts) {
+    long largestGroupSize = Math.max(1, accounts / ((long) FEWEST_GROUPS_A_CLUSTER * spec.k()));
+    if (spec.groupSize() > largestGroupSize) {
+      throw refusal(
+          "a group size of %d is too large for %d accounts in %d clusters; the most is %d",
+          spec.groupSize(), accounts, spec.k(), largestGroupSize);
+    }
     long bytes = layout.uploads().stream().mapToLong(Upload::bytes).sum();
     long bound = spec.boundBytes(accounts);
     if (bytes > bound) {

@@ -23,7 +23,6 @@ import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.protocol.wire.Watchlist;
 import org.crosscut.spectral.rings.Group;
-import org.crosscut.spectral.rings.Ungrouped;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +50,7 @@ final class RingPost {
     this.team = merged.graph().team();
     Partition banks =
         new Partition(IntStream.rangeClosed(0, layout.banks()).map(layout::firstVertex).toArray());
-    this.shortlist = Shortlist.of(Ungrouped.of(merged.graph(), accounts), banks, label, limit);
+    this.shortlist = Shortlist.of(merged.graph(), accounts, banks, label, limit);
     int[] all = Tables.join(shortlist.groups().stream().map(Group::members).toList());
     Arrays.sort(all);
     this.members = Collectives.broadcast(team, all);
@@ -141,7 +140,8 @@ final class RingPost {
   }
 
   /** As rank 0, waits for the banks' sums and ranks the candidates. */
-  List<Candidate> receive(Courier courier, int[] labelsOfMembers, int k, ClusterTable clusters) {
+  List<Candidate> receive(
+      Courier courier, GroupSizes sizes, int[] labelsOfMembers, int k, ClusterTable clusters) {
     int fields = TallySums.FIELDS;
     double[] sums = new double[fields * shortlist.groups().size()];
     for (int bank = 0; bank < layout.banks(); bank++) {
@@ -152,6 +152,10 @@ final class RingPost {
       }
     }
     return shortlist.rank(
-        sums, member -> labelsOfMembers[Arrays.binarySearch(members, member)], k, clusters);
+        sums,
+        sizes::of,
+        member -> labelsOfMembers[Arrays.binarySearch(members, member)],
+        k,
+        clusters);
   }
 }

@@ -85,7 +85,10 @@ public final class Verifier {
     ClusterScores scores = ClusterScores.of(whole.graph(), label);
     checkClusterTable(scores);
     Path sparsifier = out.resolve("sparsifier.csv");
-    if (Files.exists(sparsifier)) {
+    if (manifest.groupSize() > 1) {
+      report.skip(
+          "subgraph and epsilon", "the sparsifier joins groups, which an export does not list");
+    } else if (Files.exists(sparsifier)) {
       SparsifierCheck.run(sparsifier, whole, manifest, label, report);
     } else {
       report.skip("subgraph and epsilon", "there is no sparsifier.csv; run with --audit");

@@ -1,5 +1,7 @@
 package org.crosscut.protocol.wire;
 
+import org.crosscut.graph.codec.FormatException;
+
 /**
  * The lists of numbers that only a round with groups sends.
  *
@@ -8,7 +10,7 @@ package org.crosscut.protocol.wire;
  * </pre>
  */
 public final class GroupNumbers {
-  /** Bank to bank, one a trip: the tags of the ends of heavy edges, and 0 for other accounts. */
+  /** Bank to bank: for each ghost, 1 if it is the end of a heavy edge and else 0. */
   public static final String HEAVY_TOPIC = "heavy-ends";
 
   /** Bank to bank: for each account that the receiver pays, its place in the list of groups. */
@@ -19,6 +21,9 @@ public final class GroupNumbers {
 
   /** Bank to hub, as {@link ClusterSums}: the sums under the hub's own labels. */
   public static final String SUMS_TOPIC = "group-sums";
+
+  /** Bank to hub: triples of a final label, an earlier label plus one, and a number of accounts. */
+  public static final String OVERLAPS_TOPIC = "group-overlaps";
 
   private static final String NAME = "group-numbers";
 
@@ -31,6 +36,15 @@ public final class GroupNumbers {
       out.put(1, number);
     }
     return out.seal(NAME, 1);
+  }
+
+  /** Reads a list whose length is known. */
+  public static int[] decode(byte[] bytes, int count) {
+    int[] numbers = decode(bytes);
+    if (numbers.length != count) {
+      throw new FormatException("expected %d numbers, found %d".formatted(count, numbers.length));
+    }
+    return numbers;
   }
 
   public static int[] decode(byte[] bytes) {

@@ -38,9 +38,9 @@ public final class LastingIds {
   private LastingIds() {}
 
   /** The same partition, with each cluster and island named after its forerunner. */
-  public static Solution match(Graph graph, Solution fresh, int[] earlier, int k) {
+  public static Solution match(Graph graph, int[] accounts, Solution fresh, int[] earlier, int k) {
     Team team = graph.team();
-    Overlaps overlaps = Overlaps.count(graph, fresh.label(), earlier);
+    Overlaps overlaps = Overlaps.count(team, accounts, fresh.label(), earlier);
     int limit = team.rank() == 0 ? k + fresh.islands() : 0;
     int[] id = Collectives.broadcast(team, Matching.ids(overlaps, k, limit));
     int[] label = new int[graph.slots()];

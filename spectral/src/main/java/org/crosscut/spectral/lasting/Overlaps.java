@@ -6,8 +6,8 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
-import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
+import org.crosscut.graph.Team;
 
 /**
  * The contingency table of two clusterings: cell i has {@code accounts[i]} accounts, labelled
@@ -24,12 +24,12 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
 
   private static final int GRAIN = 1 << 16;
 
-  /** Both arrays are by owned vertex. Collective. */
-  public static Overlaps count(Graph graph, int[] label, int[] earlier) {
+  /** The arrays are by owned vertex. Collective. */
+  public static Overlaps count(Team team, int[] accounts, int[] label, int[] earlier) {
     Long2IntOpenHashMap mine = new Long2IntOpenHashMap();
     Parallel.map(
-            Math.ceilDiv(graph.owned(), GRAIN),
-            chunk -> countChunk(label, earlier, chunk * GRAIN, graph.owned()))
+            Math.ceilDiv(accounts.length, GRAIN),
+            chunk -> countChunk(accounts, label, earlier, chunk * GRAIN))
         .forEach(chunk ->
             chunk
                 .long2IntEntrySet()
@@ -38,7 +38,11 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
     mine.forEach(
         (key, count) -> triples.addAll(IntArrayList.of((int) (key >> 32), (int) key, count)));
 
-    int[] all = Collectives.gather(graph.team(), triples.toIntArray());
+    return of(Collectives.gather(team, triples.toIntArray()));
+  }
+
+  /** The sum of cells that are given as triples of now, before and accounts. */
+  public static Overlaps of(int[] all) {
     Long2IntOpenHashMap cells = new Long2IntOpenHashMap();
     for (int i = 0; i < all.length; i += 3) {
       cells.addTo(key(all[i], all[i + 1]), all[i + 2]);
@@ -53,10 +57,11 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
         Arrays.stream(order).map(i -> counts[i]).toArray());
   }
 
-  private static Long2IntOpenHashMap countChunk(int[] label, int[] earlier, int from, int owned) {
+  private static Long2IntOpenHashMap countChunk(
+      int[] accounts, int[] label, int[] earlier, int from) {
     Long2IntOpenHashMap cells = new Long2IntOpenHashMap();
-    for (int v = from, end = from + Math.min(GRAIN, owned - from); v < end; v++) {
-      cells.addTo(key(label[v], earlier[v]), 1);
+    for (int v = from, end = from + Math.min(GRAIN, accounts.length - from); v < end; v++) {
+      cells.addTo(key(label[v], earlier[v]), accounts[v]);
     }
     return cells;
   }

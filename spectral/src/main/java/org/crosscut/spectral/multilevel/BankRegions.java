@@ -13,6 +13,8 @@ import org.crosscut.graph.Graph;
  * components, so groups cut from it leave the islands as they are.
  */
 public final class BankRegions {
+  private static final int SEEDS_A_CLUSTER = 24;
+  private static final int REGIONS_A_CLUSTER = 3;
   private static final double MOST_SEED_SHARE = 0.5;
   private static final int MOST_ADOPTING_TURNS = 8;
 
@@ -23,10 +25,9 @@ public final class BankRegions {
    * larger region is near. Collective.
    *
    * @param own the global ids below this are the bank's own accounts
-   * @param k how many clusters the share is taken to touch
+   * @param k the round's, as a share may touch every cluster
    */
   public static int[] of(Graph share, int own, int least, int k, long seed) {
-    int regionsACluster = Integer.getInteger("g.nodes", 3);
     int vertices = share.partition().total();
     int[] label = Vertices.map(share.slots(), _ -> FREE);
     if (vertices == 0) {
@@ -36,13 +37,12 @@ public final class BankRegions {
     share.refresh(degree);
     Graph damped = Damping.of(share, degree);
     Regions regions = new Regions(damped, label, 0, vertices, k, seed);
-    regions.grow(Math.min(MOST_SEED_SHARE, 24.0 * k / vertices));
-    if (regionsACluster > 0) {
-      int[] ones = Vertices.map(share.owned(), _ -> 1);
-      Aggregates fine = Aggregates.of(damped, label, regions.count(), damped.degrees(), ones);
-      regions.renumber(Merging.toAbout(fine, 0, regionsACluster * k, k));
-      regions.purify();
-    }
+    regions.grow(Math.min(MOST_SEED_SHARE, (double) SEEDS_A_CLUSTER * k / vertices));
+
+    int[] ones = Vertices.map(share.owned(), _ -> 1);
+    Aggregates fine = Aggregates.of(damped, label, regions.count(), damped.degrees(), ones);
+    regions.renumber(Merging.toAbout(fine, 0, REGIONS_A_CLUSTER * k, k));
+    regions.purify();
     return withoutSmall(damped, label, regions.count(), own, least, seed);
   }
 

@@ -13,5 +13,8 @@
  *   <li>{@code CoarseClusters} clusters those by their eigenvectors, on rank 0.
  *   <li>{@link org.crosscut.spectral.refine.Refinement} moves single vertices.
  * </ol>
+ *
+ * <p>{@link org.crosscut.spectral.multilevel.BankRegions} runs steps 3 to 5 at a bank, for a round
+ * with groups.
  */
 package org.crosscut.spectral.multilevel;

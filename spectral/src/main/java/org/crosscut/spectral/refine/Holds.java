@@ -21,7 +21,9 @@ public final class Holds {
   /** Classes are below this. */
   public static final int CLASSES = 16;
 
-  static final byte PINNED = CLASSES - 1;
+  /** The class of a vertex that must stay. */
+  public static final byte PINNED = CLASSES - 1;
+
   private static final int CLASS_OF_EQUAL_WEIGHT = 2;
   private static final int GRAIN = 1 << 14;
 

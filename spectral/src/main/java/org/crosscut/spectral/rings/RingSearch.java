@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Partition;
 
@@ -29,12 +30,15 @@ public record RingSearch(Partition banks, int most, ToDoubleFunction<Group> scor
   /**
    * At rank 0, disjoint groups, the best first; elsewhere, none. Collective.
    *
+   * @param accounts by owned vertex
    * @param label by slot, each vertex's cluster or island, below {@code limit}
    */
-  public List<Group> find(Graph graph, int[] label, int limit) {
-    long budget = Math.max(FEWEST_EDGES, banks.total() / VERTICES_AN_EDGE);
-    HeavyEdges heavy = HeavyEdges.gather(graph, graph.degrees(), budget, _ -> true);
-    List<Group> whole = new SmallClusters(graph, banks, label, limit).best(most, score);
+  public List<Group> find(Graph graph, int[] accounts, int[] label, int limit) {
+    long all = Collectives.sum(graph.team(), Arrays.stream(accounts).asLongStream().sum());
+    long budget = Math.max(FEWEST_EDGES, all / VERTICES_AN_EDGE);
+    HeavyEdges heavy =
+        HeavyEdges.gather(Ungrouped.of(graph, accounts), graph.degrees(), budget, _ -> true);
+    List<Group> whole = new SmallClusters(graph, accounts, banks, label, limit).best(most, score);
     return combine(Dendrogram.groups(heavy, banks), whole)
         .sorted(Comparator.comparingDouble(score).reversed())
         .limit(most)

@@ -40,12 +40,12 @@ final class SmallClusters {
   private final double[] sums;
 
   /** Collective. {@code label} is by slot, and below {@code limit}. */
-  SmallClusters(Graph graph, Partition banks, int[] label, int limit) {
+  SmallClusters(Graph graph, int[] accounts, Partition banks, int[] label, int limit) {
     this.graph = graph;
     this.banks = banks;
     this.label = label;
     Parallel.RangeSums count =
-        (from, to, into) -> Arrays.stream(label, from, to).forEach(id -> into[id]++);
+        (from, to, into) -> IntStream.range(from, to).forEach(v -> into[label[v]] += accounts[v]);
     double[] size =
         Collectives.sum(
             graph.team(), Parallel.sums(graph.owned(), Math.max(GRAIN, limit), limit, count));

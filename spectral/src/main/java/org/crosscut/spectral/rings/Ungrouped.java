@@ -5,8 +5,8 @@ import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 
 /**
- * Hides whole groups from a search for rings. An edge between two groups sums many payments, and
- * would pass for a heavy one.
+ * Hides groups from a search for rings. An edge between two groups sums many payments, and would
+ * pass for a heavy one.
  */
 public final class Ungrouped {
   private Ungrouped() {}
@@ -21,14 +21,12 @@ public final class Ungrouped {
     if (largest == 1) {
       return graph;
     }
-    // Above 1 only in the race of the remedy that makes small groups of a ring's members.
-    int most = Integer.getInteger("crosscut.piece", 1);
     int[] size = Arrays.copyOf(accounts, graph.slots());
     graph.refresh(size);
     float[] weight = new float[graph.entries()];
     for (int v = 0; v < graph.owned(); v++) {
-      for (int e = graph.start()[v]; size[v] <= most && e < graph.start()[v + 1]; e++) {
-        weight[e] = size[graph.target()[e]] <= most ? graph.weight()[e] : 0;
+      for (int e = graph.start()[v]; size[v] == 1 && e < graph.start()[v + 1]; e++) {
+        weight[e] = size[graph.target()[e]] == 1 ? graph.weight()[e] : 0;
       }
     }
     return graph.withWeights(weight);

@@ -79,7 +79,13 @@ class LastingIdsTest {
               int[] before = Arrays.stream(ids, 0, graph.owned()).map(earlier).toArray();
               int[] accounts = Arrays.stream(before).map(_ -> 1).toArray();
               Solution now = new Solution(Arrays.stream(ids).map(fresh).toArray(), 0);
-              Solution matched = LastingIds.match(graph, now, before, K);
+              Solution matched =
+                  LastingIds.match(
+                      graph,
+                      IntStream.generate(() -> 1).limit(graph.owned()).toArray(),
+                      now,
+                      before,
+                      K);
               int[] label = LastingIds.steady(graph, accounts, matched, before, K, 1).label();
               return Collectives.gather(team, Arrays.copyOf(label, graph.owned()));
             })

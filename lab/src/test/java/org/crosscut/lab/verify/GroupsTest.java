@@ -1,0 +1,271 @@
+package org.crosscut.lab.verify;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.crosscut.bank.round.AuditPseudonyms;
+import org.crosscut.client.inprocess.InProcessRound;
+import org.crosscut.client.inprocess.InProcessRound.Result;
+import org.crosscut.client.inprocess.Switchboard;
+import org.crosscut.graph.Aborted;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Method;
+import org.crosscut.graph.Partition;
+import org.crosscut.graph.Progress;
+import org.crosscut.graph.Refusal;
+import org.crosscut.graph.Team;
+import org.crosscut.hub.round.AuditGraph;
+import org.crosscut.lab.central.Central;
+import org.crosscut.lab.central.ClusterScores;
+import org.crosscut.lab.generate.Dataset;
+import org.crosscut.lab.generate.DatasetFiles;
+import org.crosscut.lab.generate.HardGraph;
+import org.crosscut.ledger.LabelTable;
+import org.crosscut.ledger.LocalLedger;
+import org.crosscut.ledger.Snapshot;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.outcome.Candidate;
+import org.crosscut.protocol.outcome.Lineage;
+import org.crosscut.protocol.outcome.Outcome;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Rounds in which the hub sees groups of accounts, held against the transfers themselves. */
+@Timeout(300)
+class GroupsTest {
+  private static final int ACCOUNTS = 4000;
+  private static final int K = HardGraph.k(ACCOUNTS);
+  private static final int G = 8;
+  private static final double EPSILON = 0.5;
+
+  @TempDir Path folder;
+  private final List<LocalLedger> ledgers = new ArrayList<>();
+
+  @AfterEach
+  void closeLedgers() {
+    ledgers.forEach(LocalLedger::close);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DENSITY_4", "HASHED_BANKS", "WIDE_AMOUNTS"})
+  void epsilonHoldsForVectorsThatAreConstantOnGroups(HardGraph graph) throws IOException {
+    Dataset data = graph.build(ACCOUNTS, 1);
+    Result result = round(data, snapshots(data, true), 1, G).attempt(new Switchboard(), _ -> 2);
+    Map<String, Integer> numbers = new HashMap<>();
+    int[] group = groups(data, result, numbers);
+    ByteArrayOutputStream csv = new ByteArrayOutputStream();
+    AuditGraph.writeCsv(Objects.requireNonNull(result.hub().auditGraph()), csv);
+    EdgeList kept = new EdgeList();
+    for (String[] row : rows(csv)) {
+      kept.add(
+          Objects.requireNonNull(numbers.get(row[0] + "," + row[1])),
+          Objects.requireNonNull(numbers.get(row[2] + "," + row[3])),
+          Float.parseFloat(row[4]));
+    }
+    Partition groups = Partition.even(numbers.size(), 1);
+    DoubleSummaryStatistics ratios =
+        Distortion.ratios(
+            whole(data).contract(group, groups), Graph.build(Team.SOLO, groups, List.of(kept)));
+    assertTrue(ratios.getMin() >= 1 - EPSILON && ratios.getMax() <= 1 + EPSILON, ratios.toString());
+
+    int[] size = new int[numbers.size()];
+    Arrays.stream(group).forEach(number -> size[number]++);
+    assertTrue(Arrays.stream(size).max().orElseThrow() < 2 * G);
+    assertTrue(Arrays.stream(size).filter(accounts -> accounts >= G).sum() > 0.75 * ACCOUNTS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HEAVY_SHAPES, MULTILEVEL",
+    "IDLE_BANK, MULTILEVEL",
+    "RECEIVE_ONLY, MULTILEVEL",
+    "TINY_COMPONENTS, MULTILEVEL",
+    "TINY_COMPONENTS, TEXTBOOK"
+  })
+  void whatIsPublishedIsAboutAccounts(HardGraph graph, Method method) {
+    Dataset data = graph.build(ACCOUNTS, 1);
+    RoundSpec spec = new RoundSpec(1, K, EPSILON, 1, method, G, data.bankNames(), false);
+    Result result =
+        new InProcessRound(spec, snapshots(data, false), _ -> Progress.NONE)
+            .attempt(new Switchboard(), site -> 1 + site % 3);
+    int[] label = labels(data, result);
+    int[] live = IntStream.range(0, label.length).filter(account -> label[account] >= 0).toArray();
+    int[] vertex = new int[label.length];
+    Arrays.setAll(vertex, account -> Math.max(-1, Arrays.binarySearch(live, account)));
+    Graph whole = whole(data).contract(vertex, Partition.even(live.length, 1));
+    ClusterScores ours = ClusterScores.of(whole, Arrays.stream(live).map(a -> label[a]).toArray());
+    ClusterScores central =
+        ClusterScores.of(whole, Central.cluster(whole, K, method, 1, Progress.NONE));
+    Outcome outcome = Outcome.decode(result.hub().outcome());
+
+    assertEquals(live.length, result.hub().vertices());
+    assertEquals(central.accounts().length, outcome.clusters().size(), "clusters and islands");
+    outcome
+        .clusters()
+        .forEach(row -> {
+          double conductance = ours.conductance()[row.cluster()];
+          assertEquals(ours.accounts()[row.cluster()], row.accounts());
+          assertEquals(conductance, row.conductance(), 0.01 * conductance);
+        });
+    double ratio = Verifier.worstRatio(ours.sortedConductances(K), central.sortedConductances(K));
+    assertTrue(ratio <= 2, "the worst rank is " + ratio + " times the centralized run's");
+    assertCandidatesAreTrue(data, result, outcome.candidates());
+  }
+
+  private static void assertCandidatesAreTrue(Dataset data, Result result, List<Candidate> found) {
+    List<LabelTable> tables = tables(result);
+    int[] group = new int[data.accounts()];
+    Arrays.setAll(
+        group,
+        a ->
+            tables
+                .get(data.bankOf()[a])
+                .find(Dataset.accountName(a))
+                .map(LabelTable.Label::candidate)
+                .orElse(LabelTable.NO_CANDIDATE));
+    for (Candidate candidate : found) {
+      assertEquals(
+          Arrays.stream(group).filter(number -> number == candidate.group()).count(),
+          candidate.accountsByBank().stream().mapToLong(Long::longValue).sum());
+    }
+    int ring = data.rings().keySet().iterator().next();
+    int[] ofMembers =
+        IntStream.range(0, group.length)
+            .filter(account -> data.clusterOf().applyAsInt(account) == ring)
+            .map(account -> group[account])
+            .distinct()
+            .toArray();
+    assertEquals(1, ofMembers.length, "the planted ring is in one candidate");
+    assertTrue(found.stream().anyMatch(candidate -> candidate.group() == ofMembers[0]));
+  }
+
+  @Test
+  void idsLastFromARoundOfPairsToOneOfGroups() {
+    Dataset data = HardGraph.DENSITY_1.build(ACCOUNTS, 1);
+    List<Snapshot> snapshots = snapshots(data, true);
+    Result first = round(data, snapshots, 1, 1).attempt(new Switchboard(), _ -> 1);
+    Result second = round(data, snapshots, 2, G).after(first).attempt(new Switchboard(), _ -> 2);
+    int[] before = labels(data, first);
+    int[] after = labels(data, second);
+    assertTrue(
+        IntStream.range(0, ACCOUNTS).filter(a -> before[a] == after[a]).count() > 0.95 * ACCOUNTS);
+    Lineage lineage = Outcome.decode(second.hub().outcome()).lineage();
+    for (int cluster = 0; cluster < K; cluster++) {
+      assertEquals(Lineage.Change.STEADY, lineage.change(cluster));
+    }
+  }
+
+  @Test
+  void brokenAttemptsLostNodesAndMissingMirrorsChangeNoLabel() {
+    Dataset data = HardGraph.RECEIVE_ONLY.build(ACCOUNTS, 2);
+    int[] expected =
+        labels(data, round(data, snapshots(data, true), 1, G).attempt(new Switchboard(), _ -> 2));
+    InProcessRound round = round(data, snapshots(data, false), 1, G);
+    int node = 0;
+    for (String kind : List.of("group-sums", "heavy-ends", "assignment", "ghost-groups")) {
+      Switchboard failing =
+          new Switchboard(message -> {
+            if (message.kind().equals(kind)) {
+              throw new Aborted("the link broke");
+            }
+            return message;
+          });
+      assertThrows(Aborted.class, () -> round.attempt(failing, _ -> 2));
+      round.restart(3 * node, node++ % 2);
+    }
+    assertArrayEquals(expected, labels(data, round.attempt(new Switchboard(), _ -> 2)));
+  }
+
+  @Test
+  void groupsThatAreLargeBesideAClusterAreRefused() {
+    Dataset data = HardGraph.DENSITY_1.build(ACCOUNTS, 1);
+    InProcessRound round = round(data, snapshots(data, true), 1, 21);
+    assertEquals(
+        "a group size of 21 is too large for 4000 accounts in 10 clusters; the most is 20",
+        assertThrows(Refusal.class, () -> round.attempt(new Switchboard(), _ -> 2)).getMessage());
+  }
+
+  /** Each account's group. Fills {@code numbers}, whose keys are a bank and a pseudonym. */
+  private static int[] groups(Dataset data, Result result, Map<String, Integer> numbers)
+      throws IOException {
+    Map<String, Integer> byName = new HashMap<>();
+    for (int bank = 0; bank < data.banks(); bank++) {
+      ByteArrayOutputStream csv = new ByteArrayOutputStream();
+      AuditPseudonyms.writeCsv(
+          Objects.requireNonNull(result.banks().get(bank).auditPseudonyms()), csv);
+      for (String[] row : rows(csv)) {
+        byName.put(
+            row[1], numbers.computeIfAbsent("bank" + bank + "," + row[0], _ -> numbers.size()));
+      }
+    }
+    return IntStream.range(0, data.accounts())
+        .map(account -> Objects.requireNonNull(byName.get(Dataset.accountName(account))))
+        .toArray();
+  }
+
+  private static List<String[]> rows(ByteArrayOutputStream csv) {
+    return csv.toString(UTF_8).lines().skip(1).map(line -> line.split(",", -1)).toList();
+  }
+
+  private static Graph whole(Dataset data) {
+    EdgeList edges = new EdgeList();
+    for (int chunk = 0; chunk < data.chunks(); chunk++) {
+      data.transfers(chunk, (payer, payee, amount) -> edges.add(payer, payee, (float) amount));
+    }
+    return Graph.build(Team.SOLO, Partition.even(data.accounts(), 1), List.of(edges));
+  }
+
+  private static byte[] name(int account) {
+    return Dataset.accountName(account).getBytes(UTF_8);
+  }
+
+  private static List<LabelTable> tables(Result result) {
+    return result.banks().stream().map(bank -> LabelTable.of(bank.labelTable())).toList();
+  }
+
+  private static int[] labels(Dataset data, Result result) {
+    List<LabelTable> tables = tables(result);
+    return IntStream.range(0, data.accounts())
+        .map(account -> tables.get(data.bankOf()[account]).clusterOf(name(account)))
+        .toArray();
+  }
+
+  private static InProcessRound round(Dataset data, List<Snapshot> cuts, long round, int size) {
+    RoundSpec spec =
+        new RoundSpec(round, K, EPSILON, round, Method.MULTILEVEL, size, data.bankNames(), true);
+    return new InProcessRound(spec, cuts, _ -> Progress.NONE);
+  }
+
+  private List<Snapshot> snapshots(Dataset data, boolean mirrors) {
+    List<Snapshot> snapshots = new ArrayList<>();
+    for (int bank = 0; bank < data.banks(); bank++) {
+      ledgers.add(
+          new LocalLedger(folder.resolve("ledger" + ledgers.size()), data.bankNames(), bank));
+      for (int chunk = 0; chunk < data.chunks(); chunk++) {
+        ledgers.getLast().addCsv(DatasetFiles.batch(data, chunk, bank, mirrors));
+      }
+      snapshots.add(ledgers.getLast().cut());
+    }
+    return snapshots;
+  }
+}
