@@ -44,7 +44,16 @@ class IsolationTest {
   private static final String RPC_PROTOCOL = "crosscut-rpc/1";
   private static final int WAIT_MILLIS = 5000;
   private static final List<String> SHARED_PAGES =
-      List.of("/v1/status", LATEST, LATEST + "/clusters", LATEST + "/candidates");
+      List.of(
+          "/v1/status",
+          "/v1/token",
+          "/v1/audit",
+          "/metrics",
+          LATEST,
+          LATEST + "/summary",
+          LATEST + "/clusters/0",
+          LATEST + "/clusters",
+          LATEST + "/candidates");
 
   private static Scene scene;
   private static ClusterFile file;
@@ -132,6 +141,7 @@ class IsolationTest {
     return List.of(
         LATEST + "/labels",
         LATEST + "/accounts/" + account,
+        LATEST + "/accounts?account=" + account,
         LATEST + "/members",
         LATEST + "/audit/pseudonyms",
         "/v1/reconciliation");

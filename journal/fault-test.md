@@ -1,0 +1,103 @@
+# The fault test
+
+The failure to fear is a clustering of a graph that never existed. The simulation covers the control
+protocol, and the log has its own fault tests, but neither runs real ledgers, sparsifiers and sockets
+together. This test does, and sees them only through HTTP.
+
+All runs were on 32 cores that other work kept at a load of 70 to 250, unless called quiet.
+
+## Decisions
+
+**The history holds batch numbers, not rows.** A run sends 26 to 45 million transfers. A batch is a pure
+function of the seed and its number, so the checker makes the rows again, and takes their place in the
+log from the replies alone. Rows come from a fixed set of pairs, so a snapshot stays at 20,000 accounts and
+every clustering can go through `verify`, `central` included. Recording and checking a run of 2.7 million
+transfers fitted in a heap of 1 GB.
+
+**Tracers.** One batch more or less is far inside ε on such a graph, so measuring ε cannot show a wrong
+cut. Each batch therefore pays one new account, which a later batch reverses. Its edge is a bridge, which
+every sparsifier keeps. A cut that is one batch late invents an edge; one that is early loses one.
+
+**ε does not show a light edge counted twice either.** So every line of the sparsifier must also be the
+only one of its pair and, across banks, come from the payer. A doubled weight is caught on tracers.
+
+**Bugs are planted outside the product.** A liar between the clients and a real cluster acknowledges a
+batch that it drops, with a position that the bank really gave, or sends one twice. Other plants replace
+an export's sparsifier. The splice joins samples from two rounds on the same snapshot, not from two attempts
+at one round, because a cluster exports only the attempt that won. Each sample passes alone.
+
+**Faults come in bursts.** The first schedule struck every 2 s. It passed nearly everything, and proved
+little: 220 faults left 9 published rounds, 5 of them retried. Now one to six faults fall on a round, which
+then gets time to end. 219 faults left 54 published rounds, 50 of them retried.
+
+**Faults are aimed by time, not by stage.** The status shows a stage only every 100 ms, and many are
+shorter. `--sweep` spreads its blows evenly over a round's length and notes the stage that it saw.
+
+## Runs
+
+The first three had nine banks and a hub of three nodes each, slow links and 60,000 transfers a second,
+half to one bank.
+
+| Seed | Commit | Faults | Transfers | Published (retried) | Refused | Broken |
+|---|---|--:|--:|--:|--:|---|
+| 101, steady hail | just before 607b4c9 | 220 | 26.0 M | 9 (5) | 10 | Traffic, once; reads without a quorum |
+| 102 | f0db518 | 219 | 35.7 M | 54 (50) | 4 | Traffic, twice; reads without a quorum; one slow failover |
+| 102 again, after fixes 1 to 3 | 57dfd58 | 219 | 45.0 M | 51 (47) | 8 | Nothing |
+| 104, `--sweep`, three banks | 57dfd58 | 42 | 8.5 M | 138 (34) | 0 | Nothing |
+| 105, four banks, only leaders killed, after fix 4 | 9080fec | 120 | 5.0 M | 20 (11) | 7 | Rounds survive, twice: see "Still open" |
+
+Each of the first three killed all of a site's nodes at once nine times. No run lost or doubled a transfer,
+served a mixed or unpublished clustering, or broke Sparsifier or Quality. The worst ε was 0.415. In the
+third, five rounds were refused for an unreachable site and three for the bytes of their retries.
+
+## What it found
+
+1. **Rounds were published above the traffic bound.** One sent 2,405,495 bytes against a bound of
+   2,354,918, and its manifest said 1,594,000. Only leaders' meters counted, but a restarted follower shakes
+   hands with every voter of every other site: about 110 kB a restart. The manifest's count was 77% of the
+   link's at the median, and 59% at worst. Since 4f3a5b3 followers count too, and the median is 99.9%.
+   `verify`'s comparison of the two counts never fired, since it allows 128 KiB a bank.
+2. **A voter without a quorum refused all reads**, from 2.7 s after its peers died, with "this node is
+   catching up". So did followers during a slow election. It should serve the last clustering, marked stale.
+   Fixed in 4f3a5b3.
+3. **One change of leader made healthy banks unreachable.** A new leader reported every peer that it had not
+   yet heard as silent, and for a second or two the hub refused rounds, naming seven healthy banks. It showed
+   in the history, and no rule covers it. Fixed in 4f3a5b3.
+4. **A split vote kept ingest away for 3.44 s**, in one of 84 kills of a leader; two of 43 pauses took 3.1
+   and 3.5 s. The median was 1.5 s. Timeouts of 900 to 1,200 ms left no room for a second election. Since
+   351c39d they are 640 to 850 ms: over 120 kills, the median was 1.38 s and the worst 2.82 s.
+
+One guess was wrong. A new hub leader starts its timers afresh, so killing it during an outage looked sure
+to break the 10 s and 15 s. In two tries it did not, since the other bank reports how long it has heard nothing.
+
+## Where the checker was wrong
+
+- It missed finding 2, because it demanded reads only from 10 s into an outage, and those were shorter. The
+  finding came from listing the failed reads. Now any node that was left alone must serve during any fault.
+- It timed ingest's return by the first request sent after the kill, which a dying leader could still
+  acknowledge. Now it ignores acknowledgments in the first 400 ms.
+
+## Times
+
+| Measure | Target | Result |
+|---|---|---|
+| Round with one node lost; quiet, nine banks, 30,000 accounts | 9.1 to 9.7 s, from 2.7 to 3.1 s undisturbed | At most 7.9 s in 22 rounds |
+| The same, loaded, three banks | 11.6 s, from 4.4 s | At most 11.0 s in 40 rounds |
+| Disk after ten loads of the same 7.5 million transfers | 1.3 times | 1.09 times (67.2 to 73.6 MB) |
+| Round after those, median of seven taken alternately | 1.3 times | 1.02 times (3.87 to 3.95 s), with a spread of 2.8 to 5.6 s |
+
+Two of the six quiet runs were stopped after 150 s with no output, while their host was short of CPU. The
+kills landed in every stage of a bank. At the hub they landed in `cutting`, `sparsify`, `merge`, `purify`,
+`eigenvectors`, `refine at banks` and `publishing`, and not in the shorter ones. `GrowthTest` asserts the disk
+(1.23 times on its small graph) but no time, which at that size is all waiting.
+
+## Still open
+
+- **Twelve attempts are not enough under a hail.** With 19 and 21 leaders killed during one round, it was
+  refused. The limit is deliberate, but the checker counts it as broken and was left so. The default schedule
+  has not reached it.
+- **Under faults the meter is not exact.** In the third run 42 of 51 rounds were within 2% of the link's
+  count, and the rest from 5.5% under to 35% over. So a round just above its bound could still be published.
+  None was.
+- `SIGKILL` loses no unsynced write, and the link process cuts only whole sites. Power cuts and partitions
+  inside a site need real hosts, and `--against`.
