@@ -53,12 +53,12 @@ factor of 30 also passed our graphs with 900 to 3,000 weak groups.
 
 ## Sampling and fitting
 
-Each row removes one part from the final design, with no repair. These were one-line switches and
+Each row removes one part from the design, with no repair. These were one-line switches and
 were not committed.
 
 | Variant | 500k: edges | Merged range | Equal amounts: edges | Merged range |
 |---|---|---|---|---|
-| Final design | 5.18 | 0.59–1.38 | 7.62 | 0.61–1.37 |
+| All parts | 5.18 | 0.59–1.38 | 7.62 | 0.61–1.37 |
 | Independent coins, no top-up, no fit (the textbook's way) | 5.16 | 0.25–2.06 | 7.57 | 0.12–1.97 |
 | Independent coins | 5.24 | 0.46–1.39 | 7.78 | 0.30–1.42 |
 | No fit | 5.18 | 0.57–1.78 | 7.62 | 0.59–1.69 |
@@ -97,6 +97,20 @@ least, and it goes on while the trend could reach the limit.
 
 On small graphs 20 steps could stall: one measured 0.377 where the truth was 0.495. Small shares now
 get 64.
+
+**What 20 steps miss.** The independent checker found 0.565 on a stand-in whose banks had seen nothing
+below 0.607. The witness was a heavy pair that had lost too many of its light edges: a slow mode,
+which the search lifts late. Measuring for three times as long would cost a round 35 CPU-seconds, so
+we removed the faults instead. Over 24 seeds of one bank:
+
+| Setting | Kept edges | Worst downward error at step 20 | At step 60 | Worst upward, at step 60 |
+|---|---|---|---|---|
+| As it was | 1,934,000 | 0.401 | 0.457 | 0.421 |
+| A larger factor for slightly weak sets | 1,946,000 | 0.405 | 0.441 | 0.416 |
+| That, and no lean | 1,950,000 | 0.381 | 0.431 | 0.433 |
+| That factor, the lean, and topping up from a third of the limit, not half (chosen) | 1,965,000 | 0.382 | 0.401 | 0.412 |
+
+Other figures on these pages date from before this change, which adds 2% to the edges.
 
 **Local repair did not beat raising all rates**, as we had expected it to. With rates set too low on
 purpose, 500k went from 4.55 edges to 4.81 in 13 repairs locally, and to 4.83 in 10 globally. A repair

@@ -23,7 +23,7 @@ import org.crosscut.spectral.components.Components;
  */
 final class Draw {
   /** A vertex is topped up to half of this shortfall, as a part of the limit on its error. */
-  private static final double SHORTFALL_IN_LIMITS = 0.5;
+  private static final double SHORTFALL_IN_LIMITS = 0.33;
 
   private final Graph share;
   private final int firstGhost;

@@ -22,7 +22,7 @@ final class WeakCuts {
   private static final double WEAK_CONDUCTANCE = 0.5;
 
   /** At this conductance a set counts half. Above it, measurement finds the set's faults well. */
-  private static final double HIDDEN_CONDUCTANCE = 0.04;
+  private static final double HIDDEN_CONDUCTANCE = 0.07;
 
   /** Covers weak sets that the forest missed, down to a conductance of about its inverse. */
   private static final float LEAST_SLOWNESS = 300;
