@@ -30,7 +30,7 @@ final class RoundFlags {
   @Option(
       names = "--group-size",
       paramLabel = "G",
-      description = "Banks send the hub groups of about G accounts. Default: 1.")
+      description = "Banks send the hub groups of about G accounts, from 1 to 8. Default: 1.")
   private int groupSize = 1;
 
   /** The request, checked by the hub's own rules so that a mistake shows before any work. */

@@ -25,6 +25,9 @@ public record RoundSpec(
   public static final List<String> WEIGHTS = List.of("amount", "count", "log");
   public static final int MOST_CLUSTERS = 1 << 16;
 
+  /** Larger groups break the Quality promise on some of the hard graphs. */
+  public static final int LARGEST_GROUP_SIZE = 8;
+
   /** The Traffic promise's allowance for each bank, whatever the size of the graph. */
   public static final long OVERHEAD_BYTES_A_BANK = 128 << 10;
 
@@ -35,8 +38,9 @@ public record RoundSpec(
     if (!(epsilon >= 0.1 && epsilon < 1)) {
       throw new IllegalArgumentException("epsilon must be from 0.1 to below 1, got " + epsilon);
     }
-    if (groupSize < 1) {
-      throw new IllegalArgumentException("the group size must be at least 1, got " + groupSize);
+    if (groupSize < 1 || groupSize > LARGEST_GROUP_SIZE) {
+      throw new IllegalArgumentException(
+          "the group size must be from 1 to " + LARGEST_GROUP_SIZE + ", got " + groupSize);
     }
     if (!WEIGHTS.contains(weights)) {
       throw new IllegalArgumentException("weights must be one of " + WEIGHTS + ", got " + weights);

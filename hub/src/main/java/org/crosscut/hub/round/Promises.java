@@ -14,7 +14,7 @@ final class Promises {
   /** A bank's sums are rounded, so a cut is only known to lie within this of what they add to. */
   private static final double ROUNDING = 0.004;
 
-  /** With fewer, clusters come out poor, and one group could hold a whole clustered component. */
+  /** With fewer, one group could hold a whole clustered component. */
   private static final int FEWEST_GROUPS_A_CLUSTER = 20;
 
   private Promises() {}

@@ -197,11 +197,14 @@ class GroupsTest {
   }
 
   @Test
-  void groupsThatAreLargeBesideAClusterAreRefused() {
+  void largeGroupsAreRefused() {
     Dataset data = HardGraph.DENSITY_1.build(ACCOUNTS, 1);
-    InProcessRound round = round(data, snapshots(data, true), 1, 21);
+    assertThrows(IllegalArgumentException.class, () -> round(data, List.of(), 1, G + 1));
+    RoundSpec spec =
+        new RoundSpec(1, 26, EPSILON, 1, Method.MULTILEVEL, G, data.bankNames(), false);
+    InProcessRound round = new InProcessRound(spec, snapshots(data, true), _ -> Progress.NONE);
     assertEquals(
-        "a group size of 21 is too large for 4000 accounts in 10 clusters; the most is 20",
+        "a group size of 8 is too large for 4000 accounts in 26 clusters; the most is 7",
         assertThrows(Refusal.class, () -> round.attempt(new Switchboard(), _ -> 2)).getMessage());
   }
 
