@@ -91,11 +91,16 @@ kills landed in every stage of a bank. At the hub they landed in `cutting`, `spa
 `eigenvectors`, `refine at banks` and `publishing`, and not in the shorter ones. `GrowthTest` asserts the disk
 (1.23 times on its small graph) but no time, which at that size is all waiting.
 
+## Fixed after those runs
+
+- **Twelve attempts were not enough under a hail.** With 19 and 21 leaders killed during one round (seed
+  105), it was refused. The limit exists only to end a failure that recurs, and is now 64.
+- **On real one-core hosts a restarted voter refused reads for 84 s.** It allowed itself four seconds to
+  reach the leader's position and then aimed at a newer one, so at 30,000 transfers a second it kept
+  missing. It now keeps its first aim. That cause was read from the code; the hosts' logs do not show it.
+
 ## Still open
 
-- **Twelve attempts are not enough under a hail.** With 19 and 21 leaders killed during one round, it was
-  refused. The limit is deliberate, but the checker counts it as broken and was left so. The default schedule
-  has not reached it.
 - **Under faults the meter is not exact.** In the third run 42 of 51 rounds were within 2% of the link's
   count, and the rest from 5.5% under to 35% over. So a round just above its bound could still be published.
   None was.

@@ -3,6 +3,7 @@ package org.crosscut.net.raft;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.crosscut.net.rpc.Rpc;
@@ -15,6 +16,9 @@ import org.crosscut.net.socket.Threads;
  */
 public final class ReplicatedLog implements AutoCloseable {
   public static final int MAX_ENTRY_BYTES = 8 << 20;
+
+  /** Each new try aims at the leader's newer position, so under load a short one never arrives. */
+  private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(10);
 
   private final LogConfig config;
   private final Voter voter;
@@ -146,7 +150,9 @@ public final class ReplicatedLog implements AutoCloseable {
     if (replica.isLeader()) contact.heard();
     if (!contact.caughtUp() && catchingUp.isDone() && replica.leader().isPresent()) {
       Runnable finish = contact.beginCatchingUp();
-      catchingUp = CompletableFuture.runAsync(this::awaitCurrent, Threads.POOL).thenRun(finish);
+      catchingUp =
+          CompletableFuture.runAsync(() -> requests.awaitCurrent(CATCH_UP_LIMIT), Threads.POOL)
+              .thenRun(finish);
     }
   }
 }

@@ -55,10 +55,18 @@ final class Requests {
 
   /** Returns once this voter has applied all that was acknowledged before the call. */
   void awaitCurrent() {
+    awaitCurrent(patience());
+  }
+
+  /** The same, allowing this long for applying it. */
+  void awaitCurrent(Duration applying) {
     try {
       byte[] reply = submit(Kind.BARRIER, Peers.EMPTY).get();
       TermIndex committed = Positions.read(new ByteReader(reply));
-      if (!voter.running().applier().awaitApplied(committed, deadlineNanos())) {
+      if (!voter
+          .running()
+          .applier()
+          .awaitApplied(committed, System.nanoTime() + applying.toNanos())) {
         throw new Unavailable(config.self() + " is catching up");
       }
     } catch (InterruptedException e) {
@@ -72,7 +80,11 @@ final class Requests {
   }
 
   private long deadlineNanos() {
-    return System.nanoTime() + config.electionTimeout().multipliedBy(5).toNanos();
+    return System.nanoTime() + patience().toNanos();
+  }
+
+  private Duration patience() {
+    return config.electionTimeout().multipliedBy(5);
   }
 
   private void attempt(

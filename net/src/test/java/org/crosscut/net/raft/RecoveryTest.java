@@ -36,8 +36,8 @@ class RecoveryTest {
       try (Replica first = startTrusting(order.get(1));
           Replica second = startTrusting(order.get(2))) {
         await("they elect a leader", () -> first.isLeader() || second.isLeader());
-        int survivors = order.get(first.isLeader() ? 1 : 2).machine.ids().size();
-        assertTrue(survivors <= site.acknowledged() - 100, survivors + " entries survived");
+        long lost = site.acknowledgedButMissingAt(order.get(first.isLeader() ? 1 : 2));
+        assertTrue(lost >= 100, "only " + lost + " acknowledged entries were lost");
       }
     }
   }

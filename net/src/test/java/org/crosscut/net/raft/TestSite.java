@@ -209,6 +209,12 @@ final class TestSite implements AutoCloseable {
     return acknowledgedPlace.size();
   }
 
+  /** An append that timed out may be in the log too, so counting entries would not tell this. */
+  long acknowledgedButMissingAt(Node node) {
+    Set<Long> held = Set.copyOf(node.machine.ids());
+    return acknowledgedPlace.keySet().stream().filter(id -> !held.contains(id)).count();
+  }
+
   /** Every running voter has each acknowledged entry, once, in the place that its reply named. */
   void assertNothingLost() {
     for (Node node : nodes) {

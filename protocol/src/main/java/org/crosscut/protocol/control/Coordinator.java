@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The hub leader's side of the round: it decides when to try again, publish or refuse. */
 public final class Coordinator implements Decider<HubState> {
-  /** A round that keeps failing has a cause that more attempts will not cure. */
-  public static final int MOST_ATTEMPTS = 12;
+  /** Ends a round whose failure recurs. A storm of unrelated faults must stay well below it. */
+  public static final int MOST_ATTEMPTS = 64;
 
   /** Kept back from the bound for each bank, for the manifests and reports after the commit. */
   static final long COMMIT_BYTES_A_BANK = 24 << 10;
