@@ -191,12 +191,6 @@ public final class Graph {
     return new Graph(team, partition, start, target, newWeight, halo);
   }
 
-  /** The same part, for a new team in which every rank holds the part that it held. Collective. */
-  public Graph on(Team newTeam) {
-    Halo again = new Halo(halo.ids(), new Remote(newTeam, partition, halo.ids()));
-    return new Graph(newTeam, partition, start, target, weight, again);
-  }
-
   /**
    * Merges vertices that are given the same new id, and drops those given -1, as well as edges of
    * weight zero. Collective.

@@ -3,7 +3,7 @@
  *
  * <ul>
  *   <li>{@link org.crosscut.protocol.stage.Kept} holds a stage's result from one attempt to the
- *       next, and {@link org.crosscut.protocol.stage.LastingTeam} lets it outlive its team.
+ *       next, and {@link org.crosscut.graph.LastingTeam} lets it outlive its team.
  *   <li>{@link org.crosscut.protocol.stage.Relay} moves coded messages between rank 0, which has
  *       the courier, and the workers, which read and write them.
  *   <li>{@link org.crosscut.protocol.stage.Tables} reads and moves numbers that are spread over

@@ -3,7 +3,6 @@ package org.crosscut.spectral.sparsify;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Refusal;
-import org.crosscut.graph.Team;
 
 /** A share with its resistances. It never changes, so a later attempt can sample it again. */
 public final class Prepared {
@@ -21,11 +20,6 @@ public final class Prepared {
     this.resistances = resistances;
     this.budget = budget;
     this.seed = seed;
-  }
-
-  /** The same, for a new team in which every rank holds the part that it held. Collective. */
-  public Prepared on(Team team) {
-    return new Prepared(share.on(team), ghostStarts, resistances, budget, seed);
   }
 
   /** The resistance class of each owned vertex, for the peers that pay it. A ghost's is no use. */

@@ -5,10 +5,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.LastingTeam;
 import org.crosscut.graph.LocalTeams;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
@@ -83,9 +86,17 @@ final class Banks {
   Merged sparsify(double epsilon, long seed, int ranks) {
     byte[] classes = new byte[accounts];
     List<List<Prepared>> prepared = new ArrayList<>();
+    List<LastingTeam> lasting = Stream.generate(LastingTeam::new).limit(ranks).toList();
+    UnaryOperator<Team> renewed =
+        team -> {
+          lasting.get(team.rank()).renew(team);
+          return lasting.get(team.rank());
+        };
     for (Share share : shares) {
       long bankSeed = seed * shares.size() + prepared.size();
-      prepared.add(LocalTeams.run(ranks, team -> vouch(team, share, epsilon, bankSeed, classes)));
+      prepared.add(
+          LocalTeams.run(
+              ranks, team -> vouch(renewed.apply(team), share, epsilon, bankSeed, classes)));
     }
     List<Sample> samples = new ArrayList<>();
     List<EdgeList> kept = new ArrayList<>();
@@ -94,7 +105,8 @@ final class Banks {
       List<Prepared> parts = prepared.get(bank);
       List<Sample> byRank =
           LocalTeams.run(
-              ranks, team -> parts.get(team.rank()).on(team).sample(share.owned(team, classes)));
+              ranks,
+              team -> parts.get(team.rank()).sample(share.owned(renewed.apply(team), classes)));
       samples.add(byRank.getFirst());
       for (Sample sample : byRank) {
         EdgeList edges = sample.kept();

@@ -1,10 +1,8 @@
-package org.crosscut.protocol.stage;
-
-import org.crosscut.graph.Team;
+package org.crosscut.graph;
 
 /**
  * Stands for the team of whichever attempt is running, so that a graph built in one attempt can
- * work in the next. {@link Kept} checks that the ranks are still the ones that built it.
+ * work in the next. The caller must check that the ranks are still the ones that built it.
  */
 public final class LastingTeam implements Team {
   private Team current = Team.SOLO;
