@@ -40,6 +40,36 @@ plain rows. Sending is bound by the bank's apply thread, which was 90% busy: 16 
 faster than 6 (9.0 and 7.4 s, against 6.1 twice). So a bank takes about 1.6 million rows a second here, and
 the whole command, with its checking, about 0.9 million.
 
+## Where a bulk load's time goes
+
+The target is a million transfers a second, checking included, and 0.9 million missed it. I guessed that
+checking was the largest cost. It is under a third, and the miss was mostly the machine's load. These are
+all the runs of 15 million rows among a million accounts, into one bank with three voters, on 32 shared cores:
+
+| | Commit | Load | Seconds | Million a second |
+|---|---|---|---|---|
+| `bench bulk --accounts 1000000 --seed 1` | `97b3593` | 7 | 13.7 | 1.10 |
+| The same, with the nodes profiled | `97b3593` | 14 | 14.2 | 1.05 |
+| `ingest`, from the shell | `f3838ff` | 18 | 12.4 (8.0 sending) | 1.21 |
+| The same | `f3838ff` | 21 to 23 | 15.4 (9.7 sending) | 0.97 |
+
+Checking takes about 4 s, split evenly between its two threads (261 and 234 samples). I tried two changes,
+four runs each in turn, at load 17 to 22. Both gave the same keys.
+
+| | Checking, s | Median | Median CPU-s |
+|---|---|---|---|
+| **Unchanged** | 3.9, 4.4, 4.2, 3.6 | 4.05 | 9.0 |
+| Reuse a field's string from the row above, and trim only padded fields | 3.9, 4.5, 3.8, 3.6 | 3.83 | 8.4 |
+| That, and a third thread to hash and spool | 4.1, 5.1, 3.8, 3.7 | 3.97 | 8.8 |
+
+The best gain is 0.2 s of 13, well inside the spread, so neither was committed. An earlier series, at load
+25 to 94, ranged from 4.3 to 7.1 s and showed nothing.
+
+Sending is the larger cost. In a profile of its first six seconds, two thirds or more of the leader's apply
+thread's samples were in the account dictionary, mostly at the loads that miss the cache. `internAll` already
+overlaps those misses. Looking up known accounts on several threads before the apply thread numbers the new
+ones might help, and is untried.
+
 ## Ambiguous amounts
 
 `1,234` is always refused without `--decimal`, even when other rows show the mark, because a wrong guess is
