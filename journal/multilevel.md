@@ -120,10 +120,49 @@ many rings 1.23 in three seeds.
 
 Two misses remain.
 
-- With nine crisp communities of 10,000 accounts in all and k = 40, the worst rank is up to 3.3 times
-  central's, at nearly equal means. The runs leave different numbers of communities whole. At 100,000
-  accounts and k = 250 it was 1.5.
+- With k far above the number of crisp communities, the factor of 2 still breaks in about one small
+  round in sixty. See the next section.
 - The textbook's median, without its clusters of under five accounts, is 2.5 times lower than ours at
   40% mixing and 3.7 times with nested communities, when amounts are not capped. At 40% mixing it
   returns 80 pairs or triples, ten rings and the nine banks. The planted partition itself would fail
   that comparison, so we did not chase it. With amounts capped at 300 the ratio is 1.08.
+
+## Spare clusters
+
+With nine crisp communities of 10,000 accounts in all and k = 40, the worst rank was up to 3.3 times
+central's, at nearly equal means. Central kept the communities whole and spent the spare labels on
+scraps; the hub halved communities. The sum of conductances hardly tells the two apart, and on `leaves`
+the hub's was the lower, so we did not try swaps on that sum. `Reunion` swaps on a score that prefers one
+crisp cluster to two middling ones: it joins two clusters and gives the freed label to one aggregate.
+
+| Score of a cluster | Rounds over 2, of 16 (`leaves`, `density-1`) | Worst rank |
+|---|--:|--:|
+| No swaps | 12 | 3.26 |
+| −log(φ + .01) | 1 | 2.21 |
+| 1 / √(φ + .01), chosen | 0 | 1.88 |
+| 1 / (φ + .01) | 1 | 3.00 |
+
+**That alone made another graph worse.** On `equal-amounts` the worst rank went from 1.2 to 5.7.
+Central's aggregates include single accounts, so it filled 30 labels for nothing and kept every
+community. The hub's hold up to about 100 accounts, and it had to break up two communities. So an
+aggregate now needs a share of the mean cluster's accounts to take a label. In 42 rounds on six graphs,
+shares of .04, .08, .14 and .22 broke the promise 3, 0, 2 and 3 times. We took .08; the optimum is
+narrow and partly luck.
+
+On seeds that we had not tuned on, with in-process rounds at ε = 0.5:
+
+| Check | Before | After |
+|---|--:|--:|
+| 20 hard graphs × 6 seeds, 10,000 accounts, k = 40: rounds over 2 | 22 | 2 |
+| The worst rank among them | 3.07 | 2.99 |
+| 3 graphs × 2 seeds, 100,000 accounts, k = 250: worst rank | 1.57 | 1.54 |
+| 20 graphs × 3 seeds, 10,000 accounts, the planted k: ARI and rings | | the same in all 60 |
+| Largest cluster of ethereum-xblock (4 seeds) and com-dblp (3) | 19–20% | the same |
+
+At the planted k the swaps are almost never kept, since they must improve some rank 1.4 times. On the
+stand-in, central finds none in its one pass over 5,880 aggregates and 3.8 million entries. That took
+23 ms warm and 61 ms cold on one thread, and the pass is now parallel.
+
+**It is not a full fix.** Both remaining breaks are on `density-4`. There central's own k-means, we
+think, already hands labels to tiny aggregates, which the least share does not undo. Giving the hub
+equally small aggregates might close the gap, at the price of clusters of one account. We did not try it.

@@ -2,10 +2,7 @@ package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Graph;
 import org.crosscut.spectral.eigen.SpectralClustering;
-import org.crosscut.spectral.refine.Refinement;
-import org.crosscut.spectral.refine.Tally;
 
 /**
  * The k clusters of a graph of aggregates that one rank holds whole.
@@ -14,7 +11,8 @@ import org.crosscut.spectral.refine.Tally;
  * fringes and one giant, which has a low conductance and no use. So when a cluster is oversized,
  * the aggregates are also merged down to k under a cap on size. That result is taken if the giant
  * held most accounts, or if its conductances are about as good. A looser rule would cut through a
- * large true community at the hub and not in the centralized run.
+ * large true community at the hub and not in the centralized run. Either result then goes through
+ * {@link Reunion}.
  */
 final class CoarseClusters {
   private static final double OVERSIZED_SHARE = 0.19;
@@ -33,33 +31,7 @@ final class CoarseClusters {
   /** At this share, any node gets half. */
   private static final double DOUBTED_SHARE = 0.01;
 
-  /** Beyond this share of a cluster's volume, what a node would leave behind is rounding error. */
-  private static final double MOST_SHARE_OF_CLUSTER = 0.999;
-
-  private static final double LEAST_GAIN = 1e-9;
-  private static final int MOST_SWEEPS = 8;
-
-  private final Aggregates nodes;
-  private final int[] label;
-  private final double[] accounts;
-  private final double[] volume;
-  private final double[] cut;
-
-  private CoarseClusters(Aggregates nodes, int[] label, int k) {
-    this.nodes = nodes;
-    this.label = label;
-    this.accounts = new double[k];
-    this.volume = new double[k];
-    this.cut = new double[k];
-    Graph graph = nodes.graph();
-    for (int node = 0; node < label.length; node++) {
-      double leaving = 0;
-      for (int e = graph.start()[node]; e < graph.start()[node + 1]; e++) {
-        leaving += label[graph.target()[e]] == label[node] ? 0 : graph.weight()[e];
-      }
-      add(label[node], node, 1, leaving);
-    }
-  }
+  private CoarseClusters() {}
 
   /** Each node's cluster; all k are used. The first {@code closed} nodes are heavy groups. */
   static int[] of(Aggregates nodes, int closed, int k) {
@@ -79,21 +51,27 @@ final class CoarseClusters {
   }
 
   private static int[] cluster(Aggregates nodes, int closed, int k) {
+    Assignment first = spectralOrCapped(nodes, closed, k);
+    double cap = Math.max(OVERSIZED_SHARE * nodes.allAccounts(), first.largest());
+    return Reunion.of(first, cap).labels();
+  }
+
+  private static Assignment spectralOrCapped(Aggregates nodes, int closed, int k) {
     double cap = OVERSIZED_SHARE * nodes.allAccounts();
-    CoarseClusters spectral =
-        new CoarseClusters(nodes, SpectralClustering.coarse(nodes.graph(), nodes.volume(), k), k);
+    Assignment spectral =
+        new Assignment(nodes, SpectralClustering.coarse(nodes.graph(), nodes.volume(), k), k);
     boolean balancing = k >= FEWEST_TO_BALANCE;
     spectral.polish(closed, balancing ? Math.max(cap, spectral.largest()) : nodes.allAccounts());
     // If rings take most eigenvectors, k-means deals the communities out among the rings at random.
     boolean suspect = spectral.largest() > cap || 2 * closed > k;
     int[] merged = balancing && suspect ? Merging.toExactly(nodes, closed, k, cap) : null;
     if (merged == null) {
-      return spectral.label;
+      return spectral;
     }
-    CoarseClusters capped = new CoarseClusters(nodes, merged, k);
+    Assignment capped = new Assignment(nodes, merged, k);
     capped.polish(closed, cap);
     boolean majority = 2 * spectral.largest() > nodes.allAccounts();
-    return majority || capped.isAboutAsGoodAs(spectral) ? capped.label : spectral.label;
+    return majority || isAboutAsGood(capped, spectral) ? capped : spectral;
   }
 
   /** The weight inside a node of few accounts is likely to be one large payment. */
@@ -112,75 +90,11 @@ final class CoarseClusters {
     return new Aggregates(nodes.graph(), volume, nodes.squares(), nodes.accounts(), nodes.links());
   }
 
-  private double largest() {
-    return Arrays.stream(accounts).max().orElseThrow();
-  }
-
-  private double[] sortedConductances() {
-    return IntStream.range(0, cut.length).mapToDouble(c -> cut[c] / volume[c]).sorted().toArray();
-  }
-
-  private boolean isAboutAsGoodAs(CoarseClusters other) {
-    double[] ours = sortedConductances();
+  private static boolean isAboutAsGood(Assignment one, Assignment other) {
+    double[] ours = one.sortedConductances();
     double[] theirs = other.sortedConductances();
     return Arrays.stream(ours).sum() <= Arrays.stream(theirs).sum()
         || IntStream.range(0, ours.length)
             .allMatch(rank -> ours[rank] <= TOLERATED_FACTOR * theirs[rank] + TOLERATED_SLACK);
-  }
-
-  private void add(int cluster, int node, int sign, double moreCut) {
-    accounts[cluster] += sign * nodes.accounts()[node];
-    volume[cluster] += sign * nodes.volume()[node];
-    cut[cluster] += moreCut;
-  }
-
-  /** Moves one node at a time while that lowers the sum of cut / volume. */
-  private void polish(int closed, double cap) {
-    try (Tally weights = new Tally.Pool(cut.length).take()) {
-      boolean moved = true;
-      for (int sweep = 0; moved && sweep < MOST_SWEEPS; sweep++) {
-        moved = false;
-        for (int node = closed; node < label.length; node++) {
-          int own = label[node];
-          boolean leavesEnough =
-              nodes.accounts()[node] < accounts[own]
-                  && nodes.volume()[node] < MOST_SHARE_OF_CLUSTER * volume[own];
-          moved |= leavesEnough && move(node, weights, cap);
-        }
-      }
-    }
-  }
-
-  private boolean move(int node, Tally weights, double cap) {
-    Graph graph = nodes.graph();
-    double degree = 0;
-    weights.clear();
-    for (int e = graph.start()[node]; e < graph.start()[node + 1]; e++) {
-      weights.add(label[graph.target()[e]], graph.weight()[e]);
-      degree += graph.weight()[e];
-    }
-    int own = label[node];
-    double size = nodes.accounts()[node];
-    double moreCutLeft = 2 * weights.sum(own) - degree;
-    double bestGain =
-        LEAST_GAIN
-            + Merging.SCRAP_CHARGE * (1 / (accounts[own] - size) - 1 / accounts[own])
-            - Refinement.gain(cut[own], volume[own], moreCutLeft, -nodes.volume()[node]);
-    int best = own;
-    for (int place = 0; place < weights.size(); place++) {
-      int other = weights.label(place);
-      double moreCut = degree - 2 * weights.sum(other);
-      double gain = Refinement.gain(cut[other], volume[other], moreCut, nodes.volume()[node]);
-      if (other != own && gain > bestGain && accounts[other] + size <= cap) {
-        bestGain = gain;
-        best = other;
-      }
-    }
-    if (best != own) {
-      add(own, node, -1, moreCutLeft);
-      add(best, node, 1, degree - 2 * weights.sum(best));
-      label[node] = best;
-    }
-    return best != own;
   }
 }

@@ -10,7 +10,8 @@
  *   <li>{@code Damping} cuts down one-off large payments.
  *   <li>{@code Regions} and {@code Ballot} cover the rest with regions, by plurality vote.
  *   <li>{@code Merging} joins regions into about 3k {@code Aggregates}, with more votes on the way.
- *   <li>{@code CoarseClusters} clusters those by their eigenvectors, on rank 0.
+ *   <li>{@code CoarseClusters} clusters those by their eigenvectors, on rank 0. {@code Assignment}
+ *       moves whole aggregates, and {@code Reunion} rejoins crisp communities that were split.
  *   <li>{@link org.crosscut.spectral.refine.Refinement} moves single vertices.
  * </ol>
  *
