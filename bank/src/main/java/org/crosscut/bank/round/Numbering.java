@@ -25,6 +25,9 @@ record Numbering(int[] account, int[] blockStarts, int[] ghostStarts) {
 
   private static final int RANKS_TO_SPARE_ONE = 6;
 
+  /** A ghost has few edges, and each ends on another rank, so they cost more than inner ones. */
+  private static final int COST_OF_GHOST_EDGE = 3;
+
   /** {@code degree} and {@code neighbourhood} are by dictionary id. */
   static Numbering of(Share.Names names, int[] degree, int[] neighbourhood) {
     Accounts accounts = names.accounts();
@@ -93,20 +96,24 @@ record Numbering(int[] account, int[] blockStarts, int[] ghostStarts) {
   }
 
   /**
-   * Ranges with about equal numbers of edges, since an own account has many and a ghost few. In a
-   * large team rank 0 gets none: it aligns meanwhile, and every step would wait for it.
+   * Ranges of about equal cost. In a large team rank 0 gets none: it aligns meanwhile, and every
+   * step would wait for it.
    */
   Partition balance(int[] degree, int ranks) {
-    long total = Arrays.stream(degree).asLongStream().sum() + account.length;
+    long total = IntStream.range(0, account.length).mapToLong(v -> cost(v, degree)).sum();
     int[] starts = new int[ranks + 1];
     int spared = ranks >= RANKS_TO_SPARE_ONE ? 1 : 0;
     long work = 0;
     for (int rank = 1, v = 0; rank < ranks; starts[rank++] = v) {
       while (work < total * (rank - spared) / (ranks - spared)) {
-        work += degree[account[v++]] + 1;
+        work += cost(v++, degree);
       }
     }
     starts[ranks] = account.length;
     return new Partition(starts);
+  }
+
+  private long cost(int vertex, int[] degree) {
+    return (degree[account[vertex]] + 1L) * (vertex < ghostStarts[0] ? 1 : COST_OF_GHOST_EDGE);
   }
 }
