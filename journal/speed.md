@@ -1,0 +1,113 @@
+# Speed
+
+The aim was a round on the stand-in in half the time of power-method clustering, then half that of Leiden, within 16 GiB.
+Today's figures and their method are in [performance](../docs/performance.md). This page has every comparison and what
+each bottleneck turned out to be.
+
+Timed runs were on a 32-core virtual machine that ran nothing else. Its host had other tenants, and was at times short of CPU.
+"Waited" is the CPU seconds for which the machine's cores waited for the host during a whole run.
+
+## Against the baseline
+
+`bench round --nights 1`, alternately at [`baseline`](baseline.md) and `97b3593`, each run on a fresh seed. In the order
+run, with seconds and then CPU seconds:
+
+| Commit | Seed | Waited | Start, CPU | Ingest | First round | Later round | Peak GiB | Bytes a vertex | Export, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `baseline` | 835299 | 25.0 | 139 | 28.4, 341 | 16.74, 295 | 10.11, 225 | 19.9 | 15.00 | 0.7 |
+| `97b3593` | 869639 | 27.9 | 136 | 17.2, 360 | 10.79, 239 | 9.44, 194 | 12.7 | 15.61 | 0.9 |
+| `baseline` | 880645 | 11.5 | 131 | 18.8, 270 | 11.46, 267 | 8.61, 183 | 18.6 | 15.07 | 0.7 |
+| `97b3593` | 138258 | 18.5 | 130 | 15.8, 324 | 10.08, 222 | 8.68, 173 | 12.5 | 15.61 | 0.9 |
+| `baseline` | 918070 | 6.6 | 125 | 17.2, 258 | 10.91, 250 | 8.03, 173 | 20.1 | 15.03 | 0.7 |
+| `97b3593` | 482292 | 0.3 | 115 | 13.8, 283 | 9.09, 201 | 8.12, 158 | 12.6 | 15.61 | 0.8 |
+
+| Medians | `baseline` | `97b3593` | Reading |
+|---|--:|--:|---|
+| First round | 11.46 s | 10.08 s | Faster in every run, but by less than the baseline's own spread |
+| Later round | 8.61 s | 8.68 s | No gain |
+| CPU seconds, first round | 267 | 222 | Lower in every run |
+| CPU seconds, ingest | 270 | 324 | **Worse** in each pair; the cause was not traced |
+| CPU seconds, ingest and first round | 537 | 546 | No gain |
+| Peak memory | 19.9 GiB | 12.6 GiB | The one clear gain; the baseline missed 16 GiB |
+| Bytes a vertex | 15.03 | 15.61 | **Worse** by 4% |
+
+So the round is little faster than at the baseline. The largest gain, the rehearsal, came before the tag, and ring candidates
+and lasting ids have since added about 6% to a round's CPU time. The baseline's first run was the first on its machine, and
+is an outlier.
+
+## Bottlenecks, in the order found
+
+**1. The cold compiler.** A first round took 28.5 s and 766 CPU-seconds, and a third 8.9 s. We blamed page faults, wrongly.
+The cost was in code still being profiled, and grew with the number of threads. Nodes now rehearse a small round on one
+thread, which gave 11.0 s and 258. The rehearsal itself costs about 125 CPU-seconds before the round, so it is moved work
+as well as saved work. [Messages](messages.md#the-first-round-was-three-times-the-second) has the five remedies raced.
+
+**2. Measuring the sample.** A warm round in one process took 178 CPU-seconds at first:
+
+| Work | CPU seconds |
+|---|--:|
+| Measuring the sample's error | 37.5 |
+| Vector kernels | 20 |
+| The scan for weak cuts | 8.7 |
+| The rest of the sparsifier | 23 |
+| The round's own steps and encoding | 18 |
+| Building and contracting graphs | 17 |
+| Reading the ledger and writing labels | 14 |
+| Refinement | 10.7 |
+| Naming ghosts | 10 |
+| The multilevel solver | 8.4 |
+
+The sparsifier was half of it and the solver a twentieth. After the changes in [the sparsifier](sparsifier.md), [ghosts](ghosts.md)
+and [the ledger](ledger.md), the same round takes 97. Ten separate JVMs still take about 170.
+
+**3. Memory.** The collector had grown young space that no round needed. [Smaller young space](node-jvm.md#memory) took the peak from
+19.7 to 12.5 GiB, and the parallel collector lost at 26.8.
+
+**4. JVM settings.** Lower compile thresholds gave about 0.6 s and were kept. Then, at `02cc1d7`, against 9.4 s for the first round
+and 8.2 for the second, one run each:
+
+| Option | First, second | Verdict |
+|---|---|---|
+| 16 threads a node | 8.9, 8.0 | Inside the spread |
+| Still lower thresholds | 8.9, 8.0 | Inside the spread |
+| No speculation on untaken branches | 9.5, 8.9 | No gain |
+| A 1 GiB heap, touched in advance | 8.5, 7.1 | A gain, but 16.3 GiB |
+
+**5. What is left.** Banks take 4.3 to 5.9 s until their uploads, with about 29 of 32 cores busy: nine banks share one machine
+here. The hub takes about 2.3 s. Trips over the slowest link take most of the remaining 2 s. [Grouping](groups.md) cut the hub's CPU from
+19 to 5 seconds, but the whole round's only from 97 to 90. Untried: a heap floor between the two settings above, and
+storing labels with the sums, which would save one round trip of 0.25 s.
+
+## Acknowledgments during a round
+
+`bench stream --accounts 300000 --k 200 --seconds 10` at `94cef8c`, while the host was short of CPU. Compute threads at the lowest
+priority were raced alternately against normal priority. Acknowledgments' p99 during rounds, in milliseconds:
+
+| Priority | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| Normal | 3,443 | 218 | 2,775 |
+| **Lowest** | 237 | 311 | 163 |
+
+Normal priority won one pair and stalled for seconds in two, so the lowest stayed. It is still about ten times the target of 25 ms.
+The rest of the three runs that were kept:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| Acknowledgment with no round, p99 and p99.9 | 22.8, 39.6 | 44.0, 68.5 | 22.1, 32.8 |
+| During rounds, p99.9 | 305 | 428 | 252 |
+| Across a leader's death, p99 and p99.9 | 876, 1,029 | 1,608, 1,786 | 872, 1,040 |
+| Look-up with no round, p99 | 12.5 | 19.4 | 11.0 |
+| Look-up during rounds, p99 | 123 | 171 | 81 |
+
+One later run at `f3838ff`, on a shared machine, gave 141 ms for acknowledgments and 63 for look-ups during rounds.
+It was not alternated with the older commit, so it shows no gain.
+
+## Bulk load
+
+One run on the host that was short of CPU gave 514,000 transfers a second. Four on a shared machine at low load gave 0.97 to 1.21 million.
+Two changes to the client gained nothing; [loading files](loading-files.md#where-a-bulk-loads-time-goes) has them.
+
+## The peers
+
+Once, on a shared machine in other use: power 49.8 s, Leiden 13.5 s. A first attempt to time them beside the runs above gave
+nothing: reading the CSV files and running both did not end within the 280 s that we allowed.
