@@ -3,8 +3,8 @@
 ## The machines
 
 Rented virtual machines with one AMD EPYC core and 4 GiB each, in eight sites with 200 Mbit/s and round
-trips of 80, 160 or 250 ms between them. Two pairs of banks shared a site and its links. The hub's first
-voter had two cores, except in the runs of the stand-in on 100 machines or more and of 10 million accounts.
+trips of 80, 160 or 250 ms between them. Two pairs of banks shared a site and its links. One of the hub's
+voters had two cores in the runs on 30 machines and in those of 33 million accounts.
 
 Two things about them decide most of what follows, and I measured both too late:
 
@@ -25,15 +25,18 @@ k = 2,000 throughout. "4 + 11" is machines a bank, and at the hub. "Cold" is a p
 | 172b1e6 | 33 M | 47 (4 + 11) | 271.7 | Cold † |
 | fd9bafb | 33 M | 187 (16 + 44) | 201.9 | Cold; eight nodes profiled † |
 | 04f0251 | 33 M | 47 | 274.1 | Cold, beside the fault test and another ingest † |
-| 04f0251 | 10 M | 47 | 140.2 | Cold, and asked for by mistake while three banks still ingested † |
+| 04f0251 | 10 M | 47 | 140.2 | Cold, and asked for by mistake while the last banks still ingested † |
 | 04f0251 | 10 M | 47 | 87.3 | |
-| 04f0251 | 33 M | 187 | 173.3 | New workers are cold |
+| 04f0251 | 33 M | 187 | 173.3, 143.2 | New workers are cold in the first |
+| 04f0251 | 33 M | 187 | 172.6 | A bank's worker killed at 94 s, after the uploads; two attempts |
+| f3838ff with 8c74812's change | 33 M | 187 | 169.0 | All cold. Other nodes started on 30 of the machines while the hub solved. |
+| The same | 3.3 M | 591 | 53.4, 34.4, 32.4 | The first is cold; another 312 listed workers were absent |
 
 † By my mistake, four of the 36 links between banks were still at 1.7 Mbit/s from the slow run. I estimate
 1 to 3 s of a round from the bytes that they carry.
 
 One bank had 15 machines where the others had 16. A request for 235 more machines brought 170, and one for
-65 more was refused.
+65 more was refused. A later one for 735 brought 448 in a quarter of an hour, so nothing ran on 1,000.
 
 ## Three times the machines, a tenth off the time
 
@@ -68,6 +71,19 @@ On 187 machines the second commit took the banks from 115 s to 96. Four times th
 speed, against a target of 2.8. A bank's worker was busy for only half of the banks' time, and waited for slower
 ones in the rest. Merging did not shrink at all (26 s, then 23): 540 MB go into the hub's one-core gateway and out again.
 
+## Ranks that held ghosts
+
+I had blamed the uneven machines for all of that waiting. Peak memory by rank showed another cause: in every bank
+the last two ranks used 1.3 to 1.9 GiB, and most others 0.7. Ghosts are numbered last, shares were balanced by
+edges, and a ghost's few edges all end on other ranks.
+
+8c74812 counts a ghost's edge three times. I tried no other factor. The twelve workers that I then read used 0.7 to
+0.9 GiB, and the banks took 80 s with every process cold, where they had taken 96 s with warm voters. The whole round
+gained only 4 s, as the hub lost 9 s in one stage while other nodes were starting on its machines.
+
+The projection to 400 million accounts misses or barely meets 15 minutes, and the design has not been changed for
+that. What would change it is below.
+
 Not tried, for lack of time:
 
 - **Shares in proportion to each machine's speed.** It is probably the largest gain here, but labels depend
@@ -79,7 +95,7 @@ Not tried, for lack of time:
 
 ## Power cuts and partitions
 
-One run, on 04f0251 with seed 605818: 30 machines, 60,000 transfers a second for 471 s, half of them to one
+The first run, on 04f0251 with seed 605818: 30 machines, 60,000 transfers a second for 471 s, half of them to one
 bank. The 15 faults were power cuts of two whole banks and of the whole hub, six power cuts of single voters,
 a bank and the hub cut off, a bank cut off in one direction, a bank's three voters parted from each other,
 and two voters parted from their own site and the hub. A power cut dropped unsynced writes.
@@ -91,8 +107,13 @@ own. Its peers served meanwhile, and no answer was wrong or wrongly marked.
 
 The checker excuses a struck node until the recorded time of healing. I had recorded each node's first success
 of any kind, and a forwarded batch succeeds before the node is ready. Later times would pass the check, but
-choosing them after seeing the result proves nothing, so the failure stands. The likely cause is that the
-voter could apply the log only a little faster than it grew.
+choosing them after seeing the result proves nothing, so the failure stands. The voter could apply the log only a
+little faster than it grew, and each try at catching up aimed at a newer position. 8e03cee keeps the aim fixed.
 
 Five rounds were refused: four for an unreachable bank, and one whose retries would have passed the bound on
 bytes.
+
+A second run, after 8e03cee and with seed 203057, repeated only the busiest bank's power cut, for 47 s: 10.4 million
+transfers in 188 s, 14 rounds published and one refused. Every check held, with healing recorded as before. That is
+weak evidence for the fix. The same slow voter served again after 48 s and its peers after 16, and the rule that
+failed applies only while some fault is in force, which this time none was. The other 14 faults were not repeated.
