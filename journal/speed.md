@@ -35,6 +35,30 @@ So the round is little faster than at the baseline. The largest gain, the rehear
 and lasting ids have since added about 6% to a round's CPU time. The baseline's first run was the first on its machine, and
 is an outlier.
 
+## Against the peers
+
+`d1f1457` on another such machine, alternately with the two peers. They ran on one graph of the stand-in's size, seed 8642.
+
+| Waited | Power | Leiden | Then waited | Seed | Start, CPU | Ingest | First round | Later round | Peak GiB | Export, s |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 27.3 | 41.89 | 13.65 | 52.8 | 461504 | 131 | 16.3, 336 | 11.41, 243 | 9.82, 187 | 14.2 | 1.1 |
+| 13.2 | 41.59 | 12.22 | 23.3 | 754556 | 130 | 16.5, 319 | 10.59, 231 | 8.63, 173 | 13.7 | 0.8 |
+| 11.3 | 42.62 | 12.63 | 3.5 | 690118 | 129 | 15.8, 321 | 10.18, 225 | 8.42, 171 | 13.1 | 0.9 |
+
+A first round takes 0.25 of power's time and 0.84 of Leiden's, so the first aim is met and the second missed.
+
+These rounds are 0.5 s slower than those of `97b3593` at the median, and hold 1.1 GiB more. The ranges of time overlap, but those
+of memory do not. The two commits were not alternated, so we cannot say whether the code or the machine is the cause.
+
+A tenth of the size, once: ingest 3.1 s and 62 CPU-seconds, round 8.48 s and 228, 6.0 GiB, 14.44 bytes a vertex. That is as much CPU
+as ten times the graph. Banks start to rehearse only once they hold data, and a 3 s load probably gives them no time to finish.
+
+The peers had run once before, on a shared machine in other use: power 49.8 s, Leiden 13.5 s. An attempt to time them beside the
+baseline gave nothing, since reading the CSV files and running both passed the 280 s that we allowed. So the graph above was built
+straight from the generator's arrays, with its vertices in the order that the files would give.
+
+A `--verify` run of `d1f1457` passed its first eight checks and was stopped at our limit of 130 s, before those of ε and Quality.
+
 ## Bottlenecks, in the order found
 
 **1. The cold compiler.** A first round took 28.5 s and 766 CPU-seconds, and a third 8.9 s. We blamed page faults, wrongly.
@@ -73,7 +97,7 @@ and 8.2 for the second, one run each:
 | No speculation on untaken branches | 9.5, 8.9 | No gain |
 | A 1 GiB heap, touched in advance | 8.5, 7.1 | A gain, but 16.3 GiB |
 
-**5. What is left.** Banks take 4.3 to 5.9 s until their uploads, with about 29 of 32 cores busy: nine banks share one machine
+**5. What is left.** Banks take 4.3 to 6.1 s until their uploads, with about 29 of 32 cores busy: nine banks share one machine
 here. The hub takes about 2.3 s. Trips over the slowest link take most of the remaining 2 s. [Grouping](groups.md) cut the hub's CPU from
 19 to 5 seconds, but the whole round's only from 97 to 90. Untried: a heap floor between the two settings above, and
 storing labels with the sums, which would save one round trip of 0.25 s.
@@ -106,8 +130,3 @@ It was not alternated with the older commit, so it shows no gain.
 
 One run on the host that was short of CPU gave 514,000 transfers a second. Four on a shared machine at low load gave 0.97 to 1.21 million.
 Two changes to the client gained nothing; [loading files](loading-files.md#where-a-bulk-loads-time-goes) has them.
-
-## The peers
-
-Once, on a shared machine in other use: power 49.8 s, Leiden 13.5 s. A first attempt to time them beside the runs above gave
-nothing: reading the CSV files and running both did not end within the 280 s that we allowed.
