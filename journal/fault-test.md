@@ -44,11 +44,37 @@ half to one bank.
 | 102 | f0db518 | 219 | 35.7 M | 54 (50) | 4 | Traffic, twice; reads without a quorum; one slow failover |
 | 102 again, after fixes 1 to 3 | 57dfd58 | 219 | 45.0 M | 51 (47) | 8 | Nothing |
 | 104, `--sweep`, three banks | 57dfd58 | 42 | 8.5 M | 138 (34) | 0 | Nothing |
-| 105, four banks, only leaders killed, after fix 4 | 9080fec | 120 | 5.0 M | 20 (11) | 7 | Rounds survive, twice: see "Still open" |
+| 105, four banks, only leaders killed, after fix 4 | 9080fec | 120 | 5.0 M | 20 (11) | 7 | Rounds survive, twice: see "Fixed after those runs" |
+| 438952, the defaults | 4c79f93 | 219 | 32.3 M | 52 (44) | 8 | Traffic, once: see below |
 
 Each of the first three killed all of a site's nodes at once nine times. No run lost or doubled a transfer,
 served a mixed or unpublished clustering, or broke Sparsifier or Quality. The worst ε was 0.415. In the
 third, five rounds were refused for an unreachable site and three for the bytes of their retries.
+
+### The last run
+
+`bin/crosscut faults` on 4c79f93, run once with a fresh seed, 438952, at a load of 13 to 39. It sent
+32,273,500 transfers in 538 s. The 200 scheduled faults became 219, since copying a disk takes a kill of its
+own. Five rounds were refused for an unreachable site and three for their bytes.
+
+| Promise | Verdict | Checks that hold |
+|---|---|--:|
+| Saved | Holds | 129,614 |
+| Same key, same reply | Holds | 136,152 |
+| One snapshot | Holds | 49,429 |
+| Sparsifier | Holds; the worst ε was 0.409 | 156 |
+| Quality | Holds; at worst 1.30 times `central` | 52 |
+| Stale, never partial | Holds | 84,278 |
+| Traffic | **Broken** | 103 of 104 |
+| Rounds survive | Holds | 528 |
+| Recovery | Holds | 274 |
+
+**Clustering 16 was published 0.9% above the bound.** The link counted 2,376,466 bytes against a bound of
+2,354,918. The nodes counted 2,304,792, which is 3.0% low and under the bound. The round took three
+attempts, and eight faults overlapped it, one of them the death of all of bank0.
+
+After 40 deaths of a bank's leader, ingest was back in 1.12 s at the median and 1.50 s at worst. After 22
+pauses it took 1.06 s and 1.37 s. The one round that lost a single node took 5.2 s, against 2.7 s undisturbed.
 
 ## What it found
 
@@ -102,7 +128,7 @@ kills landed in every stage of a bank. At the hub they landed in `cutting`, `spa
 ## Still open
 
 - **Under faults the meter is not exact.** In the third run 42 of 51 rounds were within 2% of the link's
-  count, and the rest from 5.5% under to 35% over. So a round just above its bound could still be published.
-  None was.
+  count, and the rest from 5.5% under to 35% over. In the last run 35 of 52 were, and the rest from 8.7%
+  under to 5.8% over. So a round just above its bound can be published, and in the last run one was.
 - `SIGKILL` loses no unsynced write, and the link process cuts only whole sites. Power cuts and partitions
   inside a site need real hosts, and `--against`.
