@@ -69,3 +69,9 @@ Only leaders' gateways were counted at first, on the guess that standbys are sil
 showed otherwise: a restarted voter shakes hands with all 27 other voters, about 110 KB, and one
 small round was published at 2,405,495 bytes against a bound of 2,354,918 while its manifest said
 1,594,000. Standbys now add their counts to each answer that they give their leader.
+
+That was still not exact. A later run published a round 0.9% over its bound, which the nodes had counted
+3.0% low, and other rounds were up to 8.7% low. Bytes between two nodes that both die are never told, and
+restarts go on after the commit. Rather than chase each, the hub now adds a fifth to its count before it
+compares. An undisturbed round uses under 60% of the bound on every test graph, so this refuses only
+rounds that have already been tried several times.

@@ -25,6 +25,9 @@ public final class Coordinator implements Decider<HubState> {
   /** Kept back from the bound for each bank, for the manifests and reports after the commit. */
   static final long COMMIT_BYTES_A_BANK = 24 << 10;
 
+  /** Also kept back: a node that dies takes its last counts with it, and one may restart late. */
+  private static final double UNCOUNTED_SHARE = 0.2;
+
   /**
    * What the hub's computation yields.
    *
@@ -192,7 +195,8 @@ public final class Coordinator implements Decider<HubState> {
   }
 
   private Optional<String> overBound(RoundSpec spec, long vertices) {
-    long needed = traffic.total(names.size() + 1) + COMMIT_BYTES_A_BANK * names.size();
+    long counted = traffic.total(names.size() + 1);
+    long needed = (long) (counted * (1 + UNCOUNTED_SHARE)) + COMMIT_BYTES_A_BANK * names.size();
     long bound = spec.boundBytes(vertices);
     return needed < bound
         ? Optional.empty()

@@ -45,7 +45,7 @@ class MultilevelTest {
         .orElseThrow();
   }
 
-  /** On so small a graph, about one run in twelve fuses two communities. */
+  /** On so small a graph, one or two runs in twelve fuse two communities. */
   @Test
   void findsCommunitiesAtHeavyMixing() {
     int exact = 0;
