@@ -46,12 +46,13 @@ half to one bank.
 | 104, `--sweep`, three banks | 57dfd58 | 42 | 8.5 M | 138 (34) | 0 | Nothing |
 | 105, four banks, only leaders killed, after fix 4 | 9080fec | 120 | 5.0 M | 20 (11) | 7 | Rounds survive, twice: see "Fixed after those runs" |
 | 438952, the defaults | 4c79f93 | 219 | 32.3 M | 52 (44) | 8 | Traffic, once: see below |
+| 438952 again, with a fifth of the bytes kept in hand | 221b010 | 219 | 31.7 M | 49 (40) | 13 | Stale, never partial, on three reads: see "Still open" |
 
 Each of the first three killed all of a site's nodes at once nine times. No run lost or doubled a transfer,
 served a mixed or unpublished clustering, or broke Sparsifier or Quality. The worst ε was 0.415. In the
 third, five rounds were refused for an unreachable site and three for the bytes of their retries.
 
-### The last run
+### The run that passed the bound
 
 `bin/crosscut faults` on 4c79f93, run once with a fresh seed, 438952, at a load of 13 to 39. It sent
 32,273,500 transfers in 538 s. The 200 scheduled faults became 219, since copying a disk takes a kill of its
@@ -128,7 +129,13 @@ kills landed in every stage of a bank. At the hub they landed in `cutting`, `spa
 ## Still open
 
 - **Under faults the meter is not exact.** In the third run 42 of 51 rounds were within 2% of the link's
-  count, and the rest from 5.5% under to 35% over. In the last run 35 of 52 were, and the rest from 8.7%
-  under to 5.8% over. So a round just above its bound can be published, and in the last run one was.
+  count, and the rest from 5.5% under to 35% over. On 4c79f93, 35 of 52 were, and the rest from 8.7%
+  under to 5.8% over, and one round was published above its bound. With a fifth kept in hand, the same seed
+  published none above it, and refused eight rounds for their bytes in place of three.
+- **A voter can know of a clustering whose files it lacks.** On 221b010 one hub voter answered three reads of
+  the cluster table with 503 within a second, because no voter that it could reach had the file. The other
+  81,068 checks of that promise held, and so did every other promise. Files are stored on a majority and
+  fetched by the rest in the background, while a voter counts as caught up on its log alone. It should fetch
+  a clustering's files before it serves that clustering. This is not fixed.
 - `SIGKILL` loses no unsynced write, and the link process cuts only whole sites. Power cuts and partitions
   inside a site need real hosts, and `--against`.
