@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * One bank's transfers, as a deterministic state machine over its log.
  *
  * <p>The log's apply thread makes every call that changes it, in log order. Any thread may call
- * {@link #snapshot}, {@link #heldRounds}, {@link #compact} and {@link #totals}. A new ledger is
- * empty: after a restart, the log restores the last checkpoint and applies the entries after it.
+ * {@link #snapshot}, {@link #heldRounds}, {@link #compact} and the counts. A new ledger is empty:
+ * after a restart, the log restores the last checkpoint and applies the entries after it.
  */
 public final class Ledger implements AutoCloseable {
   private static final int MEMTABLE_ROWS = 1 << 18;
@@ -91,6 +91,16 @@ public final class Ledger implements AutoCloseable {
   /** The totals as of the last applied batch: one for each bank, in order. */
   public List<PeerTotals> totals() {
     return state.totals();
+  }
+
+  /** How many transfers this bank has ever owned. */
+  public long ownedRows() {
+    return totals().stream().mapToLong(PeerTotals::ownedRows).sum();
+  }
+
+  /** How many accounts it knows, at this bank and others. */
+  public int accounts() {
+    return state.accounts();
   }
 
   /** Links or writes immutable files into the folder. Making them durable is the caller's job. */

@@ -99,6 +99,10 @@ final class LedgerState implements AutoCloseable {
     window.published(round);
   }
 
+  int accounts() {
+    return accounts.size();
+  }
+
   List<PeerTotals> totals() {
     return totals;
   }

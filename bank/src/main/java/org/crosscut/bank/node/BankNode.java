@@ -1,14 +1,15 @@
 package org.crosscut.bank.node;
 
 import java.io.IOException;
+import java.time.Duration;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
-import org.crosscut.ledger.PeerTotals;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ClusteringRoutes;
 import org.crosscut.site.http.Shelf;
 import org.crosscut.site.http.StatusRoutes;
+import org.crosscut.site.node.Heap;
 import org.crosscut.site.node.Node;
 import org.crosscut.site.node.Voter;
 import org.crosscut.site.node.Worker;
@@ -16,6 +17,7 @@ import org.crosscut.site.node.Worker;
 /** Starts a node of a bank. */
 public final class BankNode {
   private static final long LARGE_ROWS = 400_000;
+  private static final Duration HEAP_WATCH = Duration.ofSeconds(1);
 
   private BankNode() {}
 
@@ -30,8 +32,8 @@ public final class BankNode {
           node.own(new Ledger(node.path("ledger"), config.banks(), config.siteNumber()));
       var voter = Voter.start(node, worker, new BankRole(config, ledger, worker));
       shards.serve(ledger, voter.log()::reportDamage);
-      node.expectLargeRoundsOnce(
-          () -> ledger.totals().stream().mapToLong(PeerTotals::ownedRows).sum() >= LARGE_ROWS);
+      node.expectLargeRoundsOnce(() -> ledger.ownedRows() >= LARGE_ROWS);
+      node.repeat("heap-watch", HEAP_WATCH, () -> Heap.reserve(voter.heapBytes(ledger.accounts())));
       Api api = new Api(node);
       Shelf shelf = new Shelf(voter);
       StatusRoutes.add(api, voter);

@@ -29,6 +29,9 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   /** With fewer accounts to a worker, supersteps cost more than the work that they share. */
   private static final int ACCOUNTS_A_WORKER = 60_000;
 
+  private static final int HEAP_BYTES_AN_ACCOUNT = 950;
+  private static final int HEAP_BYTES_A_TRANSFER = 150;
+
   private final NodeConfig config;
   private final Ledger ledger;
   private final Worker<BankWork> worker;
@@ -108,6 +111,12 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   @Override
   public int usefulWorkers(long accounts) {
     return Math.clamp(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER), 1, Snapshot.SHARDS);
+  }
+
+  /** The heap follows pairs, which the ledger does not count. Each of these may overstate them. */
+  @Override
+  public long heapBytes(long accounts) {
+    return Math.min(accounts * HEAP_BYTES_AN_ACCOUNT, ledger.ownedRows() * HEAP_BYTES_A_TRANSFER);
   }
 
   @Override

@@ -32,6 +32,8 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   /** With fewer accounts to a worker, supersteps cost more than the work that they share. */
   private static final int ACCOUNTS_A_WORKER = 400_000;
 
+  private static final int HEAP_BYTES_AN_ACCOUNT = 200;
+
   private final NodeConfig config;
   private final Worker<HubRound> worker;
   private final RoundState<HubState> rounds = new RoundState<>(HubState.class, HubState.EMPTY);
@@ -85,6 +87,11 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   @Override
   public int usefulWorkers(long accounts) {
     return Math.toIntExact(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER));
+  }
+
+  @Override
+  public long heapBytes(long accounts) {
+    return accounts * HEAP_BYTES_AN_ACCOUNT;
   }
 
   @Override

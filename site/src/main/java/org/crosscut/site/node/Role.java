@@ -26,6 +26,9 @@ public interface Role<S extends SiteState, E, R> extends Machine {
   /** How many workers would help on a graph of this many accounts. */
   int usefulWorkers(long accounts);
 
+  /** About the heap that all workers together need for a graph of this many accounts. */
+  long heapBytes(long accounts);
+
   /** Rank 0's part of an attempt, up to storing its files. */
   R lead(Voter<S, E, R> voter, RoundSpec spec, Team team, Courier courier, Progress progress);
 }

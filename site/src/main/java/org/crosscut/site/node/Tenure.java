@@ -82,11 +82,12 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
     job =
         new Job<>(
             node, attempt, voter.gateway().open(attempt.round(), attempt.number()), voter::wake);
+    Heap.reserve(voter.heapBytes(accounts));
     job.start(
         term,
         spec,
         crew,
-        Math.max(node.config().voters().size(), role.usefulWorkers(accounts)),
+        voter.workers(accounts),
         (team, courier, progress) -> role.lead(voter, spec, team, courier, progress));
   }
 

@@ -186,6 +186,19 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
         .join();
   }
 
+  /** How many nodes should share a round on this many accounts. */
+  int workers(long accounts) {
+    return Math.clamp(
+        role.usefulWorkers(accounts),
+        node.config().voters().size(),
+        node.config().members().size());
+  }
+
+  /** This node's share of the heap for such a round. */
+  public long heapBytes(long accounts) {
+    return role.heapBytes(accounts) / workers(accounts);
+  }
+
   void wake() {
     wakeups.release();
   }

@@ -8,6 +8,7 @@
  *   <li>The leader adds a {@link org.crosscut.site.node.Tenure}, which runs the decider, keeps in
  *       touch with its {@link org.crosscut.site.node.Crew}, and computes each attempt as a {@link
  *       org.crosscut.site.node.Job}.
+ *   <li>{@link org.crosscut.site.node.Heap} maps a round's memory ahead of it.
  * </ul>
  *
  * <p>What differs between a bank and the hub is a {@link org.crosscut.site.node.Role}.
