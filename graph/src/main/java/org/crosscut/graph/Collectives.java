@@ -1,19 +1,28 @@
 package org.crosscut.graph;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
+import org.crosscut.graph.codec.Narrow;
 import org.crosscut.graph.codec.Packed;
 
 /**
- * Operations that all ranks of a {@link Team} call together. Reductions combine in rank order, so
- * every rank gets the same bits. A result may be the argument itself.
+ * Operations that all ranks of a {@link Team} call together. Reductions combine in an order that
+ * the team's size fixes, and every rank gets the same bits. A result may be the argument itself.
+ *
+ * <p>Short reductions and all broadcasts follow a tree, so no rank handles more than a dozen
+ * messages in a team of 256. Only an exchange or an all-gather makes every rank wait for all
+ * others.
  */
 public final class Collectives {
-  /** Above this many bytes received, a reduction takes two supersteps to receive less. */
-  private static final int ONE_STEP_BYTES = 1 << 18;
+  /** Each level of the tree joins this many neighbouring subtrees. */
+  private static final int FAN = 4;
+
+  /** With more entries than this for each rank, slices save more in bytes than messages cost. */
+  private static final int MOST_TREE_ENTRIES_A_RANK = 1 << 9;
 
   private static final byte[] NOTHING = new byte[0];
 
@@ -48,11 +57,18 @@ public final class Collectives {
     if (team.size() == 1) {
       return values;
     }
-    LongBinaryOperator onBits =
-        (a, b) ->
-            Double.doubleToRawLongBits(
-                combine.applyAsDouble(Double.longBitsToDouble(a), Double.longBitsToDouble(b)));
-    return Packed.doubles(Packed.of(reduce(team, Packed.longs(Packed.of(values)), onBits)));
+    long[] bits = Arrays.stream(values).mapToLong(Collectives::bitsOf).toArray();
+    LongBinaryOperator onBits = (a, b) -> bitsOf(combine.applyAsDouble(valueOf(a), valueOf(b)));
+    return Arrays.stream(reduce(team, bits, onBits)).mapToDouble(Collectives::valueOf).toArray();
+  }
+
+  /** Reversed, so that zero and small whole numbers make short varints. */
+  private static long bitsOf(double value) {
+    return Long.reverseBytes(Double.doubleToRawLongBits(value));
+  }
+
+  private static double valueOf(long bits) {
+    return Double.longBitsToDouble(Long.reverseBytes(bits));
   }
 
   /** Combines the ranks' arrays, which have one length, entry by entry. */
@@ -60,26 +76,73 @@ public final class Collectives {
     if (team.size() == 1) {
       return values;
     }
-    if ((long) values.length * team.size() * Long.BYTES <= ONE_STEP_BYTES) {
-      return fold(allGather(team, Packed.of(values)), combine);
-    }
-    Partition slices = Partition.even(values.length, team.size());
-    byte[][] parts = new byte[team.size()][];
-    Arrays.setAll(
-        parts, r -> Packed.of(Arrays.copyOfRange(values, slices.first(r), slices.first(r + 1))));
-    long[] mine = fold(team.exchange(parts), combine);
-    return Packed.longs(Packed.join(allGather(team, Packed.of(mine))));
+    return values.length <= (long) MOST_TREE_ENTRIES_A_RANK * team.size()
+        ? reduceOverTree(team, values, combine)
+        : reduceInSlices(team, values, combine);
   }
 
-  private static long[] fold(byte[][] parts, LongBinaryOperator combine) {
-    long[] total = Packed.longs(parts[0]);
-    for (int rank = 1; rank < parts.length; rank++) {
-      long[] part = Packed.longs(parts[rank]);
-      for (int i = 0; i < total.length; i++) {
-        total[i] = combine.applyAsLong(total[i], part[i]);
-      }
+  private static long[] reduceOverTree(Team team, long[] values, LongBinaryOperator combine) {
+    long[] total = values.clone();
+    for (int child : children(team)) {
+      foldInto(total, team.receive(child), combine);
+    }
+    byte[] subtotal = Narrow.varints(total, 0, total.length);
+    if (team.rank() > 0) {
+      team.send(parent(team), subtotal);
+    }
+    Narrow.readVarints(broadcast(team, subtotal), total, 0, total.length);
+    return total;
+  }
+
+  /** Each rank combines one slice of the entries, and then tells all the others. */
+  private static long[] reduceInSlices(Team team, long[] values, LongBinaryOperator combine) {
+    Partition slices = Partition.even(values.length, team.size());
+    byte[][] parts = new byte[team.size()][];
+    Arrays.setAll(parts, r -> Narrow.varints(values, slices.first(r), slices.first(r + 1)));
+    byte[][] arrived = team.exchange(parts);
+    long[] mine = new long[slices.count(team.rank())];
+    Narrow.readVarints(arrived[0], mine, 0, mine.length);
+    for (int rank = 1; rank < arrived.length; rank++) {
+      foldInto(mine, arrived[rank], combine);
+    }
+    byte[][] totals = allGather(team, Narrow.varints(mine, 0, mine.length));
+    long[] total = new long[values.length];
+    for (int rank = 0; rank < totals.length; rank++) {
+      Narrow.readVarints(totals[rank], total, slices.first(rank), slices.first(rank + 1));
     }
     return total;
+  }
+
+  private static void foldInto(long[] total, byte[] varints, LongBinaryOperator combine) {
+    long[] part = new long[total.length];
+    Narrow.readVarints(varints, part, 0, part.length);
+    for (int i = 0; i < total.length; i++) {
+      total[i] = combine.applyAsLong(total[i], part[i]);
+    }
+  }
+
+  /** A rank's subtree is the ranks from it up to the next multiple of this power of the fan. */
+  private static int span(Team team) {
+    int span = 1;
+    while (span < team.size() && team.rank() % (span * FAN) == 0) {
+      span *= FAN;
+    }
+    return span;
+  }
+
+  private static int parent(Team team) {
+    return team.rank() - team.rank() % (span(team) * FAN);
+  }
+
+  /** Ascending. */
+  private static List<Integer> children(Team team) {
+    List<Integer> children = new ArrayList<>();
+    for (int stride = 1; stride < span(team); stride *= FAN) {
+      for (int i = 1; i < FAN && team.rank() + i * stride < team.size(); i++) {
+        children.add(team.rank() + i * stride);
+      }
+    }
+    return children;
   }
 
   /** Every rank's message, by rank. */
@@ -91,7 +154,7 @@ public final class Collectives {
 
   /** Every rank's values, joined in rank order. */
   public static int[] allGather(Team team, int[] values) {
-    return team.size() == 1 ? values : Packed.ints(Packed.join(allGather(team, Packed.of(values))));
+    return team.size() == 1 ? values : Narrow.ints(allGather(team, Narrow.of(values)));
   }
 
   /** Every rank's values, joined in rank order. */
@@ -106,15 +169,23 @@ public final class Collectives {
 
   /** At rank 0, every rank's message; elsewhere, empty messages. */
   public static byte[][] gather(Team team, byte[] message) {
-    byte[][] toEach = new byte[team.size()][];
-    Arrays.fill(toEach, NOTHING);
-    toEach[0] = message;
-    return team.exchange(toEach);
+    byte[][] messages = new byte[team.size()][];
+    if (team.rank() == 0) {
+      Arrays.setAll(messages, rank -> rank == 0 ? message : team.receive(rank));
+    } else {
+      team.send(0, message);
+      Arrays.fill(messages, NOTHING);
+    }
+    return messages;
   }
 
   /** At rank 0, every rank's values joined in rank order; elsewhere, nothing. */
   public static int[] gather(Team team, int[] values) {
-    return team.size() == 1 ? values : Packed.ints(Packed.join(gather(team, Packed.of(values))));
+    if (team.size() == 1) {
+      return values;
+    }
+    byte[][] parts = gather(team, Narrow.of(values));
+    return team.rank() == 0 ? Narrow.ints(parts) : new int[0];
   }
 
   /** At rank 0, every rank's values joined in rank order; elsewhere, nothing. */
@@ -124,12 +195,15 @@ public final class Collectives {
 
   /** Rank 0's message. The other ranks' arguments are ignored. */
   public static byte[] broadcast(Team team, byte[] message) {
-    return allGather(team, team.rank() == 0 ? message : NOTHING)[0];
+    byte[] shared = team.rank() == 0 ? message : team.receive(parent(team));
+    // The last child has the deepest subtree.
+    children(team).reversed().forEach(child -> team.send(child, shared));
+    return shared;
   }
 
   /** Rank 0's values. The other ranks' arguments are ignored. */
   public static int[] broadcast(Team team, int[] values) {
-    return team.size() == 1 ? values : Packed.ints(broadcast(team, Packed.of(values)));
+    return team.size() == 1 ? values : Narrow.ints(broadcast(team, Narrow.of(values)));
   }
 
   /** Rank 0's values. The other ranks' arguments are ignored. */
@@ -142,16 +216,17 @@ public final class Collectives {
     if (team.size() == 1) {
       return values;
     }
-    int[][] parts = new int[team.size()][0];
-    if (team.rank() == 0) {
-      Arrays.setAll(
-          parts, r -> Arrays.copyOfRange(values, partition.first(r), partition.first(r + 1)));
+    if (team.rank() > 0) {
+      return Narrow.ints(team.receive(0));
     }
-    return exchange(team, parts)[0];
+    for (int rank = 1; rank < team.size(); rank++) {
+      team.send(rank, Narrow.of(values, partition.first(rank), partition.first(rank + 1)));
+    }
+    return Arrays.copyOf(values, partition.count(0));
   }
 
   public static int[][] exchange(Team team, int[][] toEachRank) {
-    return exchange(team, toEachRank, Packed::of, Packed::ints);
+    return exchange(team, toEachRank, Narrow::of, Narrow::ints);
   }
 
   public static long[][] exchange(Team team, long[][] toEachRank) {

@@ -26,4 +26,14 @@ public final class LastingTeam implements Team {
   public byte[][] exchange(byte[][] toEachRank) {
     return current.exchange(toEachRank);
   }
+
+  @Override
+  public void send(int rank, byte[] message) {
+    current.send(rank, message);
+  }
+
+  @Override
+  public byte[] receive(int rank) {
+    return current.receive(rank);
+  }
 }

@@ -2,11 +2,12 @@ package org.crosscut.graph;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntBinaryOperator;
+import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.graph.codec.ByteWriter;
 
 /**
  * A standing plan for reading, or adding to, the values of a fixed list of global ids, wherever
@@ -16,7 +17,6 @@ import java.util.function.IntBinaryOperator;
  */
 public final class Remote {
   private static final VarHandle SHORTS = view(short[].class);
-  private static final VarHandle INTS = view(int[].class);
   private static final VarHandle FLOATS = view(float[].class);
   private static final VarHandle DOUBLES = view(double[].class);
   private static final int GRAIN = 1 << 14;
@@ -81,44 +81,48 @@ public final class Remote {
   }
 
   void fetch(int[] owned, int[] into, int offset) {
-    unpack(
-        send(served, Integer.BYTES, packInts(owned, 0)),
-        (indices, from, to, message) -> {
+    int[][] arrived = sendInts(served, owned, 0);
+    Parallel.forEach(arrived.length, rank -> place(arrived[rank], places[rank], into, offset));
+  }
+
+  private static void place(int[] values, int[] places, int[] into, int offset) {
+    Parallel.forRange(
+        places.length,
+        GRAIN,
+        (from, to) -> {
           for (int i = from; i < to; i++) {
-            into[offset + indices[i]] = (int) INTS.get(message, i * Integer.BYTES);
+            into[offset + places[i]] = values[i];
           }
         });
   }
 
-  /** A message has a bit for each served id, and then the values of those that have changed. */
+  /** A message has a varint for each changed id's gap from the last, and one for its value. */
   void fetchChanged(int[] owned, BitSet changed, int[] into, int offset) {
+    long[] marks = Arrays.copyOf(changed.toLongArray(), Math.ceilDiv(owned.length, Long.SIZE));
     byte[][] messages = new byte[served.length][];
     Parallel.forEach(
-        served.length, rank -> messages[rank] = packChanged(served[rank], owned, changed));
+        served.length, rank -> messages[rank] = packChanged(served[rank], owned, marks));
     byte[][] arrived = team.exchange(messages);
     Parallel.forEach(
         arrived.length, rank -> unpackChanged(places[rank], arrived[rank], into, offset));
   }
 
-  private static byte[] packChanged(int[] ids, int[] owned, BitSet changed) {
-    int end = Math.ceilDiv(ids.length, Byte.SIZE);
-    byte[] message = new byte[Math.toIntExact(end + (long) ids.length * Integer.BYTES)];
-    for (int i = 0; i < ids.length; i++) {
-      if (changed.get(ids[i])) {
-        message[i / Byte.SIZE] |= (byte) (1 << i % Byte.SIZE);
-        INTS.set(message, end, owned[ids[i]]);
-        end += Integer.BYTES;
+  private static byte[] packChanged(int[] ids, int[] owned, long[] marks) {
+    ByteWriter out = new ByteWriter();
+    for (int i = 0, last = 0; i < ids.length; i++) {
+      if ((marks[ids[i] >>> 6] & 1L << ids[i]) != 0) {
+        out.writeVarInt(i - last).writeSignedVarLong(owned[ids[i]]);
+        last = i;
       }
     }
-    return Arrays.copyOf(message, end);
+    return out.toArray();
   }
 
   private static void unpackChanged(int[] places, byte[] message, int[] into, int offset) {
-    int next = Math.ceilDiv(places.length, Byte.SIZE);
-    BitSet changed = BitSet.valueOf(ByteBuffer.wrap(message, 0, next));
-    for (int i = changed.nextSetBit(0); i >= 0; i = changed.nextSetBit(i + 1)) {
-      into[offset + places[i]] = (int) INTS.get(message, next);
-      next += Integer.BYTES;
+    ByteReader in = new ByteReader(message);
+    for (int i = 0; in.remaining() > 0; ) {
+      i += in.readVarInt();
+      into[offset + places[i]] = (int) in.readSignedVarLong();
     }
   }
 
@@ -220,21 +224,31 @@ public final class Remote {
   }
 
   void combineInto(int[] owned, int[] values, int offset, IntBinaryOperator combine) {
-    byte[][] messages = send(places, Integer.BYTES, packInts(values, offset));
-    for (int rank = 0; rank < messages.length; rank++) {
+    int[][] arrived = sendInts(places, values, offset);
+    for (int rank = 0; rank < arrived.length; rank++) {
       for (int i = 0; i < served[rank].length; i++) {
-        int value = (int) INTS.get(messages[rank], i * Integer.BYTES);
-        owned[served[rank][i]] = combine.applyAsInt(owned[served[rank][i]], value);
+        owned[served[rank][i]] = combine.applyAsInt(owned[served[rank][i]], arrived[rank][i]);
       }
     }
   }
 
-  private static Move packInts(int[] values, int offset) {
-    return (indices, from, to, message) -> {
-      for (int i = from; i < to; i++) {
-        INTS.set(message, i * Integer.BYTES, values[offset + indices[i]]);
-      }
-    };
+  private int[][] sendInts(int[][] indices, int[] values, int offset) {
+    int[][] picked = new int[indices.length][];
+    Parallel.forEach(indices.length, rank -> picked[rank] = pick(values, offset, indices[rank]));
+    return Collectives.exchange(team, picked);
+  }
+
+  private static int[] pick(int[] values, int offset, int[] indices) {
+    int[] picked = new int[indices.length];
+    Parallel.forRange(
+        indices.length,
+        GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
+            picked[i] = values[offset + indices[i]];
+          }
+        });
+    return picked;
   }
 
   private static Move packDoubles(double[] rows, int width, int offset) {

@@ -22,6 +22,16 @@ public interface Team {
         public byte[][] exchange(byte[][] toEachRank) {
           return toEachRank;
         }
+
+        @Override
+        public void send(int rank, byte[] message) {
+          throw new IllegalArgumentException("a team of one has no other rank, got " + rank);
+        }
+
+        @Override
+        public byte[] receive(int rank) {
+          throw new IllegalArgumentException("a team of one has no other rank, got " + rank);
+        }
       };
 
   int rank();
@@ -35,4 +45,19 @@ public interface Team {
    * @throws Aborted if a rank has failed or the computation was called off
    */
   byte[][] exchange(byte[][] toEachRank);
+
+  /**
+   * Gives one other rank a message, without waiting for it to be read. All that one rank sends to
+   * another, here or in an exchange, arrives in order.
+   *
+   * @throws Aborted as {@link #exchange} does
+   */
+  void send(int rank, byte[] message);
+
+  /**
+   * Waits for one other rank's next message.
+   *
+   * @throws Aborted as {@link #exchange} does
+   */
+  byte[] receive(int rank);
 }

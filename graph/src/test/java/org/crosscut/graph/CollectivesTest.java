@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +22,34 @@ class CollectivesTest {
                 Collectives.sum(
                     team, IntStream.range(0, length).mapToDouble(i -> i + team.rank()).toArray()))
         .forEach(sum -> assertArrayEquals(expected, sum));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 5, 16, 17, 70})
+  void treesOfAnySizeCombineInRankOrderAndReachEveryRank(int ranks) {
+    long[] expected = {ranks - 1, Long.MIN_VALUE + ranks - 1};
+    LocalTeams.run(
+        ranks,
+        team -> {
+          long[] mine = {team.rank(), Long.MIN_VALUE + team.rank()};
+          assertArrayEquals(expected, Collectives.reduce(team, mine, (_, later) -> later));
+          assertEquals(-0.5 * ranks, Collectives.sum(team, -0.5));
+          assertArrayEquals(
+              new int[] {7}, Collectives.broadcast(team, new int[] {7 + team.rank()}));
+          return true;
+        });
+  }
+
+  @Test
+  void intsOfEveryWidthCrossUnchanged() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int shift = 0; shift <= Integer.SIZE; shift++) {
+      int bitsDropped = shift;
+      int[] values =
+          random.ints(random.nextInt(70)).map(v -> (int) ((long) v >> bitsDropped)).toArray();
+      assertArrayEquals(
+          values, LocalTeams.run(2, team -> Collectives.broadcast(team, values)).getLast());
+    }
   }
 
   @Test

@@ -11,8 +11,8 @@ import org.crosscut.graph.Aborted;
 
 /** What the other ranks have sent to this node for one team, possibly before it joined. */
 final class Mailbox {
-  /** A rank cannot finish a step without this node, so it is never more than one step ahead. */
-  private static final int MAX_WAITING_PER_SENDER = 2;
+  /** The most that a rank sends without waiting: the hub's pages for 2.1 billion accounts. */
+  private static final int MAX_WAITING_PER_SENDER = 1 << 17;
 
   private final Map<String, Queue<byte[]>> waiting = new HashMap<>();
   private final Set<String> departed = new HashSet<>();

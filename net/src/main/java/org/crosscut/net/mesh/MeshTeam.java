@@ -71,8 +71,7 @@ public final class MeshTeam implements Team, AutoCloseable {
     if (toEachRank.length != size()) {
       throw new IllegalArgumentException(toEachRank.length + " messages for " + size() + " ranks");
     }
-    try {
-      mailbox.checkRunning();
+    return orAbort(() -> {
       List<CompletableFuture<Void>> writes = sendAll(toEachRank);
       byte[][] received = new byte[size()][];
       for (int other = 0; other < size(); other++) {
@@ -80,6 +79,30 @@ public final class MeshTeam implements Team, AutoCloseable {
       }
       for (CompletableFuture<Void> write : writes) write.get();
       return received;
+    });
+  }
+
+  @Override
+  public void send(int other, byte[] message) {
+    orAbort(() -> {
+      write(other, message);
+      return message;
+    });
+  }
+
+  @Override
+  public byte[] receive(int other) {
+    return orAbort(() -> mailbox.take(nodes.get(other)));
+  }
+
+  private interface Step<T> {
+    T run() throws InterruptedException, ExecutionException;
+  }
+
+  private <T> T orAbort(Step<T> step) {
+    try {
+      mailbox.checkRunning();
+      return step.run();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Aborted(abortFor(new Aborted(rpc.self() + " was interrupted")), e);
@@ -108,15 +131,15 @@ public final class MeshTeam implements Team, AutoCloseable {
       int other = (rank + distance) % size();
       byte[] body = toEachRank[other];
       if (body.length < PARALLEL_WRITE_BYTES) {
-        send(other, body);
+        write(other, body);
       } else {
-        writes.add(CompletableFuture.runAsync(() -> send(other, body), Threads.POOL));
+        writes.add(CompletableFuture.runAsync(() -> write(other, body), Threads.POOL));
       }
     }
     return writes;
   }
 
-  private void send(int other, byte[] body) {
+  private void write(int other, byte[] body) {
     Channel channel;
     synchronized (this) {
       mailbox.checkRunning();

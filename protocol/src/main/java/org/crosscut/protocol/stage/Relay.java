@@ -25,16 +25,20 @@ public final class Relay {
 
   /** Those of rank 0's messages, in order, for whose place {@code rankOf} names this rank. */
   public static List<byte[]> scatter(Team team, List<byte[]> messages, IntUnaryOperator rankOf) {
+    if (team.rank() > 0) {
+      return unbundle(team.receive(0));
+    }
     List<List<byte[]>> byRank = new ArrayList<>();
     for (int rank = 0; rank < team.size(); rank++) {
       byRank.add(new ArrayList<>());
     }
-    for (int place = 0; team.rank() == 0 && place < messages.size(); place++) {
+    for (int place = 0; place < messages.size(); place++) {
       byRank.get(rankOf.applyAsInt(place)).add(messages.get(place));
     }
-    List<byte[]> own = byRank.set(0, List.of());
-    byte[][] received = team.exchange(byRank.stream().map(Relay::bundle).toArray(byte[][]::new));
-    return team.rank() == 0 ? own : unbundle(received[0]);
+    for (int rank = 1; rank < team.size(); rank++) {
+      team.send(rank, bundle(byRank.get(rank)));
+    }
+    return byRank.getFirst();
   }
 
   /** Rank 0's messages. */

@@ -10,6 +10,7 @@ import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Remote;
 import org.crosscut.graph.Team;
+import org.crosscut.graph.codec.Narrow;
 
 /** Tables of one number for each id, of which each rank holds a range. Collective unless stated. */
 public final class Tables {
@@ -49,17 +50,25 @@ public final class Tables {
 
   /** This rank's range under partition {@code to}, of a table now held under {@code from}. */
   public static int[] move(Team team, Partition from, Partition to, int[] owned) {
-    int first = from.first(team.rank());
-    int count = from.count(team.rank());
-    int[][] slices = new int[team.size()][];
-    Arrays.setAll(
-        slices,
-        rank ->
-            Arrays.copyOfRange(
-                owned,
-                Math.clamp((long) to.first(rank) - first, 0, count),
-                Math.clamp((long) to.first(rank + 1) - first, 0, count)));
-    return join(Arrays.asList(Collectives.exchange(team, slices)));
+    int self = team.rank();
+    int[] moved = new int[to.count(self)];
+    for (int rank = 0; rank < team.size(); rank++) {
+      int first = Math.max(from.first(self), to.first(rank)) - from.first(self);
+      int end = Math.min(from.first(self + 1), to.first(rank + 1)) - from.first(self);
+      if (first < end && rank == self) {
+        System.arraycopy(
+            owned, first, moved, from.first(self) + first - to.first(self), end - first);
+      } else if (first < end) {
+        team.send(rank, Narrow.of(owned, first, end));
+      }
+    }
+    for (int rank = 0; rank < team.size(); rank++) {
+      int first = Math.max(from.first(rank), to.first(self));
+      if (rank != self && first < Math.min(from.first(rank + 1), to.first(self + 1))) {
+        Narrow.unpack(team.receive(rank), moved, first - to.first(self));
+      }
+    }
+    return moved;
   }
 
   /** Replaces one end of every edge with the table's entry for it. */

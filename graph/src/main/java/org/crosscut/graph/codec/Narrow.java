@@ -1,0 +1,98 @@
+package org.crosscut.graph.codec;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Numbers in no more bits than they need, for messages between ranks. Labels, classes and local ids
+ * take a tenth to two thirds of an int, and packing one costs far less than sending the rest.
+ *
+ * <pre>
+ * Ints    = count:u32 least:i32 width:u8 word:u32*    each value less the least, lowest bits first
+ * Varints = zigzag:varint*
+ * </pre>
+ */
+public final class Narrow {
+  private static final int HEADER_BYTES = 2 * Integer.BYTES + 1;
+
+  private Narrow() {}
+
+  public static byte[] of(int[] values) {
+    return of(values, 0, values.length);
+  }
+
+  /** Packs {@code values[from..to)}. */
+  public static byte[] of(int[] values, int from, int to) {
+    int least = from < to ? values[from] : 0;
+    int most = least;
+    for (int i = from; i < to; i++) {
+      least = Math.min(least, values[i]);
+      most = Math.max(most, values[i]);
+    }
+    int width = Integer.SIZE - Integer.numberOfLeadingZeros(most - least);
+    long words = (long) (to - from) * width / Integer.SIZE + 1;
+    byte[] bytes = new byte[Math.toIntExact(HEADER_BYTES + words * Integer.BYTES)];
+    ByteBuffer out = Packed.view(bytes).putInt(to - from).putInt(least).put((byte) width);
+    long pending = 0;
+    for (int i = from, bits = 0; i < to; i++) {
+      pending |= Integer.toUnsignedLong(values[i] - least) << bits;
+      bits += width;
+      if (bits >= Integer.SIZE) {
+        out.putInt((int) pending);
+        pending >>>= Integer.SIZE;
+        bits -= Integer.SIZE;
+      }
+    }
+    out.putInt((int) pending);
+    return bytes;
+  }
+
+  /** The values of all the messages, end to end. */
+  public static int[] ints(byte[]... messages) {
+    long count = Arrays.stream(messages).mapToLong(bytes -> Packed.view(bytes).getInt()).sum();
+    int[] values = new int[Math.toIntExact(count)];
+    int next = 0;
+    for (byte[] message : messages) {
+      next = unpack(message, values, next);
+    }
+    return values;
+  }
+
+  /** Writes the message's values from {@code into[first]} on, and returns where they end. */
+  public static int unpack(byte[] message, int[] into, int first) {
+    ByteBuffer in = Packed.view(message);
+    int end = first + in.getInt();
+    int least = in.getInt();
+    int width = in.get();
+    long mask = (1L << width) - 1;
+    long pending = 0;
+    for (int i = first, bits = 0; i < end; i++) {
+      if (bits < width) {
+        pending |= Integer.toUnsignedLong(in.getInt()) << bits;
+        bits += Integer.SIZE;
+      }
+      into[i] = least + (int) (pending & mask);
+      pending >>>= width;
+      bits -= width;
+    }
+    return end;
+  }
+
+  /** Packs {@code values[from..to)}, each in as many bytes as it needs. */
+  public static byte[] varints(long[] values, int from, int to) {
+    ByteWriter out = new ByteWriter();
+    for (int i = from; i < to; i++) {
+      out.writeSignedVarLong(values[i]);
+    }
+    return out.toArray();
+  }
+
+  /** Fills {@code into[from..to)} with what {@link #varints} wrote. */
+  public static void readVarints(byte[] message, long[] into, int from, int to) {
+    ByteReader in = new ByteReader(message);
+    for (int i = from; i < to; i++) {
+      into[i] = in.readSignedVarLong();
+    }
+    in.expectEnd();
+  }
+}
