@@ -27,6 +27,33 @@ On a 125 GiB machine that 75% also turned off compressed pointers and chose 32 M
 nodes held 3.9 GiB instead of 3.2. Local nodes now ask for compressed pointers. Thirty idle nodes on two
 cores hold 7.3 GiB.
 
+## Page faults
+
+Three rounds on the same data and the same processes took 10.6, 6.6 and 8.9 s, and the hub's merge 2.1, 0.3 and 2.2.
+The slow ones had no more user time. They had 5 to 26 s more in the kernel, and young pauses of 70 ms where 3 was usual.
+The collector's log showed the hub's heap going from 100 MB to 1.7 GB and back in every round, and shrinking and growing
+again five times on the way. This virtual machine hands freed pages back to its host after two seconds, so a page that is
+touched again costs about 2 s a gigabyte. The fast round had happened on pages that were not handed back yet.
+
+I had dismissed page faults once, because a fixed heap did not help a JVM whose code was cold. Both costs were there, and
+the larger hid the smaller.
+
+The stand-in on ten processes, one run each, with other work on the machine at a lower priority:
+
+| Heap | Rounds, s | Kernel CPU-s in the first | Peak GiB |
+|---|---|--:|--:|
+| Shrinks to 30% free, and is collected after a round | 10.6, 6.6, 8.9 | 26 | 14.6 |
+| Never shrinks, and grows only when full | 10.8, 7.1, 6.5 | 17 | 14.2 |
+| **The same, and filled ahead to the size that the graph suggests** | **6.6, 6.1** | 8 | 14.3 |
+
+Not shrinking had lost before, at 18 GiB, because G1 also grows a heap to spend less time collecting. With that turned off,
+the sum of the nodes' high-water marks is no more than the old peak.
+
+`-Xms` with `AlwaysPreTouch` does the same, and suits an operator who knows the size. A default cannot know it, and Java
+cannot raise `-Xms` while it runs. So a bank's voter watches its ledger and fills its heap as that grows, and the hub's
+leader does so while it waits for the uploads. This is work moved out of a first round, about 5 CPU-seconds for nine banks,
+and it is counted in the ingest.
+
 ## Start-up
 
 Ten idle nodes took over 100 CPU-seconds to start, which alone breaks a 30 s demo on two cores. I guessed
