@@ -14,7 +14,8 @@ import java.util.function.IntConsumer;
  * global order. Each owned vertex has a row with all its edges, sorted by the neighbour's global
  * id, without loops or repeats. An edge stands in both its ends' rows with the same weight.
  *
- * <p>Accessors return the backing arrays, which must not be changed.
+ * <p>Accessors return the backing arrays, which must not be changed. Those by entry may be longer
+ * than {@link #entries}.
  */
 public final class Graph {
   private static final int ROWS_A_CHUNK = 1 << 12;
@@ -44,7 +45,7 @@ public final class Graph {
    */
   public static Graph build(Team team, Partition partition, List<EdgeList> edges) {
     List<EdgeList> here = team.size() == 1 ? edges : EdgeRouter.route(team, partition, edges);
-    Rows rows = Rows.sort(here, partition.first(team.rank()), partition.count(team.rank()));
+    Rows rows = Rows.sort(here, partition, team.rank());
     return ofRows(team, partition, rows.start(), rows.target(), rows.weight());
   }
 

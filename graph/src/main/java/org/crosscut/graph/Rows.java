@@ -1,5 +1,7 @@
 package org.crosscut.graph;
 
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -7,14 +9,17 @@ import java.util.List;
 /**
  * Sorts edges into compressed rows, with global ids as targets.
  *
- * <p>Entries are first dealt into buckets of neighbouring rows, and each bucket is then sorted in
- * cache. Parallel edges are added in order of weight, so both ends of an edge get the same sum.
+ * <p>Entries are first dealt into buckets of neighbouring rows, and a {@link BucketSorter} then
+ * sorts each bucket in cache.
  */
 final class Rows {
   private static final int EDGES_A_SLICE = 1 << 17;
-  private static final int ENTRIES_A_BUCKET = 1 << 15;
+  private static final int ENTRIES_A_BUCKET = 1 << 13;
   private static final int MOST_BUCKETS = 1 << 11;
-  private static final int INSERTION_SORT_LIMIT = 32;
+  private static final int BUCKETS_A_TASK = 16;
+
+  /** Arrays that parallel edges have left emptier than this are replaced by shorter ones. */
+  private static final double LEAST_FILL = 0.85;
 
   private final int first;
   private final int rows;
@@ -36,8 +41,8 @@ final class Rows {
     this.start = new int[rows + 1];
   }
 
-  /** The rows of the vertices {@code first} to {@code first + rows - 1}. */
-  static Rows sort(List<EdgeList> lists, int first, int rows) {
+  /** The rows of the vertices that the partition gives to the rank. */
+  static Rows sort(List<EdgeList> lists, Partition partition, int rank) {
     List<Slice> slices = new ArrayList<>();
     long edges = 0;
     for (EdgeList list : lists) {
@@ -46,8 +51,8 @@ final class Rows {
         slices.add(new Slice(list, from, Math.min(list.size(), from + EDGES_A_SLICE)));
       }
     }
-    Rows result = new Rows(first, rows, edges);
-    result.fill(slices);
+    Rows result = new Rows(partition.first(rank), partition.count(rank), edges);
+    result.fill(slices, partition.total());
     return result;
   }
 
@@ -63,7 +68,7 @@ final class Rows {
     return weight;
   }
 
-  private void fill(List<Slice> slices) {
+  private void fill(List<Slice> slices, int vertices) {
     List<int[]> cursors = Parallel.map(slices.size(), i -> countByBucket(slices.get(i)));
     int[] bucketStart = new int[buckets + 1];
     for (int bucket = 0; bucket < buckets; bucket++) {
@@ -81,9 +86,19 @@ final class Rows {
     char[] rowInBucket = new char[entries];
     Parallel.forEach(slices.size(), i -> deal(slices.get(i), cursors.get(i), rowInBucket));
     int[] kept = new int[buckets + 1];
-    Parallel.forEach(
-        buckets, b -> kept[b + 1] = sortBucket(b, bucketStart[b], bucketStart[b + 1], rowInBucket));
-    Arrays.parallelPrefix(kept, Integer::sum);
+    Parallel.forRange(
+        buckets,
+        BUCKETS_A_TASK,
+        (from, to) -> {
+          BucketSorter sorter = new BucketSorter(target, weight, rowInBucket, vertices);
+          for (int b = from; b < to; b++) {
+            int count = Math.min(rows - (b << shift), 1 << shift);
+            int[] ends = sorter.sort(bucketStart[b], bucketStart[b + 1], count);
+            System.arraycopy(ends, 0, start, (b << shift) + 1, count);
+            kept[b] = ends[count - 1];
+          }
+        });
+    Counts.toStartsInPlace(kept);
     closeGaps(bucketStart, kept);
   }
 
@@ -129,78 +144,28 @@ final class Rows {
     }
   }
 
-  /** Leaves the merged entries at the bucket's front, and each row's end, counted from there. */
-  private int sortBucket(int bucket, int from, int to, char[] rowInBucket) {
-    int firstRow = bucket << shift;
-    int count = Math.min(rows - firstRow, 1 << shift);
-    int[] cursor = new int[count + 1];
-    for (int e = from; e < to; e++) {
-      cursor[rowInBucket[e] + 1]++;
-    }
-    for (int row = 0; row < count; row++) {
-      cursor[row + 1] += cursor[row];
-    }
-    long[] keys = new long[to - from];
-    for (int e = from; e < to; e++) {
-      keys[cursor[rowInBucket[e]]++] =
-          (long) target[e] << 32 | Integer.toUnsignedLong(Float.floatToRawIntBits(weight[e]));
-    }
-    int out = from;
-    for (int row = 0, begin = 0; row < count; begin = cursor[row++]) {
-      out = mergeRow(keys, begin, cursor[row], out);
-      start[firstRow + row + 1] = out - from;
-    }
-    return out - from;
-  }
-
-  private int mergeRow(long[] keys, int begin, int end, int firstOut) {
-    sortKeys(keys, begin, end);
-    int out = firstOut;
-    for (int i = begin; i < end; out++) {
-      int neighbour = (int) (keys[i] >>> 32);
-      double sum = 0;
-      for (; i < end && (int) (keys[i] >>> 32) == neighbour; i++) {
-        sum += Float.intBitsToFloat((int) keys[i]);
-      }
-      target[out] = neighbour;
-      weight[out] = (float) sum;
-    }
-    return out;
-  }
-
-  private static void sortKeys(long[] keys, int begin, int end) {
-    if (end - begin > INSERTION_SORT_LIMIT) {
-      Arrays.sort(keys, begin, end);
-      return;
-    }
-    for (int i = begin + 1; i < end; i++) {
-      long key = keys[i];
-      int j = i;
-      for (; j > begin && keys[j - 1] > key; j--) {
-        keys[j] = keys[j - 1];
-      }
-      keys[j] = key;
-    }
-  }
-
-  private void closeGaps(int[] bucketStart, int[] kept) {
+  /** Moves each bucket from where it was dealt to {@code keptStart}, and its rows' ends with it. */
+  private void closeGaps(int[] bucketStart, int[] keptStart) {
     int[] oldTarget = target;
     float[] oldWeight = weight;
-    if (kept[buckets] < bucketStart[buckets]) {
-      target = new int[kept[buckets]];
-      weight = new float[kept[buckets]];
-    }
-    Parallel.forEach(
-        buckets,
+    IntConsumer move =
         b -> {
-          if (target != oldTarget) {
-            System.arraycopy(oldTarget, bucketStart[b], target, kept[b], kept[b + 1] - kept[b]);
-            System.arraycopy(oldWeight, bucketStart[b], weight, kept[b], kept[b + 1] - kept[b]);
-          }
+          int length = keptStart[b + 1] - keptStart[b];
+          System.arraycopy(oldTarget, bucketStart[b], target, keptStart[b], length);
+          System.arraycopy(oldWeight, bucketStart[b], weight, keptStart[b], length);
           int end = (int) Math.min(rows, (b + 1L) << shift);
           for (int row = b << shift; row < end; row++) {
-            start[row + 1] += kept[b];
+            start[row + 1] += keptStart[b];
           }
-        });
+        };
+    if (keptStart[buckets] < LEAST_FILL * bucketStart[buckets]) {
+      target = new int[keptStart[buckets]];
+      weight = new float[keptStart[buckets]];
+      Parallel.forEach(buckets, move);
+    } else {
+      // In order, as a bucket may land where the one before it was.
+      IntStream.range(0, buckets).forEach(move);
+      Arrays.fill(weight, keptStart[buckets], weight.length, 0);
+    }
   }
 }

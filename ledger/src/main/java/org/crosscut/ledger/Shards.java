@@ -58,10 +58,13 @@ public final class Shards {
   }
 
   static byte[] encode(int shard, List<byte[]> runs) {
-    ByteWriter out = new ByteWriter(runs.stream().mapToInt(run -> run.length + 10).sum());
-    out.writeVarInt(shard);
-    runs.forEach(out::writeBytes);
-    return Envelope.seal(FORMAT, VERSION, out.toArray());
+    List<byte[]> parts = new ArrayList<>();
+    parts.add(new ByteWriter().writeVarInt(shard).toArray());
+    for (byte[] run : runs) {
+      parts.add(new ByteWriter().writeVarInt(run.length).toArray());
+      parts.add(run);
+    }
+    return Envelope.seal(FORMAT, VERSION, parts.toArray(byte[][]::new));
   }
 
   static void addOwned(PairStore pairs, int payer, int payee, Decimal amount) {

@@ -1,24 +1,33 @@
 package org.crosscut.graph.codec;
 
+import java.util.Arrays;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 
 /** Reads what {@link ByteWriter} wrote. Reading past the end throws {@link FormatException}. */
 public final class ByteReader {
-  private final ByteBuffer buffer;
+  /** In each byte of a varint, the bit that says that another follows. */
+  private static final long MORE_BITS = 0x8080808080808080L;
+
+  private final byte[] bytes;
+  private final int end;
+  private int position;
 
   public ByteReader(byte[] bytes) {
     this(bytes, 0, bytes.length);
   }
 
   public ByteReader(byte[] bytes, int from, int to) {
-    buffer = Packed.view(bytes).limit(to).position(from);
+    this.bytes = bytes;
+    this.position = Objects.checkFromToIndex(from, to, bytes.length);
+    this.end = to;
   }
 
   /** A number from 0 to 255. */
   public int readByte() {
-    return need(1).get() & 0xff;
+    return bytes[take(1)] & 0xff;
   }
 
   public boolean readBoolean() {
@@ -26,22 +35,36 @@ public final class ByteReader {
   }
 
   public int readInt() {
-    return need(Integer.BYTES).getInt();
+    return (int) Packed.INTS.get(bytes, take(Integer.BYTES));
   }
 
   public long readLong() {
-    return need(Long.BYTES).getLong();
+    return (long) Packed.LONGS.get(bytes, take(Long.BYTES));
   }
 
   public float readFloat() {
-    return need(Float.BYTES).getFloat();
+    return Float.intBitsToFloat(readInt());
   }
 
   public double readDouble() {
-    return need(Double.BYTES).getDouble();
+    return Double.longBitsToDouble(readLong());
   }
 
+  /** Lengths vary at random, so a number of up to eight bytes is read with no branch on them. */
   public long readVarLong() {
+    long word = remaining() < Long.BYTES ? MORE_BITS : (long) Packed.LONGS.get(bytes, position);
+    long lastBytes = ~word & MORE_BITS;
+    if (lastBytes == 0) {
+      return readVarLongByBytes();
+    }
+    position += (Long.numberOfTrailingZeros(lastBytes) >>> 3) + 1;
+    long digits = word & (lastBytes ^ (lastBytes - 1));
+    digits = (digits & 0x007f007f007f007fL) | (digits & 0x7f007f007f007f00L) >>> 1;
+    digits = (digits & 0x00003fff00003fffL) | (digits & 0x3fff00003fff0000L) >>> 2;
+    return (digits & 0x000000000fffffffL) | (digits & 0x0fffffff00000000L) >>> 4;
+  }
+
+  private long readVarLongByBytes() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       int next = readByte();
@@ -67,10 +90,8 @@ public final class ByteReader {
   }
 
   public byte[] readRaw(int length) {
-    need(length);
-    byte[] bytes = new byte[length];
-    buffer.get(bytes);
-    return bytes;
+    int from = take(length);
+    return Arrays.copyOfRange(bytes, from, from + length);
   }
 
   public byte[] readBytes() {
@@ -99,28 +120,30 @@ public final class ByteReader {
 
   /** The offset of the next byte in the backing array. */
   public int position() {
-    return buffer.position();
+    return position;
   }
 
   public int remaining() {
-    return buffer.remaining();
+    return end - position;
   }
 
-  public void skip(int bytes) {
-    need(bytes).position(position() + bytes);
+  public void skip(int length) {
+    take(length);
   }
 
   /** Refuses bytes that are left over. */
   public void expectEnd() {
-    if (buffer.hasRemaining()) {
+    if (remaining() > 0) {
       throw new FormatException(remaining() + " bytes follow the last field");
     }
   }
 
-  private ByteBuffer need(int bytes) {
-    if (buffer.remaining() < bytes) {
-      throw new FormatException("expected " + bytes + " more bytes, found " + remaining());
+  /** Moves past the next bytes, and returns where they begin. */
+  private int take(int length) {
+    if (Integer.compareUnsigned(length, remaining()) > 0) {
+      throw new FormatException("expected " + length + " more bytes, found " + remaining());
     }
-    return buffer;
+    position += length;
+    return position - length;
   }
 }

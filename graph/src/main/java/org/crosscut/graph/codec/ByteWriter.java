@@ -7,18 +7,20 @@ import java.util.Arrays;
 
 /** Appends fields to a growing array. {@link ByteReader} has the matching methods. */
 public final class ByteWriter {
-  private ByteBuffer buffer;
+  private byte[] buffer;
+  private int size;
 
   public ByteWriter() {
     this(64);
   }
 
   public ByteWriter(int capacity) {
-    buffer = Packed.view(new byte[capacity]);
+    buffer = new byte[capacity];
   }
 
   public ByteWriter writeByte(int value) {
-    room(1).put((byte) value);
+    makeRoom(1);
+    buffer[size++] = (byte) value;
     return this;
   }
 
@@ -27,33 +29,35 @@ public final class ByteWriter {
   }
 
   public ByteWriter writeInt(int value) {
-    room(Integer.BYTES).putInt(value);
+    makeRoom(Integer.BYTES);
+    Packed.INTS.set(buffer, size, value);
+    size += Integer.BYTES;
     return this;
   }
 
   public ByteWriter writeLong(long value) {
-    room(Long.BYTES).putLong(value);
+    makeRoom(Long.BYTES);
+    Packed.LONGS.set(buffer, size, value);
+    size += Long.BYTES;
     return this;
   }
 
   public ByteWriter writeFloat(float value) {
-    room(Float.BYTES).putFloat(value);
-    return this;
+    return writeInt(Float.floatToRawIntBits(value));
   }
 
   public ByteWriter writeDouble(double value) {
-    room(Double.BYTES).putDouble(value);
-    return this;
+    return writeLong(Double.doubleToRawLongBits(value));
   }
 
   /** Unsigned LEB128. */
   public ByteWriter writeVarLong(long value) {
-    ByteBuffer out = room(10);
+    makeRoom(10);
     long rest = value;
     for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
-      out.put((byte) (rest | 0x80));
+      buffer[size++] = (byte) (rest | 0x80);
     }
-    out.put((byte) rest);
+    buffer[size++] = (byte) rest;
     return this;
   }
 
@@ -72,7 +76,9 @@ public final class ByteWriter {
 
   /** The bytes alone, with no length. */
   public ByteWriter writeRaw(byte[] bytes, int from, int to) {
-    room(to - from).put(bytes, from, to - from);
+    makeRoom(to - from);
+    System.arraycopy(bytes, from, buffer, size, to - from);
+    size += to - from;
     return this;
   }
 
@@ -102,18 +108,16 @@ public final class ByteWriter {
   }
 
   public int size() {
-    return buffer.position();
+    return size;
   }
 
   public byte[] toArray() {
-    return Arrays.copyOf(buffer.array(), size());
+    return Arrays.copyOf(buffer, size);
   }
 
-  private ByteBuffer room(int bytes) {
-    if (buffer.remaining() < bytes) {
-      int capacity = Math.max(Math.addExact(size(), bytes), size() + size() / 2);
-      buffer = Packed.view(Arrays.copyOf(buffer.array(), capacity)).position(size());
+  private void makeRoom(int bytes) {
+    if (buffer.length - size < bytes) {
+      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, bytes), size + size / 2));
     }
-    return buffer;
   }
 }

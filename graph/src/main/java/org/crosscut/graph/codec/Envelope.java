@@ -13,9 +13,13 @@ import java.util.zip.CRC32C;
 public final class Envelope {
   private Envelope() {}
 
-  public static byte[] seal(String name, int version, byte[] payload) {
-    byte[] header = new ByteWriter().writeString(name).writeVarInt(version).toArray();
-    byte[] sealed = Packed.join(header, payload, new byte[Integer.BYTES]);
+  /** The payload may come in parts, which saves joining them first. */
+  public static byte[] seal(String name, int version, byte[]... payload) {
+    byte[][] parts = new byte[payload.length + 2][];
+    parts[0] = new ByteWriter().writeString(name).writeVarInt(version).toArray();
+    System.arraycopy(payload, 0, parts, 1, payload.length);
+    parts[parts.length - 1] = new byte[Integer.BYTES];
+    byte[] sealed = Packed.join(parts);
     int end = sealed.length - Integer.BYTES;
     Packed.view(sealed).putInt(end, checksum(sealed, end));
     return sealed;
