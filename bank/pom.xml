@@ -26,6 +26,7 @@
     <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcprov-jdk18on</artifactId>
+      <scope>test</scope>
       <version>1.87</version>
     </dependency>
   </dependencies>

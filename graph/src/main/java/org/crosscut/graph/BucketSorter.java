@@ -1,6 +1,7 @@
 package org.crosscut.graph;
 
 import java.util.Arrays;
+
 /**
  * Sorts the entries of a few neighbouring rows by row and then by target, and adds up parallel
  * ones. It is a radix sort, since comparisons within short rows mispredict once an entry. One

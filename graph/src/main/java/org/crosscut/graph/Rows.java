@@ -1,10 +1,10 @@
 package org.crosscut.graph;
 
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Sorts edges into compressed rows, with global ids as targets.

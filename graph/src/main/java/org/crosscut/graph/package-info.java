@@ -11,6 +11,8 @@
  *       between machines.
  *   <li>{@link org.crosscut.graph.Partition}, {@link org.crosscut.graph.Graph} and {@link
  *       org.crosscut.graph.Remote}: who owns a vertex, its edges, and values owned elsewhere.
+ *   <li>{@link org.crosscut.graph.HashOrder} and {@link org.crosscut.graph.Counts}: sorting in
+ *       linear time.
  * </ul>
  */
 package org.crosscut.graph;

@@ -3,6 +3,7 @@ package org.crosscut.ledger;
 import java.util.Objects;
 import org.crosscut.graph.codec.Packed;
 import org.crosscut.ledger.store.Dictionary;
+import org.crosscut.ledger.store.Hasher;
 
 /**
  * The accounts that a bank knew at a cut, numbered from 0 in order of first appearance: its own,
@@ -34,9 +35,9 @@ public final class Accounts {
     return dictionary.get(Objects.checkIndex(id, size), BANK_BYTES);
   }
 
-  /** A seeded hash of the name alone, the same at every bank. Not cryptographic. */
-  public long hash(int id, long seed) {
-    return dictionary.hash(Objects.checkIndex(id, size), BANK_BYTES, seed);
+  /** A hash of the name alone, and so the same at every bank. */
+  public long hash(int id, Hasher hasher) {
+    return dictionary.hash(Objects.checkIndex(id, size), BANK_BYTES, hasher);
   }
 
   /** The account's number, or -1. */

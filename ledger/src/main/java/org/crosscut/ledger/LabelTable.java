@@ -18,7 +18,6 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.ledger.store.BlockFile;
-import org.crosscut.ledger.store.ByteHash;
 
 /**
  * One bank's part of a clustering, readable with nothing but its own bytes. Safe for any thread.
@@ -27,7 +26,7 @@ import org.crosscut.ledger.store.ByteHash;
  * <pre>
  * LabelTable = Header Bucket{buckets} Ring{candidates}        one block each
  * Header     = round:varint size:varint buckets:varint candidates:ints    ascending
- * Bucket     = Label*                                         by name; chosen by {@link #bucketOf}
+ * Bucket     = Label*                                         chosen by {@link Buckets#bucketOf}
  * Ring       = count:varint Label{count} (from:varint to:varint weight:f32)*
  * Label      = name:bytes cluster:varint candidatePlusOne:varint
  * </pre>
@@ -105,18 +104,9 @@ public final class LabelTable {
     return find(name).map(Label::cluster).orElse(-1);
   }
 
-  /** {@link #clusterOf} for accounts 0 to {@code count - 1}, reading each bucket only once. */
-  public int[] clustersOf(int count, IntFunction<byte[]> name) {
-    int[] clusters = new int[count];
-    new Buckets(count, name, buckets)
-        .forEach((bucket, accounts) -> {
-          byte[] block = blocks.block(1 + bucket);
-          for (int account : accounts) {
-            ByteReader in = new ByteReader(block);
-            clusters[account] = seek(block, in, name.apply(account)) ? in.readVarInt() : -1;
-          }
-        });
-    return clusters;
+  /** {@link #clusterOf} for each of the draft's accounts. */
+  public int[] clustersOf(LabelTableWriter draft) {
+    return draft.buckets().clustersIn(buckets, bucket -> blocks.block(1 + bucket));
   }
 
   /** Empty if the candidate has no member at this bank. */
@@ -159,12 +149,8 @@ public final class LabelTable {
     csv.flush();
   }
 
-  static int bucketOf(byte[] name, int buckets) {
-    return (int) Math.unsignedMultiplyHigh(ByteHash.of(0, name, 0, name.length), buckets);
-  }
-
   private Optional<Label> find(byte[] name) {
-    byte[] bucket = blocks.block(1 + bucketOf(name, buckets));
+    byte[] bucket = blocks.block(1 + Buckets.bucketOf(Buckets.hash(name, 0, name.length), buckets));
     ByteReader in = new ByteReader(bucket);
     return seek(bucket, in, name)
         ? Optional.of(readLabel(in, new String(name, UTF_8)))

@@ -2,7 +2,6 @@ package org.crosscut.ledger;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,8 +11,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.crosscut.graph.EdgeList;
-import org.crosscut.graph.Parallel;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.ledger.LabelTable.Pair;
@@ -21,24 +20,18 @@ import org.crosscut.ledger.store.BlockFile;
 
 /** Lays accounts out as the blocks of a {@link LabelTable}, whose Javadoc has the grammar. */
 public final class LabelTableWriter {
-  /** A look-up copies, checks and scans one bucket. */
-  private static final int ACCOUNTS_PER_BUCKET = 32;
-
-  private static final int BUCKETS_A_TASK = 1 << 9;
-
   private final int count;
   private final IntFunction<byte[]> name;
-  private final Named[] named;
-
-  /** Accounts in order of name, and those names end to end, each after its length. */
-  private record Named(int[] accounts, byte[] names) {}
+  private final Buckets buckets;
 
   LabelTableWriter(int count, IntFunction<byte[]> name) {
     this.count = count;
     this.name = name;
-    this.named = new Named[count / ACCOUNTS_PER_BUCKET + 1];
-    new Buckets(count, name, named.length)
-        .forEach((bucket, accounts) -> named[bucket] = byName(accounts));
+    this.buckets = new Buckets(count, name);
+  }
+
+  Buckets buckets() {
+    return buckets;
   }
 
   /**
@@ -48,16 +41,6 @@ public final class LabelTableWriter {
    * @param ringPairs pairs of accounts; those inside one candidate are kept
    */
   public byte[] encode(long round, int[] cluster, int[] candidate, EdgeList ringPairs) {
-    byte[][] buckets = new byte[named.length][];
-    Parallel.forRange(
-        named.length,
-        BUCKETS_A_TASK,
-        (from, to) -> {
-          for (int bucket = from; bucket < to; bucket++) {
-            ByteWriter out = new ByteWriter(named[bucket].names.length * 3 / 2);
-            buckets[bucket] = write(named[bucket], cluster, candidate, out).toArray();
-          }
-        });
     TreeMap<Integer, IntArrayList> members = new TreeMap<>();
     for (int account = 0; account < count; account++) {
       if (candidate[account] != LabelTable.NO_CANDIDATE) {
@@ -65,16 +48,28 @@ public final class LabelTableWriter {
       }
     }
     ByteWriter header =
-        new ByteWriter().writeVarLong(round).writeVarInt(count).writeVarInt(buckets.length);
+        new ByteWriter().writeVarLong(round).writeVarInt(count).writeVarInt(buckets.count());
     header.writeInts(new IntArrayList(members.keySet()).toIntArray());
 
-    List<byte[]> blocks = new ArrayList<>(Arrays.asList(buckets));
-    blocks.addFirst(header.toArray());
-    blocks.addAll(rings(members, cluster, candidate, ringPairs));
-    long bytes = blocks.stream().mapToLong(block -> block.length + 10L).sum() + 64;
-    ByteArrayOutputStream out = new ByteArrayOutputStream(Math.toIntExact(bytes));
+    List<byte[]> rings = rings(members, cluster, candidate, ringPairs);
+    IntFunction<byte[]> block =
+        number -> {
+          int bucket = number - 1;
+          if (bucket < 0) {
+            return header.toArray();
+          }
+          if (bucket >= buckets.count()) {
+            return rings.get(bucket - buckets.count());
+          }
+          byte[] names = buckets.names(bucket);
+          ByteWriter labels = new ByteWriter(names.length * 3 / 2);
+          return write(buckets.accounts(bucket), names, cluster, candidate, labels).toArray();
+        };
+    long bytes = IntStream.range(0, buckets.count()).mapToLong(b -> buckets.names(b).length).sum();
+    ByteArrayOutputStream out = new ByteArrayOutputStream(Math.toIntExact(bytes + 4L * count));
     try {
-      BlockFile.write(LabelTable.FORMAT, LabelTable.VERSION, blocks.size(), blocks::get, out);
+      BlockFile.write(
+          LabelTable.FORMAT, LabelTable.VERSION, 1 + buckets.count() + rings.size(), block, out);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -93,10 +88,11 @@ public final class LabelTableWriter {
     List<byte[]> rings = new ArrayList<>();
     members.forEach((ring, accounts) -> {
       IntArrayList edges = edgesOf.getOrDefault(ring, new IntArrayList());
-      Named sorted = byName(accounts.toIntArray());
-      ByteWriter out =
-          write(sorted, cluster, candidate, new ByteWriter().writeVarInt(accounts.size()));
-      rings.add(withPairs(sorted.accounts, edges, ringPairs, out));
+      accounts.sort((a, b) -> Arrays.compareUnsigned(name.apply(a), name.apply(b)));
+      int[] sorted = accounts.toIntArray();
+      ByteWriter out = new ByteWriter().writeVarInt(sorted.length);
+      write(sorted, Buckets.join(sorted, name), cluster, candidate, out);
+      rings.add(withPairs(sorted, edges, ringPairs, out));
     });
     return rings;
   }
@@ -123,26 +119,13 @@ public final class LabelTableWriter {
     return out.toArray();
   }
 
-  private Named byName(int[] accounts) {
-    byte[][] names = new byte[accounts.length][];
-    Arrays.setAll(names, index -> name.apply(accounts[index]));
-    int[] order = new int[accounts.length];
-    Arrays.setAll(order, index -> index);
-    IntArrays.mergeSort(order, (a, b) -> Arrays.compareUnsigned(names[a], names[b]));
-    ByteWriter out = new ByteWriter(16 * accounts.length);
-    for (int place = 0; place < order.length; place++) {
-      out.writeBytes(names[order[place]]);
-      order[place] = accounts[order[place]];
-    }
-    return new Named(order, out.toArray());
-  }
-
-  private static ByteWriter write(Named named, int[] cluster, int[] candidate, ByteWriter out) {
-    ByteReader names = new ByteReader(named.names);
-    for (int account : named.accounts) {
+  private static ByteWriter write(
+      int[] accounts, byte[] joinedNames, int[] cluster, int[] candidate, ByteWriter out) {
+    ByteReader names = new ByteReader(joinedNames);
+    for (int account : accounts) {
       int from = names.position();
       names.skip(names.readVarInt());
-      out.writeRaw(named.names, from, names.position());
+      out.writeRaw(joinedNames, from, names.position());
       out.writeVarInt(cluster[account]).writeVarInt(candidate[account] + 1);
     }
     return out;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.ledger.LabelTable.Label;
@@ -44,7 +45,21 @@ class LabelTableTest {
     assertEquals(7, table.round());
     assertArrayEquals(
         IntStream.range(0, 5000).map(n -> n < 4000 ? labels.get(n).cluster() : -1).toArray(),
-        table.clustersOf(5000, n -> labels.get(n).account().getBytes(UTF_8)));
+        table.clustersOf(LabelTable.draft(5000, n -> labels.get(n).account().getBytes(UTF_8))));
+  }
+
+  /** Release 0.1.0 wrote this one, with each bucket in order of name. */
+  @Test
+  void anEarlierReleasesTableStillGivesEveryLabel() throws IOException {
+    LabelTable table;
+    try (var stored = LabelTableTest.class.getResourceAsStream("labels-by-name.table")) {
+      table = LabelTable.of(stored.readAllBytes());
+    }
+    int[] expected = IntStream.range(0, 300).map(n -> n < 100 ? 7 * n : -1).toArray();
+    IntFunction<byte[]> name = n -> ("acct-" + n).getBytes(UTF_8);
+    assertArrayEquals(expected, table.clustersOf(LabelTable.draft(300, name)));
+    assertArrayEquals(
+        expected, IntStream.range(0, 300).map(n -> table.clusterOf(name.apply(n))).toArray());
   }
 
   static List<Label> labels(int count) {

@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Aborted;
+import org.crosscut.ledger.store.ByteHash;
+import org.crosscut.ledger.store.Hasher;
 import org.crosscut.net.files.Disk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -190,7 +192,8 @@ class LedgerTest {
       assertEquals(140_001, accounts.size());
       for (int row = 0; row < 70_000; row++) {
         assertEquals(2 * row + 1, accounts.find(1, Integer.toString(row).getBytes(UTF_8)));
-        assertEquals(accounts.hash(2 * row, 9), accounts.hash(2 * row + 1, 9));
+        Hasher hasher = (bytes, from, to) -> ByteHash.of(9, bytes, from, to);
+        assertEquals(accounts.hash(2 * row, hasher), accounts.hash(2 * row + 1, hasher));
       }
     }
   }

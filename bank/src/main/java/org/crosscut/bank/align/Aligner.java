@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.function.IntFunction;
 import org.crosscut.bank.align.PayeeSide.Payees;
 import org.crosscut.graph.Aborted;
 import org.crosscut.graph.Parallel;
@@ -38,7 +37,7 @@ public final class Aligner {
    */
   public static Alignment run(
       Courier courier, RoundSpec spec, int bank, Snapshot snapshot, BitSet live, byte[] secret) {
-    OrderKey order = OrderKey.derive(secret, "pseudonyms", spec.round());
+    OrderKey order = OrderKey.ofPseudonyms(secret, spec.round());
     Directory directory = new Directory(snapshot.accounts(), spec.hub(), bank, live, order);
     List<Future<Agreement>> pending = new ArrayList<>();
     for (int other = 0; other < spec.hub(); other++) {
@@ -64,11 +63,11 @@ public final class Aligner {
     payer.offer(directory.order());
     BitSet guess = snapshot.mirroredPayees(peer);
     Offer offer = Offer.decode(payer.courier().receive(peer, Offer.TOPIC));
-    IntFunction<byte[]> name = directory.accounts()::name;
-    long[] orderHashes = offer.orderKey().hash(payer.ghosts(), name);
+    Names names = new Names(directory.accounts());
+    long[] orderHashes = offer.orderKey().hash(payer.ghosts(), names);
     Threads.POOL.execute(() -> serve(payer, orderHashes));
     Payees payees = new PayeeSide(payer.courier(), peer, directory, offer, guess).resolve();
-    return new Agreement(OrderKey.sort(payer.ghosts(), orderHashes, name), payees);
+    return new Agreement(OrderKey.sort(payer.ghosts(), orderHashes, names), payees);
   }
 
   private static void serve(PayerSide payer, long[] orderHashes) {
@@ -89,8 +88,8 @@ public final class Aligner {
     Arrays.stream(directory.live(directory.bank())).forEach(known::set);
     agreed.forEach(agreement -> known.or(agreement.payees().known()));
     int[] vertices = new Payees(known, adopted).ids();
-    IntFunction<byte[]> name = id -> Alignment.name(directory.accounts(), adopted, id);
-    int[] own = OrderKey.sort(vertices, directory.order().hash(vertices, name), name);
+    Names names = new Names(directory.accounts(), adopted);
+    int[] own = OrderKey.sort(vertices, directory.order().hash(vertices, names), names);
 
     int firstKnown = adopted.size();
     int[] pseudonym = new int[firstKnown + known.length()];
@@ -100,10 +99,10 @@ public final class Aligner {
         peer -> {
           BitSet pseudonyms = new BitSet(own.length);
           for (int id : paid[peer]) pseudonyms.set(pseudonym[firstKnown + id]);
-          paid[peer] = pseudonyms.stream().toArray();
+          paid[peer] = Bits.members(pseudonyms);
         });
     int[][] ghosts = agreed.stream().map(Agreement::ghosts).toArray(int[][]::new);
-    return new Alignment(own, adopted, ghosts, paid);
+    return new Alignment(own, names, ghosts, paid);
   }
 
   /** Lists each lacking name once, and returns each peer's payees as in {@link Alignment#own}. */
@@ -112,7 +111,7 @@ public final class Aligner {
     int[][] paid = new int[agreed.size()][];
     for (int peer = 0; peer < paid.length; peer++) {
       Payees payees = agreed.get(peer).payees();
-      IntArrayList ids = IntArrayList.wrap(payees.known().stream().toArray());
+      IntArrayList ids = IntArrayList.wrap(Bits.members(payees.known()));
       for (byte[] name : payees.lacking()) {
         Integer earlier = idOfName.putIfAbsent(ByteBuffer.wrap(name), ~adopted.size());
         ids.add(earlier != null ? earlier : ~adopted.size());

@@ -1,8 +1,8 @@
 package org.crosscut.bank.align;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.crosscut.ledger.Accounts;
 import org.jspecify.annotations.Nullable;
 
@@ -11,24 +11,23 @@ final class Directory {
   private final Accounts accounts;
   private final int bank;
   private final OrderKey order;
-  private final int[] own;
   private final int[][] live;
+  private int @Nullable [] own;
   private long @Nullable [] ownHashes;
 
   Directory(Accounts accounts, int banks, int bank, BitSet isLive, OrderKey order) {
     this.accounts = accounts;
     this.bank = bank;
     this.order = order;
-    IntArrayList ownIds = new IntArrayList();
-    IntArrayList[] liveIds = new IntArrayList[banks];
-    Arrays.setAll(liveIds, _ -> new IntArrayList());
-    for (int id = 0; id < accounts.size(); id++) {
-      int holder = accounts.bank(id);
-      if (holder == bank) ownIds.add(id);
-      if (isLive.get(id)) liveIds[holder].add(id);
-    }
-    own = ownIds.toIntArray();
-    live = Arrays.stream(liveIds).map(IntArrayList::toIntArray).toArray(int[][]::new);
+    int[] counts = new int[banks];
+    isLive.stream().forEach(id -> counts[accounts.bank(id)]++);
+    live = Arrays.stream(counts).mapToObj(int[]::new).toArray(int[][]::new);
+    int[] next = new int[banks];
+    isLive.stream()
+        .forEach(id -> {
+          int holder = accounts.bank(id);
+          live[holder][next[holder]++] = id;
+        });
   }
 
   Accounts accounts() {
@@ -45,7 +44,7 @@ final class Directory {
 
   /** How many accounts of its own the bank knows, vertices or not. */
   int ownCount() {
-    return own.length;
+    return own().length;
   }
 
   /** One bank's accounts that are at either end of a pair that this bank owns. */
@@ -55,7 +54,14 @@ final class Directory {
 
   /** The tokens of all own accounts. They are hashed at most once, and not if mirrors are whole. */
   synchronized Tokens ownTokens(long pairSeed) {
-    if (ownHashes == null) ownHashes = order.hash(own, accounts::name);
-    return new Tokens(own, ownHashes, pairSeed);
+    if (ownHashes == null) ownHashes = order.hash(own(), new Names(accounts));
+    return new Tokens(own(), ownHashes, pairSeed);
+  }
+
+  private synchronized int[] own() {
+    if (own == null) {
+      own = IntStream.range(0, accounts.size()).filter(id -> accounts.bank(id) == bank).toArray();
+    }
+    return own;
   }
 }

@@ -1,44 +1,77 @@
 package org.crosscut.bank.align;
 
-import java.util.function.IntFunction;
-import org.bouncycastle.crypto.macs.SipHash;
-import org.bouncycastle.crypto.params.KeyParameter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import org.crosscut.graph.Parallel;
+import org.crosscut.ledger.store.Hasher;
 
-/** SipHash-2-4 of accounts' names, in bulk. Without the key its values look random. */
-final class KeyedHash {
+/**
+ * SipHash-2-4 (Aumasson and Bernstein, 2012) of accounts' names. Without the key its values look
+ * random. A round takes five for each account, and a library's streaming form takes three times as
+ * long over so short an input.
+ */
+final class KeyedHash implements Hasher {
   static final int KEY_BYTES = 16;
 
   private static final int GRAIN = 1 << 16;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** Names are fetched a batch ahead of hashing, so that their cache misses overlap. */
-  private static final int BATCH = 64;
+  private final long key0;
+  private final long key1;
 
-  private KeyedHash() {}
+  /** Uses the first {@link #KEY_BYTES} bytes of the key. */
+  KeyedHash(byte[] key) {
+    key0 = (long) WORDS.get(key, 0);
+    key1 = (long) WORDS.get(key, Long.BYTES);
+  }
 
-  /** The hash of each id's name, under the first {@link #KEY_BYTES} bytes of the key. */
-  static long[] of(byte[] key, int[] ids, IntFunction<byte[]> name) {
+  /** The hash of each id's name. It is quickest for ascending ids, which are near in memory. */
+  long[] of(int[] ids, Names names) {
     long[] hashes = new long[ids.length];
     Parallel.forRange(
         ids.length,
         GRAIN,
         (from, to) -> {
-          SipHash sipHash = new SipHash();
-          sipHash.init(new KeyParameter(key, 0, KEY_BYTES));
-          byte[][] names = new byte[BATCH][];
-          for (int first = from; first < to; first += BATCH) {
-            int count = Math.min(BATCH, to - first);
-            for (int i = 0; i < count; i++) names[i] = name.apply(ids[first + i]);
-            hashBatch(sipHash, names, count, hashes, first);
-          }
+          for (int i = from; i < to; i++) hashes[i] = names.hash(ids[i], this);
         });
     return hashes;
   }
 
-  private static void hashBatch(SipHash sipHash, byte[][] names, int count, long[] into, int at) {
-    for (int i = 0; i < count; i++) {
-      sipHash.update(names[i], 0, names[i].length);
-      into[at + i] = sipHash.doFinal();
+  @Override
+  public long hash(byte[] bytes, int from, int to) {
+    long v0 = key0 ^ 0x736f6d6570736575L;
+    long v1 = key1 ^ 0x646f72616e646f6dL;
+    long v2 = key0 ^ 0x6c7967656e657261L;
+    long v3 = key1 ^ 0x7465646279746573L;
+    int words = (to - from) / Long.BYTES + 1;
+    // The four closing rounds are two more steps, on words of zero.
+    for (int step = 0; step < words + 2; step++) {
+      long word = step < words ? word(bytes, from + step * Long.BYTES, to, to - from) : 0;
+      v2 ^= step == words ? 0xff : 0;
+      v3 ^= word;
+      for (int round = 0; round < 2; round++) {
+        v0 += v1;
+        v2 += v3;
+        v1 = Long.rotateLeft(v1, 13) ^ v0;
+        v3 = Long.rotateLeft(v3, 16) ^ v2;
+        v0 = Long.rotateLeft(v0, 32) + v3;
+        v2 += v1;
+        v1 = Long.rotateLeft(v1, 17) ^ v2;
+        v3 = Long.rotateLeft(v3, 21) ^ v0;
+        v2 = Long.rotateLeft(v2, 32);
+      }
+      v0 ^= word;
     }
+    return v0 ^ v1 ^ v2 ^ v3;
+  }
+
+  /** The next eight bytes or, if fewer are left, those below the input's length. */
+  private static long word(byte[] bytes, int at, int to, long length) {
+    if (to - at >= Long.BYTES) return (long) WORDS.get(bytes, at);
+    long word = 0;
+    for (int i = to - 1; i >= at; i--) word = word << Byte.SIZE | (bytes[i] & 0xff);
+    return word | length << (Long.SIZE - Byte.SIZE);
   }
 }

@@ -2,33 +2,42 @@ package org.crosscut.bank.align;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
-import java.util.function.IntFunction;
+import java.util.Arrays;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.crosscut.graph.HashOrder;
+import org.crosscut.ledger.store.Hasher;
+import org.crosscut.protocol.stage.Tables;
 
 /** The key that orders one bank's accounts in one round. Its peers get it; the hub never does. */
 public record OrderKey(byte[] bytes) {
   private static final String ALGORITHM = "HmacSHA256";
 
+  public static OrderKey ofPseudonyms(byte[] secret, long round) {
+    return derive(secret, "pseudonyms", round);
+  }
+
   /** Keys for different purposes or rounds tell nothing about each other or the secret. */
-  public static OrderKey derive(byte[] secret, String purpose, long round) {
+  static OrderKey derive(byte[] secret, String purpose, long round) {
     return new OrderKey(mac(secret).doFinal((purpose + "/" + round).getBytes(UTF_8)));
   }
 
-  /** The key's first 64 bits, for hashes that never leave the bank. */
-  public long seed() {
-    return ByteBuffer.wrap(bytes).getLong();
+  /** Pseudonyms are in the unsigned order of this hash. */
+  public Hasher hasher() {
+    return new KeyedHash(bytes);
   }
 
-  long[] hash(int[] ids, IntFunction<byte[]> name) {
-    return KeyedHash.of(bytes, ids, name);
+  long[] hash(int[] ids, Names names) {
+    return new KeyedHash(bytes).of(ids, names);
   }
 
-  /** Sorts ids by what {@link #hash} gave for them. */
-  static int[] sort(int[] ids, long[] hashes, IntFunction<byte[]> name) {
-    return HashOrder.sortByIndex(ids, index -> (int) hashes[index], name);
+  /** Sorts ids by what {@link #hash} gave for them, and then by name: never by id. */
+  static int[] sort(int[] ids, long[] hashes, Names names) {
+    int[] order =
+        HashOrder.sort(
+            hashes, (a, b) -> Arrays.compareUnsigned(names.name(ids[a]), names.name(ids[b])));
+    return Tables.select(ids, order);
   }
 
   private static Mac mac(byte[] key) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.graph.codec.FormatException;
 import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.stage.Tables;
 
 /**
  * Works out which of this bank's accounts one peer pays. Mirrors give a first guess, and each
@@ -27,8 +28,8 @@ final class PayeeSide {
   record Payees(BitSet known, List<byte[]> lacking) {
     /** All of them, with {@code ~i} for {@code lacking.get(i)}. */
     int[] ids() {
-      return IntStream.concat(known.stream(), IntStream.range(0, lacking.size()).map(i -> ~i))
-          .toArray();
+      int[] negative = IntStream.range(0, lacking.size()).map(i -> ~i).toArray();
+      return Tables.join(List.of(Bits.members(known), negative));
     }
   }
 
@@ -120,8 +121,7 @@ final class PayeeSide {
   private Tally tally() {
     int[] ids = new Payees(known, lacking).ids();
     return Tally.of(
-        KeyedHash.of(
-            offer.pairKey(), ids, id -> Alignment.name(directory.accounts(), lacking, id)));
+        new KeyedHash(offer.pairKey()).of(ids, new Names(directory.accounts(), lacking)));
   }
 
   private byte[] ask(Request request) {

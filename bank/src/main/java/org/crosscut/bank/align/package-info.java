@@ -14,8 +14,7 @@
  *       picks the cheapest way to mend a guess.
  *   <li>{@code Offer}, {@code Request}, {@code Sketch} and {@code NameList} are the messages.
  *   <li>{@code Tally} compares two sets, and {@code DifferenceTable} finds where they differ.
- *   <li>{@code KeyedHash}, {@code Tokens} and {@link org.crosscut.bank.align.HashOrder} hash and
- *       sort names.
+ *   <li>{@code KeyedHash} and {@code Tokens} hash {@link org.crosscut.bank.align.Names}.
  * </ul>
  */
 package org.crosscut.bank.align;

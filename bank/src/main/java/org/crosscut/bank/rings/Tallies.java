@@ -4,15 +4,10 @@ import static org.crosscut.protocol.wire.TallySums.FIELDS;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Team;
-import org.crosscut.ledger.Snapshot;
-import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.TallySums;
 
 /** Disjoint sets of a share's vertices. Only their rows are read. All methods are collective. */
@@ -23,24 +18,19 @@ public final class Tallies {
   private final Team team;
   private final int ownAccounts;
 
-  /** The vertices, their tallies and their dictionary ids, the same on every rank. */
+  /** The vertices and their tallies, the same on every rank. */
   private final int[] vertex;
 
   private final int[] tally;
-  private final int[] account;
   private final Int2IntOpenHashMap placeOfVertex;
 
-  /** For each shard, whether one of its accounts has an edge to a member at the same bank. */
-  private final long[] needed = new long[Snapshot.SHARDS];
-
-  /** The three arrays, which have one length, are rank 0's. */
-  public Tallies(Graph share, int ownAccounts, int[] vertex, int[] tally, int[] account) {
+  /** The two arrays, which have one length, are rank 0's. */
+  public Tallies(Graph share, int ownAccounts, int[] vertex, int[] tally) {
     this.share = share;
     this.team = share.team();
     this.ownAccounts = ownAccounts;
     this.vertex = Collectives.broadcast(team, vertex);
     this.tally = Collectives.broadcast(team, tally);
-    this.account = Collectives.broadcast(team, account);
     this.placeOfVertex = places(this.vertex);
   }
 
@@ -76,9 +66,6 @@ public final class Tallies {
         boolean bothOwn = Math.max(neighbour, vertex[place]) < ownAccounts;
         field = bothOwn ? TallySums.WITHIN_BANK : TallySums.ACROSS_BANKS;
       }
-      if (field == TallySums.WITHIN_BANK) {
-        needed[account[place] % Snapshot.SHARDS] = 1;
-      }
       if (field == TallySums.CUT || neighbour > vertex[place]) {
         sums[FIELDS * tally[place] + field] += share.weight()[e];
         edges[FIELDS * tally[place] + field]++;
@@ -87,22 +74,19 @@ public final class Tallies {
   }
 
   /**
-   * After {@link #sum}: at rank 0, the pairs from payer to payee among the bank's own members of
-   * each tally, by their places in its arrays. The share has no directions, so the shards that hold
-   * such pairs are read again.
+   * At rank 0, the pairs from payer to payee among the bank's own members of each tally, by their
+   * places in its arrays.
    */
-  public EdgeList ownPairs(IntFunction<EdgeList> shards) {
-    long[] anywhere = Collectives.sum(team, needed);
-    int[] mine =
-        IntStream.range(0, Snapshot.SHARDS)
-            .filter(shard -> anywhere[shard] > 0 && shard % team.size() == team.rank())
-            .toArray();
-    Int2IntOpenHashMap placeOfAccount = places(account);
-    int[] triples =
-        Collectives.gather(
-            team,
-            Tables.join(
-                Parallel.map(mine.length, i -> pairsIn(shards.apply(mine[i]), placeOfAccount))));
+  public EdgeList ownPairs(Payments payments) {
+    IntArrayList found = new IntArrayList();
+    for (int row = 0; row < payments.payer().length; row++) {
+      int payer =
+          payments.payer()[row] < ownAccounts ? placeOfVertex.get(payments.payer()[row]) : NONE;
+      if (payer != NONE) {
+        addPairs(payer, payments, row, found);
+      }
+    }
+    int[] triples = Collectives.gather(team, found.toIntArray());
     EdgeList pairs = new EdgeList();
     for (int i = 0; i < triples.length; i += 3) {
       pairs.add(triples[i], triples[i + 1], Float.intBitsToFloat(triples[i + 2]));
@@ -110,18 +94,13 @@ public final class Tallies {
     return pairs;
   }
 
-  private int[] pairsIn(EdgeList shard, Int2IntOpenHashMap placeOfAccount) {
-    IntArrayList triples = new IntArrayList();
-    int payer = NONE;
-    for (int e = 0; e < shard.size(); e++) {
-      if (e == 0 || shard.from()[e] != shard.from()[e - 1]) {
-        payer = placeOfAccount.get(shard.from()[e]);
-      }
-      int payee = payer == NONE ? NONE : placeOfAccount.get(shard.to()[e]);
+  private void addPairs(int payer, Payments payments, int row, IntArrayList triples) {
+    for (int e = payments.start()[row]; e < payments.start()[row + 1]; e++) {
+      int payee = placeOfVertex.get(payments.payee()[e]);
       if (payee != NONE && tally[payee] == tally[payer] && vertex[payee] < ownAccounts) {
-        triples.addAll(IntArrayList.of(payer, payee, Float.floatToRawIntBits(shard.weight()[e])));
+        triples.addAll(
+            IntArrayList.of(payer, payee, Float.floatToRawIntBits(payments.weight()[e])));
       }
     }
-    return triples.toIntArray();
   }
 }

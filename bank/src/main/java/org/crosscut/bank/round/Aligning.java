@@ -1,6 +1,5 @@
 package org.crosscut.bank.round;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -13,26 +12,33 @@ import org.crosscut.protocol.RoundSpec;
 
 /** Alignment on a thread of its own. It is mostly waiting for other banks, so rank 0 works on. */
 final class Aligning implements AutoCloseable {
-  private final FutureTask<Seating> task;
+  private final FutureTask<Seated> task;
 
   Aligning(
       Courier courier,
       RoundSpec spec,
       int bank,
       Snapshot snapshot,
-      Numbering numbering,
+      BuiltShare built,
       byte[] secret) {
     task =
         new FutureTask<>(() -> {
-          BitSet live = new BitSet();
-          Arrays.stream(numbering.account()).forEach(live::set);
+          BitSet live = live(built.vertexOfAccount());
           Alignment alignment = Aligner.run(courier, spec, bank, snapshot, live, secret);
-          return Seating.of(numbering, alignment, snapshot.accounts().size());
+          return Seated.of(built, alignment);
         });
     Thread.ofPlatform().daemon().name("align").start(task);
   }
 
-  Seating await() {
+  private static BitSet live(int[] vertexOfAccount) {
+    long[] words = new long[Math.ceilDiv(vertexOfAccount.length, Long.SIZE)];
+    for (int id = 0; id < vertexOfAccount.length; id++) {
+      words[id / Long.SIZE] |= vertexOfAccount[id] < 0 ? 0 : 1L << id;
+    }
+    return BitSet.valueOf(words);
+  }
+
+  Seated await() {
     try {
       return task.get();
     } catch (ExecutionException e) {

@@ -11,6 +11,7 @@ import org.crosscut.ledger.Accounts;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.LabelTableWriter;
 import org.crosscut.ledger.Snapshot;
+import org.crosscut.ledger.store.Hasher;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Lineage;
@@ -30,7 +31,7 @@ public final class BankRound {
   private final RoundSpec spec;
   private final int bank;
   private final LastingTeam team = new LastingTeam();
-  private final Kept<Share> keptShare = new Kept<>();
+  private final Kept<BuiltShare> keptShare = new Kept<>();
   private final Sparsifying sparsifying;
 
   public BankRound(RoundSpec spec, int bank) {
@@ -58,18 +59,20 @@ public final class BankRound {
     Accounts accounts = snapshot.accounts();
 
     progress.stage("build");
-    long seed = OrderKey.derive(secret, "share", spec.round()).seed();
-    Share share =
-        share(shards, snapshot.position(), new Share.Names(accounts, spec.hub(), bank, seed));
+    Hasher order = OrderKey.ofPseudonyms(secret, spec.round()).hasher();
+    BuiltShare.Source source =
+        new BuiltShare.Source(accounts.size(), Badges.of(accounts, bank, order));
+    BuiltShare built = build(shards, snapshot.position(), source);
+    Share share = built.share();
 
     progress.stage("resistances");
-    Seating seating;
+    Seated seated;
     int[] classes;
-    try (Aligning aligning =
-        new Aligning(courier, spec, bank, snapshot, share.numbering(), secret)) {
+    try (Aligning aligning = new Aligning(courier, spec, bank, snapshot, built, secret)) {
       classes = spec.hasGroups() ? new int[0] : sparsifying.classes(share, snapshot.position());
-      seating = aligning.await();
+      seated = aligning.await();
     }
+    Seating seating = seated.seating();
     Post post = new Post(spec, bank, snapshot.position(), courier, seating);
 
     progress.stage("sample");
@@ -81,15 +84,15 @@ public final class BankRound {
     }
 
     progress.stage("solve at hub");
-    IntFunction<byte[]> name = row -> seating.name(accounts, row);
+    IntFunction<byte[]> name = seated::name;
+    LabelTableWriter draft = LabelTable.draft(seating.rows(), name);
     long since = previous == null ? Lineage.NO_ROUND : previous.round();
-    int[] earlier = previous == null ? new int[0] : previous.clustersOf(seating.rows(), name);
+    int[] earlier = previous == null ? new int[0] : previous.clustersOf(draft);
     if (grouping == null) {
       post.sendEarlierLabels(since, earlier);
     } else {
       grouping.sendEarlierLabels(since, earlier);
     }
-    LabelTableWriter draft = LabelTable.draft(seating.rows(), name);
     IntUnaryOperator sentAs = row -> grouping == null ? row : grouping.groupSeat()[row];
     byte[] audit = spec.audit() ? AuditPseudonyms.encode(seating.rows(), sentAs, name) : null;
     Post.Labels assigned = grouping == null ? post.receiveLabels() : grouping.receiveLabels();
@@ -102,7 +105,7 @@ public final class BankRound {
 
     progress.stage("score at hub");
     Watchlist list = grouping == null ? post.receiveWatchlist() : grouping.receiveWatchlist();
-    RingScoring.Members members = RingScoring.lead(share, post, list, shards);
+    RingScoring.Members members = RingScoring.lead(share, post, list, built.payments());
     byte[] table = draft.encode(spec.round(), labels, members.groupOfRow(), members.pairs());
     return new BankResult(table, courier.receive(spec.hub(), Outcome.TOPIC), audit);
   }
@@ -110,7 +113,8 @@ public final class BankRound {
   /** Runs one attempt as any other rank. */
   public synchronized void assist(Team attemptTeam, IntFunction<EdgeList> shards) {
     team.renew(attemptTeam);
-    Share share = share(shards, null, null);
+    BuiltShare built = build(shards, null, null);
+    Share share = built.share();
     if (spec.hasGroups()) {
       Grouping.assist(share, spec, bank);
     } else {
@@ -118,17 +122,17 @@ public final class BankRound {
       sparsifying.assistUpload(share);
     }
     Refining.assist(share, spec.seed(), spec.hasGroups());
-    RingScoring.assist(share, shards);
+    RingScoring.assist(share, built.payments());
   }
 
-  private Share share(
-      IntFunction<EdgeList> shards, @Nullable Long cut, Share.@Nullable Names names) {
+  private BuiltShare build(
+      IntFunction<EdgeList> shards, @Nullable Long cut, BuiltShare.@Nullable Source source) {
     return keptShare.get(
         team,
         cut,
         () -> {
           sparsifying.dropResistances();
-          return Share.build(team, shards, names);
+          return BuiltShare.of(team, spec.hub(), shards, source);
         });
   }
 }

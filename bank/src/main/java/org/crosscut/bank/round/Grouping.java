@@ -58,15 +58,7 @@ record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
 
     Contracted contracted = contract(accounts, seating.toVertices(groupSeat), starts);
     Roster roster = new Roster(groups.blocks(), groups.block(), paid);
-    Seating seats =
-        new Seating(
-            seating.alignment(),
-            roster,
-            roster.blockStarts(),
-            starts,
-            contracted.seatOfVertex,
-            Tables.select(seating.pseudonymOfRow(), groups.leaders()),
-            paid);
+    Seating seats = Seating.of(roster, roster.rows(), starts, contracted.seatOfVertex);
     return new Grouping(
         contracted.share,
         new Post(post.spec(), post.bank(), post.cut(), post.courier(), seats),
@@ -126,7 +118,7 @@ record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
     Arrays.setAll(before, s -> s == 0 ? 0 : before[s - 1] + Long.signum(linked[s - 1]));
     Arrays.parallelSetAll(seat, v -> linked[seat[v]] > 0 ? before[seat[v]] : -1);
     Graph small = graph.contract(seat, Partition.even(live.length, team.size()));
-    return new Contracted(new Share(small, Tables.select(before, starts), Numbering.NONE), live);
+    return new Contracted(new Share(small, Tables.select(before, starts)), live);
   }
 
   /**

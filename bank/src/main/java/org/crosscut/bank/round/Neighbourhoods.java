@@ -22,26 +22,32 @@ final class Neighbourhoods {
   /** A sweep moves a quarter of the accounts at a time, so that news travels within it. */
   private static final int PHASES = 4;
 
-  /**
-   * An account with more payees counts only its heavy ones. In a dense graph everyone pays the
-   * bank's busiest account, whose label would otherwise win every first tie.
-   */
-  private static final int MANY_PAYEES = 48;
-
   private static final int TAG_BITS_IN_LABEL = 24;
   private static final int GRAIN = 1 << 14;
 
   private final Graph rows;
-  private final int[] tag;
+
+  /** By owned slot, when it votes; {@link #PHASES} for an account that pays nobody. */
+  private final byte[] phase;
+
   private final int[] label;
   private final int[] next;
   private final boolean[] voted;
 
-  private Neighbourhoods(Graph rows, int[] tag, int[] degree) {
+  private Neighbourhoods(Graph rows, long[] badge, int[] degree) {
     this.rows = rows;
-    this.tag = tag;
+    this.phase = new byte[rows.owned()];
     this.label = new int[rows.slots()];
-    Arrays.parallelSetAll(label, v -> v < rows.owned() ? firstLabel(tag[v], degree[v]) : NONE);
+    Parallel.forRange(
+        rows.owned(),
+        GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            int tag = Badges.tag(badge[v]);
+            label[v] = firstLabel(tag, degree[v]);
+            phase[v] = (byte) (rows.start()[v + 1] > rows.start()[v] ? tag % PHASES : PHASES);
+          }
+        });
     rows.refresh(label);
     this.next = label.clone();
     this.voted = new boolean[rows.owned()];
@@ -50,11 +56,10 @@ final class Neighbourhoods {
   /**
    * A label for each owned slot. Collective.
    *
-   * @param tag by slot: 31 random bits, or -1 for an account of another bank
+   * @param rows a {@link PayerRows}' rows
    */
-  static int[] find(PayerRows payers, int[] tag, int[] degree) {
-    Graph rows = payers.rows();
-    Neighbourhoods search = new Neighbourhoods(rows, tag, degree);
+  static int[] find(Graph rows, long[] badge, int[] degree) {
+    Neighbourhoods search = new Neighbourhoods(rows, badge, degree);
     for (int step = 0; step < SWEEPS * PHASES; step++) {
       int phase = step % PHASES;
       Parallel.forRange(rows.owned(), GRAIN, (from, to) -> search.vote(phase, from, to));
@@ -73,12 +78,20 @@ final class Neighbourhoods {
     return (Byte.MAX_VALUE - 1 - quarterOctaves) << TAG_BITS_IN_LABEL | tag >>> 7;
   }
 
-  private void vote(int phase, int from, int to) {
-    int[] start = rows.start();
-    Ballot ballot = new Ballot();
+  private void vote(int now, int from, int to) {
+    int[] voters = new int[to - from];
+    int count = 0;
     for (int v = from; v < to; v++) {
-      if (tag[v] % PHASES == phase && start[v + 1] > start[v]) {
-        int winner = ballot.winner(label, rows, start[v], start[v + 1]);
+      voters[count] = v;
+      count += ((phase[v] ^ now) - 1) >>> 31;
+    }
+    Ballots ballots = new Ballots(rows, label);
+    for (int first = 0; first < count; first += Ballots.MOST_VOTERS) {
+      int end = Math.min(count, first + Ballots.MOST_VOTERS);
+      ballots.collect(voters, first, end);
+      for (int i = first; i < end; i++) {
+        int v = voters[i];
+        int winner = ballots.winner(i - first, label[v]);
         voted[v] = winner != NONE;
         next[v] = voted[v] ? winner : label[v];
       }
@@ -104,52 +117,6 @@ final class Neighbourhoods {
     rows.combineHaloIntoOwners(lowest, Math::min);
     for (int v = 0; v < rows.owned(); v++) {
       label[v] = voted[v] || lowest[v] == NONE ? label[v] : lowest[v];
-    }
-  }
-
-  /**
-   * Counts one account's votes, in an open-addressed table of {@code count << 32 | NONE - label}.
-   */
-  private static final class Ballot {
-    private int[] keys = new int[0];
-    private long[] table = new long[0];
-
-    /** The commonest label, and among those the lowest; {@link #NONE} only if there is no other. */
-    int winner(int[] label, Graph rows, int from, int to) {
-      int places = Integer.highestOneBit(to - from) << 3;
-      if (table.length < places) {
-        table = new long[places];
-        keys = new int[places / 4];
-      }
-      // Read first and count afterwards: a simple loop overlaps its cache misses.
-      int votes = 0;
-      float least = to - from > MANY_PAYEES ? heaviest(rows.weight(), from, to) / 16 : 0;
-      for (int e = from; e < to; e++) {
-        if (least == 0 || rows.weight()[e] >= least) {
-          keys[votes] = NONE - label[rows.target()[e]];
-          votes += -keys[votes] >>> 31;
-        }
-      }
-      long best = 0;
-      for (int i = 0; i < votes; i++) {
-        int key = keys[i];
-        int place = key & (places - 1);
-        while (Math.min((int) table[place], (int) table[place] ^ key) != 0) {
-          place = (place + 1) & (places - 1);
-        }
-        table[place] = (table[place] | key) + (1L << Integer.SIZE);
-        best = Math.max(best, table[place]);
-      }
-      Arrays.fill(table, 0, places, 0);
-      return NONE - (int) best;
-    }
-
-    private static float heaviest(float[] weight, int from, int to) {
-      float most = 0;
-      for (int e = from; e < to; e++) {
-        most = Math.max(most, weight[e]);
-      }
-      return most;
     }
   }
 }

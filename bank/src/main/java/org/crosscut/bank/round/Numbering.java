@@ -2,118 +2,159 @@ package org.crosscut.bank.round;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.stream.IntStream;
-import org.crosscut.bank.align.HashOrder;
+import java.util.function.IntToLongFunction;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Counts;
+import org.crosscut.graph.HashOrder;
+import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
-import org.crosscut.ledger.Accounts;
+import org.crosscut.graph.Team;
 
 /**
  * The vertices of a bank's share: its own accounts block by block, then its ghosts bank by bank and
- * by a payer's block. Within those they stand in hash order, so the numbering, and all that is
- * drawn from it, is the same whatever mirrors have added to the dictionary. Only rank 0 holds it.
+ * by a payer's block. Within such a <em>run</em> they stand in the order of their {@link Badges}.
  *
- * @param account each vertex's dictionary id
- * @param blockStarts each block's first vertex, then the number of own vertices. Block 0 is the
- *     rest: accounts in no neighbourhood worth naming. The others are in order of falling size.
+ * <p>The team sorts them together. Runs' sizes are added up first, and a badge is random, so each
+ * account knows about where it will stand, and goes to the rank that sorts that stretch.
+ *
+ * @param vertex for each of this rank's places, its vertex, or -1 if it has no edge
+ * @param blockStarts each block's first vertex, then the number of own vertices
  * @param ghostStarts each bank's first ghost, then the number of vertices
  */
-record Numbering(int[] account, int[] blockStarts, int[] ghostStarts) {
-  static final Numbering NONE = new Numbering(new int[0], new int[0], new int[0]);
-
-  /** Naming a smaller block costs more bits than it saves. */
-  private static final int SMALLEST_BLOCK = 16;
-
-  private static final int RANKS_TO_SPARE_ONE = 6;
+record Numbering(int[] vertex, int[] blockStarts, int[] ghostStarts) {
+  private static final int GRAIN = 1 << 15;
 
   /** A ghost has few edges, and each ends on another rank, so they cost more than inner ones. */
   private static final int COST_OF_GHOST_EDGE = 3;
 
-  /** {@code degree} and {@code neighbourhood} are by dictionary id. */
-  static Numbering of(Share.Names names, int[] degree, int[] neighbourhood) {
-    Accounts accounts = names.accounts();
-    // Own accounts sort before every bank's ghosts.
-    int[] side = new int[degree.length];
-    Arrays.parallelSetAll(
-        side, id -> accounts.bank(id) == names.bank() ? 0 : 1 + accounts.bank(id));
-    int[] live = IntStream.range(0, degree.length).filter(id -> degree[id] > 0).toArray();
-    Int2IntOpenHashMap blockOf =
-        blocks(Arrays.stream(live).filter(id -> side[id] == 0).map(id -> neighbourhood[id]));
-    int[] block = new int[degree.length];
-    Arrays.parallelSetAll(block, id -> blockOf.get(neighbourhood[id]));
+  private static final int BINS_A_RANK = 256;
 
-    int blocks = blockOf.size() + 1;
-    int[] byHash = HashOrder.sort(live, names::hash, accounts::name);
-    int[] byBlock = sortStably(byHash, block, starts(live, block, blocks));
-    int[] sideStarts = starts(live, side, names.banks() + 1);
-    int[] account = sortStably(byBlock, side, sideStarts.clone());
+  /** The arrays are by place. Collective. */
+  static Numbering of(Team team, int banks, long[] badge, int[] degree, int[] neighbourhood) {
+    Int2IntOpenHashMap sizes = new Int2IntOpenHashMap();
+    for (int place = 0; place < badge.length; place++) {
+      if (degree[place] > 0 && Badges.side(badge[place]) == 0) {
+        sizes.addTo(neighbourhood[place], 1);
+      }
+    }
+    Blocks blocks = new Blocks(team, sizes);
+    int[] run = new int[badge.length];
+    Parallel.forRange(
+        run.length,
+        GRAIN,
+        (from, to) -> {
+          for (int place = from; place < to; place++) {
+            int first = Badges.side(badge[place]) * blocks.count();
+            run[place] = degree[place] > 0 ? first + blocks.of(neighbourhood[place]) : -1;
+          }
+        });
+    int[] runStarts = starts(team, run, Math.multiplyExact(banks + 1, blocks.count()));
+    int[] ghostStarts = new int[banks + 1];
+    Arrays.setAll(ghostStarts, bank -> runStarts[(bank + 1) * blocks.count()]);
     return new Numbering(
-        account,
-        starts(Arrays.copyOf(account, sideStarts[1]), block, blocks),
-        Arrays.copyOfRange(sideStarts, 1, sideStarts.length));
+        sort(team, badge, run, runStarts),
+        Arrays.copyOf(runStarts, blocks.count() + 1),
+        ghostStarts);
   }
 
-  /** Where each key's ids would begin if they were sorted by key, and then their number. */
-  private static int[] starts(int[] ids, int[] key, int keys) {
-    int[] starts = new int[keys + 1];
-    for (int id : ids) {
-      starts[key[id] + 1]++;
+  private static int[] starts(Team team, int[] run, int runs) {
+    long[] sizes = new long[runs + 1];
+    for (int number : run) {
+      if (number >= 0) {
+        sizes[number]++;
+      }
     }
-    Arrays.parallelPrefix(starts, Integer::sum);
+    int[] starts = Arrays.stream(Collectives.sum(team, sizes)).mapToInt(Math::toIntExact).toArray();
+    Counts.toStartsInPlace(starts);
     return starts;
   }
 
-  private static int[] sortStably(int[] ids, int[] key, int[] next) {
-    int[] sorted = new int[ids.length];
-    for (int id : ids) {
-      sorted[next[key[id]]++] = id;
+  private static int[] sort(Team team, long[] badge, int[] run, int[] runStarts) {
+    Partition sorters = Workers.deal(runStarts[runStarts.length - 1], team);
+    IntToLongFunction guess = place -> guess(badge[place], run[place], runStarts);
+    int[] sorter = new int[run.length];
+    int[] counts = new int[team.size()];
+    for (int place = 0; place < run.length; place++) {
+      if (run[place] >= 0) {
+        sorter[place] = sorters.owner((int) (guess.applyAsLong(place) >>> Integer.SIZE));
+        counts[sorter[place]]++;
+      }
     }
-    return sorted;
-  }
-
-  /** The block of each neighbourhood that is large enough; the map gives 0 for the others. */
-  private static Int2IntOpenHashMap blocks(IntStream neighbourhoods) {
-    Int2IntOpenHashMap sizes = new Int2IntOpenHashMap();
-    neighbourhoods.forEach(label -> sizes.addTo(label, 1));
-    Int2IntOpenHashMap blockOf = new Int2IntOpenHashMap();
-    sizes
-        .keySet()
-        .intStream()
-        .filter(label -> sizes.get(label) >= SMALLEST_BLOCK)
-        .mapToLong(label -> (long) -sizes.get(label) << Integer.SIZE | label)
-        .sorted()
-        .forEachOrdered(key -> blockOf.put((int) key, blockOf.size() + 1));
-    return blockOf;
-  }
-
-  /** The vertex of each of the dictionary's {@code size} ids, or -1. */
-  int[] vertexOfAccount(int size) {
-    int[] vertex = new int[size];
-    Arrays.fill(vertex, -1);
-    for (int v = 0; v < account.length; v++) {
-      vertex[account[v]] = v;
+    long[][] asked = new long[team.size()][];
+    Arrays.setAll(asked, rank -> new long[2 * counts[rank]]);
+    Arrays.fill(counts, 0);
+    int[] vertex = new int[run.length];
+    for (int place = 0; place < run.length; place++) {
+      if (run[place] >= 0) {
+        vertex[place] = counts[sorter[place]]++;
+        asked[sorter[place]][2 * vertex[place]] = guess.applyAsLong(place);
+        asked[sorter[place]][2 * vertex[place] + 1] = badge[place];
+      }
+    }
+    int[][] answers =
+        Collectives.exchange(team, answer(team, sorters, Collectives.exchange(team, asked)));
+    for (int place = 0; place < run.length; place++) {
+      vertex[place] = run[place] < 0 ? -1 : answers[sorter[place]][vertex[place]];
     }
     return vertex;
   }
 
-  /**
-   * Ranges of about equal cost. In a large team rank 0 gets none: it aligns meanwhile, and every
-   * step would wait for it.
-   */
-  Partition balance(int[] degree, int ranks) {
-    long total = IntStream.range(0, account.length).mapToLong(v -> cost(v, degree)).sum();
-    int[] starts = new int[ranks + 1];
-    int spared = ranks >= RANKS_TO_SPARE_ONE ? 1 : 0;
-    long work = 0;
-    for (int rank = 1, v = 0; rank < ranks; starts[rank++] = v) {
-      while (work < total * (rank - spared) / (ranks - spared)) {
-        work += cost(v++, degree);
-      }
-    }
-    starts[ranks] = account.length;
-    return new Partition(starts);
+  /** About where the account will stand, with 32 bits of fraction. It rises with the vertex. */
+  private static long guess(long badge, int run, int[] runStarts) {
+    long size = (long) runStarts[run + 1] - runStarts[run];
+    return ((long) runStarts[run] << Integer.SIZE)
+        + Math.unsignedMultiplyHigh(badge, size << Integer.SIZE);
   }
 
-  private long cost(int vertex, int[] degree) {
-    return (degree[account[vertex]] + 1L) * (vertex < ghostStarts[0] ? 1 : COST_OF_GHOST_EDGE);
+  /** The vertex for each guess and badge that each rank has sent here. Collective. */
+  private static int[][] answer(Team team, Partition sorters, long[][] asked) {
+    int count = Arrays.stream(asked).mapToInt(pairs -> pairs.length / 2).sum();
+    long lowest = (long) sorters.first(team.rank()) << Integer.SIZE;
+    long stretch = (1L << Integer.SIZE) / Math.max(1, sorters.count(team.rank()));
+    long[] keys = new long[count];
+    long[] badges = new long[count];
+    int next = 0;
+    for (long[] pairs : asked) {
+      for (int i = 0; i < pairs.length; i += 2) {
+        keys[next] = (pairs[i] - lowest) * stretch;
+        badges[next++] = pairs[i + 1];
+      }
+    }
+    int[] order = HashOrder.sort(keys, (a, b) -> Long.compareUnsigned(badges[a], badges[b]));
+    int first = Partition.ofCounts(team, count).first(team.rank());
+    int[] vertex = new int[count];
+    for (int i = 0; i < count; i++) {
+      vertex[order[i]] = first + i;
+    }
+    int[][] answers = new int[asked.length][];
+    for (int rank = 0, from = 0; rank < asked.length; from += answers[rank++].length) {
+      answers[rank] = Arrays.copyOfRange(vertex, from, from + asked[rank].length / 2);
+    }
+    return answers;
+  }
+
+  /** Ranges of vertices of about equal cost. {@code degree} is by place. Collective. */
+  Partition balance(Team team, int[] degree) {
+    int vertices = ghostStarts[ghostStarts.length - 1];
+    int binWidth = vertices / (BINS_A_RANK * team.size()) + 1;
+    long[] costHere = new long[Math.ceilDiv(vertices, binWidth)];
+    for (int place = 0; place < vertex.length; place++) {
+      if (vertex[place] >= 0) {
+        int factor = vertex[place] < ghostStarts[0] ? 1 : COST_OF_GHOST_EDGE;
+        costHere[vertex[place] / binWidth] += (degree[place] + 1L) * factor;
+      }
+    }
+    long[] cost = Collectives.sum(team, costHere);
+    long total = Arrays.stream(cost).sum();
+    int spared = Workers.first(team);
+    int[] starts = new int[team.size() + 1];
+    long work = 0;
+    for (int rank = 1, bin = 0; rank <= team.size(); rank++) {
+      while (work < total * (rank - spared) / (team.size() - spared)) {
+        work += cost[bin++];
+      }
+      starts[rank] = (int) Math.min(vertices, (long) bin * binWidth);
+    }
+    return new Partition(starts);
   }
 }

@@ -3,6 +3,7 @@ package org.crosscut.bank.round;
 import java.util.Arrays;
 import java.util.List;
 import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Counts;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
@@ -24,14 +25,14 @@ final class Pages {
   /** At rank 0, all pages in order. The edges are between seats. Collective. */
   static List<byte[]> encode(Team team, EdgeList edges, int[] blockStarts, int seats) {
     int rows = blockStarts[blockStarts.length - 1];
-    Partition coders = Partition.even(EdgePage.count(rows), team.size());
+    Partition coders = Workers.deal(EdgePage.count(rows), team);
     long[][] arrived = Collectives.exchange(team, deal(edges, coders));
     int first = coders.first(team.rank());
     return Relay.gather(
         team,
         Parallel.map(
             coders.count(team.rank()),
-            i -> page(collect(arrived, i), first + i, rows).encode(blockStarts, seats)));
+            i -> collect(arrived, i, first + i, rows).encode(blockStarts, seats)));
   }
 
   /** For each rank: where each of its pages begins, where the last one ends, and then the edges. */
@@ -66,31 +67,30 @@ final class Pages {
     return messages;
   }
 
-  private static long[] collect(long[][] messages, int page) {
-    long[] keys =
-        new long[Arrays.stream(messages).mapToInt(m -> (int) (m[page + 1] - m[page])).sum()];
-    int size = 0;
-    for (long[] message : messages) {
-      int count = (int) (message[page + 1] - message[page]);
-      System.arraycopy(message, (int) message[page], keys, size, count);
-      size += count;
-    }
-    Arrays.sort(keys);
-    return keys;
-  }
-
-  private static EdgePage page(long[] keys, int index, int rows) {
+  /** The {@code page}-th that this rank codes, which is the {@code index}-th of the bank. */
+  private static EdgePage collect(long[][] messages, int page, int index, int rows) {
     int firstRow = index * EdgePage.ROWS;
     int[] start = new int[Math.min(EdgePage.ROWS, rows - firstRow) + 1];
+    for (long[] message : messages) {
+      for (int i = (int) message[page]; i < message[page + 1]; i++) {
+        start[(int) (message[i] >>> ROW_SHIFT)]++;
+      }
+    }
+    long[] keys = new long[Counts.toStartsInPlace(start)];
+    int[] next = start.clone();
+    for (long[] message : messages) {
+      for (int i = (int) message[page]; i < message[page + 1]; i++) {
+        keys[next[(int) (message[i] >>> ROW_SHIFT)]++] = message[i];
+      }
+    }
+    for (int row = 0; row + 1 < start.length; row++) {
+      Arrays.sort(keys, start[row], start[row + 1]);
+    }
     int[] target = new int[keys.length];
     int[] step = new int[keys.length];
     for (int e = 0; e < keys.length; e++) {
-      start[(int) (keys[e] >>> ROW_SHIFT) + 1]++;
       target[e] = (int) (keys[e] >>> STEP_BITS);
       step[e] = (short) keys[e];
-    }
-    for (int i = 1; i < start.length; i++) {
-      start[i] += start[i - 1];
     }
     return new EdgePage(firstRow, start, target, step);
   }

@@ -1,8 +1,10 @@
 package org.crosscut.bank.round;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.function.IntFunction;
+import java.util.BitSet;
 import java.util.stream.IntStream;
+import org.crosscut.bank.rings.Payments;
 import org.crosscut.bank.rings.Tallies;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.ledger.LabelTable;
@@ -23,33 +25,30 @@ final class RingScoring {
   private RingScoring() {}
 
   /** As rank 0. Collective with {@link #assist}. */
-  static Members lead(Share share, Post post, Watchlist list, IntFunction<EdgeList> shards) {
+  static Members lead(Share share, Post post, Watchlist list, Payments payments) {
     Seating seating = post.seating();
-    int[] tallyOfSeat = new int[seating.seats()];
-    Arrays.fill(tallyOfSeat, -1);
+    BitSet watched = new BitSet(seating.seats());
+    Int2IntOpenHashMap tallyOfSeat = new Int2IntOpenHashMap();
     int[] groupOfRow = new int[seating.rows()];
     Arrays.fill(groupOfRow, LabelTable.NO_CANDIDATE);
     for (int i = 0; i < list.seats().length; i++) {
       int seat = list.seats()[i];
-      tallyOfSeat[seat] = list.tally()[i];
+      watched.set(seat);
+      tallyOfSeat.put(seat, list.tally()[i]);
       if (seat < seating.rows()) {
         groupOfRow[seat] = list.groups()[list.tally()[i]];
       }
     }
     int[] seatOf = seating.seatOfVertex();
     int[] vertices =
-        IntStream.range(0, seatOf.length).filter(v -> tallyOfSeat[seatOf[v]] >= 0).toArray();
+        IntStream.range(0, seatOf.length).filter(v -> watched.get(seatOf[v])).toArray();
     int[] seats = Tables.select(seatOf, vertices);
     Tallies tallies =
         new Tallies(
-            share.graph(),
-            share.own(),
-            vertices,
-            Tables.select(tallyOfSeat, seats),
-            Tables.select(share.numbering().account(), vertices));
+            share.graph(), share.own(), vertices, Arrays.stream(seats).map(tallyOfSeat).toArray());
     post.sendTallySums(tallies.sum(list.tallies()));
 
-    EdgeList pairs = tallies.ownPairs(shards);
+    EdgeList pairs = tallies.ownPairs(payments);
     for (int e = 0; e < pairs.size(); e++) {
       pairs.from()[e] = seats[pairs.from()[e]];
       pairs.to()[e] = seats[pairs.to()[e]];
@@ -57,9 +56,9 @@ final class RingScoring {
     return new Members(groupOfRow, pairs);
   }
 
-  static void assist(Share share, IntFunction<EdgeList> shards) {
-    Tallies tallies = new Tallies(share.graph(), share.own(), NOTHING, NOTHING, NOTHING);
+  static void assist(Share share, Payments payments) {
+    Tallies tallies = new Tallies(share.graph(), share.own(), NOTHING, NOTHING);
     tallies.sum(0);
-    tallies.ownPairs(shards);
+    tallies.ownPairs(payments);
   }
 }

@@ -76,7 +76,7 @@ final class Sparsifying {
   private Upload.Sealed sealed(Share share, Post post, int[] classes) {
     Seating seating = post.seating();
     Post.Answers answers = post.swapClasses(classes);
-    byte[] roster = seating.roster().encode();
+    byte[] roster = seating.roster();
     List<Object> inputs =
         List.of(
             answers.cuts(),

@@ -3,10 +3,12 @@
  * the stages:
  *
  * <ol>
- *   <li>{@code Share} builds the graph from the snapshot's {@code PayerRows}, in a {@code
- *       Numbering} that keeps {@code Neighbourhoods} together.
- *   <li>{@code Aligning} agrees another numbering with the peers, and {@code Seating} joins the
- *       two.
+ *   <li>{@code BuiltShare} makes the {@code Share}. The {@code Workers} read {@code PayerRows} and
+ *       get {@code Badges}, both by {@code Places}. They find {@code Neighbourhoods} by {@code
+ *       Ballots}, name the large ones {@code Blocks}, and agree a {@code Numbering} that keeps each
+ *       together.
+ *   <li>{@code Aligning} agrees another numbering with the peers. {@code Seating} joins the two,
+ *       and {@code Seated} adds the accounts.
  *   <li>If the round has groups, {@code Grouping} cuts all but the {@code HeavyEnds} into {@code
  *       Groups}, and stands between the accounts and the hub.
  *   <li>{@code Sparsifying} samples the share, and {@code Pages} codes the sample.

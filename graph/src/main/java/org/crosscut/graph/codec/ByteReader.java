@@ -1,10 +1,9 @@
 package org.crosscut.graph.codec;
 
-import java.util.Arrays;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
 
 /** Reads what {@link ByteWriter} wrote. Reading past the end throws {@link FormatException}. */
 public final class ByteReader {

@@ -2,7 +2,6 @@ package org.crosscut.graph.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Appends fields to a growing array. {@link ByteReader} has the matching methods. */

@@ -211,7 +211,8 @@ class AlignmentTest {
   private static Named named(Alignment alignment, Accounts accounts) {
     List<String> own =
         IntStream.range(0, alignment.own().length)
-            .mapToObj(pseudonym -> new String(alignment.name(accounts, pseudonym), UTF_8))
+            .mapToObj(
+                pseudonym -> new String(alignment.names().name(alignment.own()[pseudonym]), UTF_8))
             .toList();
     return new Named(
         own,

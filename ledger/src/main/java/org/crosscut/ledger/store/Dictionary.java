@@ -135,10 +135,10 @@ public final class Dictionary {
     return page.bytes()[page.start(id)] & 0xff;
   }
 
-  /** The {@link ByteHash} of what {@link #get} would return. */
-  public long hash(int id, int skip, long hashSeed) {
+  /** The hash of what {@link #get} would return. */
+  public long hash(int id, int skip, Hasher hasher) {
     Page page = pageOf(id);
-    return ByteHash.of(hashSeed, page.bytes(), page.start(id) + skip, page.end(id));
+    return hasher.hash(page.bytes(), page.start(id) + skip, page.end(id));
   }
 
   public void checkpoint(Scratch scratch, Path folder, ByteWriter manifest) throws IOException {

@@ -1,0 +1,30 @@
+package org.crosscut.bank.rings;
+
+import java.util.Arrays;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Parallel;
+
+/**
+ * The pairs that one rank read from the ledger, between the share's vertices. Unlike the share they
+ * have directions, which a ring's members are shown.
+ *
+ * @param payer by row; a row with no pairs may have -1
+ * @param start row r is the pairs from {@code start[r]} to {@code start[r + 1]}
+ */
+public record Payments(int[] payer, int[] start, int[] payee, float[] weight) {
+  private static final int GRAIN = 1 << 13;
+
+  /** The pairs as a list, which shares two of its arrays with this. */
+  public EdgeList edges() {
+    int[] from = new int[payee.length];
+    Parallel.forRange(
+        payer.length,
+        GRAIN,
+        (first, end) -> {
+          for (int row = first; row < end; row++) {
+            Arrays.fill(from, start[row], start[row + 1], payer[row]);
+          }
+        });
+    return new EdgeList(from, payee, weight, payee.length);
+  }
+}

@@ -1,0 +1,33 @@
+package org.crosscut.bank.round;
+
+import java.util.function.IntToLongFunction;
+import org.crosscut.ledger.Accounts;
+import org.crosscut.ledger.store.Hasher;
+
+/**
+ * All that workers are told of an account, in one number: 56 bits of the hash that orders
+ * pseudonyms, above its <em>side</em>. That is 0 for the bank's own accounts, and else one more
+ * than the account's bank. Whatever is drawn from badges is the same however ids were given out.
+ */
+final class Badges {
+  private static final int SIDE_MASK = 0xff;
+
+  private Badges() {}
+
+  /** By dictionary id. */
+  static IntToLongFunction of(Accounts accounts, int bank, Hasher hasher) {
+    return id -> {
+      int holder = accounts.bank(id);
+      return (accounts.hash(id, hasher) & ~SIDE_MASK) | (holder == bank ? 0 : 1 + holder);
+    };
+  }
+
+  static int side(long badge) {
+    return (int) badge & SIDE_MASK;
+  }
+
+  /** 31 random bits, or -1 for an account of another bank. */
+  static int tag(long badge) {
+    return side(badge) == 0 ? (int) (badge >>> Byte.SIZE) & Integer.MAX_VALUE : -1;
+  }
+}

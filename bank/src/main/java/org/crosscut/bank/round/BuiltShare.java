@@ -1,0 +1,54 @@
+package org.crosscut.bank.round;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import org.crosscut.bank.rings.Payments;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Team;
+import org.crosscut.graph.codec.Packed;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A share with what ties it to the ledger. Rank 0 only turns names into {@link Badges}, while the
+ * others read their shards; all the rest is shared among the team.
+ *
+ * @param payments the directed pairs that this rank read
+ * @param blockStarts each block's first vertex, then the number of own vertices
+ * @param vertexOfAccount at rank 0, by dictionary id; -1 for an account with no edge
+ */
+record BuiltShare(Share share, Payments payments, int[] blockStarts, int[] vertexOfAccount) {
+  /** What rank 0 alone knows: the dictionary's size, and the badge of each id in it. */
+  record Source(int accounts, IntToLongFunction badge) {}
+
+  /** Collective. {@code source} is null except at rank 0. */
+  static BuiltShare of(
+      Team team, int banks, IntFunction<EdgeList> shards, @Nullable Source source) {
+    Places places =
+        new Places(team, (int) Collectives.max(team, source == null ? 0L : source.accounts));
+    Read read = read(team, places, shards, source);
+    PayerRows payers = read.payers;
+    int[] degree = payers.degrees();
+    int[] neighbourhood = Neighbourhoods.find(payers.rows(), read.badge, degree);
+    Numbering numbering = Numbering.of(team, banks, read.badge, degree, neighbourhood);
+    int[] vertexOfAccount = places.toRankZero(numbering.vertex());
+    Payments payments = payers.renumberInPlace(numbering.vertex());
+    Graph graph = Graph.build(team, numbering.balance(team, degree), List.of(payments.edges()));
+    return new BuiltShare(
+        new Share(graph, numbering.ghostStarts()),
+        payments,
+        numbering.blockStarts(),
+        vertexOfAccount);
+  }
+
+  private record Read(PayerRows payers, long[] badge) {}
+
+  private static Read read(
+      Team team, Places places, IntFunction<EdgeList> shards, @Nullable Source source) {
+    byte[][] badges = source == null ? new byte[team.size()][0] : places.pack(source.badge);
+    PayerRows payers = PayerRows.read(team, places, shards);
+    return new Read(payers, Packed.longs(team.exchange(badges)[0]));
+  }
+}

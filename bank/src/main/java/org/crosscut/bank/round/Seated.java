@@ -1,0 +1,65 @@
+package org.crosscut.bank.round;
+
+import java.util.Arrays;
+import org.crosscut.bank.align.Alignment;
+import org.crosscut.bank.align.Names;
+import org.crosscut.graph.Parallel;
+import org.crosscut.protocol.stage.Tables;
+import org.crosscut.protocol.wire.Roster;
+
+/**
+ * A share's seating, and the account in each of the bank's own rows. It is all that rank 0 keeps of
+ * an alignment.
+ */
+record Seated(Seating seating, int[] accountOfRow, Names names) {
+  static Seated of(BuiltShare built, Alignment alignment) {
+    int[] vertexOfAccount = built.vertexOfAccount();
+    int[] own = alignment.own();
+    int[] vertexOfPseudonym = new int[own.length];
+    Arrays.setAll(vertexOfPseudonym, p -> own[p] < 0 ? -1 : vertexOfAccount[own[p]]);
+    Roster roster = roster(built.blockStarts(), vertexOfPseudonym, alignment.paidBy());
+    int[] rows = roster.rows();
+    int[] accountOfRow = new int[rows.length];
+    int[] seatOfVertex = new int[built.share().graph().partition().total()];
+    int seated = 0;
+    for (int pseudonym = 0; pseudonym < rows.length; pseudonym++) {
+      accountOfRow[rows[pseudonym]] = own[pseudonym];
+      if (vertexOfPseudonym[pseudonym] >= 0) {
+        seatOfVertex[vertexOfPseudonym[pseudonym]] = rows[pseudonym];
+        seated++;
+      }
+    }
+    int[][] ghosts = alignment.ghosts();
+    int[] ghostStarts = new int[ghosts.length + 1];
+    Arrays.setAll(
+        ghostStarts, p -> p == 0 ? rows.length : ghostStarts[p - 1] + ghosts[p - 1].length);
+    Parallel.forEach(
+        ghosts.length,
+        peer -> {
+          int seat = ghostStarts[peer];
+          for (int vertex : Tables.select(vertexOfAccount, ghosts[peer])) {
+            seatOfVertex[vertex] = seat++;
+          }
+        });
+    if (seated + ghostStarts[ghosts.length] - rows.length != seatOfVertex.length) {
+      throw new IllegalStateException("the alignment lacks a vertex of the share");
+    }
+    return new Seated(
+        Seating.of(roster, rows, ghostStarts, seatOfVertex), accountOfRow, alignment.names());
+  }
+
+  private static Roster roster(int[] blockStarts, int[] vertexOfPseudonym, int[][] paidBy) {
+    int blocks = blockStarts.length - 1;
+    int[] blockOfVertex = new int[blockStarts[blocks]];
+    for (int block = 0; block < blocks; block++) {
+      Arrays.fill(blockOfVertex, blockStarts[block], blockStarts[block + 1], block);
+    }
+    int[] block = new int[vertexOfPseudonym.length];
+    Arrays.setAll(block, p -> vertexOfPseudonym[p] < 0 ? 0 : blockOfVertex[vertexOfPseudonym[p]]);
+    return new Roster(blocks, block, paidBy);
+  }
+
+  byte[] name(int row) {
+    return names.name(accountOfRow[row]);
+  }
+}

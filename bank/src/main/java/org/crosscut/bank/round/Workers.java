@@ -1,0 +1,24 @@
+package org.crosscut.bank.round;
+
+import java.util.List;
+import org.crosscut.graph.Partition;
+import org.crosscut.graph.Team;
+import org.crosscut.protocol.stage.Tables;
+
+/** Which ranks of a bank's team hold edges. */
+final class Workers {
+  private static final int RANKS_TO_SPARE_ONE = 6;
+
+  private Workers() {}
+
+  /** In a large team rank 0 holds none: it deals with names, and every step would wait for it. */
+  static int first(Team team) {
+    return team.size() >= RANKS_TO_SPARE_ONE ? 1 : 0;
+  }
+
+  /** Ranges of about equal length for the ranks that hold edges. */
+  static Partition deal(int total, Team team) {
+    int[] even = Partition.even(total, team.size() - first(team)).starts();
+    return new Partition(Tables.join(List.of(new int[first(team)], even)));
+  }
+}

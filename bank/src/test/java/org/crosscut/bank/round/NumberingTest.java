@@ -1,0 +1,77 @@
+package org.crosscut.bank.round;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.crosscut.graph.LocalTeams;
+import org.crosscut.graph.Partition;
+import org.crosscut.graph.Team;
+import org.crosscut.protocol.stage.Tables;
+import org.junit.jupiter.api.Test;
+
+class NumberingTest {
+  private static final int BANKS = 3;
+  private static final int PLACES = 30_000;
+
+  private final Random random = new Random(1);
+  private final long[] badge =
+      random.longs(PLACES).map(bits -> (bits & ~0xff) | random.nextInt(BANKS + 1)).toArray();
+  private final int[] degree = random.ints(PLACES, 0, 20).toArray();
+
+  /**
+   * Each label has about half the accounts of the one before, so some are too small for a block.
+   */
+  private final int[] label = random.ints(PLACES).map(Integer::numberOfTrailingZeros).toArray();
+
+  @Test
+  void anyTeamNumbersBySideThenBlockThenBadge() {
+    List<Integer> expected = plainOrder();
+    for (int ranks : new int[] {1, 2, 7}) {
+      Partition places = Partition.even(PLACES, ranks);
+      int[] vertex = Tables.join(LocalTeams.run(ranks, team -> number(team, places).vertex()));
+      for (int v = 0; v < expected.size(); v++) {
+        assertEquals(v, vertex[expected.get(v)], ranks + " ranks");
+      }
+      assertEquals(expected.size(), Arrays.stream(vertex).filter(v -> v != -1).count());
+    }
+  }
+
+  @Test
+  void aLargeTeamSparesRankZeroAndSharesOwnAccountsEvenly() {
+    Partition places = Partition.even(PLACES, 41);
+    Partition share =
+        LocalTeams.run(41, team -> number(team, places).balance(team, mine(degree, team, places)))
+            .getFirst();
+    assertEquals(0, share.count(0));
+    assertEquals(plainOrder().size(), share.total());
+    assertTrue(Math.abs(share.count(1) - share.count(2)) < share.count(1) / 10, share.toString());
+  }
+
+  private Numbering number(Team team, Partition places) {
+    long[] badges =
+        Arrays.copyOfRange(badge, places.first(team.rank()), places.first(team.rank() + 1));
+    return Numbering.of(team, BANKS, badges, mine(degree, team, places), mine(label, team, places));
+  }
+
+  private static int[] mine(int[] all, Team team, Partition places) {
+    return Arrays.copyOfRange(all, places.first(team.rank()), places.first(team.rank() + 1));
+  }
+
+  private List<Integer> plainOrder() {
+    List<Integer> live = IntStream.range(0, PLACES).filter(p -> degree[p] > 0).boxed().toList();
+    int[] size = new int[Integer.SIZE + 1];
+    live.stream().filter(p -> Badges.side(badge[p]) == 0).forEach(p -> size[label[p]]++);
+    return live.stream()
+        .sorted(
+            Comparator.<Integer>comparingInt(p -> Badges.side(badge[p]))
+                .thenComparingInt(p -> size[label[p]] < 16 ? -PLACES : -size[label[p]])
+                .thenComparingInt(p -> size[label[p]] < 16 ? 0 : label[p])
+                .thenComparing(p -> badge[p], Long::compareUnsigned))
+        .toList();
+  }
+}
