@@ -34,7 +34,7 @@ public final class BankNode {
       shards.serve(ledger, voter.log()::reportDamage);
       node.expectLargeRoundsOnce(() -> ledger.ownedRows() >= LARGE_ROWS);
       node.repeat("heap-watch", HEAP_WATCH, () -> Heap.reserve(voter.heapBytes(ledger.accounts())));
-      Api api = new Api(node);
+      Api api = new Api(voter);
       Shelf shelf = new Shelf(voter);
       StatusRoutes.add(api, voter);
       ClusteringRoutes.add(api, shelf);

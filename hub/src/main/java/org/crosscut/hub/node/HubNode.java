@@ -20,7 +20,7 @@ public final class HubNode {
     Worker<HubRound> worker = new Worker<>(node, HubRound::new, HubRound::assist);
     if (config.self().voter()) {
       var voter = Voter.start(node, worker, new HubRole(config, worker));
-      Api api = new Api(node);
+      Api api = new Api(voter);
       Shelf shelf = new Shelf(voter);
       RoundDesk desk = new RoundDesk(voter);
       StatusRoutes.add(api, voter);

@@ -15,6 +15,7 @@ import org.crosscut.protocol.control.HubEvent;
 import org.crosscut.protocol.control.HubState;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.ApiError;
+import org.crosscut.site.http.CatchingUp;
 import org.crosscut.site.node.Bulletin;
 import org.crosscut.site.node.RoundState;
 import org.crosscut.site.node.Voter;
@@ -119,13 +120,10 @@ final class RoundDesk {
 
   /** The rounds that the hub remembers, newest first. */
   List<Standing> rounds() {
-    if (!voter.serving()) {
-      throw new Unavailable("this node is catching up; ask another");
-    }
-    if (voter.tenure().isEmpty()) {
+    if (voter.tenure().isEmpty() && voter.served().isPresent()) {
       voter.tryToCatchUp();
     }
-    HubState state = voter.state();
+    HubState state = voter.served().orElseThrow(CatchingUp::new);
     Stream<Standing> running =
         Optional.ofNullable(state.current()).stream()
             .map(round ->

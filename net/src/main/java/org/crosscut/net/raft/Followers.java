@@ -37,6 +37,11 @@ final class Followers {
     return majorityAnswered(System.nanoTime() - config.leadTimeout().toNanos());
   }
 
+  /** Whether a majority accepted this leader too lately to have elected another since. */
+  boolean unrivalled() {
+    return majorityAnswered(System.nanoTime() - config.shortestElectionTimeout().toNanos());
+  }
+
   /**
    * Waits until a majority accepts this leader anew, which proves that no other had committed
    * anything when the call began. It relies on no clock.

@@ -87,6 +87,11 @@ public record LogConfig(
     return electionTimeout.dividedBy(8);
   }
 
+  /** The least silence after which a follower stands, or supports another that does. */
+  Duration shortestElectionTimeout() {
+    return electionTimeout.multipliedBy(3).dividedBy(4);
+  }
+
   /** The silence after which a leader stops counting on a follower. */
   Duration leadTimeout() {
     return electionTimeout.multipliedBy(2);

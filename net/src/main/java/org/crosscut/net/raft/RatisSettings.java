@@ -59,7 +59,7 @@ final class RatisSettings {
     Duration timeout = config.electionTimeout();
     // A follower checks once a timeout, so it notices a death within twice the maximum.
     // A split vote costs a third maximum, and all three must fit the 3 s that ingest may pause.
-    Rpc.setTimeoutMin(properties, time(timeout.multipliedBy(3).dividedBy(4)));
+    Rpc.setTimeoutMin(properties, time(config.shortestElectionTimeout()));
     Rpc.setTimeoutMax(properties, time(timeout));
     // Standing early is harmless: the pre-vote protects a live leader.
     Duration first = alone ? Duration.ofMillis(5) : config.heartbeat();

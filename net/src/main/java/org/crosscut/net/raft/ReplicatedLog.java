@@ -90,6 +90,12 @@ public final class ReplicatedLog implements AutoCloseable {
     return replica != null && replica.isLeader();
   }
 
+  /** Whether this voter leads and no later leader exists yet, provided that clocks keep pace. */
+  public boolean unrivalled() {
+    Replica replica = voter.replica();
+    return replica != null && replica.isLeader() && replica.followers().unrivalled();
+  }
+
   /** The current term. No two leaders share one. */
   public long term() {
     return voter.term();

@@ -7,9 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,7 +17,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.crosscut.net.files.ContentName;
 import org.crosscut.net.files.Disk;
@@ -34,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * UTF-8 as its body:
  *
  * <pre>
- * store.has    fails unless the file is there
+ * store.has    replies with one byte if the callee has no copy or a damaged one, and otherwise with none
  * store.pull   returns once the callee has a durable copy of the caller's file
  * </pre>
  */
@@ -44,6 +45,7 @@ public final class FileStore implements AutoCloseable {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final long SLOWEST_BYTES_PER_SECOND = 5 << 20;
   private static final byte[] DONE = {};
+  private static final byte[] LACKED = {0};
 
   private final Path folder;
   private final List<String> others;
@@ -56,7 +58,8 @@ public final class FileStore implements AutoCloseable {
   /** The modification time that each file had when its content was last checked. */
   private final Map<Path, FileTime> verified = new ConcurrentHashMap<>();
 
-  private final Map<Path, Long> unwantedSinceNanos = new ConcurrentHashMap<>();
+  private final Set<Path> damaged = ConcurrentHashMap.newKeySet();
+ private final Map<Path, Long> unwantedSinceNanos = new ConcurrentHashMap<>();
   private final ScheduledExecutorService sweeper =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("file-store").factory());
@@ -75,13 +78,8 @@ public final class FileStore implements AutoCloseable {
     this.grace = grace;
     others = voters.stream().filter(voter -> !voter.equals(self)).toList();
     majority = voters.size() / 2 + 1;
-    copy = new FileCopy(rpc, "store", (_, name) -> fileOf(name), verified::remove);
-    rpc.handle(
-        "store.has",
-        (_, name) -> {
-          if (!Files.exists(fileOf(new String(name, UTF_8)))) throw new IOException("no such file");
-          return DONE;
-        });
+    copy = new FileCopy(rpc, "store", (_, name) -> fileOf(name), this::condemn);
+    rpc.handle("store.has", (_, name) -> offers(fileOf(new String(name, UTF_8))) ? DONE : LACKED);
     rpc.handle(
         "store.pull",
         (peer, name) -> {
@@ -105,7 +103,7 @@ public final class FileStore implements AutoCloseable {
       throw new Unavailable("cannot store a file: " + e.getMessage(), e);
     }
     Duration timeout = CALL_TIMEOUT.plusSeconds(content.length / SLOWEST_BYTES_PER_SECOND);
-    if (!askOthers("store.pull", name, timeout, majority - 1, _ -> true)) {
+    if (!askOthers("store.pull", name, timeout, majority - 1, (_, _) -> true)) {
       throw new Unavailable("cannot store a file on a majority of voters");
     }
     return name;
@@ -118,12 +116,31 @@ public final class FileStore implements AutoCloseable {
    * @throws Unavailable if no reachable voter has it
    */
   public Path get(String name) {
-    Path file = fileOf(name);
-    if (isIntact(name, file)
-        || askOthers("store.has", name, CALL_TIMEOUT, 1, peer -> tryPull(peer, name))) {
-      return file;
-    }
-    throw new Unavailable("no reachable voter has an intact copy of the file " + name);
+    fetch(name);
+    if (!holds(name))
+      throw new Unavailable("no reachable voter has an intact copy of the file " + name);
+    return fileOf(name);
+  }
+
+  /** Whether the file was intact here when it was last looked at. This touches no disk. */
+  public boolean holds(String name) {
+    return verified.containsKey(fileOf(name));
+  }
+
+  /**
+   * Copies the file from another voter, if it is missing or damaged here. Returns whether that
+   * settled it: it is here now, or every voter lacks it and so it is lost for good.
+   */
+  public boolean fetch(String name) {
+    Set<String> lacking = new HashSet<>();
+    BiPredicate<String, byte[]> copied =
+        (peer, reply) -> {
+          if (reply.length > 0) lacking.add(peer);
+          return reply.length == 0 && tryPull(peer, name);
+        };
+    return isIntact(name)
+        || askOthers("store.has", name, CALL_TIMEOUT, 1, copied)
+        || lacking.size() == others.size();
   }
 
   /**
@@ -141,6 +158,15 @@ public final class FileStore implements AutoCloseable {
     sweeper.close();
   }
 
+  private boolean offers(Path file) {
+    return holds(nameOf(file)) || (Files.exists(file) && !damaged.contains(file));
+  }
+
+  private void condemn(Path file) {
+    damaged.add(file);
+    verified.remove(file);
+  }
+
   private interface Writer {
     void write(String name, Path file) throws IOException;
   }
@@ -153,7 +179,7 @@ public final class FileStore implements AutoCloseable {
     Path file = fileOf(name);
     synchronized (lockOf(file)) {
       unwantedSinceNanos.remove(file);
-      if (isIntact(name, file)) return;
+      if (isIntact(name)) return;
       writer.write(name, file);
       verified.put(file, Files.getLastModifiedTime(file));
     }
@@ -169,31 +195,40 @@ public final class FileStore implements AutoCloseable {
     }
   }
 
-  private boolean isIntact(String name, Path file) {
+  private boolean isIntact(String name) {
+    Path file = fileOf(name);
+    FileTime checked = verified.get(file);
     try {
       FileTime modified = Files.getLastModifiedTime(file);
-      if (modified.equals(verified.get(file))) return true;
-      if (!ContentName.matches(file, name)) return false;
-      verified.put(file, modified);
-      return true;
+      if (modified.equals(checked) || ContentName.matches(file, name)) {
+        verified.put(file, modified);
+        return true;
+      }
     } catch (IOException missing) {
-      return false;
+      LOG.debug("cannot read {}", file);
     }
+    // A copy that has arrived meanwhile keeps its record.
+    if (checked != null) verified.remove(file, checked);
+    return false;
   }
 
   /** Calls all other voters at once, until {@code needed} have answered and been accepted. */
   private boolean askOthers(
-      String method, String name, Duration timeout, int needed, Predicate<String> accept) {
-    BlockingQueue<Optional<String>> answers = new LinkedBlockingQueue<>();
+      String method,
+      String name,
+      Duration timeout,
+      int needed,
+      BiPredicate<String, byte[]> accept) {
+    BlockingQueue<BooleanSupplier> answers = new LinkedBlockingQueue<>();
     for (String peer : others) {
       var _ =
           rpc.call(peer, method, name.getBytes(UTF_8), timeout)
-              .handle((reply, _) -> answers.add(Optional.ofNullable(reply).map(_ -> peer)));
+              .handle((reply, _) -> answers.add(() -> reply != null && accept.test(peer, reply)));
     }
     int accepted = 0;
     try {
       for (int left = others.size(); left > 0 && accepted < needed; left--) {
-        if (answers.take().filter(accept).isPresent()) accepted++;
+        if (answers.take().getAsBoolean()) accepted++;
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -214,13 +249,7 @@ public final class FileStore implements AutoCloseable {
     } catch (IOException e) {
       LOG.warn("cannot delete old files in {}: {}", folder, e.toString());
     }
-    for (String name : names) {
-      try {
-        get(name);
-      } catch (Unavailable e) {
-        LOG.debug("will try again: {}", e.getMessage());
-      }
-    }
+    names.forEach(this::fetch);
   }
 
   private void deleteAfterGrace(Path file) throws IOException {

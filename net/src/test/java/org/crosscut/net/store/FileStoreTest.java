@@ -3,6 +3,7 @@ package org.crosscut.net.store;
 import static org.crosscut.net.TestNetwork.await;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -69,6 +70,20 @@ class FileStoreTest {
     damage(fileAt(0, NAME));
     damage(fileAt(1, NAME));
     assertThrows(Unavailable.class, () -> stores.getFirst().get(NAME));
+  }
+
+  @Test
+  void aFileIsLostOnlyOnceEveryVoterHasSaidThatItLacksIt() throws IOException {
+    assertFalse(stores.getFirst().fetch(NAME));
+    open(2);
+    assertTrue(stores.getFirst().fetch(NAME));
+    assertFalse(stores.getFirst().holds(NAME));
+
+    stores.getFirst().put(CONTENT);
+    await("all have it", () -> stores.stream().allMatch(store -> store.holds(NAME)));
+    for (int node = 0; node < 3; node++) damage(fileAt(node, NAME));
+    await("damaged copies count as none", () -> stores.getFirst().fetch(NAME));
+    assertFalse(stores.getFirst().holds(NAME));
   }
 
   @Test

@@ -253,7 +253,7 @@ public final class Coordinator implements Decider<HubState> {
     boolean served =
         IntStream.range(0, names.size())
             .allMatch(bank -> out.contains(bank) || isPast(bank, state.attempt()));
-    if (!served) {
+    if (!served || effects.sharedVersion() < state.version()) {
       return Optional.empty();
     }
     Manifest manifest = state.clusterings().getLast().manifest();

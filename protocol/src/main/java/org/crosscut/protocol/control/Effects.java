@@ -23,7 +23,9 @@ public interface Effects<E, R> {
 
   Work<R> work(AttemptId attempt);
 
-  /** The newest version of the site's state that all its live voters have applied. */
+  /**
+   * The newest version of the site's state that each voter serves, or else marks its reads stale.
+   */
   long sharedVersion();
 
   /** A running count of the bytes through the gateways of all the site's voters. */

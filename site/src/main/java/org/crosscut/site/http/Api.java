@@ -18,6 +18,7 @@ import org.crosscut.site.Tokens.Role;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.metrics.Metrics;
 import org.crosscut.site.node.Node;
+import org.crosscut.site.node.Voter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,10 +44,12 @@ public final class Api {
   private final RequestMetrics requests = new RequestMetrics(metrics);
   private final UnreadBodies unread = new UnreadBodies();
   private final Auditor auditor;
+  private final ReadRelay relay;
   private final List<Route> routes = new ArrayList<>();
 
-  public Api(Node node) throws IOException {
-    this.node = node;
+  public Api(Voter<?, ?, ?> voter) throws IOException {
+    this.node = voter.node();
+    this.relay = new ReadRelay(voter);
     this.access = new Access(Path.of(node.config().keys()));
     this.auditor = new Auditor(node, metrics);
     get("/metrics", ANY_TOKEN, r -> r.contentType(Metrics.CONTENT_TYPE).result(metrics.scrape()));
@@ -118,7 +121,7 @@ public final class Api {
         call.caller = access.identify(request.header("Authorization"));
         Access.require(call.caller, route.roles());
       }
-      route.handler().handle(request);
+      handleOrRelay(route, request);
     } catch (Exception e) {
       auditor.refused(call, Problem.of(e));
       throw e;
@@ -126,6 +129,14 @@ public final class Api {
     auditor.granted(call, request.statusCode());
     if (call.download != null) {
       stream(call.download, request);
+    }
+  }
+
+  private void handleOrRelay(Route route, Context request) throws Exception {
+    try {
+      route.handler().handle(request);
+    } catch (CatchingUp e) {
+      if (!relay.answer(request)) throw e;
     }
   }
 

@@ -15,7 +15,7 @@ record Problem(int status, String detail) {
     return switch (failure) {
       case ApiError e -> new Problem(e.status(), message);
       case HttpResponseException e -> new Problem(e.getStatus(), message);
-      case Unavailable _ -> new Problem(503, message);
+      case Unavailable _, CatchingUp _ -> new Problem(503, message);
       default ->
           new Problem(
               UNEXPECTED,

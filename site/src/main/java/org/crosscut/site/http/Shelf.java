@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import org.crosscut.net.raft.Unavailable;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.control.SiteState;
@@ -17,6 +16,8 @@ import org.crosscut.site.node.Voter;
 /** The clusterings that a voter serves. A request picks one once, so no reply mixes two. */
 public final class Shelf {
   public static final String PATH = "/v1/clusterings/{id}";
+  static final String CLUSTERING_HEADER = "Crosscut-Clustering";
+  static final String STALE_HEADER = "Crosscut-Stale";
 
   /** A clustering, and whether it was stale when it was picked. */
   public record Picked(Clustering clustering, boolean stale) {
@@ -46,18 +47,15 @@ public final class Shelf {
               voter.tryToCatchUp();
               return find(id);
             })
-            .orElseThrow(() -> missing(id));
+            .orElseThrow(() -> voter.isOvertaken(served()) ? new CatchingUp() : missing(id));
     Call.of(request).aboutRound(picked.id());
-    request.header("Crosscut-Clustering", Long.toString(picked.id()));
-    request.header("Crosscut-Stale", Boolean.toString(picked.stale));
+    request.header(CLUSTERING_HEADER, Long.toString(picked.id()));
+    request.header(STALE_HEADER, Boolean.toString(picked.stale));
     return picked;
   }
 
   private Optional<Picked> find(String id) {
-    SiteState state = voter.state();
-    if (!voter.serving()) {
-      throw new Unavailable("this node is catching up; ask another");
-    }
+    SiteState state = served();
     Optional<Clustering> found =
         id.equals("latest")
             ? state.latest()
@@ -66,6 +64,10 @@ public final class Shelf {
                 .findFirst();
     return found.map(
         c -> new Picked(c, voter.stale(state) || !c.attempt().equals(state.latestAttempt())));
+  }
+
+  private SiteState served() {
+    return voter.served().orElseThrow(CatchingUp::new);
   }
 
   private static ApiError missing(String id) {

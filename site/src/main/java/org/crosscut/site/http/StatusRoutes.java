@@ -16,7 +16,7 @@ public final class StatusRoutes {
   /**
    * The reply to {@code GET /v1/status}.
    *
-   * @param ready whether this node has caught up and hears a leader
+   * @param ready whether this node has caught up, holds the latest clustering and hears a leader
    * @param leader that node's name
    * @param unreachable other sites
    * @param down this site's nodes that do not answer its leader
@@ -53,14 +53,14 @@ public final class StatusRoutes {
 
   public static Status status(Voter<?, ?, ?> voter) {
     NodeConfig config = voter.node().config();
-    SiteState state = voter.state();
+
     Optional<Bulletin> told = voter.bulletin();
     return new Status(
         config.site(),
         config.name(),
         voter.ready(),
         voter.log().leader().orElse(null),
-        voter.stale(state),
+        voter.stale(),
         told.stream()
             .flatMap(b -> b.health().unreachable().stream())
             .map(config::siteName)
@@ -68,6 +68,10 @@ public final class StatusRoutes {
         told.map(Bulletin::down).orElse(List.of()),
         voter.log().status(),
         told.map(b -> b.health().stage()).orElse(""),
-        state.latest().map(clustering -> clustering.manifest().id()).orElse(null));
+        voter
+            .served()
+            .flatMap(SiteState::latest)
+            .map(clustering -> clustering.manifest().id())
+            .orElse(null));
   }
 }

@@ -4,7 +4,8 @@
  * <ul>
  *   <li>{@link org.crosscut.site.http.Api} is the server. It takes each {@code Call} through {@code
  *       Access} (tokens), its {@code Route}'s handler and the {@code Auditor}; a failure becomes a
- *       {@code Problem}. {@code Jetty} holds TLS and the other settings of the server below.
+ *       {@code Problem}. {@code Jetty} holds TLS and the other settings of the server below. A read
+ *       that fails with {@link org.crosscut.site.http.CatchingUp} goes to the {@code ReadRelay}.
  *   <li>Each {@code *Routes} class adds one group of calls. They pick a clustering from the {@link
  *       org.crosscut.site.http.Shelf}, and read the request with {@code Parameters}, {@code Paging}
  *       and {@code Sorting}.

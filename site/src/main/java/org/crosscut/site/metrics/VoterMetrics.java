@@ -42,7 +42,7 @@ public final class VoterMetrics {
         "log_term",
         "The log's term, which rises with elections.",
         () -> Optional.of(voter.log().term()));
-    metrics.flag("stale", "1 if reads here are marked stale.", () -> voter.stale(voter.state()));
+    metrics.flag("stale", "1 if reads here are marked stale.", voter::stale);
     metrics.gauges(
         "node_up",
         "1 if a node of this site answers the site's leader.",

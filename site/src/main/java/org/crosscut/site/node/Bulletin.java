@@ -4,6 +4,7 @@ import java.util.List;
 import org.crosscut.protocol.control.ByteCounts;
 import org.crosscut.protocol.control.Health;
 import org.crosscut.site.NodeConfig;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a leader tells its site's nodes, on every change and several times a second.
@@ -18,13 +19,23 @@ public record Bulletin(
     long term, long version, long latest, long over, Health health, List<String> down) {
   static final String METHOD = "site.bulletin";
 
+  static final String VOTER_METHOD = "site.voter-bulletin";
+
   /**
-   * A voter's reply. Other nodes reply with no bytes.
+   * A bulletin as a voter gets it. Other nodes get it bare, and reply with no bytes.
+   *
+   * @param ticket from the voter's last answer, to renew its {@link Lease}
+   */
+  record Sent(Bulletin bulletin, @Nullable Long ticket) {}
+
+  /**
+   * A voter's reply.
    *
    * @param version of the state that it serves; the greatest possible if it serves nothing yet
+   * @param catchingUp whether its log is behind, so that it has no time to spare for a round
    * @param bytes through its gateway since its last reply: a standby's handshakes cross links too
    */
-  record Answer(long version, ByteCounts bytes) {}
+  record Answer(long version, boolean catchingUp, long ticket, ByteCounts bytes) {}
 
   /** The site's nodes that answer. */
   public List<String> up(NodeConfig config) {

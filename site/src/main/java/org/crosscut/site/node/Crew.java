@@ -2,6 +2,8 @@ package org.crosscut.site.node;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.ByteCounts;
@@ -15,7 +17,7 @@ final class Crew {
   /** A node this slow to answer is left behind, though it may only be paused. */
   private static final Duration ANSWER_LIMIT = Duration.ofMillis(3000);
 
-  /** A node this slow to answer is neither given new work nor waited for. */
+  /** A node this slow to answer is given no new work. */
   private static final long PROMPT_MILLIS = 1000;
 
   /** One broken connection is not yet a death. */
@@ -24,7 +26,10 @@ final class Crew {
   private final Node node;
   private final Runnable wake;
   private final List<Mate> mates;
+  private final BooleanSupplier unrivalled;
   private ByteCounts standbyBytes;
+  private long toldVersion = -1;
+  private long toldSinceMillis;
 
   private static final class Mate {
     final Member member;
@@ -34,9 +39,22 @@ final class Crew {
     boolean answered;
     int failures;
     long version;
+    boolean catchingUp;
+    @Nullable Long ticket;
+
+    /** Whether the next bulletin is the first that can give it a lease, and so cannot wait. */
+    boolean leaseDue;
+
+    /** Any lease that it holds began before this. An earlier leader may have given it one. */
+    long answeredMillis = Node.monotonicMillis();
 
     Mate(Member member) {
       this.member = member;
+    }
+
+    /** Whether it is worth waiting for its answer before leaving it out of a team. */
+    boolean undecided(long nowMillis) {
+      return (!answered || catchingUp) && waiting && hoped(nowMillis);
     }
 
     boolean down() {
@@ -48,8 +66,10 @@ final class Crew {
     }
   }
 
-  Crew(Node node, Runnable wake) {
+  /** {@code unrivalled} says whether it is certain that no later leader has been elected yet. */
+  Crew(Node node, BooleanSupplier unrivalled, Runnable wake) {
     this.node = node;
+    this.unrivalled = unrivalled;
     this.wake = wake;
     this.standbyBytes = ByteCounts.of(node.config().banks().size() + 1, _ -> 0, _ -> 0);
     this.mates =
@@ -60,17 +80,30 @@ final class Crew {
   }
 
   synchronized void announce(Bulletin bulletin, long nowMillis) {
+    if (bulletin.version() != toldVersion) {
+      toldVersion = bulletin.version();
+      toldSinceMillis = Node.monotonicMillis();
+    }
     for (Mate mate : mates) {
-      boolean news = !bulletin.equals(mate.sent) || mate.failures == 1;
+      boolean news = !bulletin.equals(mate.sent) || mate.failures == 1 || mate.leaseDue;
       if (!mate.waiting && (news || nowMillis - mate.sentMillis >= BULLETIN_MILLIS)) {
         mate.sent = bulletin;
         mate.sentMillis = nowMillis;
         mate.waiting = true;
-        node.rpc()
-            .call(mate.member.name(), Bulletin.METHOD, Json.write(bulletin), ANSWER_LIMIT)
-            .whenComplete((reply, _) -> answered(mate, reply));
+        mate.leaseDue = false;
+        send(mate, bulletin).whenComplete((reply, _) -> answered(mate, reply));
       }
     }
+  }
+
+  private CompletableFuture<byte[]> send(Mate mate, Bulletin bulletin) {
+    String name = mate.member.name();
+    if (!mate.member.voter()) {
+      return node.rpc().call(name, Bulletin.METHOD, Json.write(bulletin), ANSWER_LIMIT);
+    }
+    Bulletin.Sent sent =
+        new Bulletin.Sent(bulletin, unrivalled.getAsBoolean() ? mate.ticket : null);
+    return node.rpc().call(name, Bulletin.VOTER_METHOD, Json.write(sent), ANSWER_LIMIT);
   }
 
   private synchronized void answered(Mate mate, byte @Nullable [] reply) {
@@ -79,6 +112,7 @@ final class Crew {
       boolean timedOut = Node.monotonicMillis() - mate.sentMillis >= ANSWER_LIMIT.toMillis();
       mate.failures = timedOut || mate.failures > 0 ? FAILURES_WHEN_DOWN : 1;
     } else {
+      mate.leaseDue = mate.member.voter() && (!mate.answered || mate.failures > 0);
       mate.failures = 0;
       mate.answered = true;
       if (reply.length > 0) {
@@ -90,7 +124,10 @@ final class Crew {
 
   private void record(Mate voter, Bulletin.Answer answer) {
     standbyBytes = standbyBytes.plus(answer.bytes());
-    if (answer.version() != voter.version) {
+    voter.answeredMillis = Node.monotonicMillis();
+    voter.ticket = answer.ticket();
+    voter.catchingUp = answer.catchingUp();
+    if (answer.version() != voter.version || voter.leaseDue) {
       voter.version = answer.version();
       wake.run();
     }
@@ -108,26 +145,33 @@ final class Crew {
         .toList();
   }
 
-  /** The newest version of the state that every prompt voter has applied. */
+  /**
+   * The newest version of the state that every voter either serves or knows itself to lack. One
+   * that is slow or silent is waited for only until its lease from before that version has run out.
+   */
   synchronized long sharedVersion(long nowMillis) {
-    return mates.stream()
-        .filter(mate -> mate.member.voter() && mate.hoped(nowMillis))
-        .mapToLong(mate -> mate.version)
-        .min()
-        .orElse(Long.MAX_VALUE);
+    long served =
+        mates.stream()
+            .filter(mate -> mate.member.voter() && nowMillis - mate.answeredMillis <= Lease.MILLIS)
+            .mapToLong(mate -> mate.version)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return nowMillis - toldSinceMillis > Lease.MILLIS ? Math.max(served, toldVersion) : served;
   }
 
-  /** This node and up to {@code size - 1} prompt others, in the configured order. */
+  /**
+   * This node and up to {@code size - 1} prompt others that have caught up, in the configured
+   * order.
+   */
   synchronized List<String> pick(int size) throws InterruptedException {
-    // A new leader has yet to hear from anyone.
-    while (mates.stream()
-        .anyMatch(mate -> !mate.answered && mate.hoped(Node.monotonicMillis()) && mate.waiting)) {
+    while (mates.stream().anyMatch(mate -> mate.undecided(Node.monotonicMillis()))) {
       wait(BULLETIN_MILLIS);
     }
     long now = Node.monotonicMillis();
     Stream<String> others =
         mates.stream()
             .filter(mate -> mate.answered && mate.failures == 0 && mate.hoped(now))
+            .filter(mate -> !mate.catchingUp)
             .map(mate -> mate.member.name());
     return Stream.concat(Stream.of(node.config().name()), others).limit(size).toList();
   }

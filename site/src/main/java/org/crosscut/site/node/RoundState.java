@@ -3,7 +3,6 @@ package org.crosscut.site.node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.crosscut.graph.codec.Envelope;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.SiteState;
@@ -20,7 +19,7 @@ public final class RoundState<S extends SiteState> {
 
   private final Class<S> type;
   private final S empty;
-  private final AtomicInteger restores = new AtomicInteger();
+
   private volatile S state;
   private volatile Runnable listener = () -> {};
 
@@ -56,13 +55,8 @@ public final class RoundState<S extends SiteState> {
     Files.write(folder.resolve(FILE), Envelope.seal(FILE, VERSION, Json.write(state)));
   }
 
-  /** How often the state has been replaced, after which it may be older than it was. */
-  int restores() {
-    return restores.get();
-  }
-
   public void restore(@Nullable Path folder) throws IOException {
-    restores.incrementAndGet();
+
     set(
         folder == null
             ? empty

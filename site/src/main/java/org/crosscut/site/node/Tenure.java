@@ -27,7 +27,7 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   Tenure(Voter<S, E, R> voter, long term) {
     this.voter = voter;
     this.term = term;
-    this.crew = new Crew(voter.node(), voter::wake);
+    this.crew = new Crew(voter.node(), voter.log()::unrivalled, voter::wake);
   }
 
   public long id() {

@@ -37,12 +37,9 @@ import org.slf4j.LoggerFactory;
 public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
   private static final long TICK_MILLIS = 100;
-  private static final long TIDY_MILLIS = 2000;
+
   private static final long BARRIER_MILLIS = 300;
   private static final int MOST_WAITING_SIGNALS = 4096;
-
-  /** Longer than an election, and short enough for the stale mark to appear within 10 s. */
-  private static final long BULLETIN_LIFE_MILLIS = 2500;
 
   private record Heard(int site, Signal signal, long atMillis) {}
 
@@ -54,13 +51,14 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final ReplicatedLog log;
   private final FileStore files;
   private final Gateway gateway;
+  private final Stock<S> stock;
+  private final Lease lease = new Lease();
   private final BlockingQueue<Heard> heard = new ArrayBlockingQueue<>(MOST_WAITING_SIGNALS);
   private final Semaphore wakeups = new Semaphore(0);
   private volatile @Nullable Leading<S, E, R> leading;
   private volatile boolean closed;
-  private volatile int caughtUpAtRestore = -1;
+
   private ByteCounts toldBytes;
-  private long tidiedMillis;
 
   private Voter(Node node, Worker<?> worker, Role<S, E, R> role) throws IOException {
     this.node = node;
@@ -73,15 +71,19 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     toldBytes = ByteCounts.of(config.banks().size() + 1, _ -> 0, _ -> 0);
     LogConfig logConfig = LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), voters);
     log = node.own(ReplicatedLog.start(logConfig, role, node.rpc()));
+    stock = node.own(new Stock<>(role.rounds()::get, log::caughtUp, files));
   }
 
   /** Starts a voter that closes with the node. */
   public static <S extends SiteState, E, R> Voter<S, E, R> start(
       Node node, Worker<?> worker, Role<S, E, R> role) throws IOException {
     Voter<S, E, R> voter = node.own(new Voter<>(node, worker, role));
-    role.rounds().onChange(voter::wake);
+    role.rounds().onChange(voter::onChange);
     voter.gateway.onSignal(voter::receive);
-    node.rpc().handle(Bulletin.METHOD, (_, body) -> voter.follow(Json.read(body, Bulletin.class)));
+    node.rpc()
+        .handle(
+            Bulletin.VOTER_METHOD, (_, body) -> voter.follow(Json.read(body, Bulletin.Sent.class)));
+    voter.stock.start();
     Thread.ofPlatform().name("voter").start(voter::run);
     return voter;
   }
@@ -150,32 +152,44 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   /** What the leader said last, unless the site seems to have none. */
   public Optional<Bulletin> bulletin() {
-    return worker.bulletin(BULLETIN_LIFE_MILLIS);
+    return worker.bulletin(Lease.MILLIS);
   }
 
-  /** Whether this node has caught up and hears a leader. */
+  /** Whether this node has caught up, holds the latest clustering's files and hears a leader. */
   public boolean ready() {
-    return log.caughtUp() && bulletin().isPresent();
+    return inTouch() && served().filter(state -> !isOvertaken(state)).isPresent();
   }
 
   /**
-   * Whether this node may answer reads: it has caught up since its state was last read from a disk,
-   * which may have been an old one. It goes on answering, marked stale, when it loses its leader.
+   * The state to answer reads from, once this process has caught up and holds its files. It stays,
+   * marked stale, when the node loses its leader or has yet to get a newer clustering's files.
    */
-  public boolean serving() {
-    int restores = role.rounds().restores();
-    if (log.caughtUp()) {
-      caughtUpAtRestore = restores;
-    }
-    return caughtUpAtRestore == restores;
+  public Optional<S> served() {
+    return stock.served();
+  }
+
+  /** Whether reads here are marked stale. */
+  public boolean stale() {
+    return served().map(this::stale).orElse(true);
   }
 
   /** Whether what this node serves from the state may not be the consortium's newest. */
   public boolean stale(SiteState state) {
-    return bulletin()
-        .filter(_ -> log.caughtUp())
-        .map(told -> told.health().stale() || told.latest() > state.latestAttempt().round())
-        .orElse(true);
+    // The lease comes first: it vouches for the bulletin that renewed it, and for any later one.
+    return !inTouch()
+        || isOvertaken(state)
+        || bulletin().map(told -> told.health().stale()).orElse(true);
+  }
+
+  /** Whether this site is known to have a later clustering than the state's. */
+  public boolean isOvertaken(SiteState state) {
+    long known =
+        Math.max(state().latestAttempt().round(), bulletin().map(Bulletin::latest).orElse(0L));
+    return known > state.latestAttempt().round();
+  }
+
+  private boolean inTouch() {
+    return log.caughtUp() && lease.holds(Node.monotonicMillis());
   }
 
   /** Catches up with the leader if that is quick; reads go on without a quorum. */
@@ -203,6 +217,11 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     wakeups.release();
   }
 
+  private void onChange() {
+    wake();
+    stock.wake();
+  }
+
   private void receive(int site, byte[] bytes) {
     // Signals repeat, so one that finds the queue full is as good as lost on the link.
     if (heard.offer(new Heard(site, Json.read(bytes, Signal.class), Node.monotonicMillis()))) {
@@ -210,13 +229,25 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     }
   }
 
-  private byte[] follow(Bulletin bulletin) {
+  private byte[] follow(Bulletin.Sent sent) throws InterruptedException {
+    Bulletin bulletin = sent.bulletin();
+    long deadlineMillis = Node.monotonicMillis() + BARRIER_MILLIS;
+    // The leader waits for this answer to publish, and would otherwise have to ask again.
     if (log.caughtUp() && bulletin.version() > state().version()) {
       tryToCatchUp();
     }
+    stock.awaitFiles(deadlineMillis);
     worker.hear(bulletin);
-    long version = serving() ? state().version() : Long.MAX_VALUE;
-    return Json.write(new Bulletin.Answer(version, takeUntoldBytes()));
+    long nowMillis = Node.monotonicMillis();
+    if (sent.ticket() != null) {
+      lease.renew(sent.ticket(), nowMillis);
+    }
+    return Json.write(
+        new Bulletin.Answer(
+            served().map(SiteState::version).orElse(Long.MAX_VALUE),
+            !log.caughtUp() || bulletin.version() > state().version(),
+            lease.ticket(nowMillis),
+            takeUntoldBytes()));
   }
 
   ByteCounts meter() {
@@ -264,12 +295,11 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
               leader.decider.health(state, nowMillis),
               down);
       worker.hear(bulletin);
+      if (log.unrivalled()) {
+        lease.renew(lease.ticket(nowMillis), nowMillis);
+      }
       leader.tenure.announce(bulletin, nowMillis);
       leader.decider.step(state, nowMillis);
-    }
-    if (serving() && log.caughtUp() && nowMillis - tidiedMillis > TIDY_MILLIS) {
-      tidiedMillis = nowMillis;
-      files.retain(state.files());
     }
   }
 

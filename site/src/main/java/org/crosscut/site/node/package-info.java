@@ -5,6 +5,8 @@
  * <ul>
  *   <li>Every node has a {@link org.crosscut.site.node.Worker}, which computes when asked.
  *   <li>A voter adds a {@link org.crosscut.site.node.Voter}: the log, stored files and a gateway.
+ *       It answers reads from its {@code Stock}, and without the stale mark only under a {@code
+ *       Lease}.
  *   <li>The leader adds a {@link org.crosscut.site.node.Tenure}, which runs the decider, keeps in
  *       touch with its {@link org.crosscut.site.node.Crew}, and computes each attempt as a {@link
  *       org.crosscut.site.node.Job}.

@@ -1,0 +1,162 @@
+package org.crosscut.lab.guarantees;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.crosscut.client.Folders;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.cluster.ClusterSpec;
+import org.crosscut.client.cluster.LocalCluster;
+import org.crosscut.client.http.NodeStatus;
+import org.crosscut.client.http.Reply;
+import org.crosscut.client.http.Request;
+import org.crosscut.client.http.SiteClient;
+import org.crosscut.lab.generate.Dataset;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a voter answers while it is behind the rest of its site. */
+class ReadsTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Request LABELS = Request.get("/v1/clusterings/latest/labels");
+  private static final Request CLUSTERS = Request.get("/v1/clusterings/latest/clusters?limit=2");
+
+  private static Scene scene;
+  private static LocalCluster cluster;
+  private static SiteClient bank;
+
+  private String leader;
+  private String follower;
+  private String third;
+
+  @BeforeAll
+  static void start() {
+    Dataset dataset = Scene.payments(2000, 2);
+    scene = new Scene(ClusterSpec.of(dataset.bankNames(), 3));
+    cluster = scene.cluster();
+    bank = scene.client().site("bank0");
+    scene.ingest(dataset, 0);
+  }
+
+  @AfterAll
+  static void close() {
+    scene.close();
+  }
+
+  @BeforeEach
+  void healAndPublish() {
+    bank.nodes().forEach(cluster::launch);
+    cluster.awaitHealthy(PATIENCE);
+    scene.round();
+    leader = bank.findLeader().orElseThrow();
+    List<String> others = bank.nodes().stream().filter(node -> !node.equals(leader)).toList();
+    follower = others.getFirst();
+    third = others.getLast();
+  }
+
+  @Test
+  void aFollowerThatCannotGetTheNewFilesServesTheClusteringBeforeAsStale() throws IOException {
+    Reply before = bank.ask(follower, LABELS).orFail();
+    Path files = cluster.data(follower).resolve("files");
+    Path aside = Files.move(files, files.resolveSibling("aside"));
+    long round;
+    try {
+      round = scene.round().id();
+    } finally {
+      cluster.kill(leader, third);
+      Files.move(aside, files);
+    }
+
+    Reply after = bank.ask(follower, LABELS).orFail();
+    assertEquals(round - 1, clustering(after));
+    assertEquals(before.text(), after.text());
+    assertTrue(isStale(after));
+    assertEquals(round - 1, clustering(bank.ask(follower, CLUSTERS).orFail()));
+  }
+
+  @Test
+  void aRestartedVoterIsNotReadyUntilItHoldsTheFiles() throws IOException {
+    String published = bank.ask(leader, LABELS).orFail().text();
+    cluster.kill(follower);
+    Path files = cluster.data(follower).resolve("files");
+    Folders.delete(files);
+    // A folder in the place of each unfinished copy makes that copy fail.
+    for (Path file : Scene.files(cluster.data(leader).resolve("files"))) {
+      Files.createDirectories(files.resolve(file.getFileName() + ".part"));
+    }
+    cluster.launch(follower);
+    assertTrue(
+        Tasks.await(
+            PATIENCE,
+            () ->
+                bank.status(follower)
+                    .filter(status -> status.log().startsWith("following"))
+                    .isPresent()));
+    assertFalse(Tasks.await(Duration.ofSeconds(2), () -> isReady(follower)));
+    assertEquals(published, bank.ask(follower, LABELS).orFail().text());
+
+    Files.move(files, files.resolveSibling("blocked"));
+    Files.createDirectory(files);
+    assertTrue(Tasks.await(PATIENCE, () -> isReady(follower)));
+    cluster.kill(leader, third);
+    assertEquals(published, bank.ask(follower, LABELS).orFail().text());
+  }
+
+  @Test
+  void aVoterThatCannotCatchUpRelaysReadsAndNeverAnswersFromItsDisk() throws IOException {
+    cluster.kill(follower);
+    long round = scene.round().id();
+    // With the third voter down, it cannot compare logs.
+    cluster.kill(third);
+    cluster.launch(follower);
+    assertTrue(Tasks.await(PATIENCE, () -> bank.status(follower).isPresent()));
+
+    assertEquals(round, clustering(bank.ask(follower, CLUSTERS).orFail()));
+    assertEquals(bank.ask(leader, LABELS).text(), bank.ask(follower, LABELS).orFail().text());
+    Reply missing = bank.ask(follower, Request.get("/v1/clusterings/latest/accounts/no%2Fbody"));
+    assertEquals(404, missing.status());
+    assertEquals(round, clustering(missing));
+    assertFalse(isReady(follower));
+
+    cluster.kill(leader);
+    assertEquals(503, bank.ask(follower, CLUSTERS).status());
+  }
+
+  @Test
+  void aFollowerThatSleptThroughAPublicationWakesStale() throws IOException {
+    cluster.pause(follower);
+    long round;
+    try {
+      round = scene.round().id();
+    } finally {
+      // All that it can hear now is what waited in its sockets.
+      cluster.kill(leader, third);
+      cluster.resume(follower);
+    }
+    for (int read = 0; read < 20; read++) {
+      Reply reply = bank.ask(follower, CLUSTERS).orFail();
+      assertTrue(clustering(reply) == round || isStale(reply));
+      Tasks.sleep(Duration.ofMillis(50));
+    }
+  }
+
+  private static boolean isReady(String node) {
+    return bank.status(node).filter(NodeStatus::ready).isPresent();
+  }
+
+  private static long clustering(Reply reply) {
+    return reply.headers().firstValueAsLong("Crosscut-Clustering").orElseThrow();
+  }
+
+  private static boolean isStale(Reply reply) {
+    return Boolean.parseBoolean(reply.headers().firstValue("Crosscut-Stale").orElseThrow());
+  }
+}
