@@ -59,7 +59,7 @@ public final class FileStore implements AutoCloseable {
   private final Map<Path, FileTime> verified = new ConcurrentHashMap<>();
 
   private final Set<Path> damaged = ConcurrentHashMap.newKeySet();
- private final Map<Path, Long> unwantedSinceNanos = new ConcurrentHashMap<>();
+  private final Map<Path, Long> unwantedSinceNanos = new ConcurrentHashMap<>();
   private final ScheduledExecutorService sweeper =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("file-store").factory());
