@@ -78,6 +78,7 @@ public final class BankRound {
     progress.stage("sample");
     Grouping grouping = spec.hasGroups() ? Grouping.lead(share, post) : null;
     if (grouping == null) {
+      post.announceRows();
       sparsifying.upload(share, post, classes);
     } else {
       grouping.upload();

@@ -68,6 +68,7 @@ record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
 
   /** Nothing is kept for another attempt, which would make the same groups again. */
   void upload() {
+    post.announceRows();
     Sparsifying sparsifying = new Sparsifying(post.spec(), post.bank());
     sparsifying.upload(share, post, sparsifying.classes(share, post.cut()));
   }

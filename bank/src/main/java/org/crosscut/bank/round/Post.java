@@ -19,6 +19,7 @@ import org.crosscut.protocol.wire.GhostClasses;
 import org.crosscut.protocol.wire.GhostLabels;
 import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.protocol.wire.LabelChanges;
+import org.crosscut.protocol.wire.RowCount;
 import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
@@ -36,6 +37,10 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
 
   /** The hub's clustering: its message, with labels and holds extended to all seats. */
   record Labels(int limit, byte[] totals, int[] labels, int[] holds) {}
+
+  void announceRows() {
+    courier.send(spec.hub(), RowCount.TOPIC, RowCount.encode(seating.rows()));
+  }
 
   /** Tells each peer the classes of the accounts that it pays, and learns those of the ghosts. */
   Answers swapClasses(int[] classOfVertex) {
@@ -82,15 +87,15 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
   }
 
   Labels receiveLabels() {
-    Assignment own =
-        Assignment.decode(courier.receive(spec.hub(), Assignment.TOPIC), seating.blockStarts());
-    int[] labels = Arrays.copyOf(own.labels(), seating.seats());
-    int[] starts = seating.ghostStarts();
     byte[][] arrived =
         receiveFromPeers(peer -> courier.receive(spec.hub(), GhostLabels.topic(peer)));
+    byte[] assignment = courier.receive(spec.hub(), Assignment.TOPIC);
+    Assignment own = Assignment.decode(assignment, seating.blockStarts(), seating.seats());
+    int[] starts = seating.ghostStarts();
     forEachPeer(peer ->
-        GhostLabels.decode(arrived[peer], own.limit(), labels, starts[peer], starts[peer + 1]));
-    return new Labels(own.limit(), own.totals(), labels, Arrays.copyOf(own.holds(), labels.length));
+        GhostLabels.decode(
+            arrived[peer], own.limit(), own.labels(), starts[peer], starts[peer + 1]));
+    return new Labels(own.limit(), own.totals(), own.labels(), own.holds());
   }
 
   /** Tells the peers and the hub which accounts moved. Both arrays are by seat. */
@@ -99,8 +104,7 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
         LabelChanges.TOPIC,
         peer -> {
           int[] rows = seating.paidRows()[peer];
-          return LabelChanges.encode(
-              Tables.select(before, rows), Tables.select(after, rows), spec.k());
+          return changes(Tables.select(before, rows), Tables.select(after, rows), rows.length);
         });
     if (!spec.hasGroups()) {
       sendChangesToHub(before, after);
@@ -108,16 +112,19 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
   }
 
   void sendChangesToHub(int[] before, int[] after) {
-    byte[] own = LabelChanges.encode(before, Arrays.copyOf(after, seating.rows()), spec.k());
-    courier.send(spec.hub(), LabelChanges.TOPIC, own);
+    courier.send(spec.hub(), LabelChanges.TOPIC, changes(before, after, seating.rows()));
+  }
+
+  private byte[] changes(int[] before, int[] after, int count) {
+    return LabelChanges.between(before, after, count).encode(spec.k(), count);
   }
 
   /** Brings the ghosts' labels, which are by seat, up to date. */
   void receiveChangesInPlace(int[] labels) {
-    int[] starts = seating.ghostStarts();
     byte[][] arrived = receiveFromPeers(peer -> courier.receive(peer, LabelChanges.TOPIC));
     forEachPeer(peer ->
-        LabelChanges.applyInPlace(arrived[peer], spec.k(), labels, starts[peer], starts[peer + 1]));
+        LabelChanges.decode(arrived[peer], spec.k(), ghosts(peer))
+            .applyInPlace(labels, seating.ghostStarts()[peer]));
   }
 
   void sendSums(String topic, ClusterSums sums, int limit) {

@@ -4,15 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Parallel;
+import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.graph.codec.Envelope;
+import org.crosscut.graph.codec.WeightCode;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.wire.Upload;
 
 /**
  * The merged sparsifier of an audited round, kept as the uploads themselves. It is read back by the
@@ -20,7 +24,7 @@ import org.crosscut.protocol.RoundSpec;
  *
  * <pre>
  * Audit = Envelope("audit-graph", 1, round:varint banks:varint name:string{banks}
- *                  index:bytes{banks} part:bytes*)            parts in the order that Merge reads
+ *                  index:bytes{banks} part:bytes*)            parts by number and then by bank
  * </pre>
  */
 public final class AuditGraph {
@@ -28,12 +32,15 @@ public final class AuditGraph {
 
   private AuditGraph() {}
 
-  static byte[] encode(RoundSpec spec, List<byte[]> indexes, List<byte[]> parts) {
+  static byte[] encode(RoundSpec spec, List<byte[]> indexes, List<Delivery.Part> parts) {
     ByteWriter out = new ByteWriter().writeVarLong(spec.round());
     out.writeVarInt(spec.banks().size());
     spec.banks().forEach(out::writeString);
     indexes.forEach(out::writeBytes);
-    parts.forEach(out::writeBytes);
+    parts.stream()
+        .sorted(
+            Comparator.comparingInt(Delivery.Part::number).thenComparingInt(Delivery.Part::bank))
+        .forEach(part -> out.writeBytes(part.bytes()));
     return Envelope.seal(NAME, 1, out.toArray());
   }
 
@@ -46,30 +53,45 @@ public final class AuditGraph {
     long round = in.readVarLong();
     List<String> banks = Stream.generate(in::readString).limit(in.readVarInt()).toList();
     Layout layout = Layout.of(round, Stream.generate(in::readBytes).limit(banks.size()).toList());
-    Merge merge = Merge.read(Team.SOLO, layout, (_, _) -> in.readBytes());
-    List<EdgeList> lists =
-        Stream.concat(merge.inner().stream(), merge.boundary().stream()).toList();
+    int[] rows = layout.uploads().stream().mapToInt(upload -> upload.header().vertices()).toArray();
+    Tiling tiling = new Tiling(rows, 1);
+    List<Delivery.Part> parts = readParts(in, layout);
+    Decoded decoded = new Decoded(Team.SOLO, tiling);
+    Parallel.forEach(parts.size(), i -> decoded.read(parts.get(i)));
+    List<StripEdges> strips = decoded.edges(layout, decoded.tickets(layout));
     out.write("from_bank,from_pseudonym,to_bank,to_pseudonym,weight\n".getBytes(UTF_8));
-    for (int from = 0; from < lists.size(); from += Parallel.threads()) {
-      List<EdgeList> batch = lists.subList(from, Math.min(lists.size(), from + Parallel.threads()));
-      for (byte[] text : Parallel.map(batch.size(), i -> lines(batch.get(i), layout, banks))) {
+    for (int from = 0; from < strips.size(); from += Parallel.threads()) {
+      List<StripEdges> batch =
+          strips.subList(from, Math.min(strips.size(), from + Parallel.threads()));
+      for (byte[] text :
+          Parallel.map(batch.size(), i -> lines(batch.get(i), tiling.banks(), banks))) {
         out.write(text);
       }
     }
   }
 
-  private static byte[] lines(EdgeList edges, Layout layout, List<String> banks) {
-    StringBuilder text = new StringBuilder();
-    for (int i = 0; i < edges.size(); i++) {
-      for (int vertex : new int[] {edges.from()[i], edges.to()[i]}) {
-        int bank = layout.bankOf(vertex);
-        text.append(banks.get(bank))
-            .append(',')
-            .append(vertex - layout.firstVertex(bank))
-            .append(',');
+  private static List<Delivery.Part> readParts(ByteReader in, Layout layout) {
+    List<Delivery.Part> parts = new ArrayList<>();
+    int most = layout.uploads().stream().mapToInt(Upload::parts).max().orElse(0);
+    for (int number = 0; number < most; number++) {
+      for (Upload upload : layout.uploads()) {
+        if (number < upload.parts()) {
+          parts.add(new Delivery.Part(upload, number, in.readBytes()));
+        }
       }
-      text.append(edges.weight()[i]).append('\n');
     }
+    return parts;
+  }
+
+  private static byte[] lines(StripEdges edges, Partition ids, List<String> banks) {
+    StringBuilder text = new StringBuilder();
+    edges.forEach((from, to, step) -> {
+      for (int vertex : new int[] {from, to}) {
+        int bank = ids.owner(vertex);
+        text.append(banks.get(bank)).append(',').append(vertex - ids.first(bank)).append(',');
+      }
+      text.append(WeightCode.weight(step)).append('\n');
+    });
     return text.toString().getBytes(UTF_8);
   }
 }

@@ -23,8 +23,8 @@ record GroupSizes(int total, int[] byVertex) {
     return new GroupSizes(Math.toIntExact(total), sizes);
   }
 
-  int accounts(Layout layout) {
-    return total > 0 ? total : layout.vertices();
+  int accounts(Tiling tiling) {
+    return total > 0 ? total : tiling.banks().total();
   }
 
   /** At rank 0, the accounts of the vertex with this global id. */

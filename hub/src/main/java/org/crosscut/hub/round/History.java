@@ -1,5 +1,6 @@
 package org.crosscut.hub.round;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -8,14 +9,15 @@ import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Method;
 import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Team;
 import org.crosscut.hub.analysis.Descent;
+import org.crosscut.hub.round.Tiling.Strip;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.stage.Relay;
 import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.EarlierLabels;
+import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.lasting.LastingIds;
@@ -47,22 +49,34 @@ final class History {
   }
 
   private int[] decode(Merged merged, List<byte[]> messages) {
-    Team team = graph.team();
-    Layout layout = merged.layout();
-    List<byte[]> kept = Relay.scatter(team, messages, layout.keepers(team.size())::owner);
-    List<int[]> byBank =
-        Parallel.map(kept.size(), i -> labels(kept.get(i), merged.rosters().get(i).blockStarts()));
-    return Tables.move(
-        team, layout.verticesByKeeper(team.size()), graph.partition(), Tables.join(byBank));
+    List<Strip> all = merged.tiling().strips();
+    List<byte[]> byStrip = new ArrayList<>();
+    for (int bank = 0; bank < messages.size(); bank++) {
+      byte[] message = messages.get(bank);
+      boolean isWitness = EarlierLabels.round(message) == since;
+      List<byte[]> pages =
+          isWitness ? EarlierLabels.pages(message, merged.tiling().banks().count(bank)) : List.of();
+      while (byStrip.size() < all.size() && all.get(byStrip.size()).bank() == bank) {
+        byStrip.add(isWitness ? pages.get(all.get(byStrip.size()).page()) : new byte[0]);
+      }
+    }
+    List<byte[]> own = Relay.scatter(graph.team(), byStrip, strip -> all.get(strip).rank());
+    int[] labels = new int[graph.owned()];
+    Parallel.forEach(own.size(), i -> decodeStrip(merged, i, own.get(i), labels));
+    return labels;
   }
 
-  private int[] labels(byte[] message, int[] blockStarts) {
-    if (EarlierLabels.round(message) == since) {
-      return EarlierLabels.decode(message, blockStarts);
+  /** An empty page stands for a bank that cannot say. */
+  private static void decodeStrip(Merged merged, int i, byte[] page, int[] labels) {
+    Strip strip = merged.strips().get(i);
+    int slot = merged.firstSlot(strip);
+    if (page.length == 0) {
+      Arrays.fill(labels, slot, slot + strip.rows(), Overlaps.UNKNOWN);
+      return;
     }
-    int[] unknown = new int[blockStarts[blockStarts.length - 1]];
-    Arrays.fill(unknown, Overlaps.UNKNOWN);
-    return unknown;
+    int bankRows = merged.tiling().banks().count(strip.bank());
+    int[] read = EarlierLabels.decode(page, strip.page(), bankRows, merged.blockStarts().get(i));
+    System.arraycopy(read, strip.firstRow() % EdgePage.ROWS, labels, slot, strip.rows());
   }
 
   /** The solution to publish in place of a fresh one. */

@@ -1,8 +1,9 @@
 package org.crosscut.hub.round;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
@@ -20,6 +21,7 @@ import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.EarlierLabels;
 import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.protocol.wire.Parcels;
+import org.crosscut.protocol.wire.RowCount;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.Solver;
@@ -61,11 +63,8 @@ public final class HubRound {
     progress.stage("sparsify");
 
     GroupSizes sizes = GroupSizes.read(team, aboutGroups(courier, GroupNumbers.SIZES_TOPIC));
-    Layout layout = admit(courier, sizes);
-    List<Upload.Stamp> stamps = layout.uploads().stream().map(Upload::stamp).toList();
-
-    progress.stage("merge");
-    Merged merged = keptMerged.get(team, stamps, () -> merge(courier, layout));
+    Merged merged = merge(courier, sizes, progress);
+    List<Upload.Stamp> stamps = merged.layout().stamps();
     Graph graph = merged.graph();
     int[] accounts = sizes.owned(graph);
     int k = spec.k();
@@ -81,12 +80,12 @@ public final class HubRound {
     int limit = k + solution.islands();
 
     progress.stage("labels");
-    LabelPost post = new LabelPost(merged, solution.label());
-    post.send(
+    LabelPost post = new LabelPost(merged, solution.label(), limit);
+    post.sendGhostLabels(courier);
+    post.sendAssignments(
         courier,
-        limit,
         ClusterTotals.measure(graph, accounts, solution.label(), k).encode(),
-        Holds.measure(graph, solution.label(), k, merged.boundary()));
+        Holds.measure(graph, solution.label(), k, merged.paid()));
 
     progress.stage("refine at banks");
     RingPost rings = new RingPost(merged, accounts, solution.label(), limit);
@@ -113,13 +112,13 @@ public final class HubRound {
         team,
         () ->
             Promises.checkClusters(
-                spec, sizes.accounts(layout), Objects.requireNonNull(checked), kept));
+                spec, sizes.accounts(merged.tiling()), Objects.requireNonNull(checked), kept));
     return courier == null || table == null
         ? null
         : conclude(
             courier,
             merged,
-            sizes.accounts(layout),
+            sizes.accounts(merged.tiling()),
             new Outcome(
                 spec.round(),
                 k,
@@ -128,34 +127,29 @@ public final class HubRound {
                 lineage));
   }
 
-  /** Reads the uploads' indexes, and refuses a round that they already show cannot succeed. */
-  private Layout admit(@Nullable Courier courier, GroupSizes sizes) {
-    List<byte[]> indexes = courier == null ? List.of() : fromEachBank(courier, Upload.TOPIC);
-    Layout layout = Layout.of(spec.round(), Relay.broadcast(team, indexes));
-    Promises.checkUploads(spec, layout, sizes.accounts(layout));
+  private Merged merge(@Nullable Courier courier, GroupSizes sizes, Progress progress) {
+    List<byte[]> announced = courier == null ? List.of() : fromEachBank(courier, RowCount.TOPIC);
+    int[] rows =
+        Collectives.broadcast(team, announced.stream().mapToInt(RowCount::decode).toArray());
+    Tiling tiling = new Tiling(rows, team.size());
     long memoryBytes = Collectives.sum(team, Runtime.getRuntime().maxMemory());
-    Solver.checkFeasible(layout.vertices(), spec.k(), spec.method(), memoryBytes);
-    for (int bank = 0; courier != null && bank < layout.banks(); bank++) {
-      if (layout.upload(bank).needsGoAhead(spec)) {
-        courier.send(bank, Upload.GO_AHEAD_TOPIC, new byte[0]);
-      }
-    }
-    return layout;
-  }
-
-  private Merged merge(@Nullable Courier courier, Layout layout) {
-    keptSolution.drop();
-    List<byte[]> audit = new ArrayList<>();
-    Merge.Source source =
-        (bank, number) -> {
-          byte[] part = Objects.requireNonNull(courier).receive(bank, Upload.partTopic(number));
-          if (spec.audit()) {
-            audit.add(part);
-          }
-          return part;
+    Consumer<Layout> admit =
+        layout -> {
+          Promises.checkUploads(spec, layout, sizes.accounts(tiling));
+          Solver.checkFeasible(tiling.banks().total(), spec.k(), spec.method(), memoryBytes);
+          progress.stage("merge");
         };
-    Merge merge = Merge.read(team, layout, source);
-    return new Merged(layout, merge.build(team), merge.rosters(), merge.boundary(), audit);
+    Delivery delivery = new Delivery(spec, team, courier, tiling, admit);
+    Supplier<Merged> merge =
+        () -> {
+          keptSolution.drop();
+          return Merged.of(team, tiling, delivery);
+        };
+    // A first attempt merges while indexes are still missing, so a kept graph is judged afterwards.
+    if (!keptMerged.get(team, null, merge).layout().stamps().equals(delivery.layout().stamps())) {
+      keptMerged.drop();
+    }
+    return keptMerged.get(team, null, merge);
   }
 
   private ClusterTable receiveSums(Courier courier, String topic, int limit) {

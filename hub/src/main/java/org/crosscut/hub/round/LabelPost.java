@@ -1,95 +1,132 @@
 package org.crosscut.hub.round;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
+import org.crosscut.hub.round.Tickets.Stretch;
+import org.crosscut.hub.round.Tiling.Strip;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.stage.Relay;
 import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.Assignment;
 import org.crosscut.protocol.wire.GhostLabels;
 import org.crosscut.protocol.wire.LabelChanges;
+import org.crosscut.protocol.wire.LabelRuns;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the hub's labels to the banks, and takes their changes back. Keepers do the coding.
+ * Sends the hub's labels to the banks, and takes their changes back. Each rank codes its own strips
+ * and its own stretches of ghosts, and rank 0 only joins the segments. All methods are collective.
  *
  * <p>The hub knows every list of ghosts, so it sends their labels itself, which saves the trip from
  * the ghost's bank to the payer's.
  */
 final class LabelPost {
   private final Merged merged;
-  private final Layout layout;
   private final Team team;
-  private final Partition byKeeper;
+  private final Partition banks;
+  private final int[] label;
+  private final int limit;
 
-  /** For each bank that this rank keeps, its labels by row. */
-  private final List<int[]> labels;
-
-  /** Collective. {@code label} is by slot. */
-  LabelPost(Merged merged, int[] label) {
+  /** {@code label} is by slot, and {@code limit} counts clusters and islands. */
+  LabelPost(Merged merged, int[] label, int limit) {
     this.merged = merged;
-    this.layout = merged.layout();
     this.team = merged.graph().team();
-    this.byKeeper = layout.verticesByKeeper(team.size());
-    this.labels = toKeepers(label);
+    this.banks = merged.tiling().banks();
+    this.label = label;
+    this.limit = limit;
   }
 
-  private List<int[]> toKeepers(int[] owned) {
-    int[] kept = Tables.move(team, merged.graph().partition(), byKeeper, owned);
-    int first = byKeeper.first(team.rank());
-    return merged.rosters().stream()
-        .map(BankRows::bank)
-        .map(bank ->
-            Arrays.copyOfRange(
-                kept, layout.firstVertex(bank) - first, layout.firstVertex(bank + 1) - first))
-        .toList();
-  }
-
-  /** Collective. {@code limit} counts clusters and islands; {@code hold} is by owned vertex. */
-  void send(@Nullable Courier courier, int limit, byte[] totals, byte[] hold) {
-    List<int[]> holds = toKeepers(Tables.widen(hold));
-    int banks = layout.banks();
+  /** These are most of the bytes, so they should leave first. */
+  void sendGhostLabels(@Nullable Courier courier) {
+    Tickets tickets = merged.tickets();
+    int[] labels = Tables.lookUp(team, merged.graph().partition(), label, tickets.vertices());
+    List<Stretch> own = tickets.own();
     List<byte[]> coded =
         Parallel.map(
-            labels.size() * banks,
-            task -> {
-              int kept = task / banks;
-              int to = task % banks;
-              BankRows rows = merged.rosters().get(kept);
-              return to == rows.bank()
-                  ? new Assignment(limit, totals, labels.get(kept), holds.get(kept))
-                      .encode(rows.blockStarts())
-                  : GhostLabels.encode(Tables.select(labels.get(kept), rows.paidRows()[to]), limit);
+            own.size(),
+            i -> {
+              int from = tickets.offset(own.get(i));
+              return GhostLabels.segment(limit, labels, from, from + own.get(i).ghosts());
             });
-    List<byte[]> messages = Relay.gather(team, coded);
-    for (int i = 0; courier != null && i < messages.size(); i++) {
-      int about = i / banks;
-      int to = i % banks;
-      courier.send(to, to == about ? Assignment.TOPIC : GhostLabels.topic(about), messages.get(i));
+    List<byte[]> segments = Relay.gather(team, coded);
+    if (courier == null) {
+      return;
+    }
+    List<Stretch> all = tickets.stretches();
+    for (int payee = 0, next = 0; payee < banks.ranks(); payee++) {
+      for (int payer = 0; payer < banks.ranks(); payer++) {
+        int first = next;
+        while (next < all.size()
+            && all.get(next).payee() == payee
+            && all.get(next).payer() == payer) {
+          next++;
+        }
+        if (payer != payee) {
+          courier.send(
+              payer, GhostLabels.topic(payee), GhostLabels.seal(segments.subList(first, next)));
+        }
+      }
     }
   }
 
-  /** Waits for every bank's refinement, and returns the final labels by slot. Collective. */
+  /** {@code hold} is by owned vertex. */
+  void sendAssignments(@Nullable Courier courier, byte[] totals, byte[] hold) {
+    List<Strip> own = merged.strips();
+    List<byte[]> coded =
+        Parallel.map(
+            own.size(),
+            i -> {
+              Strip strip = own.get(i);
+              int[] runs =
+                  LabelRuns.starts(
+                      merged.blockStarts().get(i),
+                      strip.firstRow(),
+                      strip.firstRow() + strip.rows());
+              return Assignment.segment(limit, runs, label, hold, merged.firstSlot(strip));
+            });
+    List<byte[]> segments = Relay.gather(team, coded);
+    List<Strip> all = merged.tiling().strips();
+    for (int bank = 0, next = 0; courier != null && bank < banks.ranks(); bank++) {
+      int first = next;
+      while (next < all.size() && all.get(next).bank() == bank) {
+        next++;
+      }
+      courier.send(
+          bank, Assignment.TOPIC, Assignment.seal(limit, totals, segments.subList(first, next)));
+    }
+  }
+
+  /** Waits for every bank's refinement, and returns the final labels by slot. */
   int[] receiveChanges(@Nullable Courier courier, int k) {
+    int[] changed = label.clone();
     List<byte[]> arrived =
         courier == null
             ? List.of()
-            : IntStream.range(0, layout.banks())
+            : IntStream.range(0, banks.ranks())
                 .mapToObj(bank -> courier.receive(bank, LabelChanges.TOPIC))
                 .toList();
-    List<byte[]> changes = Relay.scatter(team, arrived, layout.keepers(team.size())::owner);
-    Parallel.forEach(
-        changes.size(),
-        i -> LabelChanges.applyInPlace(changes.get(i), k, labels.get(i), 0, labels.get(i).length));
+    List<byte[]> messages = Relay.multicast(team, arrived, merged.tiling()::owners);
+    int[] own = merged.strips().stream().mapToInt(Strip::bank).distinct().toArray();
+    List<LabelChanges> changes =
+        Parallel.map(own.length, i -> LabelChanges.decode(messages.get(i), k, banks.count(own[i])));
     Graph graph = merged.graph();
-    int[] owned = Tables.move(team, byKeeper, graph.partition(), Tables.join(labels));
-    int[] label = Arrays.copyOf(owned, graph.slots());
-    graph.refresh(label);
-    return label;
+    IntArrayList moved = new IntArrayList();
+    for (int i = 0; i < own.length; i++) {
+      int[] places = changes.get(i).places();
+      for (int j = 0; j < places.length; j++) {
+        int slot = banks.first(own[i]) + places[j] - graph.first();
+        if (slot >= 0 && slot < graph.owned()) {
+          changed[slot] = changes.get(i).labels()[j];
+          moved.add(slot);
+        }
+      }
+    }
+    graph.refreshChanged(changed, mark -> moved.intStream().forEach(mark));
+    return changed;
   }
 }

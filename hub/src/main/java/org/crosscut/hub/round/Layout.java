@@ -12,17 +12,15 @@ import org.crosscut.protocol.wire.UploadHeader.Peer;
 /**
  * How the banks' uploads fit together. Every rank derives the same layout from their indexes.
  *
- * <p>A vertex's id is its row, counted on through the banks in order. A <em>ticket</em> numbers a
- * ghost: all lists of ghosts stand end to end, by the payee's bank and then the payer's. Each bank
- * has one rank as its <em>keeper</em>, which reads its roster and so can turn tickets into ids.
+ * <p>A <em>ticket</em> numbers a ghost: all lists of ghosts stand end to end, by the payee's bank
+ * and then the payer's.
  */
 final class Layout {
   private static final int MOST_IDS = Integer.MAX_VALUE - 8;
 
   private final List<byte[]> indexes;
   private final List<Upload> uploads;
-  private final int[] firstVertex;
-  private final int[] firstTicket;
+  private final Partition tickets;
 
   private Layout(long round, List<byte[]> indexes) {
     int banks = indexes.size();
@@ -31,10 +29,8 @@ final class Layout {
         IntStream.range(0, banks)
             .mapToObj(bank -> Upload.open(indexes.get(bank), round, bank))
             .toList();
-    this.firstVertex =
-        starts("accounts", uploads.stream().mapToInt(upload -> upload.header().vertices()));
-    this.firstTicket =
-        starts(
+    this.tickets =
+        ranges(
             "accounts paid from other banks",
             IntStream.range(0, banks * banks).map(list -> peer(list / banks, list % banks).paid()));
   }
@@ -54,14 +50,15 @@ final class Layout {
     Peer seen = peer(payer, payee);
     long cut = upload(payee).stamp().cut();
     int paid = peer(payee, payer).paid();
-    if (seen.cut() != cut || seen.ghosts() != paid) {
+    if (seen.cut() != cut || seen.ghosts() != paid || (payer == payee && paid > 0)) {
       throw new FormatException(
           "bank %d built on %d ghosts of bank %d at cut %d, but that bank uploaded %d at cut %d"
               .formatted(payer, seen.ghosts(), payee, seen.cut(), paid, cut));
     }
   }
 
-  private static int[] starts(String what, IntStream counts) {
+  /** Ranges of these sizes, end to end. */
+  static Partition ranges(String what, IntStream counts) {
     long[] ends = counts.asLongStream().toArray();
     Arrays.parallelPrefix(ends, Long::sum);
     if (ends[ends.length - 1] > MOST_IDS) {
@@ -69,7 +66,8 @@ final class Layout {
           "the graph has %d %s; the hub can number %d"
               .formatted(ends[ends.length - 1], what, MOST_IDS));
     }
-    return IntStream.rangeClosed(0, ends.length).map(i -> i == 0 ? 0 : (int) ends[i - 1]).toArray();
+    return new Partition(
+        IntStream.rangeClosed(0, ends.length).map(i -> i == 0 ? 0 : (int) ends[i - 1]).toArray());
   }
 
   private Peer peer(int sender, int about) {
@@ -88,40 +86,16 @@ final class Layout {
     return uploads;
   }
 
+  List<Upload.Stamp> stamps() {
+    return uploads.stream().map(Upload::stamp).toList();
+  }
+
   /** The uploads' indexes, as they arrived. */
   List<byte[]> indexes() {
     return indexes;
   }
 
-  int vertices() {
-    return firstVertex[banks()];
-  }
-
-  int firstVertex(int bank) {
-    return firstVertex[bank];
-  }
-
-  int bankOf(int vertex) {
-    return new Partition(firstVertex).owner(vertex);
-  }
-
   int firstTicket(int payee, int payer) {
-    return firstTicket[payee * banks() + payer];
-  }
-
-  /** Banks dealt to their keepers. Rank 0, which has the courier to serve, gets the fewest. */
-  Partition keepers(int ranks) {
-    return Partition.even(banks(), ranks);
-  }
-
-  /** Vertices dealt to their banks' keepers. */
-  Partition verticesByKeeper(int ranks) {
-    return new Partition(Arrays.stream(keepers(ranks).starts()).map(this::firstVertex).toArray());
-  }
-
-  /** Tickets dealt to the keepers of their payees' banks. */
-  Partition ticketsByKeeper(int ranks) {
-    return new Partition(
-        Arrays.stream(keepers(ranks).starts()).map(bank -> firstTicket(bank, 0)).toArray());
+    return tickets.first(payee * banks() + payer);
   }
 }

@@ -3,17 +3,78 @@ package org.crosscut.hub.round;
 import java.util.List;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Parallel;
+import org.crosscut.graph.Team;
+import org.crosscut.hub.round.Tiling.Strip;
 
 /**
- * One rank's part of the merged sparsifier.
+ * One rank's part of the merged sparsifier: the sum of the banks' Laplacians.
  *
- * @param rosters those that this rank keeps, in bank order
- * @param boundary the cross-bank edges that this rank decoded, from payer to payee
- * @param audit at rank 0 of an audited round, the parts in the order read; otherwise empty
+ * @param blockStarts for each of this rank's strips, the rows on its page at which a block begins
+ * @param paid for each strip, the edges by which other banks pay it, between slots and by payee
+ * @param audit at rank 0 of an audited round, all parts; otherwise empty
  */
 record Merged(
     Layout layout,
+    Tiling tiling,
     Graph graph,
-    List<BankRows> rosters,
-    List<EdgeList> boundary,
-    List<byte[]> audit) {}
+    Tickets tickets,
+    List<int[]> blockStarts,
+    List<EdgeList> paid,
+    List<Delivery.Part> audit) {
+
+  /** Decodes the uploads as they arrive, and builds the graph once the last has. Collective. */
+  static Merged of(Team team, Tiling tiling, Delivery delivery) {
+    Decoded decoded = new Decoded(team, tiling);
+    List<Delivery.Part> audit = delivery.deliver(decoded::read);
+    Layout layout = delivery.layout();
+    Tickets tickets = decoded.tickets(layout);
+    List<StripRows> rows = rows(team, tiling, decoded.edges(layout, tickets));
+    int[] firstEntry = new int[rows.size() + 1];
+    for (int i = 0; i < rows.size(); i++) {
+      firstEntry[i + 1] = Math.addExact(firstEntry[i], rows.get(i).entries());
+    }
+    int entries = firstEntry[rows.size()];
+    // Clearing arrays this large takes as long as filling them on all cores.
+    List<Object> arrays = Parallel.map(2, i -> i == 0 ? new int[entries] : new float[entries]);
+    int[] target = (int[]) arrays.get(0);
+    float[] weight = (float[]) arrays.get(1);
+    int[] start = new int[tiling.vertices().count(team.rank()) + 1];
+    List<Strip> strips = tiling.strips(team.rank());
+    int first = tiling.vertices().first(team.rank());
+    List<EdgeList> paid =
+        Parallel.map(
+            rows.size(),
+            i ->
+                rows.get(i)
+                    .write(
+                        strips.get(i).firstVertex() - first, firstEntry[i], start, target, weight));
+    Graph graph = Graph.ofRows(team, tiling.vertices(), start, target, weight);
+    Parallel.forEach(paid.size(), i -> entriesToSlots(graph, paid.get(i)));
+    return new Merged(layout, tiling, graph, tickets, decoded.blockStarts(), paid, audit);
+  }
+
+  private static List<StripRows> rows(Team team, Tiling tiling, List<StripEdges> edges) {
+    FarEntries far = FarEntries.deal(team, tiling, edges);
+    int firstStrip = tiling.stripsByRank().first(team.rank());
+    return Parallel.map(
+        edges.size(),
+        i -> new StripRows(edges.get(i), far.sorted(firstStrip + i, edges.get(i).strip().rows())));
+  }
+
+  private static void entriesToSlots(Graph graph, EdgeList paid) {
+    for (int i = 0; i < paid.size(); i++) {
+      paid.from()[i] = graph.target()[paid.from()[i]];
+    }
+  }
+
+  /** This rank's strips. */
+  List<Strip> strips() {
+    return tiling.strips(graph.team().rank());
+  }
+
+  /** The slot of the first row of one of this rank's strips. */
+  int firstSlot(Strip strip) {
+    return strip.firstVertex() - graph.first();
+  }
+}

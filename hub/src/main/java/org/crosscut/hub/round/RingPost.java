@@ -15,6 +15,7 @@ import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
 import org.crosscut.hub.analysis.Shortlist;
+import org.crosscut.hub.round.Tickets.Stretch;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.ClusterTable;
@@ -48,8 +49,7 @@ final class RingPost {
     this.merged = merged;
     this.layout = merged.layout();
     this.team = merged.graph().team();
-    Partition banks =
-        new Partition(IntStream.rangeClosed(0, layout.banks()).map(layout::firstVertex).toArray());
+    Partition banks = merged.tiling().banks();
     this.shortlist = Shortlist.of(merged.graph(), accounts, banks, label, limit);
     int[] all = Tables.join(shortlist.groups().stream().map(Group::members).toList());
     Arrays.sort(all);
@@ -58,9 +58,12 @@ final class RingPost {
 
   /** Sends each bank its watchlist. Collective. */
   void send(@Nullable Courier courier) {
-    List<BankRows> kept = merged.rosters();
+    BitSet isMember = new BitSet();
+    Arrays.stream(members).forEach(isMember::set);
+    List<Stretch> own = merged.tickets().own();
     int[] sightings =
-        Collectives.gather(team, Tables.join(Parallel.map(kept.size(), i -> sight(kept.get(i)))));
+        Collectives.gather(
+            team, Tables.join(Parallel.map(own.size(), i -> sight(own.get(i), isMember))));
     if (courier == null) {
       return;
     }
@@ -72,6 +75,11 @@ final class RingPost {
     }
     List<LongArrayList> byBank =
         IntStream.range(0, layout.banks()).mapToObj(_ -> new LongArrayList()).toList();
+    Partition banks = shortlist.banks();
+    for (int member : members) {
+      int bank = banks.owner(member);
+      byBank.get(bank).add((long) (member - banks.first(bank)) << 32 | groupOf.get(member));
+    }
     for (int i = 0; i < sightings.length; i += 3) {
       byBank.get(sightings[i]).add((long) sightings[i + 1] << 32 | groupOf.get(sightings[i + 2]));
     }
@@ -81,23 +89,16 @@ final class RingPost {
     }
   }
 
-  /** Triples of a bank, one of its seats, and the member of {@code rows}' bank who has it. */
-  private int[] sight(BankRows rows) {
-    int bank = rows.bank();
-    int first = layout.firstVertex(bank);
+  /** Triples of the paying bank, one of its ghosts' seats, and the member that the ghost is. */
+  private int[] sight(Stretch stretch, BitSet isMember) {
+    int[] vertices = merged.tickets().vertices();
+    int offset = merged.tickets().offset(stretch);
+    int place = stretch.firstTicket() - layout.firstTicket(stretch.payee(), stretch.payer());
+    int firstSeat = firstGhostSeat(stretch.payer(), stretch.payee()) + place;
     IntArrayList triples = new IntArrayList();
-    BitSet isMember = new BitSet();
-    for (int member : membersIn(first, layout.firstVertex(bank + 1))) {
-      isMember.set(member - first);
-      triples.addAll(IntArrayList.of(bank, member - first, member));
-    }
-    for (int payer = 0; payer < layout.banks(); payer++) {
-      int[] paid = rows.paidRows()[payer];
-      int firstSeat = firstGhostSeat(payer, bank);
-      for (int place = 0; place < paid.length; place++) {
-        if (isMember.get(paid[place])) {
-          triples.addAll(IntArrayList.of(payer, firstSeat + place, first + paid[place]));
-        }
+    for (int i = 0; i < stretch.ghosts(); i++) {
+      if (isMember.get(vertices[offset + i])) {
+        triples.addAll(IntArrayList.of(stretch.payer(), firstSeat + i, vertices[offset + i]));
       }
     }
     return triples.toIntArray();
@@ -121,7 +122,8 @@ final class RingPost {
   private Watchlist watchlist(int bank, long[] sightings) {
     int[] seats = Arrays.stream(sightings).mapToInt(pair -> (int) (pair >>> 32)).toArray();
     int[] tally = Arrays.stream(sightings).mapToInt(pair -> (int) pair).toArray();
-    int own = (int) Arrays.stream(seats).filter(seat -> seat < firstGhostSeat(bank, 0)).count();
+    int rows = shortlist.banks().count(bank);
+    int own = (int) Arrays.stream(seats).filter(seat -> seat < rows).count();
     int[] named = Arrays.stream(tally, 0, own).distinct().sorted().toArray();
     Int2IntLinkedOpenHashMap tallyOf = new Int2IntLinkedOpenHashMap();
     IntStream.concat(Arrays.stream(named), Arrays.stream(tally))

@@ -52,7 +52,13 @@ class PrivacyTest {
       Set.of("offer", "request", "sketch", "names", "ghost-classes", "label-changes");
   private static final Set<String> TO_THE_HUB =
       Set.of(
-          "upload", "upload-part", "earlier-labels", "label-changes", "cluster-sums", "tally-sums");
+          "row-count",
+          "upload",
+          "upload-part",
+          "earlier-labels",
+          "label-changes",
+          "cluster-sums",
+          "tally-sums");
   private static final int HUB = Scene.BANKS.size();
 
   private static Scene scene;

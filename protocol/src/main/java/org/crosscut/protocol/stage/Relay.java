@@ -2,12 +2,14 @@ package org.crosscut.protocol.stage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Refusal;
 import org.crosscut.graph.Team;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.protocol.wire.Segments;
 
 /** Moves lists of messages to and from rank 0. Its own are not copied. All are collective. */
 public final class Relay {
@@ -25,6 +27,12 @@ public final class Relay {
 
   /** Those of rank 0's messages, in order, for whose place {@code rankOf} names this rank. */
   public static List<byte[]> scatter(Team team, List<byte[]> messages, IntUnaryOperator rankOf) {
+    return multicast(team, messages, place -> new int[] {rankOf.applyAsInt(place)});
+  }
+
+  /** As {@link #scatter}, where a message may be for several ranks or none. */
+  public static List<byte[]> multicast(
+      Team team, List<byte[]> messages, IntFunction<int[]> ranksOf) {
     if (team.rank() > 0) {
       return unbundle(team.receive(0));
     }
@@ -33,7 +41,9 @@ public final class Relay {
       byRank.add(new ArrayList<>());
     }
     for (int place = 0; place < messages.size(); place++) {
-      byRank.get(rankOf.applyAsInt(place)).add(messages.get(place));
+      for (int rank : ranksOf.apply(place)) {
+        byRank.get(rank).add(messages.get(place));
+      }
     }
     for (int rank = 1; rank < team.size(); rank++) {
       team.send(rank, bundle(byRank.get(rank)));
@@ -63,16 +73,10 @@ public final class Relay {
   }
 
   private static byte[] bundle(List<byte[]> messages) {
-    ByteWriter out = new ByteWriter();
-    messages.forEach(out::writeBytes);
-    return out.toArray();
+    return Segments.write(new ByteWriter(), messages).toArray();
   }
 
   private static List<byte[]> unbundle(byte[] bundle) {
-    List<byte[]> messages = new ArrayList<>();
-    for (ByteReader in = new ByteReader(bundle); in.remaining() > 0; ) {
-      messages.add(in.readBytes());
-    }
-    return messages;
+    return Segments.read(new ByteReader(bundle));
   }
 }

@@ -48,9 +48,15 @@ public final class Tables {
     return Collectives.gather(graph.team(), Arrays.copyOf(bySlot, graph.owned()));
   }
 
-  /** This rank's range under partition {@code to}, of a table now held under {@code from}. */
+  /**
+   * This rank's range under partition {@code to}, of a table now held under {@code from}. It may be
+   * {@code owned} itself.
+   */
   public static int[] move(Team team, Partition from, Partition to, int[] owned) {
     int self = team.rank();
+    if (from.equals(to)) {
+      return owned;
+    }
     int[] moved = new int[to.count(self)];
     for (int rank = 0; rank < team.size(); rank++) {
       int first = Math.max(from.first(self), to.first(rank)) - from.first(self);
@@ -69,6 +75,25 @@ public final class Tables {
       }
     }
     return moved;
+  }
+
+  /** The entries for these ids, of a table of which this rank holds the range {@code owned}. */
+  public static int[] lookUp(Team team, Partition partition, int[] owned, int[] ids) {
+    return team.size() == 1 ? select(owned, ids) : new Remote(team, partition, ids).fetch(owned);
+  }
+
+  /** Replaces every id with the table's entry for it. */
+  public static void lookUpInPlace(Team team, Partition partition, int[] owned, List<int[]> lists) {
+    if (team.size() == 1) {
+      Parallel.forEach(lists.size(), i -> lookUpHere(owned, lists.get(i), lists.get(i).length));
+      return;
+    }
+    int[] values = lookUp(team, partition, owned, join(lists));
+    int next = 0;
+    for (int[] list : lists) {
+      System.arraycopy(values, next, list, 0, list.length);
+      next += list.length;
+    }
   }
 
   /** Replaces one end of every edge with the table's entry for it. */
@@ -106,8 +131,15 @@ public final class Tables {
 
   /** The table's entries at the given places. Not collective. */
   public static int[] select(int[] table, int[] places) {
-    int[] values = places.clone();
-    lookUpHere(table, values, values.length);
+    int[] values = new int[places.length];
+    Parallel.forRange(
+        places.length,
+        GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
+            values[i] = table[places[i]];
+          }
+        });
     return values;
   }
 

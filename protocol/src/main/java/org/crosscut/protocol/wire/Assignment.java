@@ -1,15 +1,20 @@
 package org.crosscut.protocol.wire;
 
+import java.util.Arrays;
+import java.util.List;
+import org.crosscut.graph.Parallel;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.graph.codec.Envelope;
+import org.crosscut.graph.codec.FormatException;
 
 /**
  * From the hub to a bank: its accounts' clusters, and what it needs to refine them.
  *
  * <pre>
- * Assignment = Envelope("assignment", 1, limit:varint totals:bytes Symbols(Block*))
- * Block      = labels:{@link LabelRuns Run} hold*        one for each block of the roster
+ * Assignment = Envelope("assignment", 2, limit:varint totals:bytes {@link Segments})
+ * Segment    = rows:varint Symbols(Block*)               segments follow each other by row
+ * Block      = labels:{@link LabelRuns Run} hold*        for each block with rows in the segment
  * </pre>
  *
  * @param limit the number of clusters and islands
@@ -20,39 +25,68 @@ import org.crosscut.graph.codec.Envelope;
 public record Assignment(int limit, byte[] totals, int[] labels, int[] holds) {
   public static final String TOPIC = "assignment";
 
-  public byte[] encode(int[] blockStarts) {
-    SymbolWriter out = new SymbolWriter();
-    LabelRuns runs = new LabelRuns(limit);
-    for (int block = 0; block + 1 < blockStarts.length; block++) {
-      runs.put(out, labels, blockStarts[block], blockStarts[block + 1]);
-      for (int row = blockStarts[block]; row < blockStarts[block + 1]; row++) {
-        out.put(holdContext(holds, row), holds[row]);
+  /**
+   * Codes consecutive rows, whose labels and holds begin at {@code offset}.
+   *
+   * @param runs the rows' {@link LabelRuns#starts}
+   */
+  public static byte[] segment(int limit, int[] runs, int[] labels, byte[] holds, int offset) {
+    int rows = runs[runs.length - 1];
+    SymbolWriter out = new SymbolWriter(2 * rows);
+    LabelRuns coder = new LabelRuns(limit);
+    for (int run = 0, history = 0; run + 1 < runs.length; run++) {
+      coder.put(out, labels, offset + runs[run], offset + runs[run + 1]);
+      for (int i = offset + runs[run]; i < offset + runs[run + 1]; i++) {
+        out.put(holdContext(history), holds[i]);
+        history = remember(history, holds[i]);
       }
     }
-    ByteWriter fields = new ByteWriter().writeVarInt(limit).writeBytes(totals);
-    return Envelope.seal(TOPIC, 1, out.writeTo(fields).toArray());
+    return out.writeTo(new ByteWriter().writeVarInt(rows)).toArray();
   }
 
-  public static Assignment decode(byte[] bytes, int[] blockStarts) {
-    ByteReader fields = Envelope.read(TOPIC, 1, bytes);
-    int limit = fields.readVarInt();
-    byte[] totals = fields.readBytes();
-    SymbolReader in = new SymbolReader(fields);
-    int[] labels = new int[blockStarts[blockStarts.length - 1]];
-    int[] holds = new int[labels.length];
-    for (int block = 0; block + 1 < blockStarts.length; block++) {
-      LabelRuns.get(in, limit, labels, blockStarts[block], blockStarts[block + 1]);
-      for (int row = blockStarts[block]; row < blockStarts[block + 1]; row++) {
-        holds[row] = in.get(holdContext(holds, row));
+  public static byte[] seal(int limit, byte[] totals, List<byte[]> segments) {
+    ByteWriter fields = new ByteWriter().writeVarInt(limit).writeBytes(totals);
+    return Envelope.seal(TOPIC, 2, Segments.write(fields, segments).toArray());
+  }
+
+  /** The arrays get {@code length} entries, of which those past the rows are zero. */
+  public static Assignment decode(byte[] bytes, int[] blockStarts, int length) {
+    ByteReader fields = Envelope.read(TOPIC, 2, bytes);
+    Assignment read =
+        new Assignment(fields.readVarInt(), fields.readBytes(), new int[length], new int[length]);
+    List<ByteReader> segments = Segments.read(fields).stream().map(ByteReader::new).toList();
+    long[] starts = new long[segments.size() + 1];
+    Arrays.setAll(starts, i -> i == 0 ? 0 : starts[i - 1] + segments.get(i - 1).readVarInt());
+    int rows = blockStarts[blockStarts.length - 1];
+    if (starts[segments.size()] != rows) {
+      throw new FormatException(
+          "expected labels for " + rows + " rows, found " + starts[segments.size()]);
+    }
+    Parallel.forEach(
+        segments.size(),
+        i -> read.fill(segments.get(i), blockStarts, (int) starts[i], (int) starts[i + 1]));
+    return read;
+  }
+
+  private void fill(ByteReader segment, int[] blockStarts, int from, int to) {
+    SymbolReader in = new SymbolReader(segment);
+    int[] runs = LabelRuns.starts(blockStarts, from, to);
+    for (int run = 0, history = 0; run + 1 < runs.length; run++) {
+      LabelRuns.get(in, limit, labels, from + runs[run], from + runs[run + 1]);
+      for (int row = from + runs[run]; row < from + runs[run + 1]; row++) {
+        holds[row] = in.get(holdContext(history));
+        history = remember(history, holds[row]);
       }
     }
     in.expectEnd();
-    return new Assignment(limit, totals, labels, holds);
   }
 
   /** Holds are common in some blocks and rare in others; the last two rows tell which this is. */
-  private static int holdContext(int[] holds, int row) {
-    int held = row < 2 ? 0 : Integer.signum(holds[row - 1]) + Integer.signum(holds[row - 2]);
-    return LabelRuns.CONTEXTS + held;
+  private static int holdContext(int history) {
+    return LabelRuns.CONTEXTS + Integer.bitCount(history);
+  }
+
+  private static int remember(int history, int hold) {
+    return (history & 1) << 1 | Integer.signum(hold);
   }
 }

@@ -1,6 +1,7 @@
 package org.crosscut.protocol.wire;
 
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.crosscut.graph.codec.FormatException;
 import org.crosscut.graph.codec.WeightCode;
 
@@ -60,8 +61,13 @@ public record EdgePage(int firstRow, int[] start, int[] target, int[] step) {
     return out.seal(NAME, 1);
   }
 
-  /** Reads page {@code index} of a bank with {@code rows} rows and {@code targets} with ghosts. */
-  public static EdgePage decode(byte[] bytes, int index, int rows, int targets) {
+  /**
+   * Reads page {@code index} of a bank with {@code rows} rows and {@code targets} with ghosts.
+   *
+   * @param blockStarts is given the page's first row, and each later one at which a block begins
+   */
+  public static EdgePage decode(
+      byte[] bytes, int index, int rows, int targets, IntConsumer blockStarts) {
     SymbolReader in = SymbolReader.open(NAME, 1, bytes);
     int firstRow = index << ROW_BITS;
     int[] start = new int[Math.min(ROWS, rows - firstRow) + 1];
@@ -70,6 +76,7 @@ public record EdgePage(int firstRow, int[] start, int[] target, int[] step) {
     RowCoder coder = new RowCoder(page, in.getSigned(RowCoder.SIZES), rows, targets);
     for (int i = 0; i < page.rows(); i++) {
       if (firstRow + i == coder.blockEnd()) {
+        blockStarts.accept(firstRow + i);
         coder.enterBlock(in.getBelow(RowCoder.SIZES, rows - coder.blockEnd()) + 1);
       }
       coder.read(i, in);

@@ -9,29 +9,46 @@ import java.util.stream.IntStream;
  * <pre>
  * Changes = Envelope("label-changes", 1, Symbols(places:set labels:{@link LabelRuns Run}))
  * </pre>
+ *
+ * @param places ascending
+ * @param labels the new label at each of the places
  */
-public final class LabelChanges {
+public record LabelChanges(int[] places, int[] labels) {
   public static final String TOPIC = "label-changes";
 
-  private LabelChanges() {}
+  /** The places below {@code count} at which the two arrays differ. */
+  public static LabelChanges between(int[] before, int[] after, int count) {
+    IntStream.Builder places = IntStream.builder();
+    for (int i = 0; i < count; i++) {
+      if (before[i] != after[i]) {
+        places.add(i);
+      }
+    }
+    int[] found = places.build().toArray();
+    return new LabelChanges(found, IntStream.of(found).map(i -> after[i]).toArray());
+  }
 
-  public static byte[] encode(int[] before, int[] after, int k) {
-    int[] places = IntStream.range(0, after.length).filter(i -> before[i] != after[i]).toArray();
+  /** All places are below {@code count}. */
+  public byte[] encode(int k, int count) {
     SymbolWriter out = new SymbolWriter();
-    out.putSet(LabelRuns.CONTEXTS, places, after.length);
-    new LabelRuns(k).put(out, IntStream.of(places).map(i -> after[i]).toArray(), 0, places.length);
+    out.putSet(LabelRuns.CONTEXTS, places, count);
+    new LabelRuns(k).put(out, labels, 0, labels.length);
     return out.seal(TOPIC, 1);
   }
 
-  /** Changes {@code labels[from..to)}, which hold what the sender called {@code before}. */
-  public static void applyInPlace(byte[] bytes, int k, int[] labels, int from, int to) {
+  public static LabelChanges decode(byte[] bytes, int k, int count) {
     SymbolReader in = SymbolReader.open(TOPIC, 1, bytes);
-    int[] places = in.getSet(LabelRuns.CONTEXTS, to - from);
-    int[] changed = new int[places.length];
-    LabelRuns.get(in, k, changed, 0, changed.length);
+    int[] places = in.getSet(LabelRuns.CONTEXTS, count);
+    int[] labels = new int[places.length];
+    LabelRuns.get(in, k, labels, 0, labels.length);
     in.expectEnd();
+    return new LabelChanges(places, labels);
+  }
+
+  /** Changes a table in which place 0 is at {@code offset}. */
+  public void applyInPlace(int[] table, int offset) {
     for (int i = 0; i < places.length; i++) {
-      labels[from + places[i]] = changed[i];
+      table[offset + places[i]] = labels[i];
     }
   }
 }

@@ -1,6 +1,7 @@
 package org.crosscut.protocol.wire;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Codes runs of labels, each against a palette of the labels in it, commonest first. A block of
@@ -12,7 +13,7 @@ import java.util.Arrays;
  *
  * <p>{@code spread}, the logarithm of the mean place, picks the context for the places.
  */
-final class LabelRuns {
+public final class LabelRuns {
   /** The first context that this class leaves to others. */
   static final int CONTEXTS = 40;
 
@@ -27,6 +28,25 @@ final class LabelRuns {
   /** Labels are below {@code limit}. */
   LabelRuns(int limit) {
     this.scratch = new int[limit];
+  }
+
+  /**
+   * Cuts the rows from {@code from} to {@code to} into runs, one for each block that has any of
+   * them. Returns each run's start, counted from {@code from}, and then the number of rows.
+   */
+  public static int[] starts(int[] blockStarts, int from, int to) {
+    IntStream.Builder starts = IntStream.builder().add(0);
+    int found = Arrays.binarySearch(blockStarts, from);
+    int last = from;
+    for (int b = found < 0 ? -found - 1 : found;
+        b < blockStarts.length && blockStarts[b] < to;
+        b++) {
+      if (blockStarts[b] > last) {
+        last = blockStarts[b];
+        starts.add(last - from);
+      }
+    }
+    return starts.add(to - from).build().toArray();
   }
 
   void put(SymbolWriter out, int[] labels, int from, int to) {

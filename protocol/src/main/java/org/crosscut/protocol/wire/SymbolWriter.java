@@ -24,10 +24,19 @@ public final class SymbolWriter {
 
   private final ByteWriter raw = new ByteWriter();
   private final int[][] counts = new int[SymbolCode.CONTEXTS][];
-  private char[] symbols = new char[256];
+  private char[] symbols;
   private int size;
   private long pendingBits;
   private int pendingCount;
+
+  public SymbolWriter() {
+    this(0);
+  }
+
+  /** Makes room for a few more numbers than expected. Any amount may be appended. */
+  public SymbolWriter(int expected) {
+    symbols = new char[expected + expected / 8 + 256];
+  }
 
   /** Appends a number that is not negative. */
   public void put(int context, int value) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
@@ -154,10 +155,10 @@ public final class Upload {
     return roster;
   }
 
-  /** Reads a part other than 0. */
-  public EdgePage page(int number, byte[] part) {
+  /** Reads a part other than 0, as {@link EdgePage#decode} does. */
+  public EdgePage page(int number, byte[] part, IntConsumer blockStarts) {
     int targets = header.ghostStarts()[header.peers().size()];
-    return EdgePage.decode(body(number, part), number - 1, header.vertices(), targets);
+    return EdgePage.decode(body(number, part), number - 1, header.vertices(), targets, blockStarts);
   }
 
   private byte[] body(int number, byte[] part) {

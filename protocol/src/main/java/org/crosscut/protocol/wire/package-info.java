@@ -2,6 +2,7 @@
  * The messages of a round, in the order sent. {@code docs/round.md} says who sends each.
  *
  * <ul>
+ *   <li>{@link org.crosscut.protocol.wire.RowCount}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.GhostClasses}: bank to bank.
  *   <li>{@link org.crosscut.protocol.wire.Upload}, with its {@link
  *       org.crosscut.protocol.wire.UploadHeader}, {@link org.crosscut.protocol.wire.Roster} and
@@ -15,6 +16,7 @@
  * <p>All are numbers coded by {@link org.crosscut.protocol.wire.SymbolWriter}. In their grammars,
  * {@code Symbols(...)} encloses such numbers, a {@code set} is a count and ascending gaps, and an
  * {@code amount} is a step of a {@link org.crosscut.protocol.wire.LogScale}. {@link
- * org.crosscut.protocol.wire.Parcels} cuts long messages into pieces.
+ * org.crosscut.protocol.wire.Parcels} cuts long messages into pieces, and {@link
+ * org.crosscut.protocol.wire.Segments} lets several threads or ranks code one.
  */
 package org.crosscut.protocol.wire;

@@ -42,11 +42,16 @@ class FormatsTest {
       EdgePage page = page(random, index * EdgePage.ROWS, rows, targets);
       int[] blockStarts = {0, 0, random.nextInt(page.firstRow(), rows), rows};
       byte[] coded = page.encode(blockStarts, targets);
-      EdgePage read = EdgePage.decode(coded, index, rows, targets);
+      IntStream.Builder seen = IntStream.builder();
+      EdgePage read = EdgePage.decode(coded, index, rows, targets, seen);
+      assertArrayEquals(
+          LabelRuns.starts(blockStarts, page.firstRow(), rows),
+          LabelRuns.starts(seen.build().toArray(), page.firstRow(), rows));
       assertArrayEquals(page.start(), read.start());
       assertArrayEquals(page.target(), read.target());
       assertArrayEquals(page.step(), read.step());
-      assertTruncationRefused(coded, bytes -> EdgePage.decode(bytes, index, rows, targets));
+      assertTruncationRefused(
+          coded, bytes -> EdgePage.decode(bytes, index, rows, targets, _ -> {}));
     });
   }
 
@@ -70,28 +75,78 @@ class FormatsTest {
       int[] labels = random.ints(rows, 0, limit).toArray();
       int[] small = random.ints(rows, 0, 256).toArray();
 
-      byte[] assignment = new Assignment(limit, new byte[] {7}, labels, small).encode(blockStarts);
-      assertArrayEquals(labels, Assignment.decode(assignment, blockStarts).labels());
-      assertArrayEquals(small, Assignment.decode(assignment, blockStarts).holds());
-      assertTruncationRefused(assignment, bytes -> Assignment.decode(bytes, blockStarts));
+      byte[] holds = new byte[rows];
+      IntStream.range(0, rows).forEach(row -> holds[row] = (byte) (small[row] % 16));
+      int[] cuts = {0, random.nextInt(rows + 1), rows};
+      List<byte[]> segments =
+          IntStream.range(0, 2)
+              .mapToObj(i ->
+                  Assignment.segment(
+                      limit,
+                      LabelRuns.starts(blockStarts, cuts[i], cuts[i + 1]),
+                      labels,
+                      holds,
+                      cuts[i]))
+              .toList();
+      byte[] assignment = Assignment.seal(limit, new byte[] {7}, segments);
+      Assignment assigned = Assignment.decode(assignment, blockStarts, rows);
+      assertArrayEquals(labels, assigned.labels());
+      assertArrayEquals(IntStream.of(small).map(hold -> hold % 16).toArray(), assigned.holds());
+      assertTruncationRefused(assignment, bytes -> Assignment.decode(bytes, blockStarts, rows));
+      assertThrows(
+          FormatException.class, () -> Assignment.decode(assignment, new int[] {0, 200}, 200));
+
+      assertEquals(rows, RowCount.decode(RowCount.encode(rows)));
+      assertTruncationRefused(RowCount.encode(rows), RowCount::decode);
 
       byte[] classes = new GhostClasses(9, small).encode();
       assertArrayEquals(small, GhostClasses.decode(classes, rows).classes());
       assertTruncationRefused(classes, bytes -> GhostClasses.decode(bytes, rows));
 
       int[] read = new int[rows];
-      byte[] ghosts = GhostLabels.encode(labels, limit);
+      byte[] ghosts = ghostLabels(labels, limit);
       GhostLabels.decode(ghosts, limit, read, 0, rows);
       assertArrayEquals(labels, read);
       assertTruncationRefused(ghosts, bytes -> GhostLabels.decode(bytes, limit, read, 0, rows));
 
       int[] after = IntStream.of(labels).map(c -> random.nextBoolean() ? c : c / 2).toArray();
-      byte[] changes = LabelChanges.encode(labels, after, limit);
-      LabelChanges.applyInPlace(changes, limit, read, 0, rows);
+      byte[] changes = LabelChanges.between(labels, after, rows).encode(limit, rows);
+      LabelChanges.decode(changes, limit, rows).applyInPlace(read, 0);
       assertArrayEquals(after, read);
-      assertTruncationRefused(
-          changes, bytes -> LabelChanges.applyInPlace(bytes, limit, read, 0, rows));
+      assertTruncationRefused(changes, bytes -> LabelChanges.decode(bytes, limit, rows));
     });
+  }
+
+  @Test
+  void labelsOfSeveralSegments() {
+    SplittableRandom random = new SplittableRandom(1);
+    int rows = 2 * GhostLabels.SEGMENT + 5;
+    int[] labels = random.ints(rows, 0, 50).toArray();
+    int[] read = new int[rows];
+    byte[] ghosts = ghostLabels(labels, 50);
+    GhostLabels.decode(ghosts, 50, read, 0, rows);
+    assertArrayEquals(labels, read);
+    assertThrows(FormatException.class, () -> GhostLabels.decode(ghosts, 50, read, 0, rows - 5));
+
+    int[] earlier = random.ints(rows, -1, 50).toArray();
+    int[] blockStarts = {0, 0, 7, 7, EdgePage.ROWS, 3 * EdgePage.ROWS + 1, rows};
+    byte[] message = EarlierLabels.encode(4, earlier, blockStarts);
+    List<byte[]> pages = EarlierLabels.pages(message, rows);
+    assertArrayEquals(
+        earlier,
+        IntStream.range(0, pages.size())
+            .flatMap(p -> IntStream.of(EarlierLabels.decode(pages.get(p), p, rows, blockStarts)))
+            .toArray());
+    assertTruncationRefused(message, bytes -> EarlierLabels.pages(bytes, rows));
+  }
+
+  private static byte[] ghostLabels(int[] labels, int limit) {
+    return GhostLabels.seal(
+        IntStream.iterate(0, from -> from < labels.length, from -> from + GhostLabels.SEGMENT)
+            .mapToObj(from ->
+                GhostLabels.segment(
+                    limit, labels, from, Math.min(labels.length, from + GhostLabels.SEGMENT)))
+            .toList());
   }
 
   @Test
@@ -114,17 +169,19 @@ class FormatsTest {
     Upload upload = Upload.open(sealed.index(), 5, 0);
     assertEquals(100, upload.stamp().cut());
     assertEquals(30, upload.roster(sealed.parts().get(0)).vertices());
-    assertEquals(30, upload.page(1, sealed.parts().get(1)).rows());
+    assertEquals(30, upload.page(1, sealed.parts().get(1), _ -> {}).rows());
 
     assertThrows(FormatException.class, () -> Upload.open(sealed.index(), 6, 0), "another round");
     assertThrows(FormatException.class, () -> Upload.open(sealed.index(), 5, 1), "another bank");
     assertThrows(
-        FormatException.class, () -> upload.page(1, sealed.parts().get(0)), "another place");
+        FormatException.class,
+        () -> upload.page(1, sealed.parts().get(0), _ -> {}),
+        "another place");
     for (Upload.Sealed other : List.of(upload(4, 100, 1), upload(5, 99, 1), upload(5, 100, 2))) {
-      assertThrows(FormatException.class, () -> upload.page(1, other.parts().get(1)));
+      assertThrows(FormatException.class, () -> upload.page(1, other.parts().get(1), _ -> {}));
     }
     assertTruncationRefused(sealed.index(), bytes -> Upload.open(bytes, 5, 0));
-    assertTruncationRefused(sealed.parts().get(1), bytes -> upload.page(1, bytes));
+    assertTruncationRefused(sealed.parts().get(1), bytes -> upload.page(1, bytes, _ -> {}));
   }
 
   @Test

@@ -6,7 +6,6 @@ import org.crosscut.graph.Collectives;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Remote;
 
 /**
  * How firmly an account is held in its cluster by edges that its bank does not own.
@@ -25,7 +24,7 @@ public final class Holds {
   public static final byte PINNED = CLASSES - 1;
 
   private static final int CLASS_OF_EQUAL_WEIGHT = 2;
-  private static final int GRAIN = 1 << 14;
+  private static final int GRAIN = 1 << 16;
 
   private Holds() {}
 
@@ -33,26 +32,45 @@ public final class Holds {
    * A class for each owned vertex. Collective.
    *
    * @param label by slot
-   * @param boundary the cross-bank edges of {@code merged}, from payer to payee in global ids; any
-   *     rank may give any edge
+   * @param paid the edges by which other banks pay this rank's vertices, from the payer's slot to
+   *     the payee's; each payee's edges stand together in one list
    */
-  public static byte[] measure(Graph merged, int[] label, int k, List<EdgeList> boundary) {
-    float[] paid = paidByOtherBanks(merged, label, boundary);
-    double[] degree = merged.degrees();
+  public static byte[] measure(Graph merged, int[] label, int k, List<EdgeList> paid) {
     byte[] hold = pins(merged, label, k);
-    Parallel.forRange(
-        merged.owned(),
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            if (hold[v] != PINNED && paid[2 * v + 1] > 0) {
-              double ratio = paid[2 * v + 1] / Math.max(degree[v] - paid[2 * v], 0);
-              int nearestPower = Math.getExponent(ratio * Math.sqrt(2));
-              hold[v] = (byte) Math.clamp(nearestPower + CLASS_OF_EQUAL_WEIGHT, 0, PINNED - 1);
-            }
-          }
-        });
+    Parallel.forEach(paid.size(), i -> classify(merged, label, paid.get(i), hold));
     return hold;
+  }
+
+  private static void classify(Graph merged, int[] label, EdgeList paid, byte[] hold) {
+    int[] payer = paid.from();
+    int[] payee = paid.to();
+    // A loop of its own lets the reads of payers' labels, which miss the cache, overlap.
+    float[] fromCluster = new float[paid.size()];
+    for (int i = 0; i < fromCluster.length; i++) {
+      fromCluster[i] = ClusterTotals.ifSame(label[payee[i]], label[payer[i]], paid.weight()[i]);
+    }
+    for (int i = 0; i < fromCluster.length; ) {
+      int v = payee[i];
+      double all = 0;
+      double inside = 0;
+      for (; i < fromCluster.length && payee[i] == v; i++) {
+        all += paid.weight()[i];
+        inside += fromCluster[i];
+      }
+      if (inside > 0 && hold[v] != PINNED) {
+        double ratio = inside / Math.max(degree(merged, v) - all, 0);
+        int nearestPower = Math.getExponent(ratio * Math.sqrt(2));
+        hold[v] = (byte) Math.clamp(nearestPower + CLASS_OF_EQUAL_WEIGHT, 0, PINNED - 1);
+      }
+    }
+  }
+
+  private static double degree(Graph graph, int v) {
+    double degree = 0;
+    for (int e = graph.start()[v], end = graph.start()[v + 1]; e < end; e++) {
+      degree += graph.weight()[e];
+    }
+    return degree;
   }
 
   /** The unseen weight that a class stands for, as a multiple of the weight seen. */
@@ -62,11 +80,16 @@ public final class Holds {
 
   /** Pins the last vertex of each cluster, and holds no other. Collective. */
   static byte[] pins(Graph graph, int[] label, int k) {
+    int grain = (int) Math.clamp(8L * k, GRAIN, Integer.MAX_VALUE);
     long[] last = new long[k];
     Arrays.fill(last, -1);
-    for (int v = 0; v < graph.owned(); v++) {
-      if (label[v] >= 0 && label[v] < k) {
-        last[label[v]] = graph.globalId(v);
+    for (int[] ends :
+        Parallel.map(
+            Math.ceilDiv(graph.owned(), grain),
+            chunk ->
+                ends(label, k, chunk * grain, Math.min(grain, graph.owned() - chunk * grain)))) {
+      for (int cluster = 0; cluster < k; cluster++) {
+        last[cluster] = ends[cluster] > 0 ? graph.first() + ends[cluster] - 1L : last[cluster];
       }
     }
     byte[] hold = new byte[graph.owned()];
@@ -79,29 +102,14 @@ public final class Holds {
     return hold;
   }
 
-  /** For each owned vertex, all that other banks pay it, then the part from its own cluster. */
-  private static float[] paidByOtherBanks(Graph merged, int[] label, List<EdgeList> boundary) {
-    int edges = boundary.stream().mapToInt(EdgeList::size).reduce(0, Math::addExact);
-    int[] payer = new int[edges];
-    int[] payee = new int[edges];
-    float[] weight = new float[edges];
-    int next = 0;
-    for (EdgeList list : boundary) {
-      System.arraycopy(list.from(), 0, payer, next, list.size());
-      System.arraycopy(list.to(), 0, payee, next, list.size());
-      System.arraycopy(list.weight(), 0, weight, next, list.size());
-      next += list.size();
+  /** By cluster, one more than its last vertex among these, or 0. */
+  private static int[] ends(int[] label, int k, int first, int count) {
+    int[] ends = new int[k];
+    for (int v = first; v < first + count; v++) {
+      if (label[v] >= 0 && label[v] < k) {
+        ends[label[v]] = v + 1;
+      }
     }
-    Remote payees = new Remote(merged.team(), merged.partition(), payee);
-    int[] payeeLabel = payees.fetch(label);
-    int[] payerLabel = new Remote(merged.team(), merged.partition(), payer).fetch(label);
-    float[] rows = new float[2 * edges];
-    for (int i = 0; i < edges; i++) {
-      rows[2 * i] = weight[i];
-      rows[2 * i + 1] = payerLabel[i] == payeeLabel[i] ? weight[i] : 0;
-    }
-    float[] paid = new float[2 * merged.owned()];
-    payees.addTo(paid, 2, rows);
-    return paid;
+    return ends;
   }
 }

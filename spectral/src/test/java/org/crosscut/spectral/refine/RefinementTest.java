@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Team;
@@ -93,8 +94,7 @@ class RefinementTest {
             vertices,
             whole,
             graph -> {
-              List<EdgeList> given = graph.team().rank() == 2 ? List.of(boundary) : List.of();
-              byte[] hold = Holds.measure(graph, byClique(graph), 3, given);
+              byte[] hold = Holds.measure(graph, byClique(graph), 3, paidTo(graph, boundary));
               return IntStream.range(0, hold.length).map(v -> hold[v]).toArray();
             });
     assertEquals(4, Holds.ratio((byte) classes[0]));
@@ -110,6 +110,19 @@ class RefinementTest {
     assertTrue(Arrays.equals(label, 1, vertices, blind, 1, vertices), "a ghost moved");
     hold[0] = (byte) classes[0];
     assertArrayEquals(label, RawRefinement.refine(share, 1, label, hold, totals, 1));
+  }
+
+  /** The edges whose payees this rank owns, between slots and a list for each payee. */
+  private static List<EdgeList> paidTo(Graph graph, EdgeList boundary) {
+    List<Integer> ids = IntStream.range(0, graph.slots()).mapToObj(graph::globalId).toList();
+    List<EdgeList> lists = Stream.generate(EdgeList::new).limit(graph.owned()).toList();
+    for (int i = 0; i < boundary.size(); i++) {
+      int payee = boundary.to()[i] - graph.first();
+      if (payee >= 0 && payee < graph.owned()) {
+        lists.get(payee).add(ids.indexOf(boundary.from()[i]), payee, boundary.weight()[i]);
+      }
+    }
+    return lists;
   }
 
   @Test

@@ -1,0 +1,78 @@
+package org.crosscut.hub.round;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.crosscut.graph.Parallel;
+import org.crosscut.graph.Team;
+import org.crosscut.hub.round.Tiling.Strip;
+import org.crosscut.protocol.stage.Tables;
+import org.crosscut.protocol.wire.EdgePage;
+import org.crosscut.protocol.wire.Roster;
+
+/** The parts of the uploads that one rank has read: its strips' pages, and a keeper's rosters. */
+final class Decoded {
+  private final Team team;
+  private final Tiling tiling;
+  private final EdgePage[] pages;
+  private final int[][] blockStarts;
+
+  /** For each bank that this rank keeps, the vertex of each of its tickets. */
+  private final int[][] paidVertices;
+
+  Decoded(Team team, Tiling tiling) {
+    this.team = team;
+    this.tiling = tiling;
+    this.pages = new EdgePage[tiling.strips(team.rank()).size()];
+    this.blockStarts = new int[pages.length][];
+    this.paidVertices = new int[tiling.keepers().count(team.rank())][];
+  }
+
+  /** May be called from several threads. */
+  void read(Delivery.Part part) {
+    if (part.number() == 0) {
+      readRoster(part);
+    } else {
+      readPage(part);
+    }
+  }
+
+  private void readRoster(Delivery.Part part) {
+    Roster roster = part.upload().roster(part.bytes());
+    int[] vertices = Tables.select(roster.rows(), Tables.join(Arrays.asList(roster.paidBy())));
+    int first = tiling.banks().first(part.bank());
+    for (int ticket = 0; ticket < vertices.length; ticket++) {
+      vertices[ticket] += first;
+    }
+    paidVertices[part.bank() - tiling.keepers().first(team.rank())] = vertices;
+  }
+
+  private void readPage(Delivery.Part part) {
+    IntArrayList blocks = new IntArrayList();
+    EdgePage page = part.upload().page(part.number(), part.bytes(), blocks::add);
+    int pageVertex = tiling.banks().first(part.bank()) + page.firstRow();
+    int first = tiling.stripsByRank().first(team.rank());
+    int strip = Math.max(tiling.stripOf(pageVertex), first) - first;
+    pages[strip] = page;
+    blockStarts[strip] = blocks.toIntArray();
+  }
+
+  /** For each of this rank's strips, the rows on its page at which a block begins. */
+  List<int[]> blockStarts() {
+    return List.of(blockStarts);
+  }
+
+  /** Once all is read. Collective. */
+  Tickets tickets(Layout layout) {
+    return Tickets.spread(team, tiling, layout, Tables.join(Arrays.asList(paidVertices)));
+  }
+
+  /** Once all is read, the edges of this rank's strips. Collective. */
+  List<StripEdges> edges(Layout layout, Tickets tickets) {
+    List<Strip> strips = tiling.strips(team.rank());
+    List<StripEdges> edges =
+        Parallel.map(strips.size(), i -> StripEdges.of(layout, strips.get(i), pages[i]));
+    tickets.toVerticesInPlace(edges.stream().map(StripEdges::payees).toList());
+    return edges;
+  }
+}

@@ -1,0 +1,207 @@
+package org.crosscut.hub.round;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Parallel;
+import org.crosscut.graph.Partition;
+import org.crosscut.graph.Team;
+import org.crosscut.graph.codec.WeightCode;
+import org.crosscut.hub.round.Tiling.Strip;
+
+/**
+ * The entries of the merged graph that a strip cannot read off its own page: an edge from an
+ * earlier strip of its bank, and both ends of an edge between banks. They are all that crosses
+ * between ranks in a merge, and all that is sorted. Each is one number, from its highest bits to
+ * its lowest:
+ *
+ * <pre>
+ * Entry = rowInStrip:15 neighbour:31 paid:1 step:10       paid: the neighbour is the payer
+ * </pre>
+ */
+final class FarEntries {
+  private static final int STEP_BITS = 10;
+  private static final long PAID = 1L << STEP_BITS;
+  private static final int NEIGHBOUR_SHIFT = STEP_BITS + 1;
+  private static final int ROW_SHIFT = NEIGHBOUR_SHIFT + Integer.SIZE - 1;
+  private static final int INSERTION_SORT_LIMIT = 32;
+
+  /** Entries by strip: those of strip {@code firstStrip + i} begin at {@code starts[i]}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Batch(int firstStrip, int[] starts, long[] entries) {
+    int start(int strip) {
+      return starts[strip - firstStrip];
+    }
+  }
+
+  private final List<Batch> batches;
+
+  private FarEntries(List<Batch> batches) {
+    this.batches = batches;
+  }
+
+  static int row(long entry) {
+    return (int) (entry >>> ROW_SHIFT);
+  }
+
+  static int neighbour(long entry) {
+    return (int) (entry >>> NEIGHBOUR_SHIFT) & Integer.MAX_VALUE;
+  }
+
+  static boolean isPaid(long entry) {
+    return (entry & PAID) != 0;
+  }
+
+  static float weight(long entry) {
+    return WeightCode.weight((int) (entry & (PAID - 1)) + WeightCode.MIN_STEP);
+  }
+
+  /** Two banks each own an edge between a pair of their accounts that pay each other. */
+  static boolean isSameEdge(long entry, long other) {
+    return (entry ^ other) >>> NEIGHBOUR_SHIFT == 0;
+  }
+
+  /** Brings each entry that these edges give rise to to its strip's rank. Collective. */
+  static FarEntries deal(Team team, Tiling tiling, List<StripEdges> edges) {
+    List<Batch> made = Parallel.map(edges.size(), i -> batch(tiling, edges.get(i)));
+    Partition strips = tiling.stripsByRank();
+    int self = team.rank();
+    List<long[]> messages =
+        Parallel.map(team.size(), rank -> rank == self ? new long[0] : message(made, strips, rank));
+    long[][] arrived = Collectives.exchange(team, messages.toArray(long[][]::new));
+    // In the order of their sources, a row's entries are nearly sorted already.
+    List<Batch> batches = new ArrayList<>();
+    for (int rank = 0; rank < arrived.length; rank++) {
+      if (rank == self) {
+        batches.addAll(made);
+      } else {
+        int[] starts =
+            Arrays.stream(arrived[rank], 0, strips.count(self) + 1)
+                .mapToInt(s -> (int) s)
+                .toArray();
+        batches.add(new Batch(strips.first(self), starts, arrived[rank]));
+      }
+    }
+    return new FarEntries(batches);
+  }
+
+  private static Batch batch(Tiling tiling, StripEdges edges) {
+    Strip strip = edges.strip();
+    int own = tiling.stripOf(strip.firstVertex());
+    int bankVertex = strip.firstVertex() - strip.firstRow();
+    int[] leaving = leaving(edges);
+    int[] target = edges.page().target();
+    int[] stripOfEnd = new int[leaving.length / 2];
+    int[] next = new int[tiling.strips().size() + 2];
+    next[own + 2] = edges.payees().length;
+    for (int i = 0, ghost = 0; i < stripOfEnd.length; i++) {
+      int far = target[leaving[2 * i]];
+      stripOfEnd[i] =
+          tiling.stripOf(far < edges.bankRows() ? bankVertex + far : edges.payees()[ghost++]);
+      next[stripOfEnd[i] + 2]++;
+    }
+    for (int i = 1; i < next.length; i++) {
+      next[i] += next[i - 1];
+    }
+    long[] entries = new long[next[next.length - 1]];
+    for (int i = 0, ghost = 0; i < stripOfEnd.length; i++) {
+      int far = target[leaving[2 * i]];
+      int step = edges.page().step()[leaving[2 * i]];
+      int row = leaving[2 * i + 1];
+      int end = bankVertex + far;
+      long paid = 0;
+      if (far >= edges.bankRows()) {
+        end = edges.payees()[ghost++];
+        paid = PAID;
+        entries[next[own + 1]++] = entry(row, end, step);
+      }
+      int rowOfEnd = end - tiling.firstVertex(stripOfEnd[i]);
+      entries[next[stripOfEnd[i] + 1]++] = entry(rowOfEnd, strip.firstVertex() + row, step) | paid;
+    }
+    return new Batch(0, next, entries);
+  }
+
+  /** For each edge whose other end is past the strip, its place in the page and then its row. */
+  private static int[] leaving(StripEdges edges) {
+    int[] target = edges.page().target();
+    int rows = edges.strip().rows();
+    int lastRow = edges.strip().firstRow() + rows - 1;
+    int count = 0;
+    for (int e = edges.start(0), end = edges.start(rows); e < end; e++) {
+      count += (lastRow - target[e]) >>> 31;
+    }
+    int[] pairs = new int[2 * count];
+    for (int row = 0, next = 0; row < rows; row++) {
+      for (int e = edges.start(row), end = edges.start(row + 1); e < end && next < count; e++) {
+        pairs[2 * next] = e;
+        pairs[2 * next + 1] = row;
+        next += (lastRow - target[e]) >>> 31;
+      }
+    }
+    return pairs;
+  }
+
+  private static long entry(int row, int neighbour, int step) {
+    return (long) row << ROW_SHIFT
+        | (long) neighbour << NEIGHBOUR_SHIFT
+        | (step - WeightCode.MIN_STEP);
+  }
+
+  /** Where each of the rank's strips begins, where the last one ends, and then the entries. */
+  private static long[] message(List<Batch> batches, Partition strips, int rank) {
+    int first = strips.first(rank);
+    int count = strips.count(rank);
+    int entries = batches.stream().mapToInt(b -> b.start(first + count) - b.start(first)).sum();
+    long[] message = new long[count + 1 + entries];
+    int next = count + 1;
+    for (int i = 0; i < count; i++) {
+      message[i] = next;
+      for (Batch batch : batches) {
+        int length = batch.start(first + i + 1) - batch.start(first + i);
+        System.arraycopy(batch.entries, batch.start(first + i), message, next, length);
+        next += length;
+      }
+    }
+    message[count] = next;
+    return message;
+  }
+
+  /** The entries of one of this rank's strips, ascending. */
+  long[] sorted(int strip, int rows) {
+    int[] next = new int[rows + 1];
+    for (Batch batch : batches) {
+      for (int i = batch.start(strip), end = batch.start(strip + 1); i < end; i++) {
+        next[row(batch.entries[i]) + 1]++;
+      }
+    }
+    for (int row = 0; row < rows; row++) {
+      next[row + 1] += next[row];
+    }
+    long[] sorted = new long[next[rows]];
+    for (Batch batch : batches) {
+      for (int i = batch.start(strip), end = batch.start(strip + 1); i < end; i++) {
+        sorted[next[row(batch.entries[i])]++] = batch.entries[i];
+      }
+    }
+    for (int row = 0, begin = 0; row < rows; begin = next[row++]) {
+      if (next[row] - begin > INSERTION_SORT_LIMIT) {
+        Arrays.sort(sorted, begin, next[row]);
+      }
+    }
+    finishShortRows(sorted);
+    return sorted;
+  }
+
+  /** One insertion sort over all rows, in which no entry moves further than its short row. */
+  private static void finishShortRows(long[] entries) {
+    for (int i = 1; i < entries.length; i++) {
+      long entry = entries[i];
+      int j = i;
+      for (; j > 0 && entries[j - 1] > entry; j--) {
+        entries[j] = entries[j - 1];
+      }
+      entries[j] = entry;
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package org.crosscut.hub.round;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.crosscut.graph.Aborted;
+import org.jspecify.annotations.Nullable;
+
+/** Waits on several sources at once, a thread each, and hands their items over as they come. */
+final class Feed<T> implements AutoCloseable {
+  /** Beyond this the sources wait, so the limits of whatever they read from still apply. */
+  private static final int MOST_WAITING = 64;
+
+  /** Gives all its items to the sink, and must end if it is interrupted. */
+  @FunctionalInterface
+  interface Source<T> {
+    void run(Consumer<T> sink);
+  }
+
+  private final Queue<T> waiting = new ArrayDeque<>();
+  private final List<Thread> threads = new ArrayList<>();
+  private int running;
+  private @Nullable Throwable failure;
+
+  private Feed(int sources) {
+    this.running = sources;
+  }
+
+  /** Gives all items to {@code batches}, on this thread. A source's failure is thrown here. */
+  static <T> void drain(List<Source<T>> sources, Consumer<List<T>> batches) {
+    try (Feed<T> feed = new Feed<>(sources.size())) {
+      for (Source<T> source : sources) {
+        feed.threads.add(Thread.ofPlatform().daemon().name("feed").start(() -> feed.run(source)));
+      }
+      for (List<T> batch = feed.take(); !batch.isEmpty(); batch = feed.take()) {
+        batches.accept(batch);
+      }
+    }
+  }
+
+  private void run(Source<T> source) {
+    try {
+      source.run(this::put);
+      end(null);
+    } catch (RuntimeException | Error e) {
+      end(e);
+    }
+  }
+
+  private synchronized void put(T item) {
+    while (waiting.size() >= MOST_WAITING) {
+      await();
+    }
+    waiting.add(item);
+    notifyAll();
+  }
+
+  private synchronized void end(@Nullable Throwable cause) {
+    running--;
+    failure = failure == null ? cause : failure;
+    notifyAll();
+  }
+
+  private synchronized List<T> take() {
+    while (failure == null && waiting.isEmpty() && running > 0) {
+      await();
+    }
+    if (failure instanceof RuntimeException e) {
+      throw e;
+    }
+    if (failure instanceof Error e) {
+      throw e;
+    }
+    List<T> batch = List.copyOf(waiting);
+    waiting.clear();
+    notifyAll();
+    return batch;
+  }
+
+  @SuppressWarnings("WaitNotInLoop")
+  private synchronized void await() {
+    try {
+      wait();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Aborted("interrupted", e);
+    }
+  }
+
+  /** Even an interrupted caller waits, or a source could take a message of the next attempt. */
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+    boolean interrupted = false;
+    for (Thread thread : threads) {
+      while (thread.isAlive()) {
+        try {
+          thread.join();
+        } catch (InterruptedException e) {
+          interrupted = true;
+        }
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

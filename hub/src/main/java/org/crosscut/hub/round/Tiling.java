@@ -1,0 +1,141 @@
+package org.crosscut.hub.round;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.crosscut.graph.Partition;
+import org.crosscut.protocol.wire.EdgePage;
+
+/**
+ * Which rank works on which rows. It follows from the banks' sizes alone, which come before any
+ * upload, so a part can be passed to its rank the moment that it arrives.
+ *
+ * <p>A vertex's id is its row, counted on through the banks in order. Each rank owns a range of
+ * ids. A <em>strip</em> is the rows that one rank owns of one page, and is the unit of work from
+ * decoding to coding labels. Each bank also has one rank as its <em>keeper</em>, which reads its
+ * roster.
+ */
+final class Tiling {
+  /** From this size of team on, rank 0 owns no rows: it has the links to all banks to serve. */
+  private static final int RANKS_THAT_SPARE_THE_FIRST = 16;
+
+  /** Strips are numbered in the order of their ids. */
+  record Strip(int bank, int firstRow, int rows, int firstVertex, int rank) {
+    int page() {
+      return firstRow / EdgePage.ROWS;
+    }
+  }
+
+  private final Partition banks;
+  private final Partition vertices;
+  private final List<Strip> strips = new ArrayList<>();
+  private final int[] firstVertex;
+  private final Partition stripsByRank;
+
+  /** The strip of every {@link EdgePage#ROWS}-th id, from which any id's is a few steps on. */
+  private final int[] landmarks;
+
+  Tiling(int[] rowsOfBank, int ranks) {
+    this.banks = Layout.ranges("accounts", Arrays.stream(rowsOfBank));
+    this.vertices = deal(banks.total(), ranks);
+    int[] stripStarts = new int[ranks + 1];
+    for (int vertex = 0; vertex < banks.total(); vertex += strips.getLast().rows) {
+      strips.add(stripFrom(vertex));
+      stripStarts[strips.getLast().rank + 1]++;
+    }
+    Arrays.parallelPrefix(stripStarts, Integer::sum);
+    this.stripsByRank = new Partition(stripStarts);
+    this.firstVertex =
+        IntStream.concat(strips.stream().mapToInt(Strip::firstVertex), IntStream.of(banks.total()))
+            .toArray();
+    this.landmarks = new int[EdgePage.count(banks.total())];
+    Arrays.setAll(landmarks, i -> walk(i == 0 ? 0 : landmarks[i - 1], i * EdgePage.ROWS));
+  }
+
+  /** Even ranges of this many items, except that a large team's rank 0 gets none. */
+  static Partition deal(int total, int ranks) {
+    if (ranks < RANKS_THAT_SPARE_THE_FIRST) {
+      return Partition.even(total, ranks);
+    }
+    int[] starts = new int[ranks + 1];
+    System.arraycopy(Partition.even(total, ranks - 1).starts(), 0, starts, 1, ranks);
+    return new Partition(starts);
+  }
+
+  private Strip stripFrom(int vertex) {
+    int bank = banks.owner(vertex);
+    int rank = vertices.owner(vertex);
+    int row = vertex - banks.first(bank);
+    int end = Math.min(banks.first(bank + 1), vertices.first(rank + 1));
+    int rows = Math.min(end - vertex, EdgePage.ROWS - row % EdgePage.ROWS);
+    return new Strip(bank, row, rows, vertex, rank);
+  }
+
+  /** Ids by bank. */
+  Partition banks() {
+    return banks;
+  }
+
+  /** Ids by rank. */
+  Partition vertices() {
+    return vertices;
+  }
+
+  /** Banks by keeper. Rank 0 gets the fewest. */
+  Partition keepers() {
+    return Partition.even(banks.ranks(), vertices.ranks());
+  }
+
+  /** Strips' numbers by rank. */
+  Partition stripsByRank() {
+    return stripsByRank;
+  }
+
+  List<Strip> strips() {
+    return strips;
+  }
+
+  List<Strip> strips(int rank) {
+    return strips.subList(stripsByRank.first(rank), stripsByRank.first(rank + 1));
+  }
+
+  int stripOf(int vertex) {
+    return walk(landmarks[vertex >>> EdgePage.ROW_BITS], vertex);
+  }
+
+  int firstVertex(int strip) {
+    return firstVertex[strip];
+  }
+
+  private int walk(int from, int vertex) {
+    int strip = from;
+    while (firstVertex[strip + 1] <= vertex) {
+      strip++;
+    }
+    return strip;
+  }
+
+  /** The ranks that read one part of an upload: the keeper a roster, and its strips' a page. */
+  int[] readers(int bank, int part) {
+    if (part == 0) {
+      return new int[] {keepers().owner(bank)};
+    }
+    int firstRow = (part - 1) * EdgePage.ROWS;
+    int rows = Math.min(EdgePage.ROWS, banks.count(bank) - firstRow);
+    return owners(banks.first(bank) + firstRow, rows);
+  }
+
+  /** The ranks that own any row of this bank. */
+  int[] owners(int bank) {
+    return owners(banks.first(bank), banks.count(bank));
+  }
+
+  private int[] owners(int first, int count) {
+    return count == 0
+        ? new int[0]
+        : IntStream.rangeClosed(vertices.owner(first), vertices.owner(first + count - 1))
+            .filter(rank -> vertices.count(rank) > 0)
+            .toArray();
+  }
+}

@@ -1,0 +1,208 @@
+package org.crosscut.hub.round;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.crosscut.graph.Aborted;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.LocalTeams;
+import org.crosscut.graph.Method;
+import org.crosscut.graph.Refusal;
+import org.crosscut.graph.Team;
+import org.crosscut.graph.codec.FormatException;
+import org.crosscut.graph.codec.WeightCode;
+import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.wire.EdgePage;
+import org.crosscut.protocol.wire.Roster;
+import org.crosscut.protocol.wire.Upload;
+import org.crosscut.protocol.wire.UploadHeader;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The merge against the plain sum of the edges that the banks uploaded. */
+@Timeout(120)
+class MergedTest {
+  private static final int[] ROWS = {2 * EdgePage.ROWS + 9, 0, 40, EdgePage.ROWS};
+  private static final int BANKS = ROWS.length;
+  private static final RoundSpec SPEC =
+      new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, 1, List.of("a", "b", "c", "d"), false);
+
+  /** So few that many pairs pay each other, and that each has a long row. */
+  private static final int BUSY_ROWS = 20;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final EdgeList all = new EdgeList();
+  private final int[] paidEdges = new int[IntStream.of(ROWS).sum()];
+  private final Map<String, CompletableFuture<byte[]>> mail = new ConcurrentHashMap<>();
+  private final List<Upload.Sealed> uploads = uploads();
+
+  private final Courier courier =
+      new Courier() {
+        @Override
+        public void send(int site, String topic, byte[] body) {}
+
+        @Override
+        public byte[] receive(int site, String topic) {
+          try {
+            return slot(site, topic).get();
+          } catch (InterruptedException | ExecutionException e) {
+            throw new Aborted("called off", e);
+          }
+        }
+      };
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 7, 17})
+  void anyTeamBuildsTheSumOfTheUploads(int ranks) {
+    IntStream.range(0, BANKS).forEach(this::post);
+    LocalTeams.run(
+        ranks,
+        team -> {
+          Tiling tiling = new Tiling(ROWS, ranks);
+          Merged merged = Merged.of(team, tiling, delivery(team, tiling, () -> {}));
+          Graph found = merged.graph();
+          Graph expected =
+              Graph.build(team, tiling.vertices(), team.rank() == 0 ? List.of(all) : List.of());
+          assertArrayEquals(expected.start(), found.start());
+          int entries = expected.entries();
+          assertTrue(Arrays.equals(expected.target(), 0, entries, found.target(), 0, entries));
+          assertTrue(Arrays.equals(expected.weight(), 0, entries, found.weight(), 0, entries));
+          assertPaidByOtherBanks(merged);
+          return true;
+        });
+  }
+
+  @Test
+  void earlyBanksAreReadBeforeTheSlowestHasSentAnything() {
+    IntStream.range(1, BANKS).forEach(this::post);
+    int earlyParts = uploads.stream().skip(1).mapToInt(upload -> upload.parts().size()).sum();
+    AtomicInteger read = new AtomicInteger();
+    delivery(Team.SOLO, new Tiling(ROWS, 1), () -> {})
+        .deliver(_ -> {
+          if (read.incrementAndGet() == earlyParts) {
+            post(0);
+          }
+        });
+    assertEquals(earlyParts + uploads.getFirst().parts().size(), read.get());
+  }
+
+  @Test
+  void aRefusalReachesEveryRankWhileBanksHoldTheirPartsBack() {
+    IntStream.range(0, BANKS).forEach(b -> slot(b, Upload.TOPIC).complete(uploads.get(b).index()));
+    Runnable refuse =
+        () -> {
+          throw new Refusal("too large");
+        };
+    LocalTeams.run(
+        3,
+        team ->
+            assertThrows(
+                Refusal.class, () -> delivery(team, new Tiling(ROWS, 3), refuse).deliver(_ -> {})));
+  }
+
+  @Test
+  void anUploadOfAnotherSizeThanAnnouncedFails() {
+    IntStream.range(0, BANKS).forEach(this::post);
+    Delivery delivery = delivery(Team.SOLO, new Tiling(new int[] {9, 0, 40, 9}, 1), () -> {});
+    assertThrows(FormatException.class, () -> delivery.deliver(_ -> {}));
+  }
+
+  private void assertPaidByOtherBanks(Merged merged) {
+    Graph graph = merged.graph();
+    int[] counts = new int[graph.owned()];
+    for (EdgeList paid : merged.paid()) {
+      for (int i = 0; i < paid.size(); i++) {
+        counts[paid.to()[i]]++;
+        int payer = merged.tiling().banks().owner(graph.globalId(paid.from()[i]));
+        assertTrue(payer != merged.tiling().banks().owner(graph.globalId(paid.to()[i])));
+      }
+    }
+    assertArrayEquals(
+        Arrays.copyOfRange(paidEdges, graph.first(), graph.first() + graph.owned()), counts);
+  }
+
+  private Delivery delivery(Team team, Tiling tiling, Runnable admit) {
+    return new Delivery(SPEC, team, team.rank() == 0 ? courier : null, tiling, _ -> admit.run());
+  }
+
+  private CompletableFuture<byte[]> slot(int bank, String topic) {
+    return mail.computeIfAbsent(bank + " " + topic, _ -> new CompletableFuture<>());
+  }
+
+  private void post(int bank) {
+    Upload.Sealed upload = uploads.get(bank);
+    slot(bank, Upload.TOPIC).complete(upload.index());
+    for (int number = 0; number < upload.parts().size(); number++) {
+      slot(bank, Upload.partTopic(number)).complete(upload.parts().get(number));
+    }
+  }
+
+  /** Each bank is one block, so a row is its pseudonym. Every row is on every peer's list. */
+  private List<Upload.Sealed> uploads() {
+    List<Upload.Sealed> sealed = new ArrayList<>();
+    for (int bank = 0; bank < BANKS; bank++) {
+      List<UploadHeader.Peer> peers = new ArrayList<>();
+      int[][] paidBy = new int[BANKS][];
+      for (int peer = 0; peer < BANKS; peer++) {
+        paidBy[peer] = IntStream.range(0, peer == bank ? 0 : ROWS[bank]).toArray();
+        peers.add(new UploadHeader.Peer(1, peer == bank ? 0 : ROWS[peer], paidBy[peer].length));
+      }
+      UploadHeader header = new UploadHeader(ROWS[bank], peers, Map.of());
+      Roster roster = new Roster(1, new int[ROWS[bank]], paidBy);
+      List<byte[]> pages = new ArrayList<>();
+      for (int page = 0; page < EdgePage.count(ROWS[bank]); page++) {
+        pages.add(
+            page(bank, page * EdgePage.ROWS, header.ghostStarts())
+                .encode(roster.blockStarts(), header.ghostStarts()[BANKS]));
+      }
+      sealed.add(Upload.seal(1, bank, header, roster.encode(), pages));
+    }
+    return sealed;
+  }
+
+  private EdgePage page(int bank, int firstRow, int[] ghostStarts) {
+    int[] start = new int[Math.min(EdgePage.ROWS, ROWS[bank] - firstRow) + 1];
+    IntStream.Builder targets = IntStream.builder();
+    IntStream.Builder steps = IntStream.builder();
+    for (int i = 0; i + 1 < start.length; i++) {
+      int row = firstRow + i;
+      start[i + 1] = start[i];
+      for (int list = -1; list < BANKS; list++) {
+        int far = list < 0 ? bank : list;
+        int from = list < 0 ? row + 1 : 0;
+        int to =
+            list == bank ? 0 : random.nextBoolean() ? ROWS[far] : Math.min(ROWS[far], BUSY_ROWS);
+        for (int end :
+            from < to ? random.ints(2, from, to).sorted().distinct().toArray() : new int[0]) {
+          int step = random.nextInt(WeightCode.MIN_STEP, WeightCode.MAX_STEP / 2);
+          targets.add(list < 0 ? end : ghostStarts[list] + end);
+          steps.add(step);
+          start[i + 1]++;
+          all.add(vertex(bank, row), vertex(far, end), WeightCode.weight(step));
+          paidEdges[vertex(far, end)] += list < 0 ? 0 : 1;
+        }
+      }
+    }
+    return new EdgePage(firstRow, start, targets.build().toArray(), steps.build().toArray());
+  }
+
+  private static int vertex(int bank, int row) {
+    return Arrays.stream(ROWS, 0, bank).sum() + row;
+  }
+}
