@@ -115,14 +115,17 @@ final class Sparsifying {
   private static List<byte[]> pages(Share share, Sample sample, @Nullable Seating seating) {
     Graph graph = share.graph();
     Team team = graph.team();
-    int[] seat =
-        Collectives.scatter(
-            team, graph.partition(), seating == null ? NOTHING : seating.seatOfVertex());
-    Tables.lookUpInPlace(team, graph.partition(), seat, List.of(sample.kept()), EdgeList::from);
-    Tables.lookUpInPlace(team, graph.partition(), seat, List.of(sample.kept()), EdgeList::to);
+    int[] seat = Tables.toSlots(graph, seating == null ? NOTHING : seating.seatOfVertex());
+    EdgeList kept = sample.kept();
+    EdgeList seated =
+        new EdgeList(
+            Tables.select(seat, kept.from()),
+            Tables.select(seat, kept.to()),
+            kept.weight(),
+            kept.size());
     int[] blockStarts =
         Collectives.broadcast(team, seating == null ? NOTHING : seating.blockStarts());
     int seats = (int) Collectives.max(team, seating == null ? 0L : seating.seats());
-    return Pages.encode(team, sample.kept(), blockStarts, seats);
+    return Pages.encode(team, seated, blockStarts, seats);
   }
 }

@@ -19,7 +19,10 @@ public final class Components {
 
   private Components() {}
 
-  /** For each slot, the lowest global id in its component. Collective. */
+  /**
+   * For each slot, the lowest global id in its component. A weight of zero joins nothing.
+   * Collective.
+   */
   public static int[] of(Graph graph) {
     int[] root = withinRank(graph);
     if (graph.team().size() > 1) {
@@ -53,11 +56,11 @@ public final class Components {
   }
 
   private static void link(Graph graph, DisjointSets sets, int vertex, int edgeLimit) {
-    int first = graph.start()[vertex];
-    int end = first + Math.min(edgeLimit, graph.start()[vertex + 1] - first);
-    for (int edge = first; edge < end; edge++) {
-      if (graph.target()[edge] < graph.owned()) {
+    int end = graph.start()[vertex + 1];
+    for (int edge = graph.start()[vertex], linked = 0; edge < end && linked < edgeLimit; edge++) {
+      if (graph.weight()[edge] > 0 && graph.target()[edge] < graph.owned()) {
         sets.union(vertex, graph.target()[edge]);
+        linked++;
       }
     }
   }
@@ -80,7 +83,9 @@ public final class Components {
         graph.owned(),
         vertex -> {
           for (int edge = graph.start()[vertex]; edge < graph.start()[vertex + 1]; edge++) {
-            lowest[vertex] = Math.min(lowest[vertex], root[graph.target()[edge]]);
+            if (root[graph.target()[edge]] < lowest[vertex] && graph.weight()[edge] > 0) {
+              lowest[vertex] = root[graph.target()[edge]];
+            }
           }
         });
     Roots roots = Roots.of(graph, root);

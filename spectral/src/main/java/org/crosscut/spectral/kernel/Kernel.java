@@ -4,10 +4,13 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
 
 /**
- * Arithmetic on <em>blocks</em>: flat arrays with one row of {@code width} floats for each slot of
- * a graph. Any width works; multiples of 8 are fast, and 8 itself is fastest.
+ * Arithmetic on <em>blocks</em>: flat arrays with one row of {@link #WIDTH} floats for each slot of
+ * a graph.
  */
 public interface Kernel {
+  /** A constant width leaves few instructions between loads, so that many misses overlap. */
+  int WIDTH = 8;
+
   /** The Vector API kernel, or the scalar one in a JVM started without that module. */
   Kernel FASTEST =
       ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
@@ -24,26 +27,25 @@ public interface Kernel {
   record Step(float neighbours, float current, float previous) {}
 
   /**
-   * For owned vertices v from {@code from} up to {@code to}, with A the adjacency matrix, sets
-   * {@code y[v] = neighbours * rowScale[v] * (A x)[v] + current * x[v] + previous * y[v]}. The
-   * blocks are distinct, {@code y} is finite, and the halo rows of {@code x} are fresh.
+   * With A the adjacency matrix, sets {@code y[v] = neighbours * scale * (A x)[v] + current * x[v]
+   * + previous * y[v]}. The blocks are distinct, {@code y} is finite, and the halo rows of {@code
+   * x} are fresh.
    */
-  void stepRowsInPlace(
-      Graph graph, float[] rowScale, Step step, float[] x, float[] y, int width, int from, int to);
+  void stepRowInPlace(Graph graph, int v, float scale, Step step, float[] x, float[] y);
 
-  /**
-   * Refreshes {@code x} by {@link Graph#roundAndRefresh}, then steps every owned row on all cores.
-   * Collective.
-   */
+  /** Steps the listed rows on all cores, each with its entry of {@code rowScale}. */
   default void stepInPlace(
-      Graph graph, float[] rowScale, Step step, float[] x, float[] y, int width) {
-    graph.roundAndRefresh(x, width);
+      Graph graph, int[] rows, float[] rowScale, Step step, float[] x, float[] y) {
     Parallel.forRange(
-        graph.owned(),
-        1 << 11,
-        (from, to) -> stepRowsInPlace(graph, rowScale, step, x, y, width, from, to));
+        rows.length,
+        1 << 12,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
+            stepRowInPlace(graph, rows[i], rowScale[rows[i]], step, x, y);
+          }
+        });
   }
 
-  /** The squared Euclidean distance between two runs of floats. */
-  float squareDistance(float[] a, int aOffset, float[] b, int bOffset, int length);
+  /** The squared Euclidean distance between a row of one block and a row of another. */
+  float squareDistance(float[] a, int aRow, float[] b, int bRow);
 }

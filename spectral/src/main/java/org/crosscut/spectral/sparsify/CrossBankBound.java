@@ -25,11 +25,13 @@ final class CrossBankBound {
   private static final int SIGNIFICAND_BITS = 23;
 
   private final float[] vouched;
-  private final float[] crossingRate;
+  private final int[] ghostStarts;
+  private final float[] rateOfPeer;
 
-  private CrossBankBound(float[] vouched, float[] crossingRate) {
+  private CrossBankBound(float[] vouched, int[] ghostStarts, float[] rateOfPeer) {
     this.vouched = vouched;
-    this.crossingRate = crossingRate;
+    this.ghostStarts = ghostStarts;
+    this.rateOfPeer = rateOfPeer;
   }
 
   static byte classOf(float local, float toBulk, Budget budget) {
@@ -52,8 +54,12 @@ final class CrossBankBound {
     float[] vouched = new float[share.slots()];
     Sweep.rows(
         share,
-        v -> vouched[v] = resistanceOf(share.globalId(v) < ghostStarts[0] ? 0 : classes[v] & 0xff));
-    share.refresh(vouched, 1);
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            vouched[v] = resistanceOf(share.globalId(v) < ghostStarts[0] ? 0 : classes[v] & 0xff);
+          }
+        });
+    share.roundAndRefresh(vouched, 1);
 
     int peers = ghostStarts.length - 1;
     double[] weightByOctave = new double[peers * CLASSES];
@@ -74,19 +80,7 @@ final class CrossBankBound {
     for (int peer = 0; peer < peers; peer++) {
       rateOfPeer[peer] = cheapestCrossing(total, peer * CLASSES, budget);
     }
-    float[] crossingRate = new float[share.slots()];
-    Sweep.upTo(
-        share.slots(),
-        slot -> crossingRate[slot] = rateOfPeer[peerOf(ghostStarts, share.globalId(slot))]);
-    return new CrossBankBound(vouched, crossingRate);
-  }
-
-  private static int peerOf(int[] ghostStarts, int id) {
-    int peer = 0;
-    while (id >= ghostStarts[peer + 1]) {
-      peer++;
-    }
-    return peer;
+    return new CrossBankBound(vouched, ghostStarts, rateOfPeer);
   }
 
   /** The rate that an edge needs for the two outer legs alone. */
@@ -114,13 +108,21 @@ final class CrossBankBound {
     return (float) cheapest;
   }
 
+  boolean isGhost(int id) {
+    return id >= ghostStarts[0];
+  }
+
   /** What the peer vouched for; infinite for an own account or a ghost without a class. */
   float vouched(int slot) {
     return vouched[slot];
   }
 
-  /** The least sampling rate that the crossing to a ghost's bank allows. */
-  float crossingRate(int ghost) {
-    return crossingRate[ghost];
+  /** The least sampling rate that the crossing to a ghost's bank allows, by its global id. */
+  float crossingRate(int id) {
+    int peer = 0;
+    while (id >= ghostStarts[peer + 1]) {
+      peer++;
+    }
+    return rateOfPeer[peer];
   }
 }

@@ -1,6 +1,5 @@
 package org.crosscut.spectral.sparsify;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.crosscut.graph.Collectives;
@@ -25,26 +24,23 @@ final class Draw {
   /** A vertex is topped up to half of this shortfall, as a part of the limit on its error. */
   private static final double SHORTFALL_IN_LIMITS = 0.33;
 
+  /** An edge far above its quantum gets this part of its weight for one, so that none is zero. */
+  private static final float LEAST_QUANTUM = 0x1p-20f;
+
   private final Graph share;
-  private final int firstGhost;
   private final Resistances resistances;
   private final EdgeRates rates;
   private final KeptWeights kept;
+  private final float[] quantum;
   private final long seed;
   private final LongAdder bounded = new LongAdder();
 
-  Draw(
-      Graph share,
-      int firstGhost,
-      Resistances resistances,
-      EdgeRates rates,
-      KeptWeights kept,
-      long seed) {
+  Draw(Graph share, Resistances resistances, EdgeRates rates, KeptWeights kept, long seed) {
     this.share = share;
-    this.firstGhost = firstGhost;
     this.resistances = resistances;
     this.rates = rates;
     this.kept = kept;
+    this.quantum = kept.byEntry();
     this.seed = seed;
   }
 
@@ -57,119 +53,113 @@ final class Draw {
    */
   long sample(double limit) {
     bounded.reset();
-    Graph drawn =
-        bothWays(Sweep.edges(share, KeptWeights.EDGES_A_ROW, rates::prefetch, this::decide));
-    kept.replace(drawn, rates);
-    int[] component = Arrays.copyOf(Components.of(drawn), share.slots());
-    share.refresh(component);
-    List<EdgeList> added =
-        Sweep.edges(
-            share,
-            0,
-            Sweep.NO_PREFETCH,
-            (edges, v) -> {
-              topUp(edges, v, SHORTFALL_IN_LIMITS * limit);
-              reconnect(edges, v, component);
-            });
-    kept.add(bothWays(added), rates);
+    Twins.copyInPlace(share, quantum, Sweep.map(share, this::decide), _ -> {});
+    kept.tallyAll();
+    add(Sweep.map(share, (from, to) -> topUp(from, to, SHORTFALL_IN_LIMITS * limit)));
+    int[] component = Components.of(share.withWeights(quantum));
+    add(Sweep.map(share, (from, to) -> reconnect(from, to, component)));
     return Collectives.sum(share.team(), bounded.sum());
   }
 
-  private Graph bothWays(List<EdgeList> chosen) {
-    return Graph.build(share.team(), share.partition(), chosen);
+  private void add(List<EdgeList> chosen) {
+    boolean[] touched = new boolean[share.owned()];
+    Twins.copyInPlace(share, quantum, chosen, v -> touched[v] = true);
+    kept.tally(touched);
   }
 
-  private void decide(EdgeList chosen, int v) {
+  private EdgeList decide(int from, int to) {
+    EdgeList raised = new EdgeList(to - from);
+    long boundedHere = 0;
+    for (int v = from; v < to; v++) {
+      decide(v, raised);
+      boundedHere += rates.isVouchedFor(v) ? boundedPairs(v) : 0;
+    }
+    bounded.add(boundedHere);
+    return raised;
+  }
+
+  /** Both ends see for themselves which edges are kept whole, so only raised ones are listed. */
+  private void decide(int v, EdgeList raised) {
     int[] target = share.target();
     float[] weight = share.weight();
-    int id = share.globalId(v);
-    double position = Hashing.unit(Hashing.mix(seed, id, 0));
-    int boundedHere = 0;
+    double position = Hashing.unit(Hashing.mix(seed, share.globalId(v), 0));
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       int u = target[e];
-      if (!decides(v, u)) {
-        continue;
-      }
       float rate = rates.rate(v, u, e);
-      double probability = (double) weight[e] * rate;
-      if (!(probability < 1)) {
-        chosen.add(id, share.globalId(u), weight[e]);
-        continue;
-      }
-      boundedHere += rates.restsOnPeer(v, u, e) ? 1 : 0;
-      position += probability;
+      float probability = weight[e] * rate;
+      int light = Magnitudes.oneIfBelow(probability, 1);
+      float least = LEAST_QUANTUM * weight[e] + Float.MIN_VALUE;
+      quantum[e] = Magnitudes.times(1 - light, Magnitudes.max(1 / rate, least));
+      position += Magnitudes.times(light & rates.oneIfFrailer(v, u), probability);
       if (position >= 1) {
         position -= 1;
-        chosen.add(id, share.globalId(u), 1 / rate);
+        raised.add(v, e, 1 / rate);
       }
     }
-    if (boundedHere > 0) {
-      bounded.add(boundedHere);
+  }
+
+  private int boundedPairs(int ghost) {
+    int pairs = 0;
+    for (int e = share.start()[ghost]; e < share.start()[ghost + 1]; e++) {
+      pairs += quantum[e] == 0 && rates.restsOnPeer(ghost, share.target()[e], e) ? 1 : 0;
     }
+    return pairs;
+  }
+
+  private EdgeList topUp(int from, int to, double shortfall) {
+    EdgeList added = new EdgeList();
+    for (int v = from; v < to; v++) {
+      double tolerated = shortfall / resistances.local()[v];
+      if (!rates.isVouchedFor(v) && kept.missing(v) > tolerated) {
+        topUp(v, kept.missing(v) - tolerated / 2, added);
+      }
+    }
+    return added;
   }
 
   /** Keeps more of the edges that the neighbours dropped, so no two ends add the same one. */
-  private void topUp(EdgeList chosen, int v, double shortfall) {
-    double tolerated = shortfall / resistances.local()[v];
-    if (kept.missing()[v] <= tolerated) {
-      return;
-    }
+  private void topUp(int v, double wanted, EdgeList added) {
     double available = 0;
     for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
       available += mayAdd(v, e) ? share.weight()[e] : 0;
     }
-    double part = Math.min(1, (kept.missing()[v] - tolerated / 2) / available);
+    double part = Math.min(1, wanted / available);
     double position = Hashing.unit(Hashing.mix(seed, share.globalId(v), 1));
     for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
       if (mayAdd(v, e)) {
-        int u = share.target()[e];
-        float quantum = 1 / rates.rate(v, u, e);
-        position += part * share.weight()[e] / quantum;
+        float rate = rates.rate(v, share.target()[e], e);
+        position += part * share.weight()[e] * rate;
         if (position >= 1) {
           position -= 1;
-          chosen.add(share.globalId(v), share.globalId(u), quantum);
+          added.add(v, e, 1 / rate);
         }
       }
     }
   }
 
+  private boolean mayAdd(int v, int e) {
+    return quantum[e] == 0 && rates.oneIfFrailer(v, share.target()[e]) == 0;
+  }
+
   /** Restores the edges of the spanning forest between components that the sample has parted. */
-  private void reconnect(EdgeList chosen, int v, int[] component) {
-    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
-      int u = share.target()[e];
-      if (inForest(e) && component[u] != component[v] && decides(v, u) && !mayFallOff(v, u, e)) {
-        chosen.add(share.globalId(v), share.globalId(u), share.weight()[e]);
+  private EdgeList reconnect(int from, int to, int[] component) {
+    EdgeList restored = new EdgeList();
+    Forest forest = resistances.forest();
+    for (int v = from, e = forest.next(share.start()[from]); e < share.start()[to]; ) {
+      while (share.start()[v + 1] <= e) {
+        v++;
       }
+      int u = share.target()[e];
+      if (quantum[e] == 0 && component[u] != component[v] && !mayFallOff(v, u, e)) {
+        restored.add(v, e, share.weight()[e]);
+      }
+      e = forest.next(e + 1);
     }
+    return restored;
   }
 
   /** A ghost that joins nothing in the forest stays connected through its own bank's bulk. */
   private boolean mayFallOff(int v, int u, int e) {
-    return rates.restsOnPeer(v, u, e) && forestDegree(v) == 1;
-  }
-
-  private boolean mayAdd(int v, int e) {
-    return kept.weight()[e] == 0 && !inForest(e) && !decides(v, share.target()[e]);
-  }
-
-  private boolean decides(int v, int u) {
-    int id = share.globalId(v);
-    int other = share.globalId(u);
-    if (Math.max(id, other) >= firstGhost || rates.root(v) == rates.root(u)) {
-      return id > other;
-    }
-    return rates.root(v) > rates.root(u);
-  }
-
-  private boolean inForest(int e) {
-    return resistances.state()[e] == WeakCuts.FOREST;
-  }
-
-  private int forestDegree(int v) {
-    int degree = 0;
-    for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
-      degree += inForest(e) ? 1 : 0;
-    }
-    return degree;
+    return resistances.forest().isTip(v) && rates.restsOnPeer(v, u, e);
   }
 }

@@ -1,6 +1,8 @@
 package org.crosscut.spectral.sparsify;
 
+import java.util.Arrays;
 import org.crosscut.graph.Graph;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rate of each edge: one lighter than 1/rate is kept with probability weight times rate.
@@ -17,140 +19,212 @@ final class EdgeRates {
   private static final int PRICING_SWEEPS = 2;
   private static final float MAX_PRICE_MOVE = 4;
 
-  // A slot's four numbers lie together, so that reading them is one cache miss.
+  // All that a rate needs of one end is a single long, so that reading it is one cache miss. These
+  // are the places of its fields, which are briefs.
+
+  /** The price, without its last bit. */
+  private static final int PRICE_BITS = 15;
+
+  /** The rate for the slow resistance to the bulk. No edge needs more than its two ends' sum. */
+  private static final int REMOTENESS = PRICE_BITS;
+
+  /** The root of the resistance in the whole graph, which for a ghost with a class may be less. */
+  private static final int LIKELY_ROOT = REMOTENESS + Character.SIZE;
 
   /** The root of the local resistance, as a product of two resistances could overflow. */
-  private static final int ROOT = 0;
+  private static final int ROOT = LIKELY_ROOT + Character.SIZE;
 
-  /** The same in the whole graph, which for a ghost with a class may be less. */
-  private static final int LIKELY_ROOT = 1;
-
-  private static final int PRICE = 2;
-
-  /** A factor on the rates of the slot's edges, which repairs raise. */
-  private static final int CAUTION = 3;
-
-  private static final int WIDTH = 4;
+  private static final long GHOST = 1L << (ROOT + Character.SIZE);
 
   private final Graph share;
   private final Resistances resistances;
-  private final CrossBankBound bound;
-  private final Budget budget;
-  private final float[] bySlot;
+  private final char[] variance;
+  private final long[] ends;
+  private final float rowVariance;
+  private final float firstPrice;
+  private final float singleRate;
+  private final float slowRate;
+  private final float ghostRate;
 
-  private EdgeRates(Graph share, Resistances resistances, CrossBankBound bound, Budget budget) {
+  /** By slot, a factor on the rates of its edges. There is none until the first repair. */
+  private float @Nullable [] caution;
+
+  private EdgeRates(Graph share, Resistances resistances, Budget budget) {
     this.share = share;
     this.resistances = resistances;
-    this.bound = bound;
-    this.budget = budget;
-    this.bySlot = new float[Math.multiplyExact(share.slots(), WIDTH)];
-    Sweep.upTo(
-        share.slots(),
-        slot -> {
-          bySlot[slot * WIDTH + ROOT] = (float) Math.sqrt(resistances.local()[slot]);
-          bySlot[slot * WIDTH + LIKELY_ROOT] =
-              Math.min(root(slot), (float) Math.sqrt(bound.vouched(slot)));
-          bySlot[slot * WIDTH + PRICE] = budget.firstPrice();
-          bySlot[slot * WIDTH + CAUTION] = 1;
-        });
+    this.variance = resistances.variance();
+    this.ends = new long[share.slots()];
+    this.rowVariance = budget.rowVariance();
+    this.firstPrice = budget.firstPrice();
+    this.singleRate = budget.single();
+    this.slowRate = budget.slow();
+    this.ghostRate = budget.ghost();
   }
 
   /** Collective. */
   static EdgeRates of(Graph share, Resistances resistances, CrossBankBound bound, Budget budget) {
-    EdgeRates rates = new EdgeRates(share, resistances, bound, budget);
-    float[] move = new float[share.owned()];
+    EdgeRates rates = new EdgeRates(share, resistances, budget);
+    Sweep.slots(
+        share,
+        (from, to) -> {
+          for (int slot = from; slot < to; slot++) {
+            rates.ends[slot] = rates.describe(slot, bound) | priceField(rates.firstPrice);
+          }
+        });
+    float[] price = new float[share.slots()];
     for (int sweep = 0; sweep < PRICING_SWEEPS; sweep++) {
-      Sweep.rows(share, rates::prefetch, v -> move[v] = rates.priceMove(v));
-      rates.multiply(PRICE, move);
+      rates.reprice(price);
     }
     return rates;
   }
 
+  private long describe(int slot, CrossBankBound bound) {
+    int id = share.globalId(slot);
+    float local = resistances.local()[slot];
+    float likely = local;
+    if (bound.isGhost(id)) {
+      // A narrow crossing to the ghost's bank counts as a worse class.
+      likely = Math.min(local, Math.max(bound.vouched(slot), bound.crossingRate(id) / ghostRate));
+    }
+    return (bound.isGhost(id) ? GHOST : 0)
+        | (long) Magnitudes.brief((float) Math.sqrt(local)) << ROOT
+        | (long) Magnitudes.brief((float) Math.sqrt(likely)) << LIKELY_ROOT
+        | (long) Magnitudes.brief(slowRate * resistances.toBulk()[slot]) << REMOTENESS;
+  }
+
+  private void reprice(float[] price) {
+    Sweep.rows(
+        share,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            price[v] = price(ends[v]) * priceMove(v);
+          }
+        });
+    share.roundAndRefresh(price, 1);
+    Sweep.slots(
+        share,
+        (from, to) -> {
+          for (int slot = from; slot < to; slot++) {
+            ends[slot] = ends[slot] >>> PRICE_BITS << PRICE_BITS | priceField(price[slot]);
+          }
+        });
+  }
+
+  /** Weak cuts are left out, which can only make a price too high. */
   private float priceMove(int v) {
     int[] target = share.target();
     float[] weight = share.weight();
-    float variance = 0;
-    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
-      int u = target[e];
-      float scale = likelyRoot(v) * likelyRoot(u);
+    int first = share.start()[v];
+    int end = share.start()[v + 1];
+    if (end - first == 1) {
+      return 1;
+    }
+    long near = ends[v];
+    float added = 0;
+    for (int e = first; e < end; e++) {
+      long far = ends[target[e]];
+      float scale = field(near, LIKELY_ROOT) * field(far, LIKELY_ROOT);
       float scaled = weight[e] * scale;
-      float quantum = scale / rate(v, u, e);
-      variance += scaled * Math.max(0, quantum - scaled);
+      float rate = withoutCuts(near, far, e);
+      if (isVouchedFor(near) | isVouchedFor(far)) {
+        rate = Math.min(rate, across(near, far));
+      }
+      added += scaled * Magnitudes.max(0, scale / rate - scaled);
     }
     // Variance falls as the root of the price at least, and faster as edges come to be kept whole.
-    float excess = Float.isNaN(variance) ? 1 : variance / budget.rowVariance();
+    float excess = Float.isNaN(added) ? 1 : added / rowVariance;
     return Math.clamp(excess * (float) Math.sqrt(excess), 1 / MAX_PRICE_MOVE, MAX_PRICE_MOVE);
   }
 
   /** Multiplies the rates at each owned vertex. Collective. */
   void raiseInPlace(float[] factor) {
-    multiply(CAUTION, factor);
-  }
-
-  private void multiply(int field, float[] factor) {
-    Sweep.rows(share, v -> bySlot[v * WIDTH + field] *= factor[v]);
-    share.refresh(bySlot, WIDTH);
+    float[] raised = Arrays.copyOf(factor, share.slots());
+    for (int v = 0; caution != null && v < share.owned(); v++) {
+      raised[v] *= caution[v];
+    }
+    share.refresh(raised, 1);
+    caution = raised;
   }
 
   /** The rate of entry e, between v and u. It is the same from either end, and may be infinite. */
   float rate(int v, int u, int e) {
-    float within = within(v, u, e);
-    if (isVouchedFor(v)) {
-      return Math.min(within, across(u, v));
+    long near = ends[v];
+    long far = ends[u];
+    float rate = withoutCuts(near, far, e);
+    float ceiling = Float.POSITIVE_INFINITY;
+    if (isVouchedFor(near) | isVouchedFor(far)) {
+      ceiling = across(near, far);
     }
-    return isVouchedFor(u) ? Math.min(within, across(v, u)) : within;
+    if (rate >= ceiling) {
+      rate = ceiling;
+    } else if (field(near, REMOTENESS) + field(far, REMOTENESS) > rate) {
+      rate = Math.min(ceiling, Math.max(rate, slowRate * resistances.slow(v, u, e)));
+    }
+    return caution == null ? rate : rate * Math.max(caution[v], caution[u]);
   }
 
   /** Whether the rate of an entry of v's row rests on what v's bank has said of v. */
   boolean restsOnPeer(int v, int u, int e) {
-    return isVouchedFor(v) && across(u, v) < within(v, u, e);
+    if (!isVouchedFor(v)) {
+      return false;
+    }
+    float across = across(ends[v], ends[u]);
+    return across < withoutCuts(ends[v], ends[u], e)
+        || across < slowRate * resistances.slow(v, u, e);
   }
 
   /**
    * Whether a slot is a ghost that its own bank knows to be better connected than it looks here.
    */
   boolean isVouchedFor(int slot) {
-    return likelyRoot(slot) < root(slot);
+    return isVouchedFor(ends[slot]);
   }
 
-  /** The rate that the share justifies by itself. */
-  private float within(int v, int u, int e) {
-    float local = localRate(root(v), root(u), price(v) + price(u));
-    return Math.max(local, budget.slow() * resistances.slow()[e]) * caution(v, u);
+  private static boolean isVouchedFor(long end) {
+    return (char) (end >>> LIKELY_ROOT) != (char) (end >>> ROOT);
   }
 
-  /** The rate that the route through both banks' bulks justifies. */
-  private float across(int payer, int ghost) {
-    float ends = localRate(root(payer), likelyRoot(ghost), price(payer) + budget.firstPrice());
-    float middle = Math.max(budget.slow() * resistances.toBulk()[payer], bound.crossingRate(ghost));
-    float allowance = budget.ghost() * bound.vouched(ghost);
-    return Math.max(Math.max(ends, middle), allowance) * caution(payer, ghost);
+  /**
+   * One if an error costs v more than its neighbour u, and else zero. It costs a ghost most, and
+   * otherwise the end with the higher resistance.
+   */
+  int oneIfFrailer(int v, int u) {
+    long lead = (ends[u] >>> ROOT) - (ends[v] >>> ROOT);
+    return lead == 0 ? (share.globalId(u) - share.globalId(v)) >>> 31 : (int) (lead >>> 63);
   }
 
-  /** The root of a slot's local resistance. */
-  float root(int slot) {
-    return bySlot[slot * WIDTH + ROOT];
+  /** The rate that the share justifies by itself, if no weak cut lies between the ends. */
+  private float withoutCuts(long near, long far, int e) {
+    return Magnitudes.max(
+        localRate(field(near, ROOT), field(far, ROOT), price(near) + price(far)),
+        slowRate * WeakCuts.LEAST_SLOWNESS * Magnitudes.value(variance[e]));
   }
 
-  void prefetch(int from, int to) {
-    Prefetch.neighbours(share, from, to, bySlot, WIDTH);
-  }
-
-  private float likelyRoot(int slot) {
-    return bySlot[slot * WIDTH + LIKELY_ROOT];
-  }
-
-  private float price(int slot) {
-    return bySlot[slot * WIDTH + PRICE];
-  }
-
-  private float caution(int v, int u) {
-    return Math.max(bySlot[v * WIDTH + CAUTION], bySlot[u * WIDTH + CAUTION]);
+  /** The rate that the route through both banks' bulks justifies. One end is a ghost. */
+  private float across(long near, long far) {
+    long ghost = near < 0 ? near : far;
+    long payer = near < 0 ? far : near;
+    float likely = field(ghost, LIKELY_ROOT);
+    float local = localRate(field(payer, ROOT), likely, price(payer) + firstPrice);
+    float allowance = ghostRate * likely * likely;
+    return Magnitudes.max(Magnitudes.max(local, allowance), field(payer, REMOTENESS));
   }
 
   private float localRate(float root, float otherRoot, float prices) {
-    float larger = Math.max(root, otherRoot);
-    return Math.max(
-        (float) Math.sqrt(prices) * (root * otherRoot), budget.single() * larger * larger);
+    float larger = Magnitudes.max(root, otherRoot);
+    return Magnitudes.max(
+        (float) Math.sqrt(prices) * (root * otherRoot), singleRate * larger * larger);
+  }
+
+  private static float field(long end, int place) {
+    return Magnitudes.value((char) (end >>> place));
+  }
+
+  private static float price(long end) {
+    return Magnitudes.value((char) (end << 1));
+  }
+
+  private static long priceField(float price) {
+    return (long) Magnitudes.brief(price) >>> 1;
   }
 }

@@ -1,8 +1,8 @@
 package org.crosscut.spectral.sparsify;
 
+import java.util.Arrays;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Parallel;
 
 /**
@@ -16,15 +16,11 @@ import org.crosscut.graph.Parallel;
 final class ErrorProbe {
   static final int SIDES = 2;
 
-  /**
-   * A share of each degree is added to the ground, so that rounding noise cannot pass for error.
-   */
-  private static final double NOISE_FLOOR = 1e-6;
-
   private final Graph share;
   private final float[] kept;
   private final float[] ground;
-  private final float[] inverseDiagonal;
+  private final float[] groundChange;
+  private final float[] diagonal;
   private final Image best;
   private final Image momentum;
   private final Image trial;
@@ -32,41 +28,31 @@ final class ErrorProbe {
 
   /** A pair of vectors with their products with G and with the error H - G. */
   private record Image(float[] x, float[] exact, float[] error) {
-    Image(int slots, int owned) {
-      this(new float[slots * SIDES], new float[owned * SIDES], new float[owned * SIDES]);
+    static Image of(float[] x, Graph share) {
+      return new Image(x, new float[share.owned() * SIDES], new float[share.owned() * SIDES]);
     }
   }
 
-  /**
-   * Starts from random vectors.
-   *
-   * @param kept H's weight for each entry of G
-   * @param outside by slot, a conductance to ground that both graphs have
-   */
-  ErrorProbe(Graph share, float[] kept, double[] degree, float[] outside, long seed) {
-    this.share = share;
-    this.kept = kept;
-    this.ground = new float[share.owned()];
-    this.inverseDiagonal = new float[share.owned()];
-    this.best = new Image(share.slots(), share.owned());
-    this.momentum = new Image(share.owned(), share.owned());
-    this.trial = new Image(share.slots(), share.owned());
-    Sweep.rows(share, v -> start(v, degree[v], outside[v], seed));
+  /** Takes over {@code start}, which has a number for each side of each slot. */
+  ErrorProbe(Comparison comparison, float[] start) {
+    this.share = comparison.exact();
+    this.kept = comparison.kept();
+    this.ground = comparison.ground();
+    this.groundChange = comparison.groundChange();
+    this.diagonal = comparison.diagonal();
+    this.best = Image.of(new float[share.owned() * SIDES], share);
+    this.momentum = Image.of(new float[share.owned() * SIDES], share);
+    this.trial = Image.of(start, share);
   }
 
-  private void start(int v, double degree, float outside, long seed) {
-    ground[v] = (float) (outside + NOISE_FLOOR * degree);
-    inverseDiagonal[v] = degree > 0 ? (float) (1 / (degree + ground[v])) : 0;
-    for (int side = 0; side < SIDES; side++) {
-      // Never near zero, as a small starting value would hide a fault at that vertex.
-      double draw = Hashing.unit(Hashing.mix(seed, share.globalId(v), side)) - 0.5;
-      trial.x[v * SIDES + side] =
-          (float) (Math.sqrt(inverseDiagonal[v]) * (draw + Math.copySign(1, draw)));
+  /** Takes so many steps on both sides, each in two supersteps. Collective. */
+  void run(int steps) {
+    for (int step = 0; step < steps; step++) {
+      step();
     }
   }
 
-  /** Takes one step on both sides, in two supersteps. Collective. */
-  void step() {
+  private void step() {
     // Any trial will do, as long as its products are taken of the same numbers everywhere.
     share.roundAndRefresh(trial.x, SIDES);
     double[] products =
@@ -75,7 +61,7 @@ final class ErrorProbe {
             Sweep.GRAIN,
             SIDES * RitzStep.PRODUCTS,
             (from, to, into) -> {
-              Sweep.run(from, to, this::prefetch, this::multiply);
+              multiply(from, to);
               addProducts(from, to, best, into, 0);
               addProducts(from, to, momentum, into, 2);
               addProducts(from, to, trial, into, 4);
@@ -92,25 +78,39 @@ final class ErrorProbe {
     return Math.abs(sides[side].ratio());
   }
 
+  /** The best vectors so far, with a number for each side of each owned vertex. */
+  float[] witnesses() {
+    return best.x;
+  }
+
   /** By owned vertex, its part of the witness's x'Gx, which is 1 in all. Collective. */
   float[] energy(int side) {
-    share.refresh(best.x, SIDES);
+    float[] x = Arrays.copyOf(best.x, share.slots() * SIDES);
+    share.refresh(x, SIDES);
     float[] energy = new float[share.owned()];
     Sweep.rows(
         share,
-        v -> {
-          float here = best.x[v * SIDES + side];
-          energy[v] = ground[v] * here * here;
-          for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
-            float difference = here - best.x[share.target()[e] * SIDES + side];
-            energy[v] += share.weight()[e] * difference * difference / 2;
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            float here = x[v * SIDES + side];
+            energy[v] = ground[v] * here * here;
+            for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
+              float difference = here - x[share.target()[e] * SIDES + side];
+              energy[v] += share.weight()[e] * difference * difference / 2;
+            }
           }
         });
     return energy;
   }
 
-  private void prefetch(int from, int to) {
-    Prefetch.neighbours(share, from, to, trial.x, SIDES);
+  private void multiply(int from, int to) {
+    for (int first = from; first < to; first += Prefetch.ROWS) {
+      int end = Math.min(to, first + Prefetch.ROWS);
+      Prefetch.neighbours(share, first, end, trial.x, SIDES);
+      for (int v = first; v < end; v++) {
+        multiply(v);
+      }
+    }
   }
 
   /** Differences come first, so that a heavy edge whose ends agree does not drown the others. */
@@ -122,8 +122,8 @@ final class ErrorProbe {
     float high = x[v * SIDES + 1];
     float exactLow = ground[v] * low;
     float exactHigh = ground[v] * high;
-    float errorLow = 0;
-    float errorHigh = 0;
+    float errorLow = groundChange[v] * low;
+    float errorHigh = groundChange[v] * high;
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       int at = target[e] * SIDES;
       float lowDrop = low - x[at];
@@ -170,7 +170,7 @@ final class ErrorProbe {
         mix(best.x, momentum.x, trial.x, i, ofBest, ofMomentum, ofTrial);
         mix(best.exact, momentum.exact, trial.exact, i, ofBest, ofMomentum, ofTrial);
         mix(best.error, momentum.error, trial.error, i, ofBest, ofMomentum, ofTrial);
-        trial.x[i] = inverseDiagonal[v] * (best.error[i] - ratio * best.exact[i]);
+        trial.x[i] = (best.error[i] - ratio * best.exact[i]) / diagonal[v];
       }
     }
   }

@@ -3,7 +3,6 @@ package org.crosscut.spectral.sparsify;
 import java.util.List;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
 import org.crosscut.graph.codec.WeightCode;
 
 /**
@@ -11,14 +10,11 @@ import org.crosscut.graph.codec.WeightCode;
  *
  * <p>In the fit each vertex gets a <em>pull</em>, and an edge changes by its <em>mobility</em>
  * times the pulls of its two ends: a least-squares correction, found by damped Jacobi sweeps.
- * Mobility is at most the edge's quantum. Scaling whole weights would instead put the correction on
- * the heaviest edges, where it does most harm: inside a heavy pair it leaves the pair's cut wrong,
- * and on a bridge it is itself the error.
+ * Mobility is the edge's quantum. Scaling whole weights would instead put the correction on the
+ * heaviest edges, where it does most harm: inside a heavy pair it leaves the pair's cut wrong, and
+ * on a bridge it is itself the error.
  */
 final class KeptWeights {
-  /** Room for this many a row usually saves a list of kept edges from growing. */
-  static final int EDGES_A_ROW = 5;
-
   private static final int FIT_SWEEPS = 2;
 
   /** The sweep's matrix has eigenvalues up to 2, so a full step would not converge. */
@@ -39,73 +35,74 @@ final class KeptWeights {
   private static final double LEAN_IN_LIMITS = 0.04;
 
   private final Graph share;
+  private final EdgeRates rates;
   private final float[] local;
   private final float lean;
-  private final float[] weight;
-  private final float[] mobility;
+  private final float[] byEntry;
 
-  // By owned vertex: the degree aimed at less the sampled one, and the sum of its edges'
-  // mobilities.
+  // By owned vertex: the degree aimed at less the sampled one, and the sum of its edges' quanta.
   private final float[] missing;
   private final float[] room;
 
-  KeptWeights(Graph share, Resistances resistances, Budget budget) {
+  /** For each run of rows, how many kept edges have their lower end in it. */
+  private List<Integer> edgesOfRun = List.of();
+
+  KeptWeights(Graph share, Resistances resistances, EdgeRates rates, Budget budget) {
     this.share = share;
+    this.rates = rates;
     this.local = resistances.local();
     this.lean = (float) (LEAN_IN_LIMITS * budget.limit());
-    this.weight = new float[share.entries()];
-    this.mobility = new float[share.entries()];
+    this.byEntry = new float[share.entries()];
     this.missing = new float[share.owned()];
     this.room = new float[share.owned()];
   }
 
-  /** By entry; zero for a dropped edge. */
-  float[] weight() {
-    return weight;
+  /**
+   * Zero for a dropped edge. For a kept one it is the quantum until the fit, and the edge weighs
+   * that or its own weight, whichever is more. After the fit it is the weight itself.
+   */
+  float[] byEntry() {
+    return byEntry;
   }
 
-  /** By owned vertex, the weight that it lacks before the fit. */
-  float[] missing() {
-    return missing;
+  /** The weight that an owned vertex lacked when it was last tallied. */
+  float missing(int v) {
+    return missing[v];
   }
 
-  /** Keeps exactly the edges of {@code chosen}, which has the share's partition. */
-  void replace(Graph chosen, EdgeRates rates) {
-    Sweep.rows(share, v -> place(v, chosen, rates, true));
-  }
-
-  /** Keeps these edges too. */
-  void add(Graph chosen, EdgeRates rates) {
+  void tallyAll() {
     Sweep.rows(
         share,
-        v -> {
-          if (chosen.start()[v] < chosen.start()[v + 1]) {
-            place(v, chosen, rates, false);
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            tally(v);
           }
         });
   }
 
-  /** Merges two rows, both in global order. */
-  private void place(int v, Graph chosen, EdgeRates rates, boolean dropOthers) {
-    int[] target = share.target();
-    int next = chosen.start()[v];
-    int last = chosen.start()[v + 1];
-    float lost = 0;
-    float changed = 0;
+  void tally(boolean[] changedRows) {
+    Sweep.rows(
+        share,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            if (changedRows[v]) {
+              tally(v);
+            }
+          }
+        });
+  }
+
+  private void tally(int v) {
+    float[] weight = share.weight();
+    float dropped = 0;
+    float raised = 0;
     float movable = 0;
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
-      if (next < last && chosen.globalId(chosen.target()[next]) == share.globalId(target[e])) {
-        weight[e] = chosen.weight()[next++];
-        mobility[e] = Math.min(weight[e], 1 / rates.rate(v, target[e], e));
-      } else if (dropOthers) {
-        weight[e] = 0;
-        mobility[e] = 0;
-      }
-      lost += share.weight()[e] - weight[e];
-      changed += Math.abs(share.weight()[e] - weight[e]);
-      movable += mobility[e];
+      dropped += Magnitudes.times(1 - Magnitudes.oneIfBelow(0, byEntry[e]), weight[e]);
+      raised += Magnitudes.max(0, byEntry[e] - weight[e]);
+      movable += byEntry[e];
     }
-    missing[v] = lost - Math.min(changed / 2, lean / local[v]);
+    missing[v] = dropped - raised - Math.min((dropped + raised) / 2, lean / local[v]);
     // Fitting such a ghost would undo its raised edges, which stand for other ghosts' dropped ones.
     room[v] = rates.isVouchedFor(v) ? 0 : movable;
   }
@@ -118,13 +115,19 @@ final class KeptWeights {
       float[] before = pull;
       float[] after = spare;
       boolean first = sweep == 0;
-      Sweep.rows(share, v -> after[v] = nextPull(v, before[v], first ? 0 : gift(v, before)));
-      share.refresh(after, 1);
+      Sweep.rows(
+          share,
+          (from, to) -> {
+            for (int v = from; v < to; v++) {
+              after[v] = room[v] > 0 ? nextPull(v, before[v], first ? 0 : gift(v, before)) : 0;
+            }
+          });
+      share.roundAndRefresh(after, 1);
       pull = after;
       spare = before;
     }
     float[] last = pull;
-    Sweep.rows(share, v -> apply(v, last));
+    edgesOfRun = Sweep.map(share, (from, to) -> apply(from, to, last));
   }
 
   /** What the neighbours' pulls add to a vertex's degree. */
@@ -132,58 +135,88 @@ final class KeptWeights {
     int[] target = share.target();
     float gift = 0;
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
-      gift += mobility[e] * pull[target[e]];
+      gift += byEntry[e] * pull[target[e]];
     }
     return gift;
   }
 
   private float nextPull(int v, float pull, float gift) {
-    float wanted = room[v] > 0 ? (missing[v] - gift) / room[v] : 0;
+    float wanted = (missing[v] - gift) / room[v];
     return Math.clamp(pull + DAMPING * (wanted - pull), -MAX_PULL, MAX_PULL);
   }
 
-  private void apply(int v, float[] pull) {
-    int[] target = share.target();
-    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
-      if (weight[e] > 0) {
-        float moved = weight[e] + mobility[e] * (pull[v] + pull[target[e]]);
-        float least = Math.max(LEAST_PART * weight[e], Float.MIN_VALUE);
-        weight[e] = WeightCode.round(Math.max(moved, least));
-      }
+  private int apply(int from, int to, float[] pull) {
+    int[] kept = roomForRows(from, to);
+    int upward = 0;
+    for (int v = from; v < to; v++) {
+      upward += apply(v, kept, findKept(v, kept), pull);
     }
+    return upward;
   }
 
-  /** The kept edges whose lower end this rank owns. */
-  EdgeList edges() {
-    List<EdgeList> parts = Sweep.edges(share, EDGES_A_ROW, Sweep.NO_PREFETCH, this::list);
-    int[] offset = new int[parts.size() + 1];
-    for (int part = 0; part < parts.size(); part++) {
-      offset[part + 1] = offset[part] + parts.get(part).size();
-    }
-    int size = offset[parts.size()];
-    EdgeList all = new EdgeList(new int[size], new int[size], new float[size], size);
-    Parallel.forEach(
-        parts.size(),
-        index -> {
-          EdgeList part = parts.get(index);
-          System.arraycopy(part.from(), 0, all.from(), offset[index], part.size());
-          System.arraycopy(part.to(), 0, all.to(), offset[index], part.size());
-          System.arraycopy(part.weight(), 0, all.weight(), offset[index], part.size());
-        });
-    return all;
-  }
-
-  private void list(EdgeList edges, int v) {
+  /** Returns how many of the entries lead to a higher id. */
+  private int apply(int v, int[] entries, int count, float[] pull) {
     int id = share.globalId(v);
-    int[] target = share.target();
-    for (int e = share.start()[v + 1] - 1, first = share.start()[v]; e >= first; e--) {
-      int other = share.globalId(target[e]);
-      if (other < id) {
-        return;
-      }
-      if (weight[e] > 0) {
-        edges.add(id, other, weight[e]);
-      }
+    int upward = 0;
+    for (int i = 0; i < count; i++) {
+      int e = entries[i];
+      int u = share.target()[e];
+      float weight = Magnitudes.max(share.weight()[e], byEntry[e]);
+      float moved = weight + byEntry[e] * (pull[v] + pull[u]);
+      byEntry[e] = WeightCode.round(Magnitudes.max(moved, LEAST_PART * weight + Float.MIN_VALUE));
+      upward += (id - share.globalId(u)) >>> 31;
     }
+    return upward;
+  }
+
+  /** Lists a row's kept entries without a branch for each, and returns their number. */
+  private int findKept(int v, int[] into) {
+    int count = 0;
+    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
+      into[count] = e;
+      count += Magnitudes.oneIfBelow(0, byEntry[e]);
+    }
+    return count;
+  }
+
+  private int[] roomForRows(int from, int to) {
+    int longest = 0;
+    for (int v = from; v < to; v++) {
+      longest = Math.max(longest, share.start()[v + 1] - share.start()[v]);
+    }
+    return new int[longest];
+  }
+
+  /** After the fit, the kept edges whose lower end this rank owns: by slot, and in row order. */
+  EdgeList edges() {
+    int[] offset = new int[edgesOfRun.size() + 1];
+    for (int run = 0; run < edgesOfRun.size(); run++) {
+      offset[run + 1] = offset[run] + edgesOfRun.get(run);
+    }
+    int size = offset[edgesOfRun.size()];
+    EdgeList edges = new EdgeList(new int[size], new int[size], new float[size], size);
+    Sweep.rows(
+        share,
+        (from, to) -> {
+          int[] kept = roomForRows(from, to);
+          for (int v = from, next = offset[from / Sweep.GRAIN]; v < to; v++) {
+            next = list(v, kept, findKept(v, kept), edges, next);
+          }
+        });
+    return edges;
+  }
+
+  /** Writes the entries that lead to a higher id from place {@code at}, and returns the next. */
+  private int list(int v, int[] entries, int count, EdgeList edges, int at) {
+    int first = count;
+    while (first > 0 && share.globalId(share.target()[entries[first - 1]]) > share.globalId(v)) {
+      first--;
+    }
+    for (int i = first; i < count; i++) {
+      edges.from()[at + i - first] = v;
+      edges.to()[at + i - first] = share.target()[entries[i]];
+      edges.weight()[at + i - first] = byEntry[entries[i]];
+    }
+    return at + count - first;
   }
 }

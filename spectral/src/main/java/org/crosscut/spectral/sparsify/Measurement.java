@@ -1,32 +1,39 @@
 package org.crosscut.spectral.sparsify;
 
+import static org.crosscut.spectral.sparsify.ErrorProbe.SIDES;
+
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 
-/** Runs an {@link ErrorProbe} until its verdict is clear, and says how to repair a failure. */
+/**
+ * Measures a sample, and says how to repair a failure. An {@link ErrorProbe} starts from the {@link
+ * Suspects} and takes a few steps on the whole share. It then takes many on the {@link Region}
+ * where its vectors have gathered, which cost little and no superstep.
+ */
 final class Measurement {
-  /** Enough to lift one vertex's fault out of the noise of a million others. */
-  private static final int MIN_STEPS = 20;
+  /** Enough for the vectors to reach a suspect's neighbours' neighbours' neighbours. */
+  private static final int MIN_WIDE_STEPS = 4;
+
+  /**
+   * Where the typical row errs by more than this, in limits, many rows together may pass the limit
+   * though no star stands out. No region holds such a vector, so the whole share is searched.
+   */
+  private static final double BROAD_ERROR = 0.25;
+
+  private static final int BROAD_WIDE_STEPS = 24;
 
   /**
    * A small share gets more steps, which cost little: up to this many visits of an entry in all.
    */
   private static final double CHEAP_VISITS = 3e7;
 
-  private static final int MAX_CHEAP_STEPS = 64;
-  private static final int MAX_STEPS = 96;
+  private static final int MAX_WIDE_STEPS = 64;
+  private static final int NARROW_STEPS = 48;
 
-  /** The search goes on while this many more steps like the last ones would reach the limit. */
-  private static final int LOOK_AHEAD_STEPS = 12;
-
-  private static final int SLOPE_STEPS = 4;
-
-  /** At this step the witnesses are still spread out, so they show the error of the typical row. */
-  private static final int EARLY_STEP = 4;
-
-  /** The typical error at the early step that leaves room for the worst one, in limits. */
-  private static final double EARLY_AIM = 0.62;
+  /** The typical row's error that leaves room for the worst one, in limits. */
+  private static final double TYPICAL_AIM = 0.27;
 
   /** Rates never rise everywhere by more than would bring the final error here, in limits. */
   private static final double FINAL_AIM = 0.92;
@@ -46,44 +53,44 @@ final class Measurement {
   private static final int PATIENT_REPAIRS = 10;
 
   private final Graph share;
-  private final ErrorProbe probe;
   private final double limit;
-  private final double[][] errors = new double[ErrorProbe.SIDES][MAX_STEPS + 1];
-  private int steps;
+  private final double typicalError;
+  private final ErrorProbe wide;
+  private final Region region;
+  private final ErrorProbe narrow;
+
+  /** By side, what the probe of the region found. */
+  private final double[] narrowErrors;
 
   /** Collective. */
-  Measurement(Graph share, ErrorProbe probe, double limit) {
-    this.share = share;
-    this.probe = probe;
+  Measurement(Comparison comparison, double limit, long seed) {
+    this.share = comparison.exact();
     this.limit = limit;
+    Suspects suspects = new Suspects(comparison, limit);
+    this.typicalError = suspects.typicalError();
+    this.wide = new ErrorProbe(comparison, suspects.start(seed));
     long entries = Collectives.sum(share.team(), (long) share.entries());
-    double least = Math.clamp(CHEAP_VISITS / entries, MIN_STEPS, MAX_CHEAP_STEPS);
-    while (steps < least || (steps < MAX_STEPS && passed() && mayYetFail())) {
-      probe.step();
-      steps++;
-      for (int side = 0; side < ErrorProbe.SIDES; side++) {
-        errors[side][steps] = probe.error(side);
-      }
-    }
+    int least = typicalError > BROAD_ERROR * limit ? BROAD_WIDE_STEPS : MIN_WIDE_STEPS;
+    wide.run((int) Math.clamp(CHEAP_VISITS / entries, least, MAX_WIDE_STEPS));
+    this.region = Region.around(comparison, wide.witnesses());
+    this.narrow = new ErrorProbe(region.comparison(), region.start());
+    narrow.run(NARROW_STEPS);
+    this.narrowErrors =
+        Collectives.broadcast(share.team(), new double[] {narrow.error(0), narrow.error(1)});
+  }
+
+  /** The size of the largest error found: side 0 is downward, side 1 upward. */
+  double error(int side) {
+    return Math.max(wide.error(side), narrowErrors[side]);
   }
 
   double error() {
-    return Math.max(errors[0][steps], errors[1][steps]);
+    return Math.max(error(0), error(1));
   }
 
   /** False too if the arithmetic overflowed and the error is not a number. */
   boolean passed() {
     return error() <= limit;
-  }
-
-  private boolean mayYetFail() {
-    for (double[] error : errors) {
-      double slope = (error[steps] - error[steps - SLOPE_STEPS]) / SLOPE_STEPS;
-      if (error[steps] + LOOK_AHEAD_STEPS * slope > limit) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /**
@@ -95,14 +102,31 @@ final class Measurement {
   float[] raises(int repairs) {
     float[] factor = new float[share.owned()];
     Arrays.fill(factor, raiseEverywhere(repairs));
-    double threshold = BLAME / share.partition().total();
-    for (int side = 0; side < ErrorProbe.SIDES; side++) {
-      float[] energy = probe.energy(side);
-      if (errors[side][steps] > limit) {
-        Sweep.rows(share, v -> factor[v] *= energy[v] > threshold ? LOCAL_RAISE : 1);
+    for (int side = 0; side < SIDES; side++) {
+      if (error(side) > limit) {
+        for (int v : blamed(side)) {
+          factor[v] *= LOCAL_RAISE;
+        }
       }
     }
     return factor;
+  }
+
+  /** The owned vertices that carry a witness beyond the limit. Collective. */
+  private int[] blamed(int side) {
+    if (wide.error(side) > limit) {
+      return carriers(wide.energy(side)).toArray();
+    }
+    int[] ids = carriers(narrow.energy(side)).map(v -> region.ids()[v]).toArray();
+    return Arrays.stream(Collectives.broadcast(share.team(), ids))
+        .map(id -> id - share.first())
+        .filter(v -> v >= 0 && v < share.owned())
+        .toArray();
+  }
+
+  private IntStream carriers(float[] energy) {
+    double threshold = BLAME / share.partition().total();
+    return IntStream.range(0, energy.length).filter(v -> energy[v] > threshold);
   }
 
   private float raiseEverywhere(int repairs) {
@@ -110,9 +134,8 @@ final class Measurement {
       return 2;
     }
     // A fault at one place mostly errs to one side, so the milder side shows the typical row.
-    double early = Math.min(errors[0][EARLY_STEP], errors[1][EARLY_STEP]);
-    double late = Math.min(errors[0][steps], errors[1][steps]);
-    double excess = Math.min(early / EARLY_AIM, late / FINAL_AIM) / limit;
+    double milder = Math.min(error(0), error(1));
+    double excess = Math.min(typicalError / TYPICAL_AIM, milder / FINAL_AIM) / limit;
     // Errors fall as the root of the rates.
     return (float)
         Math.clamp(excess * excess, repairs < LOCAL_REPAIRS ? 1 : STUBBORN_RAISE, MAX_RAISE);

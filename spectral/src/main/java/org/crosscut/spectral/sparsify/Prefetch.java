@@ -29,15 +29,6 @@ final class Prefetch {
     keep(seen);
   }
 
-  static void neighbours(Graph graph, int from, int to, int[] bySlot) {
-    int[] target = graph.target();
-    int seen = 0;
-    for (int e = graph.start()[from], end = graph.start()[to]; e < end; e++) {
-      seen += bySlot[target[e]];
-    }
-    keep(seen);
-  }
-
   /** Almost never writes, as all threads share the field's cache line. */
   private static void keep(int seen) {
     if ((seen & 0xff) == 1) {

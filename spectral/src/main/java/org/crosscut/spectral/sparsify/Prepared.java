@@ -27,9 +27,12 @@ public final class Prepared {
     byte[] classes = new byte[share.owned()];
     Sweep.rows(
         share,
-        v ->
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
             classes[v] =
-                CrossBankBound.classOf(resistances.local()[v], resistances.toBulk()[v], budget));
+                CrossBankBound.classOf(resistances.local()[v], resistances.toBulk()[v], budget);
+          }
+        });
     return classes;
   }
 
@@ -44,17 +47,18 @@ public final class Prepared {
     CrossBankBound bound = CrossBankBound.of(share, ghostStarts, resistances, ghostClasses, budget);
     // For the measurement, a ghost's class stands for the rest of its edges, at its own bank.
     float[] ground = new float[share.owned()];
-    Sweep.rows(share, v -> ground[v] = 1 / bound.vouched(v));
+    for (int v = 0; v < ground.length; v++) {
+      ground[v] = 1 / bound.vouched(v);
+    }
     EdgeRates rates = EdgeRates.of(share, resistances, bound, budget);
-    KeptWeights kept = new KeptWeights(share, resistances, budget);
-    Draw draw = new Draw(share, ghostStarts[0], resistances, rates, kept, seed);
+    KeptWeights kept = new KeptWeights(share, resistances, rates, budget);
+    Draw draw = new Draw(share, resistances, rates, kept, seed);
     for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
       long boundedEdges = draw.sample(budget.limit());
       kept.fitAndRoundInPlace();
-      long probeSeed = Hashing.mix(seed, -1, repairs);
-      ErrorProbe probe =
-          new ErrorProbe(share, kept.weight(), resistances.degree(), ground, probeSeed);
-      Measurement measurement = new Measurement(share, probe, budget.limit());
+      Comparison comparison = Comparison.of(share, kept.byEntry(), ground);
+      Measurement measurement =
+          new Measurement(comparison, budget.limit(), Hashing.mix(seed, -1, repairs));
       if (measurement.passed()) {
         return new Sample(kept.edges(), measurement.error(), boundedEdges, repairs);
       }

@@ -5,8 +5,9 @@ import org.crosscut.graph.EdgeList;
 /**
  * A thinned share. All but {@code kept} are the same on every rank.
  *
- * @param kept this rank's part of the kept edges, each once, from the lower global id to the
- *     higher, with weights that are exact steps of the weight code
+ * @param kept this rank's part of the kept edges, each once and in the order of the rows. Their
+ *     ends are slots of the share, of which the first is owned and has the lower global id. Their
+ *     weights are exact steps of the weight code
  * @param error the largest relative change of the quadratic form that measurement found
  * @param boundedEdges the boundary pairs, kept or not, that were sampled on the strength of a
  *     peer's resistance class. The measurement takes that class on trust.

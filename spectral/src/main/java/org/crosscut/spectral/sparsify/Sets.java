@@ -1,104 +1,179 @@
 package org.crosscut.spectral.sparsify;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Distinct;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Remote;
 
 /**
- * Disjoint sets of a graph's vertices, across ranks. A set is named by the global id of one member,
- * whose owner keeps its totals. Each rank numbers the sets that it sees. All that communicates is
- * collective.
+ * The sets of one level of a hierarchy that this rank sees, numbered in the order of their names. A
+ * set is named by the global id of one member, whose owner adds up its totals.
  */
 final class Sets {
-  private final Graph graph;
-  private final int[] numberOfSlot;
-  private final int[] names;
-  private final Remote owners;
+  /** The choice of a set that no edge leaves. Any edge's is larger. */
+  static final long NO_CHOICE = 0;
 
-  private Sets(Graph graph, int[] numberOfSlot, int[] names) {
+  /** A message has four numbers for each set: entries above a name, cut, volume and choice. */
+  private static final int FIELDS = 4;
+
+  private static final int NAME_BITS = 31;
+
+  private final Graph graph;
+  private final int[] names;
+
+  /** Where each rank's names begin, and then their number. */
+  private final int[] firstOfRank;
+
+  // By set. They hold this rank's part, and after settle the whole.
+  private final double[] cut;
+  private final double[] volume;
+  private final double[] entries;
+
+  /** The key of the best edge that leaves, above the name of the set that it leads to. */
+  private final long[] choice;
+
+  private final int[] root;
+
+  private Sets(Graph graph, int[] names) {
     this.graph = graph;
-    this.numberOfSlot = numberOfSlot;
     this.names = names;
-    this.owners = new Remote(graph.team(), graph.partition(), names);
+    this.firstOfRank = new int[graph.team().size() + 1];
+    for (int rank = 0; rank < firstOfRank.length; rank++) {
+      int found = Arrays.binarySearch(names, graph.partition().starts()[rank]);
+      firstOfRank[rank] = found < 0 ? ~found : found;
+    }
+    this.cut = new double[names.length];
+    this.volume = new double[names.length];
+    this.entries = new double[names.length];
+    this.choice = new long[names.length];
+    this.root = new int[names.length];
   }
 
-  static Sets singletons(Graph graph) {
-    int[] numbers = new int[graph.slots()];
-    Arrays.setAll(numbers, slot -> slot);
-    int[] names = new int[graph.slots()];
-    Arrays.setAll(names, graph::globalId);
-    return new Sets(graph, numbers, names);
+  /** The sets that have these names, which may repeat. Each name is replaced by its number. */
+  static Sets numberInPlace(Graph graph, int[] names) {
+    Distinct distinct = Distinct.of(names, graph.partition().total());
+    for (int i = 0; i < names.length; i++) {
+      names[i] = distinct.numberOf(names[i]);
+    }
+    return new Sets(graph, distinct.ids());
   }
 
   int count() {
     return names.length;
   }
 
-  int[] numberOfSlot() {
-    return numberOfSlot;
+  int name(int set) {
+    return names[set];
   }
 
-  int name(int number) {
-    return names[number];
+  double cut(int set) {
+    return cut[set];
   }
 
-  /** Each set's sum over all ranks, given this rank's part of it. */
-  double[] sum(double[] bySet) {
-    double[] owned = new double[graph.owned()];
-    owners.addTo(owned, bySet);
-    return owners.fetch(owned);
+  double volume(int set) {
+    return volume[set];
   }
 
-  /** Each set's largest value on any rank. */
-  int[] max(int[] bySet) {
-    int[] owned = new int[graph.owned()];
-    Arrays.fill(owned, Integer.MIN_VALUE);
-    owners.combineInto(owned, bySet, Math::max);
-    return owners.fetch(owned);
+  double entries(int set) {
+    return entries[set];
   }
 
-  /**
-   * Joins each set with the one that it names, which may be itself. Two sets may name each other,
-   * but there is no longer cycle.
-   */
-  Sets merge(int[] partner) {
-    int[] root = partner.clone();
-    int[] beyond = follow(root);
-    for (int set = 0; set < root.length; set++) {
-      root[set] = beyond[set] == names[set] ? Math.min(names[set], root[set]) : beyond[set];
+  long choice(int set) {
+    return choice[set];
+  }
+
+  /** By set, the name of the set of the next level that holds it. */
+  int[] roots() {
+    return root;
+  }
+
+  void add(int set, double moreCut, double moreVolume, double moreEntries, long candidate) {
+    cut[set] += moreCut;
+    volume[set] += moreVolume;
+    entries[set] += moreEntries;
+    choice[set] = Math.max(choice[set], candidate);
+  }
+
+  /** Totals the ranks' parts, and joins each set with the one that it chooses. Collective. */
+  void settle(Pointers pointers) {
+    int self = graph.team().rank();
+    long[][] parts = new long[graph.team().size()][];
+    Arrays.setAll(parts, rank -> rank == self ? new long[0] : parts(rank));
+    long[][] arrived = Collectives.exchange(graph.team(), parts);
+    int[][] asked = new int[arrived.length][];
+    Arrays.setAll(asked, rank -> addParts(arrived[rank]));
+
+    int first = firstOfRank[self];
+    int[] members = Arrays.copyOfRange(names, first, firstOfRank[self + 1]);
+    int[] partners = new int[members.length];
+    Arrays.setAll(
+        partners, i -> choice[first + i] == NO_CHOICE ? members[i] : (int) choice[first + i]);
+    System.arraycopy(pointers.roots(members, partners), 0, root, first, members.length);
+
+    long[][] totals = new long[asked.length][];
+    Arrays.setAll(totals, rank -> totals(asked[rank]));
+    long[][] answers = Collectives.exchange(graph.team(), totals);
+    for (int rank = 0; rank < answers.length; rank++) {
+      adopt(firstOfRank[rank], answers[rank]);
     }
-    for (boolean moved = true; moved; root = beyond) {
-      beyond = follow(root);
-      moved = Collectives.max(graph.team(), Arrays.equals(root, beyond) ? 0L : 1L) > 0;
-    }
-    return renumber(root);
   }
 
-  /** One step of pointer jumping: where the set that each set points to points. */
-  private int[] follow(int[] pointer) {
-    int[] owned = new int[graph.owned()];
-    for (int set = 0; set < names.length; set++) {
-      int slot = names[set] - graph.first();
-      if (slot >= 0 && slot < owned.length) {
-        owned[slot] = pointer[set];
+  private long[] parts(int rank) {
+    long[] message = new long[FIELDS * (firstOfRank[rank + 1] - firstOfRank[rank])];
+    for (int at = 0, set = firstOfRank[rank]; at < message.length; at += FIELDS, set++) {
+      write(set, names[set], message, at);
+    }
+    return message;
+  }
+
+  /** Returns the numbers of the sets that the message names. */
+  private int[] addParts(long[] message) {
+    int[] sets = new int[message.length / FIELDS];
+    for (int i = 0, set = firstOfRank[graph.team().rank()]; i < sets.length; i++) {
+      while (names[set] != nameIn(message[i * FIELDS])) {
+        set++;
       }
+      sets[i] = set;
+      read(set, message, i * FIELDS);
     }
-    return new Remote(graph.team(), graph.partition(), pointer).fetch(owned);
+    return sets;
   }
 
-  private Sets renumber(int[] root) {
-    Int2IntOpenHashMap numbers = new Int2IntOpenHashMap(root.length / 4);
-    int[] merged = new int[root.length];
-    int[] newNames = new int[root.length];
-    for (int set = 0; set < root.length; set++) {
-      numbers.putIfAbsent(root[set], numbers.size());
-      merged[set] = numbers.get(root[set]);
-      newNames[merged[set]] = root[set];
+  private long[] totals(int[] sets) {
+    long[] message = new long[FIELDS * sets.length];
+    for (int i = 0; i < sets.length; i++) {
+      write(sets[i], root[sets[i]], message, i * FIELDS);
     }
-    int[] bySlot = new int[graph.slots()];
-    Sweep.upTo(bySlot.length, slot -> bySlot[slot] = merged[numberOfSlot[slot]]);
-    return new Sets(graph, bySlot, Arrays.copyOf(newNames, numbers.size()));
+    return message;
+  }
+
+  private void adopt(int first, long[] message) {
+    for (int at = 0, set = first; at < message.length; at += FIELDS, set++) {
+      cut[set] = 0;
+      volume[set] = 0;
+      entries[set] = 0;
+      read(set, message, at);
+      root[set] = nameIn(message[at]);
+    }
+  }
+
+  private void write(int set, int name, long[] message, int at) {
+    message[at] = (long) entries[set] << NAME_BITS | name;
+    message[at + 1] = Double.doubleToRawLongBits(cut[set]);
+    message[at + 2] = Double.doubleToRawLongBits(volume[set]);
+    message[at + 3] = choice[set];
+  }
+
+  private static int nameIn(long field) {
+    return (int) field & Integer.MAX_VALUE;
+  }
+
+  private void read(int set, long[] message, int at) {
+    add(
+        set,
+        Double.longBitsToDouble(message[at + 1]),
+        Double.longBitsToDouble(message[at + 2]),
+        (double) (message[at] >>> NAME_BITS),
+        message[at + 3]);
   }
 }

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify;
 
+import java.util.Arrays;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
@@ -11,10 +12,11 @@ import org.crosscut.spectral.kernel.Kernel;
  *
  * <p>Spielman and Srivastava project at random and solve, which weighs a mode of eigenvalue
  * &lambda; by 1/&lambda;. Here nothing is solved: fast modes are counted locally and without noise,
- * and a mode that survives the filter is taken to be as slow as the caller fears.
+ * and a mode that survives the filter is taken to be as slow as the caller fears. The filter runs
+ * on the share's {@link Skeleton}.
  */
 final class SlowModes {
-  private static final int WIDTH = 8;
+  private static final int WIDTH = Kernel.WIDTH;
 
   /** Enough to leave about 1% of the amplitude of a damped mode. */
   static final int STEPS = 12;
@@ -22,19 +24,40 @@ final class SlowModes {
   /** The filter damps eigenvalues of the normalized Laplacian from here to 2. */
   private static final double CUTOFF = 0.1;
 
-  private final Graph graph;
+  private final Graph share;
+  private final Locality locality;
+
+  /** By slot. A leaf has no values of its own, and its first is infinite. */
   private final float[] block;
 
-  private SlowModes(Graph graph, float[] block) {
-    this.graph = graph;
+  private SlowModes(Graph share, Locality locality, float[] block) {
+    this.share = share;
+    this.locality = locality;
     this.block = block;
   }
 
   /** Collective. */
-  static SlowModes filter(Graph graph, double[] degree, long seed) {
+  static SlowModes find(Graph share, Locality locality, long seed) {
+    Graph skeleton = Skeleton.of(share, locality, Hashing.mix(seed, 0));
+    // The skeleton's halo is a part of the share's, so one block has room for either.
+    float[] block = filter(skeleton, share.slots(), Hashing.mix(seed, 1));
+    share.roundAndRefresh(block, WIDTH);
+    Sweep.slots(
+        share,
+        (from, to) -> {
+          for (int slot = from; slot < to; slot++) {
+            block[slot * WIDTH] += locality.isLeaf(slot) ? Float.POSITIVE_INFINITY : 0;
+          }
+        });
+    return new SlowModes(share, locality, block);
+  }
+
+  private static float[] filter(Graph graph, int slots, long seed) {
+    int[] rows = occupiedRows(graph);
     float[] inverseDegree = new float[graph.owned()];
-    float[] current = noise(graph, degree, inverseDegree, seed);
+    float[] current = new float[Math.multiplyExact(slots, WIDTH)];
     float[] previous = new float[current.length];
+    fillWithNoise(graph, rows, current, inverseDegree, seed);
     double centre = -CUTOFF / 2;
     double radius = 1 - CUTOFF / 2;
     double top = (1 - centre) / radius;
@@ -46,74 +69,108 @@ final class SlowModes {
       double gain = twice * next / radius;
       Kernel.Step term =
           new Kernel.Step((float) gain, (float) (-gain * centre), (float) (-next * ratio));
-      Kernel.FASTEST.stepInPlace(graph, inverseDegree, term, current, previous, WIDTH);
+      graph.roundAndRefresh(current, WIDTH);
+      Kernel.FASTEST.stepInPlace(graph, rows, inverseDegree, term, current, previous);
       float[] stepped = previous;
       previous = current;
       current = stepped;
       ratio = next;
     }
-    graph.refresh(current, WIDTH);
-    return new SlowModes(graph, current);
+    return current;
+  }
+
+  private static int[] occupiedRows(Graph graph) {
+    int[] rows = new int[graph.owned() + 1];
+    int count = 0;
+    for (int v = 0; v < graph.owned(); v++) {
+      rows[count] = v;
+      count += (graph.start()[v] - graph.start()[v + 1]) >>> 31;
+    }
+    return Arrays.copyOf(rows, count);
   }
 
   /** Variance 1/degree at each vertex gives every mode the same expected amplitude. */
-  private static float[] noise(Graph graph, double[] degree, float[] inverseDegree, long seed) {
-    float[] block = new float[Math.multiplyExact(graph.slots(), WIDTH)];
-    Sweep.rows(
-        graph,
-        v -> {
-          inverseDegree[v] = degree[v] > 0 ? (float) (1 / degree[v]) : 0;
-          float scale = (float) Math.sqrt(3.0 * inverseDegree[v]) / 128;
-          long bits = Hashing.mix(seed, graph.globalId(v));
-          for (int column = 0; column < WIDTH; column++) {
-            block[v * WIDTH + column] = ((byte) (bits >> Byte.SIZE * column) + 0.5f) * scale;
+  private static void fillWithNoise(
+      Graph graph, int[] rows, float[] block, float[] inverseDegree, long seed) {
+    double[] degree = graph.degrees();
+    Parallel.forRange(
+        rows.length,
+        Sweep.GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
+            int v = rows[i];
+            inverseDegree[v] = (float) (1 / degree[v]);
+            float scale = (float) Math.sqrt(3.0 * inverseDegree[v]) / 128;
+            long bits = Hashing.mix(seed, graph.globalId(v));
+            for (int column = 0; column < WIDTH; column++) {
+              block[v * WIDTH + column] = ((byte) (bits >> Byte.SIZE * column) + 0.5f) * scale;
+            }
           }
         });
-    return block;
   }
 
-  /** For each entry, the variance of the difference between its ends. */
-  float[] acrossEdges() {
-    int[] start = graph.start();
-    int[] target = graph.target();
-    float[] variance = new float[graph.entries()];
+  /**
+   * For each entry, the brief of the variance of the difference between its ends. A leaf's edge is
+   * a bridge, which nothing can stand in for, and gets an infinite one.
+   */
+  char[] acrossEdges() {
+    char[] variance = new char[share.entries()];
     Sweep.rows(
-        graph,
-        (from, to) -> Prefetch.neighbours(graph, from, to, block, WIDTH),
-        v -> {
-          for (int e = start[v]; e < start[v + 1]; e++) {
-            variance[e] = variance(v, block, target[e]);
+        share,
+        (from, to) -> {
+          for (int first = from; first < to; first += Prefetch.ROWS) {
+            int end = Math.min(to, first + Prefetch.ROWS);
+            Prefetch.neighbours(share, first, end, block, WIDTH);
+            for (int v = first; v < end; v++) {
+              acrossRow(v, variance);
+            }
           }
         });
     return variance;
+  }
+
+  private void acrossRow(int v, char[] variance) {
+    int[] target = share.target();
+    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
+      variance[e] = Magnitudes.brief(variance(v, block, target[e]));
+    }
   }
 
   /** For each owned vertex, the variance of its difference from a weighted mean. Collective. */
   float[] fromMean(float[] weight) {
     double[] sums =
         Parallel.sums(
-            graph.owned(),
+            share.owned(),
             Sweep.GRAIN,
             WIDTH + 1,
             (from, to, into) -> {
               for (int v = from; v < to; v++) {
-                for (int column = 0; column < WIDTH; column++) {
-                  into[column] += (double) weight[v] * block[v * WIDTH + column];
+                if (!locality.isLeaf(v)) {
+                  for (int column = 0; column < WIDTH; column++) {
+                    into[column] += (double) weight[v] * block[v * WIDTH + column];
+                  }
+                  into[WIDTH] += weight[v];
                 }
-                into[WIDTH] += weight[v];
               }
             });
-    sums = Collectives.sum(graph.team(), sums);
+    sums = Collectives.sum(share.team(), sums);
     float[] mean = new float[WIDTH];
     for (int column = 0; column < WIDTH && sums[WIDTH] > 0; column++) {
       mean[column] = (float) (sums[column] / sums[WIDTH]);
     }
-    float[] variance = new float[graph.owned()];
-    Sweep.rows(graph, v -> variance[v] = variance(v, mean, 0));
+    float[] variance = new float[share.owned()];
+    Sweep.rows(
+        share,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            variance[v] =
+                variance(locality.isLeaf(v) ? share.target()[share.start()[v]] : v, mean, 0);
+          }
+        });
     return variance;
   }
 
-  private float variance(int v, float[] other, int row) {
-    return Kernel.FASTEST.squareDistance(block, v * WIDTH, other, row * WIDTH, WIDTH) / WIDTH;
+  private float variance(int slot, float[] other, int row) {
+    return Kernel.FASTEST.squareDistance(block, slot, other, row) / WIDTH;
   }
 }

@@ -2,15 +2,20 @@
  * A bank's spectral sparsifier, written once over a team and free of I/O.
  *
  * <p>{@link org.crosscut.spectral.sparsify.Sparsifier} is the way in. It builds {@code Resistances}
- * from a local count, the filtered random vectors of {@code SlowModes} and the hierarchy of {@code
- * WeakCuts} (over {@code Sets}).
+ * from three sources: each vertex's {@code Locality}; the {@code SlowModes} of a {@code Skeleton}
+ * of the share; and the {@code WeakCuts} among the {@code Sets} that {@code Boruvka} joins (through
+ * {@code Pointers}) as it grows a spanning {@code Forest}.
  *
  * <p>{@link org.crosscut.spectral.sparsify.Prepared} then loops. {@code Draw} samples edges at the
  * {@code EdgeRates} that the {@code Budget} allows, thinning boundary edges by the {@code
- * CrossBankBound}; {@code KeptWeights} fits and rounds the weights; {@code Measurement}, through
- * {@code ErrorProbe} and {@code RitzStep}, measures the result. Where it is too far off, the rates
- * go up and the loop runs again. The result is a {@link org.crosscut.spectral.sparsify.Sample}.
+ * CrossBankBound}, and {@code Twins} tells each edge's other end. {@code KeptWeights} fits and
+ * rounds the weights. Where a {@code Measurement} finds them too far off, the rates go up and the
+ * loop runs again. The result is a {@link org.crosscut.spectral.sparsify.Sample}.
  *
- * <p>{@code Sweep} and {@code Prefetch} are how all of these loop over rows.
+ * <p>A measurement is of a {@code Comparison}. It starts from the {@code Suspects}, and runs an
+ * {@code ErrorProbe} (with its {@code RitzStep}) on the share and on a {@code Region} of it; {@code
+ * Largest} selects both.
+ *
+ * <p>{@code Sweep}, {@code Prefetch} and {@code Magnitudes} are how all of these loop over rows.
  */
 package org.crosscut.spectral.sparsify;

@@ -4,15 +4,15 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class KernelTest {
   private final Kernel scalar = new ScalarKernel();
@@ -29,15 +29,14 @@ class KernelTest {
     EdgeList edges = new EdgeList();
     edges.add(0, 1, 2);
     Graph pair = Graph.build(Team.SOLO, Partition.even(2, 1), List.of(edges));
-    float[] y = {100, 200};
-    scalar.stepInPlace(
-        pair, new float[] {1, 0.5f}, new Kernel.Step(3, 10, -1), new float[] {5, 7}, y, 1);
-    assertArrayEquals(new float[] {3 * 14 + 50 - 100, 3 * 5 + 70 - 200}, y);
+    float[] y = rows(100, 200);
+    Kernel.Step step = new Kernel.Step(3, 10, -1);
+    scalar.stepInPlace(pair, new int[] {0, 1}, new float[] {1, 0.5f}, step, rows(5, 7), y);
+    assertArrayEquals(rows(3 * 14 + 50 - 100, 3 * 5 + 70 - 200), y);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 7, 8, 16, 24, 32})
-  void stepsAgreeBitForBit(int width) {
+  @Test
+  void stepsAgreeBitForBit() {
     int n = 101;
     EdgeList edges = new EdgeList();
     for (int i = 0; i < 300; i++) {
@@ -45,22 +44,29 @@ class KernelTest {
     }
     Graph graph = Graph.build(Team.SOLO, Partition.even(n, 1), List.of(edges));
     float[] scale = draw(n);
-    float[] x = draw(n * width);
-    float[] expected = draw(n * width);
+    float[] x = draw(n * Kernel.WIDTH);
+    float[] expected = draw(n * Kernel.WIDTH);
     float[] found = expected.clone();
     Kernel.Step step = new Kernel.Step(1.7f, 0.3f, -0.9f);
-    scalar.stepInPlace(graph, scale, step, x, expected, width);
-    vector.stepInPlace(graph, scale, step, x, found, width);
+    int[] rows = IntStream.range(0, n).filter(v -> v % 7 != 0).toArray();
+    scalar.stepInPlace(graph, rows, scale, step, x, expected);
+    vector.stepInPlace(graph, rows, scale, step, x, found);
     assertArrayEquals(expected, found);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 3, 8, 16, 101})
-  void distancesAgreeIncludingTheirTails(int length) {
-    float[] a = draw(length + 5);
-    float[] b = draw(length + 5);
-    assertEquals(
-        scalar.squareDistance(a, 2, b, 5, length), vector.squareDistance(a, 2, b, 5, length), 1e-4);
+  @Test
+  void distancesAgree() {
+    float[] a = draw(3 * Kernel.WIDTH);
+    float[] b = draw(6 * Kernel.WIDTH);
+    assertEquals(scalar.squareDistance(a, 2, b, 5), vector.squareDistance(a, 2, b, 5), 1e-4);
+  }
+
+  /** A block of two rows, each with one value throughout. */
+  private static float[] rows(float first, float second) {
+    float[] block = new float[2 * Kernel.WIDTH];
+    Arrays.fill(block, first);
+    Arrays.fill(block, Kernel.WIDTH, block.length, second);
+    return block;
   }
 
   private float[] draw(int length) {

@@ -21,12 +21,15 @@ final class Banks {
   /** The errors and counts are the largest, or the sum, over the banks. */
   record Merged(Graph graph, double error, long boundedEdges, int repairs) {}
 
+  /** One rank's part of a share. */
+  private record Part(Graph graph, Prepared prepared) {}
+
   /** One bank's pairs, and the account that each of its vertices is. */
   private record Share(EdgeList edges, int[] account, int[] ghostStarts) {
-    Prepared prepare(Team team, double epsilon, long seed) {
+    Part prepare(Team team, double epsilon, long seed) {
       Partition partition = Partition.even(account.length, team.size());
       Graph graph = Graph.build(team, partition, team.rank() == 0 ? List.of(edges) : List.of());
-      return Sparsifier.prepare(graph, ghostStarts, epsilon, seed);
+      return new Part(graph, Sparsifier.prepare(graph, ghostStarts, epsilon, seed));
     }
 
     byte[] owned(Team team, byte[] byAccount) {
@@ -85,7 +88,7 @@ final class Banks {
 
   Merged sparsify(double epsilon, long seed, int ranks) {
     byte[] classes = new byte[accounts];
-    List<List<Prepared>> prepared = new ArrayList<>();
+    List<List<Part>> prepared = new ArrayList<>();
     List<LastingTeam> lasting = Stream.generate(LastingTeam::new).limit(ranks).toList();
     UnaryOperator<Team> renewed =
         team -> {
@@ -102,16 +105,21 @@ final class Banks {
     List<EdgeList> kept = new ArrayList<>();
     for (int bank = 0; bank < shares.size(); bank++) {
       Share share = shares.get(bank);
-      List<Prepared> parts = prepared.get(bank);
+      List<Part> parts = prepared.get(bank);
       List<Sample> byRank =
           LocalTeams.run(
               ranks,
-              team -> parts.get(team.rank()).sample(share.owned(renewed.apply(team), classes)));
+              team ->
+                  parts
+                      .get(team.rank())
+                      .prepared
+                      .sample(share.owned(renewed.apply(team), classes)));
       samples.add(byRank.getFirst());
-      for (Sample sample : byRank) {
-        EdgeList edges = sample.kept();
-        Arrays.setAll(edges.from(), i -> share.account[edges.from()[i]]);
-        Arrays.setAll(edges.to(), i -> share.account[edges.to()[i]]);
+      for (int rank = 0; rank < ranks; rank++) {
+        EdgeList edges = byRank.get(rank).kept();
+        Graph graph = parts.get(rank).graph;
+        Arrays.setAll(edges.from(), i -> share.account[graph.globalId(edges.from()[i])]);
+        Arrays.setAll(edges.to(), i -> share.account[graph.globalId(edges.to()[i])]);
         kept.add(edges);
       }
     }
@@ -122,16 +130,16 @@ final class Banks {
         samples.stream().mapToInt(Sample::repairs).sum());
   }
 
-  private Prepared vouch(Team team, Share share, double epsilon, long seed, byte[] classes) {
-    Prepared prepared = share.prepare(team, epsilon, seed);
-    byte[][] byRank = Collectives.gather(team, prepared.classes());
+  private Part vouch(Team team, Share share, double epsilon, long seed, byte[] classes) {
+    Part here = share.prepare(team, epsilon, seed);
+    byte[][] byRank = Collectives.gather(team, here.prepared.classes());
     int v = 0;
     for (byte[] part : byRank) {
       for (int i = 0; i < part.length && v < share.ghostStarts[0]; i++) {
         classes[share.account[v++]] = part[i];
       }
     }
-    return prepared;
+    return here;
   }
 
   private Graph merge(List<EdgeList> edges) {

@@ -21,10 +21,9 @@ class ErrorProbeTest {
     float[] noisy =
         reweighted(
             graph, (low, high) -> 50 + (int) (100 * Hashing.unit(Hashing.mix(1, low, high))));
-    ErrorProbe probe = probe(graph, noisy);
-    for (int step = 0; step < 80; step++) {
-      probe.step();
-    }
+    Comparison comparison = compare(graph, noisy);
+    ErrorProbe probe = new ErrorProbe(comparison, new Suspects(comparison, 0.44).start(1));
+    probe.run(80);
     ExactRange range = ExactRange.of(graph, graph.withWeights(noisy));
     assertEquals(1 - range.low(), probe.error(0), 0.01);
     assertEquals(range.high() - 1, probe.error(1), 0.01);
@@ -46,7 +45,7 @@ class ErrorProbeTest {
             graph,
             (low, high) ->
                 low == bad || high == bad ? 50 : Hashing.mix(1, low, high) > 0 ? 80 : 120);
-    Measurement measurement = new Measurement(graph, probe(graph, noisy), 0.44);
+    Measurement measurement = new Measurement(compare(graph, noisy), 0.44, 1);
     assertFalse(measurement.passed());
     float[] raises = measurement.raises(0);
     assertTrue(raises[bad] > 1);
@@ -57,8 +56,8 @@ class ErrorProbeTest {
     assertTrue(raised < vertices / 100, raised + " vertices were blamed");
   }
 
-  private static ErrorProbe probe(Graph graph, float[] kept) {
-    return new ErrorProbe(graph, kept, graph.degrees(), new float[graph.owned()], 1);
+  private static Comparison compare(Graph graph, float[] kept) {
+    return Comparison.of(graph, kept, new float[graph.owned()]);
   }
 
   /** Each weight times a percentage that depends on the edge's ends. */

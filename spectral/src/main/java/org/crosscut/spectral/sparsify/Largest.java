@@ -1,0 +1,45 @@
+package org.crosscut.spectral.sparsify;
+
+import java.util.function.IntUnaryOperator;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Graph;
+
+/** Selects the vertices with the largest values over a whole team, by one histogram. */
+final class Largest {
+  /** Leaves 64 bins an octave. */
+  private static final int DROPPED_BITS = 2;
+
+  /** Values are told apart over 32 octaves up to this one. */
+  private static final int TOP = Magnitudes.level(2) >>> DROPPED_BITS;
+
+  private static final int BINS = 2048;
+
+  private Largest() {}
+
+  /**
+   * For each list of values by owned vertex, the least value whose vertices and those above it fit
+   * the budget. It is never beyond 2, so values that large are always selected. Collective.
+   */
+  static float[] thresholds(Graph graph, float[][] values, IntUnaryOperator cost, long budget) {
+    long[] costOfBin = new long[values.length * BINS];
+    for (int list = 0; list < values.length; list++) {
+      for (int v = 0; v < graph.owned(); v++) {
+        int depth = TOP - (Magnitudes.level(values[list][v]) >>> DROPPED_BITS);
+        costOfBin[list * BINS + Math.clamp(depth, 0, BINS - 1)] += cost.applyAsInt(v);
+      }
+    }
+    costOfBin = Collectives.sum(graph.team(), costOfBin);
+    float[] least = new float[values.length];
+    for (int list = 0; list < values.length; list++) {
+      int depth = 0;
+      for (long spent = 0; depth < BINS - 2; depth++) {
+        spent += costOfBin[list * BINS + depth + 1];
+        if (spent > budget) {
+          break;
+        }
+      }
+      least[list] = Magnitudes.value((char) ((TOP - depth) << DROPPED_BITS));
+    }
+    return least;
+  }
+}

@@ -1,0 +1,82 @@
+package org.crosscut.spectral.sparsify;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Parallel;
+
+/** Writes what one end has decided about an edge to both of its entries, on whatever ranks. */
+final class Twins {
+  /** An edge travels as its far end, its near end and its value. */
+  private static final int FIELDS = 3;
+
+  private Twins() {}
+
+  /**
+   * Collective.
+   *
+   * @param decided owned rows, each with one of its entries in place of a second end, and a value
+   * @param touched hears of every owned row that is written, from several threads
+   */
+  static void copyInPlace(
+      Graph graph, float[] byEntry, List<EdgeList> decided, IntConsumer touched) {
+    Parallel.forEach(decided.size(), i -> writeHere(graph, byEntry, decided.get(i), touched));
+    if (graph.team().size() == 1) {
+      return;
+    }
+    int[][] arrived = Collectives.exchange(graph.team(), messages(graph, decided));
+    Parallel.forEach(
+        arrived.length,
+        rank -> {
+          int[] message = arrived[rank];
+          for (int at = 0; at < message.length; at += FIELDS) {
+            int v = message[at] - graph.first();
+            byEntry[find(graph, v, message[at + 1])] = Float.intBitsToFloat(message[at + 2]);
+            touched.accept(v);
+          }
+        });
+  }
+
+  private static void writeHere(Graph graph, float[] byEntry, EdgeList edges, IntConsumer touched) {
+    for (int i = 0; i < edges.size(); i++) {
+      int v = edges.from()[i];
+      int u = graph.target()[edges.to()[i]];
+      byEntry[edges.to()[i]] = edges.weight()[i];
+      touched.accept(v);
+      if (u < graph.owned()) {
+        byEntry[find(graph, u, graph.globalId(v))] = edges.weight()[i];
+        touched.accept(u);
+      }
+    }
+  }
+
+  private static int[][] messages(Graph graph, List<EdgeList> decided) {
+    IntArrayList[] messages = new IntArrayList[graph.team().size()];
+    Arrays.setAll(messages, _ -> new IntArrayList());
+    for (EdgeList edges : decided) {
+      for (int i = 0; i < edges.size(); i++) {
+        int u = graph.target()[edges.to()[i]];
+        if (u >= graph.owned()) {
+          IntArrayList message = messages[graph.partition().owner(graph.globalId(u))];
+          message.add(graph.globalId(u));
+          message.add(graph.globalId(edges.from()[i]));
+          message.add(Float.floatToRawIntBits(edges.weight()[i]));
+        }
+      }
+    }
+    return Arrays.stream(messages).map(IntArrayList::toIntArray).toArray(int[][]::new);
+  }
+
+  /** The entry of v's row that leads to a global id, by a binary search without branches. */
+  private static int find(Graph graph, int v, int id) {
+    int low = graph.start()[v];
+    for (int span = graph.start()[v + 1] - low; span > 1; span -= span / 2) {
+      low += span / 2 & ~((id - graph.globalId(graph.target()[low + span / 2])) >> 31);
+    }
+    return low;
+  }
+}
