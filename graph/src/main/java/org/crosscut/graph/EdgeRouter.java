@@ -1,69 +1,99 @@
 package org.crosscut.graph;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.graph.codec.Packed;
 
-/** Sends each edge to the ranks that own its ends: once if they are the same rank. */
+/**
+ * Sends each edge to the ranks that own its ends: once if they are the same rank.
+ *
+ * <pre>
+ * Message = Batch*
+ * Batch   = bytes:varint count:varint Edge{count}
+ * Edge    = fromGap:zigzag span:zigzag weight:f32
+ * </pre>
+ *
+ * <p>{@code fromGap} counts from the batch's last {@code from}, and {@code span} from this one to
+ * {@code to}. Lists mostly go row by row and neighbours mostly have near ids, so both are short.
+ */
 final class EdgeRouter {
-  private static final int EDGE_BYTES = 12;
+  private static final int EDGES_A_SLICE = 1 << 18;
 
   private EdgeRouter() {}
 
   static List<EdgeList> route(Team team, Partition partition, List<EdgeList> lists) {
-    List<int[]> offsets = Parallel.map(lists.size(), i -> count(lists.get(i), partition));
-    byte[][] messages = new byte[team.size()][];
-    for (int rank = 0; rank < team.size(); rank++) {
-      int bytes = 0;
-      for (int[] offset : offsets) {
-        int edges = offset[rank];
-        offset[rank] = bytes;
-        bytes = Math.addExact(bytes, Math.multiplyExact(edges, EDGE_BYTES));
+    List<ByteReader> batches = new ArrayList<>();
+    for (byte[] message : team.exchange(messages(partition, lists))) {
+      for (ByteReader in = new ByteReader(message); in.remaining() > 0; ) {
+        int length = in.readVarInt();
+        in.skip(length);
+        batches.add(new ByteReader(message, in.position() - length, in.position()));
       }
-      messages[rank] = new byte[bytes];
     }
-    Parallel.forEach(lists.size(), i -> write(lists.get(i), partition, offsets.get(i), messages));
-    byte[][] received = team.exchange(messages);
-    return Parallel.map(received.length, rank -> read(received[rank]));
+    return Parallel.map(batches.size(), i -> read(batches.get(i)));
   }
 
-  private static int[] count(EdgeList edges, Partition partition) {
-    int[] counts = new int[partition.ranks()];
-    for (int i = 0; i < edges.size(); i++) {
-      int a = partition.owner(edges.from()[i]);
-      int b = partition.owner(edges.to()[i]);
-      counts[a]++;
-      counts[b] += a == b ? 0 : 1;
-    }
-    return counts;
+  private static byte[][] messages(Partition partition, List<EdgeList> lists) {
+    List<EdgeSlice> slices = EdgeSlice.cut(lists, EDGES_A_SLICE);
+    List<byte[][]> batches = Parallel.map(slices.size(), i -> write(slices.get(i), partition));
+    byte[][] messages = new byte[partition.ranks()][];
+    Parallel.forEach(
+        messages.length,
+        rank ->
+            messages[rank] =
+                Packed.join(batches.stream().map(b -> b[rank]).toArray(byte[][]::new)));
+    return messages;
   }
 
-  private static void write(EdgeList edges, Partition partition, int[] offsets, byte[][] messages) {
-    ByteBuffer[] out = new ByteBuffer[messages.length];
-    for (int rank = 0; rank < out.length; rank++) {
-      out[rank] = buffer(messages[rank]).position(offsets[rank]);
-    }
-    for (int i = 0; i < edges.size(); i++) {
+  /** One batch for each rank. */
+  private static byte[][] write(EdgeSlice slice, Partition partition) {
+    Batch[] batches = new Batch[partition.ranks()];
+    Arrays.setAll(batches, _ -> new Batch());
+    EdgeList edges = slice.edges();
+    for (int i = slice.from(); i < slice.to(); i++) {
       int u = edges.from()[i];
       int v = edges.to()[i];
       int a = partition.owner(u);
       int b = partition.owner(v);
-      out[a].putInt(u).putInt(v).putFloat(edges.weight()[i]);
+      batches[a].add(u, v, edges.weight()[i]);
       if (a != b) {
-        out[b].putInt(u).putInt(v).putFloat(edges.weight()[i]);
+        batches[b].add(u, v, edges.weight()[i]);
       }
     }
+    return Arrays.stream(batches).map(Batch::finish).toArray(byte[][]::new);
   }
 
-  private static EdgeList read(byte[] message) {
-    EdgeList edges = new EdgeList(message.length / EDGE_BYTES);
-    for (ByteBuffer in = buffer(message); in.hasRemaining(); ) {
-      edges.add(in.getInt(), in.getInt(), in.getFloat());
+  private static EdgeList read(ByteReader batch) {
+    int count = batch.readVarInt();
+    EdgeList edges = new EdgeList(count);
+    for (int i = 0, from = 0; i < count; i++) {
+      from += (int) batch.readSignedVarLong();
+      edges.add(from, from + (int) batch.readSignedVarLong(), batch.readFloat());
     }
     return edges;
   }
 
-  private static ByteBuffer buffer(byte[] bytes) {
-    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  private static final class Batch {
+    private final ByteWriter edges = new ByteWriter();
+    private int count;
+    private int lastFrom;
+
+    void add(int from, int to, float weight) {
+      edges.writeSignedVarLong(from - lastFrom).writeSignedVarLong(to - from).writeFloat(weight);
+      lastFrom = from;
+      count++;
+    }
+
+    byte[] finish() {
+      if (count == 0) {
+        return new byte[0];
+      }
+      byte[] head = new ByteWriter().writeVarInt(count).toArray();
+      byte[] length = new ByteWriter().writeVarInt(head.length + edges.size()).toArray();
+      return Packed.join(length, head, edges.toArray());
+    }
   }
 }

@@ -1,6 +1,5 @@
 package org.crosscut.graph;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -29,8 +28,6 @@ final class Rows {
   private int[] target = new int[0];
   private float[] weight = new float[0];
 
-  private record Slice(EdgeList edges, int from, int to) {}
-
   private Rows(int first, int rows, long edges) {
     this.first = first;
     this.rows = rows;
@@ -43,16 +40,9 @@ final class Rows {
 
   /** The rows of the vertices that the partition gives to the rank. */
   static Rows sort(List<EdgeList> lists, Partition partition, int rank) {
-    List<Slice> slices = new ArrayList<>();
-    long edges = 0;
-    for (EdgeList list : lists) {
-      edges += list.size();
-      for (int from = 0; from < list.size(); from += EDGES_A_SLICE) {
-        slices.add(new Slice(list, from, Math.min(list.size(), from + EDGES_A_SLICE)));
-      }
-    }
+    long edges = lists.stream().mapToLong(EdgeList::size).sum();
     Rows result = new Rows(partition.first(rank), partition.count(rank), edges);
-    result.fill(slices, partition.total());
+    result.fill(EdgeSlice.cut(lists, EDGES_A_SLICE), partition.total());
     return result;
   }
 
@@ -68,7 +58,7 @@ final class Rows {
     return weight;
   }
 
-  private void fill(List<Slice> slices, int vertices) {
+  private void fill(List<EdgeSlice> slices, int vertices) {
     List<int[]> cursors = Parallel.map(slices.size(), i -> countByBucket(slices.get(i)));
     int[] bucketStart = new int[buckets + 1];
     for (int bucket = 0; bucket < buckets; bucket++) {
@@ -106,11 +96,11 @@ final class Rows {
     return Integer.compareUnsigned(id - first, rows) < 0;
   }
 
-  private int[] countByBucket(Slice slice) {
+  private int[] countByBucket(EdgeSlice slice) {
     int[] counts = new int[buckets];
-    int[] from = slice.edges.from();
-    int[] to = slice.edges.to();
-    for (int i = slice.from; i < slice.to; i++) {
+    int[] from = slice.edges().from();
+    int[] to = slice.edges().to();
+    for (int i = slice.from(); i < slice.to(); i++) {
       if (from[i] != to[i]) {
         if (owns(from[i])) {
           counts[(from[i] - first) >> shift]++;
@@ -123,11 +113,11 @@ final class Rows {
     return counts;
   }
 
-  private void deal(Slice slice, int[] cursor, char[] rowInBucket) {
-    int[] from = slice.edges.from();
-    int[] to = slice.edges.to();
-    float[] w = slice.edges.weight();
-    for (int i = slice.from; i < slice.to; i++) {
+  private void deal(EdgeSlice slice, int[] cursor, char[] rowInBucket) {
+    int[] from = slice.edges().from();
+    int[] to = slice.edges().to();
+    float[] w = slice.edges().weight();
+    for (int i = slice.from(); i < slice.to(); i++) {
       if (from[i] != to[i]) {
         put(from[i], to[i], w[i], cursor, rowInBucket);
         put(to[i], from[i], w[i], cursor, rowInBucket);

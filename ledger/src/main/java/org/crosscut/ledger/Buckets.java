@@ -14,11 +14,12 @@ import org.crosscut.ledger.store.ByteHash;
  * hash that picks a bucket. Any table's buckets divide that one order, whatever their number.
  */
 final class Buckets {
+  static final int BUCKETS_A_TASK = 1 << 9;
+
   /** A look-up copies, checks and scans one bucket. */
   private static final int ACCOUNTS_PER_BUCKET = 32;
 
   private static final int GRAIN = 1 << 15;
-  private static final int BUCKETS_A_TASK = 1 << 9;
 
   private final int[] order;
   private final int[] starts;

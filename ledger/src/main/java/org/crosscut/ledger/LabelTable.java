@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.graph.codec.Packed;
 import org.crosscut.ledger.store.BlockFile;
 
 /**
@@ -84,6 +85,10 @@ public final class LabelTable {
 
   public static LabelTable of(byte[] encoded) {
     return new LabelTable(MemorySegment.ofArray(encoded));
+  }
+
+  public static LabelTable of(List<byte[]> pieces) {
+    return of(Packed.join(pieces.toArray(byte[][]::new)));
   }
 
   /** The round that made these labels. */

@@ -2,17 +2,14 @@ package org.crosscut.ledger;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Parallel;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.ledger.LabelTable.Pair;
@@ -35,12 +32,13 @@ public final class LabelTableWriter {
   }
 
   /**
-   * The finished table. The bytes do not depend on the accounts' order.
+   * The finished table, in pieces, as one array could not hold a large bank's. The bytes do not
+   * depend on the accounts' order.
    *
    * @param candidate by account, its ring candidate or {@link LabelTable#NO_CANDIDATE}
    * @param ringPairs pairs of accounts; those inside one candidate are kept
    */
-  public byte[] encode(long round, int[] cluster, int[] candidate, EdgeList ringPairs) {
+  public List<byte[]> encode(long round, int[] cluster, int[] candidate, EdgeList ringPairs) {
     TreeMap<Integer, IntArrayList> members = new TreeMap<>();
     for (int account = 0; account < count; account++) {
       if (candidate[account] != LabelTable.NO_CANDIDATE) {
@@ -51,29 +49,23 @@ public final class LabelTableWriter {
         new ByteWriter().writeVarLong(round).writeVarInt(count).writeVarInt(buckets.count());
     header.writeInts(new IntArrayList(members.keySet()).toIntArray());
 
-    List<byte[]> rings = rings(members, cluster, candidate, ringPairs);
-    IntFunction<byte[]> block =
-        number -> {
-          int bucket = number - 1;
-          if (bucket < 0) {
-            return header.toArray();
+    byte[][] labels = new byte[buckets.count()][];
+    Parallel.forRange(
+        labels.length,
+        Buckets.BUCKETS_A_TASK,
+        (from, to) -> {
+          for (int bucket = from; bucket < to; bucket++) {
+            byte[] names = buckets.names(bucket);
+            ByteWriter out = new ByteWriter(names.length * 3 / 2);
+            labels[bucket] =
+                write(buckets.accounts(bucket), names, cluster, candidate, out).toArray();
           }
-          if (bucket >= buckets.count()) {
-            return rings.get(bucket - buckets.count());
-          }
-          byte[] names = buckets.names(bucket);
-          ByteWriter labels = new ByteWriter(names.length * 3 / 2);
-          return write(buckets.accounts(bucket), names, cluster, candidate, labels).toArray();
-        };
-    long bytes = IntStream.range(0, buckets.count()).mapToLong(b -> buckets.names(b).length).sum();
-    ByteArrayOutputStream out = new ByteArrayOutputStream(Math.toIntExact(bytes + 4L * count));
-    try {
-      BlockFile.write(
-          LabelTable.FORMAT, LabelTable.VERSION, 1 + buckets.count() + rings.size(), block, out);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return out.toByteArray();
+        });
+    List<byte[]> pieces = new ArrayList<>(List.of(header.toArray()));
+    pieces.addAll(Arrays.asList(labels));
+    pieces.addAll(rings(members, cluster, candidate, ringPairs));
+    pieces.add(BlockFile.ending(LabelTable.FORMAT, LabelTable.VERSION, pieces));
+    return pieces;
   }
 
   private List<byte[]> rings(

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.codec.Packed;
 import org.crosscut.ledger.LabelTable.Label;
 import org.crosscut.ledger.LabelTable.Pair;
 import org.crosscut.ledger.LabelTable.Ring;
@@ -30,12 +31,14 @@ class LabelTableTest {
   @TempDir Path folder;
 
   static byte[] encode(List<Label> labels, EdgeList pairs) {
-    return LabelTable.draft(labels.size(), account -> labels.get(account).account().getBytes(UTF_8))
-        .encode(
-            7,
-            labels.stream().mapToInt(Label::cluster).toArray(),
-            labels.stream().mapToInt(Label::candidate).toArray(),
-            pairs);
+    List<byte[]> pieces =
+        LabelTable.draft(labels.size(), account -> labels.get(account).account().getBytes(UTF_8))
+            .encode(
+                7,
+                labels.stream().mapToInt(Label::cluster).toArray(),
+                labels.stream().mapToInt(Label::candidate).toArray(),
+                pairs);
+    return Packed.join(pieces.toArray(byte[][]::new));
   }
 
   @Test

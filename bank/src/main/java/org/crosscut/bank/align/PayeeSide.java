@@ -120,8 +120,7 @@ final class PayeeSide {
 
   private Tally tally() {
     int[] ids = new Payees(known, lacking).ids();
-    return Tally.of(
-        new KeyedHash(offer.pairKey()).of(ids, new Names(directory.accounts(), lacking)));
+    return Tally.of(offer.pairKey(), ids, new Names(directory.accounts(), lacking));
   }
 
   private byte[] ask(Request request) {

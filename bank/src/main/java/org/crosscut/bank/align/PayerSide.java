@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 record PayerSide(Courier courier, int peer, Accounts accounts, int[] ghosts, byte[] pairKey) {
 
   void offer(OrderKey ownOrder) {
-    Tally tally = Tally.of(new KeyedHash(pairKey).of(ghosts, new Names(accounts)));
+    Tally tally = Tally.of(pairKey, ghosts, new Names(accounts));
     courier.send(peer, Offer.TOPIC, new Offer(ownOrder, pairKey, tally).encode());
   }
 

@@ -13,10 +13,12 @@ record Tally(long sum, int[] counts) {
   /** The estimate's standard error is sqrt(2 / BUCKETS), an eighth. */
   static final int BUCKETS = 128;
 
-  static Tally of(long[] hashes) {
+  static Tally of(byte[] key, int[] ids, Names names) {
+    KeyedHash hasher = new KeyedHash(key);
     long sum = 0;
     int[] counts = new int[BUCKETS];
-    for (long hash : hashes) {
+    for (int id : ids) {
+      long hash = names.hash(id, hasher);
       sum += hash;
       counts[(int) hash & (BUCKETS - 1)]++;
     }

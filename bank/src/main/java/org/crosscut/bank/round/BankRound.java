@@ -1,5 +1,6 @@
 package org.crosscut.bank.round;
 
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.crosscut.bank.align.OrderKey;
@@ -107,7 +108,7 @@ public final class BankRound {
     progress.stage("score at hub");
     Watchlist list = grouping == null ? post.receiveWatchlist() : grouping.receiveWatchlist();
     RingScoring.Members members = RingScoring.lead(share, post, list, built.payments());
-    byte[] table = draft.encode(spec.round(), labels, members.groupOfRow(), members.pairs());
+    List<byte[]> table = draft.encode(spec.round(), labels, members.groupOfRow(), members.pairs());
     return new BankResult(table, courier.receive(spec.hub(), Outcome.TOPIC), audit);
   }
 

@@ -8,7 +8,6 @@ import org.crosscut.graph.Collectives;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Team;
-import org.crosscut.graph.codec.Packed;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +27,15 @@ record BuiltShare(Share share, Payments payments, int[] blockStarts, int[] verte
       Team team, int banks, IntFunction<EdgeList> shards, @Nullable Source source) {
     Places places =
         new Places(team, (int) Collectives.max(team, source == null ? 0L : source.accounts));
-    Read read = read(team, places, shards, source);
-    PayerRows payers = read.payers;
+    long[] badge = source == null ? new long[0] : places.send(source.badge);
+    PayerRows.Unlinked read = PayerRows.read(team, places, shards);
+    if (source == null) {
+      badge = places.receive();
+    }
+    PayerRows payers = read.link(team, places);
     int[] degree = payers.degrees();
-    int[] neighbourhood = Neighbourhoods.find(payers.rows(), read.badge, degree);
-    Numbering numbering = Numbering.of(team, banks, read.badge, degree, neighbourhood);
+    int[] neighbourhood = Neighbourhoods.find(payers.rows(), badge, degree);
+    Numbering numbering = Numbering.of(team, banks, badge, degree, neighbourhood);
     int[] vertexOfAccount = places.toRankZero(numbering.vertex());
     Payments payments = payers.renumberInPlace(numbering.vertex());
     Graph graph = Graph.build(team, numbering.balance(team, degree), List.of(payments.edges()));
@@ -41,14 +44,5 @@ record BuiltShare(Share share, Payments payments, int[] blockStarts, int[] verte
         payments,
         numbering.blockStarts(),
         vertexOfAccount);
-  }
-
-  private record Read(PayerRows payers, long[] badge) {}
-
-  private static Read read(
-      Team team, Places places, IntFunction<EdgeList> shards, @Nullable Source source) {
-    byte[][] badges = source == null ? new byte[team.size()][0] : places.pack(source.badge);
-    PayerRows payers = PayerRows.read(team, places, shards);
-    return new Read(payers, Packed.longs(team.exchange(badges)[0]));
   }
 }

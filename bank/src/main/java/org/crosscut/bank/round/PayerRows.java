@@ -21,8 +21,16 @@ import org.crosscut.ledger.Snapshot;
 record PayerRows(Graph rows) {
   private static final int GRAIN = 1 << 17;
 
-  /** Each rank reads its range of the shards. Collective. */
-  static PayerRows read(Team team, Places places, IntFunction<EdgeList> shards) {
+  /** Rows whose payees are still places, and not yet slots. */
+  record Unlinked(int[] start, int[] payee, float[] weight) {
+    /** Finds the halo, and uses the arrays up. Collective. */
+    PayerRows link(Team team, Places places) {
+      return new PayerRows(Graph.ofRows(team, places.partition(), start, payee, weight));
+    }
+  }
+
+  /** Reads this rank's range of the shards. */
+  static Unlinked read(Team team, Places places, IntFunction<EdgeList> shards) {
     Partition readers = places.readers();
     int first = readers.first(team.rank());
     List<EdgeList> lists = Parallel.map(readers.count(team.rank()), i -> shards.apply(first + i));
@@ -45,7 +53,7 @@ record PayerRows(Graph rows) {
           }
         });
     Counts.toStartsInPlace(start);
-    return new PayerRows(Graph.ofRows(team, places.partition(), start, target, weight));
+    return new Unlinked(start, target, weight);
   }
 
   /** For each owned slot, the number of pairs in which it pays or is paid. Collective. */

@@ -49,8 +49,11 @@ final class Places {
     return id % Snapshot.SHARDS * perShard + id / Snapshot.SHARDS;
   }
 
-  /** For each rank, its places' values, packed; zero where a place has no account. */
-  byte[][] pack(IntToLongFunction valueOfId) {
+  /**
+   * As rank 0, sends the other ranks their places' values, and returns its own. They can read their
+   * shards while those travel. A place with no account has zero.
+   */
+  long[] send(IntToLongFunction valueOfId) {
     Partition owners = partition();
     byte[][] messages = new byte[team.size()][];
     Arrays.setAll(messages, rank -> new byte[Math.multiplyExact(owners.count(rank), Long.BYTES)]);
@@ -64,7 +67,15 @@ final class Places {
                 id / Snapshot.SHARDS * Long.BYTES, valueOfId.applyAsLong(id));
           }
         });
-    return messages;
+    for (int rank = 1; rank < team.size(); rank++) {
+      team.send(rank, messages[rank]);
+    }
+    return Packed.longs(messages[0]);
+  }
+
+  /** As any other rank, what {@link #send} sent here. */
+  long[] receive() {
+    return Packed.longs(team.receive(0));
   }
 
   /** At rank 0 and by dictionary id, the values that all ranks give by owned place. Collective. */

@@ -7,12 +7,14 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.graph.codec.Envelope;
 import org.crosscut.graph.codec.FormatException;
+import org.crosscut.graph.codec.Packed;
 
 /**
  * Numbered blocks that can be read, and checked, one at a time.
@@ -55,12 +57,26 @@ public final class BlockFile {
     ByteWriter index = new ByteWriter().writeVarInt(count);
     for (int number = 0; number < count; number++) {
       byte[] block = blocks.apply(number);
-      index.writeVarInt(block.length).writeInt(checksum(block));
+      enter(block, index);
       out.write(block);
     }
+    out.write(ending(name, version, index));
+  }
+
+  /** What follows these blocks in their file. */
+  public static byte[] ending(String name, int version, List<byte[]> blocks) {
+    ByteWriter index = new ByteWriter().writeVarInt(blocks.size());
+    blocks.forEach(block -> enter(block, index));
+    return ending(name, version, index);
+  }
+
+  private static void enter(byte[] block, ByteWriter index) {
+    index.writeVarInt(block.length).writeInt(checksum(block));
+  }
+
+  private static byte[] ending(String name, int version, ByteWriter index) {
     byte[] sealed = Envelope.seal(name, version, index.toArray());
-    out.write(sealed);
-    out.write(new ByteWriter().writeInt(sealed.length).toArray());
+    return Packed.join(sealed, new ByteWriter().writeInt(sealed.length).toArray());
   }
 
   /** A whole file, mapped for as long as the arena lives. */

@@ -13,8 +13,11 @@ public final class ContentName {
 
   private ContentName() {}
 
-  public static String of(byte[] content) {
-    return Sha256.hexOf(content);
+  /** The content is the pieces, end to end. */
+  public static String of(byte[]... pieces) {
+    Sha256 digest = new Sha256();
+    for (byte[] piece : pieces) digest.add(piece);
+    return digest.hex();
   }
 
   public static String of(Path file) throws IOException {

@@ -1,6 +1,8 @@
 package org.crosscut.net.files;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -12,6 +14,8 @@ import java.util.stream.Stream;
 
 /** Writes that outlast a power cut, and folder chores. */
 public final class Disk {
+  private static final int BUFFER_BYTES = 1 << 16;
+
   private Disk() {}
 
   /** Makes a file's bytes, or a folder's list of names, durable. */
@@ -31,10 +35,12 @@ public final class Disk {
     return folder;
   }
 
-  /** Replaces a file's content, durably and all or nothing. */
-  public static void write(Path file, byte[] content) throws IOException {
+  /** Replaces a file's content with the pieces, durably and all or nothing. */
+  public static void write(Path file, byte[]... pieces) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.write(draft, content);
+    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft), BUFFER_BYTES)) {
+      for (byte[] piece : pieces) out.write(piece);
+    }
     publish(draft, file);
   }
 

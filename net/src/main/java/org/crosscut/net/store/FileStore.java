@@ -91,18 +91,19 @@ public final class FileStore implements AutoCloseable {
   }
 
   /**
-   * Returns the content's name once it is durable on a majority of voters.
+   * Returns the content's name once it is durable on a majority of voters. It may come in pieces.
    *
    * @throws Unavailable if it is not
    */
-  public String put(byte[] content) {
+  public String put(byte[]... content) {
     String name = ContentName.of(content);
     try {
       save(name, (_, file) -> Disk.write(file, content));
     } catch (IOException e) {
       throw new Unavailable("cannot store a file: " + e.getMessage(), e);
     }
-    Duration timeout = CALL_TIMEOUT.plusSeconds(content.length / SLOWEST_BYTES_PER_SECOND);
+    long bytes = Stream.of(content).mapToLong(piece -> piece.length).sum();
+    Duration timeout = CALL_TIMEOUT.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
     if (!askOthers("store.pull", name, timeout, majority - 1, (_, _) -> true)) {
       throw new Unavailable("cannot store a file on a majority of voters");
     }

@@ -127,10 +127,10 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   }
 
   /** Puts a clustering's files on a majority of the site's disks. */
-  public Stored store(byte[] outcome, byte @Nullable [] labels, byte @Nullable [] audit) {
+  public Stored store(byte[] outcome, @Nullable List<byte[]> labels, byte @Nullable [] audit) {
     CompletableFuture<String> outcomeName =
         CompletableFuture.supplyAsync(() -> files.put(outcome), Threads.POOL);
-    String labelsName = labels == null ? null : files.put(labels);
+    String labelsName = labels == null ? null : files.put(labels.toArray(byte[][]::new));
     String auditName = audit == null ? null : files.put(audit);
     return new Stored(outcomeName.join(), labelsName, auditName);
   }
