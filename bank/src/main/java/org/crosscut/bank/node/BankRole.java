@@ -139,6 +139,6 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     Long windowStart = config.policy().window() == null ? null : snapshot.windowStart();
     return new Participant.Result(
         new Manifest.Cut(snapshot.position(), snapshot.transfers(), snapshot.amount(), windowStart),
-        voter.store(result.outcome(), result.labelTable(), result.auditPseudonyms()));
+        voter.store(null, result.labelTable(), result.auditPseudonyms()));
   }
 }

@@ -7,8 +7,6 @@ import org.jspecify.annotations.Nullable;
  * What a bank must store before the hub may publish the round.
  *
  * @param labelTable an encoded {@code LabelTable} of the bank's own accounts, in pieces
- * @param outcome the encoded {@code Outcome}, exactly as the hub sent it
  * @param auditPseudonyms encoded {@code AuditPseudonyms}, if the round is audited
  */
-public record BankResult(
-    List<byte[]> labelTable, byte[] outcome, byte @Nullable [] auditPseudonyms) {}
+public record BankResult(List<byte[]> labelTable, byte @Nullable [] auditPseudonyms) {}

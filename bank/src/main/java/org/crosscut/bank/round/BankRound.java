@@ -16,7 +16,6 @@ import org.crosscut.ledger.store.Hasher;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Lineage;
-import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.stage.Kept;
 import org.crosscut.protocol.wire.Parcels;
 import org.crosscut.protocol.wire.Watchlist;
@@ -109,7 +108,7 @@ public final class BankRound {
     Watchlist list = grouping == null ? post.receiveWatchlist() : grouping.receiveWatchlist();
     RingScoring.Members members = RingScoring.lead(share, post, list, built.payments());
     List<byte[]> table = draft.encode(spec.round(), labels, members.groupOfRow(), members.pairs());
-    return new BankResult(table, courier.receive(spec.hub(), Outcome.TOPIC), audit);
+    return new BankResult(table, audit);
   }
 
   /** Runs one attempt as any other rank. */

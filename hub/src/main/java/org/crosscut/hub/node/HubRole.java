@@ -105,8 +105,7 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
         voter
             .state()
             .latest()
-            .flatMap(
-                c -> voter.recall(c.files().outcome(), file -> Outcome.decode(Shelf.read(file))))
+            .flatMap(c -> voter.recall(c.outcome(), file -> Outcome.decode(Shelf.read(file))))
             .orElse(null);
     StageClock clock = new StageClock(progress);
     HubResult result = worker.computation(spec).lead(team, courier, previous, clock);

@@ -133,6 +133,8 @@ class ReadsTest {
   @Test
   void aFollowerThatSleptThroughAPublicationWakesStale() throws IOException {
     cluster.pause(follower);
+    // Long enough to be left out of the team, and too short to have lost touch by its own clock.
+    Tasks.sleep(Duration.ofMillis(1300));
     long round;
     try {
       round = scene.round().id();

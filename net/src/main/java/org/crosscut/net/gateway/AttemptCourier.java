@@ -47,6 +47,14 @@ public final class AttemptCourier implements Courier {
     }
   }
 
+  /**
+   * Says that the computation here is over, so every site has joined the attempt. What was sent
+   * goes on being delivered, but not to a site's next leader, which cannot take the attempt up.
+   */
+  public void finish() {
+    peers.forEach(other -> other.mail().finish(stamp));
+  }
+
   /** Wakes every receiver with {@link Aborted}, and drops what has not been sent yet. */
   public void abort(String reason) {
     abortReason.compareAndSet(null, reason);

@@ -117,6 +117,10 @@ final class Mail {
     notifyAll();
   }
 
+  synchronized void finish(Stamp stamp) {
+    if (outbox != null && isOpen(stamp)) outbox.finish();
+  }
+
   /** Stops sending until {@link #reroute}. */
   synchronized void suspend() {
     route = null;

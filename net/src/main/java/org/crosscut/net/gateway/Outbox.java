@@ -21,6 +21,7 @@ final class Outbox {
   private final List<Chunk> chunks = new ArrayList<>();
   private final Set<String> topics = new HashSet<>();
   private int next;
+  private boolean finished;
 
   Outbox(Stamp stamp, long term) {
     this.stamp = stamp;
@@ -53,12 +54,17 @@ final class Outbox {
     return next < chunks.size() ? chunks.get(next++) : null;
   }
 
+  /** From now on, a receiver that holds none of the chunks is a new leader with no use for them. */
+  void finish() {
+    finished = true;
+  }
+
   /** Goes back to the first chunk that the receiver lacks, or stops if it has moved on. */
   void resume(Position lacks) {
-    if (stamp.isBefore(lacks.stamp())) {
-      next = Integer.MAX_VALUE;
+    if (stamp.equals(lacks.stamp()) && term == lacks.term()) {
+      next = lacks.sequence();
     } else {
-      next = stamp.equals(lacks.stamp()) && term == lacks.term() ? lacks.sequence() : 0;
+      next = finished || stamp.isBefore(lacks.stamp()) ? Integer.MAX_VALUE : 0;
     }
   }
 

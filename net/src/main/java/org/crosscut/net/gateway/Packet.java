@@ -10,7 +10,7 @@ import org.crosscut.graph.codec.FormatException;
 import org.crosscut.net.socket.Connection;
 
 /**
- * A frame between two sites, version 1. The fields below are the frame's head. Only signals and
+ * A frame between two sites, version 2. The fields below are the frame's head. Only signals and
  * chunks have a body.
  *
  * <pre>
@@ -32,7 +32,7 @@ import org.crosscut.net.socket.Connection;
  * take any other lane and are put back in sequence by the receiver.
  */
 sealed interface Packet {
-  String PROTOCOL = "crosscut-gateway/1";
+  String PROTOCOL = "crosscut-gateway/2";
   int MAX_BODY_BYTES = 1 << 20;
   int DIGEST_BYTES = 32;
 

@@ -64,6 +64,18 @@ class MailTest {
   }
 
   @Test
+  void aFinishedAttemptResumesButIsNotRepeatedForANewLeader() {
+    Outbox outbox = new Outbox(FIRST, 3);
+    outbox.add("upload", BODY, null);
+    mail.accept(drain(outbox).getFirst());
+    outbox.finish();
+    outbox.resume(mail.lacks());
+    assertEquals(2, drain(outbox).size());
+    outbox.resume(new Mail(0, 8 << 20, 1 << 20).lacks());
+    assertEquals(List.of(), drain(outbox));
+  }
+
+  @Test
   void aSiteCannotFillTheHeap() {
     mail.open(FIRST, 1);
     Packet.Part huge = new Packet.Opening("upload", Integer.MAX_VALUE);

@@ -3,6 +3,7 @@ package org.crosscut.protocol.control;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import org.crosscut.protocol.Manifest;
+import org.jspecify.annotations.Nullable;
 
 /** A round's entry in a bank's log. {@link BankState} says when each takes effect. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
@@ -16,11 +17,16 @@ public sealed interface BankEvent {
   /** Claims an attempt for a tenure. A round's first is its marker: its position is the cut. */
   record Joined(AttemptId attempt, long tenure) implements BankEvent {}
 
-  /** The attempt's files are stored. */
+  /** The attempt's labels are stored. */
   record Prepared(AttemptId attempt, Participant.Result result) implements BankEvent {}
 
-  /** The hub has committed this manifest, or appended to it. */
-  record Served(Manifest manifest, int kept) implements BankEvent {}
+  /**
+   * The hub has committed this manifest, or appended to it.
+   *
+   * @param outcome the name of its file, which is stored here. Older logs have it in {@code
+   *     Prepared}.
+   */
+  record Served(Manifest manifest, int kept, @Nullable String outcome) implements BankEvent {}
 
   /** The round is over, and the hub's newest clustering is from the attempt {@code published}. */
   record Closed(long round, AttemptId published) implements BankEvent {}

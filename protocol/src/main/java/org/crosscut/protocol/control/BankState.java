@@ -70,8 +70,9 @@ public record BankState(
   private BankState served(BankEvent.Served e, String bank) {
     AttemptId committed = new AttemptId(e.manifest().id(), e.manifest().attempts());
     if (prepared != null && committed.equals(attempt)) {
-      Clustering first =
-          new Clustering(e.manifest().withCut(bank, prepared.cut()), prepared.files());
+      Stored own = prepared.files();
+      Stored files = e.outcome() == null ? own : new Stored(e.outcome(), own.labels(), own.audit());
+      Clustering first = new Clustering(e.manifest().withCut(bank, prepared.cut()), files);
       return closed(first.appendedTo(clusterings, e.kept()));
     }
     if (committed.equals(latestAttempt()) && e.manifest().finishedAt() != null) {

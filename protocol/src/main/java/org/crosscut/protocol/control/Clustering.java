@@ -1,6 +1,7 @@
 package org.crosscut.protocol.control;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.crosscut.protocol.Manifest;
 
@@ -8,6 +9,11 @@ import org.crosscut.protocol.Manifest;
 public record Clustering(Manifest manifest, Stored files) {
   public AttemptId attempt() {
     return new AttemptId(manifest.id(), manifest.attempts());
+  }
+
+  /** The name of its outcome's file, which is the same at every site. */
+  public String outcome() {
+    return Objects.requireNonNull(files.outcome());
   }
 
   /** Whether its times and bytes have been appended. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.protocol.Manifest;
@@ -48,6 +49,7 @@ public final class Coordinator implements Decider<HubState> {
   private final Banks banks;
   private final List<Pacer> directives;
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
+  private final Map<Integer, Signal.Fetch> fetches = new TreeMap<>();
   private AttemptId seenAttempt = AttemptId.NONE;
   private long attemptSeenMillis;
   private @Nullable ByteCounts meterAtStart;
@@ -73,7 +75,9 @@ public final class Coordinator implements Decider<HubState> {
 
   @Override
   public void hear(int site, Signal message, long nowMillis) {
-    if (message instanceof Report report) {
+    if (message instanceof Signal.Fetch fetch) {
+      fetches.put(site, fetch);
+    } else if (message instanceof Report report) {
       banks.hear(site, report, nowMillis);
       if (report.bytes() != null && report.attempt().round() == seenAttempt.round()) {
         traffic = traffic.with(new Traffic.Reading(site, report.tenure(), report.bytes()));
@@ -94,10 +98,22 @@ public final class Coordinator implements Decider<HubState> {
         effects.propose(event.get());
       }
     }
-    if (state.open().isEmpty()) {
+    if (round == null) {
+      // Not at the commit: the outcome may still be on its way.
       effects.stop();
     }
     direct(state, nowMillis);
+    state.latest().ifPresent(this::supply);
+    fetches.clear();
+  }
+
+  /** Only the outcome may be fetched. The hub's other file, for audits, is not for banks. */
+  private void supply(Clustering latest) {
+    fetches.forEach((bank, fetch) -> {
+      if (fetch.outcome().equals(latest.outcome())) {
+        effects.supply(bank, fetch);
+      }
+    });
   }
 
   @Override
@@ -142,6 +158,11 @@ public final class Coordinator implements Decider<HubState> {
     if (refusal.isPresent()) {
       return refuse(attempt, refusal.get());
     }
+    if (work instanceof Work.Done<Result>(Result result)
+        && joined.size() == names.size()
+        && joined.values().stream().allMatch(report -> report.cut() != null)) {
+      return publish(attempt, round, result, joined);
+    }
     Optional<String> loss = loss(round, joined, work);
     if (loss.isPresent()) {
       if (attempt.number() >= MOST_ATTEMPTS) {
@@ -153,11 +174,6 @@ public final class Coordinator implements Decider<HubState> {
     }
     if (work instanceof Work.Idle) {
       banks.accounts(attempt.round()).ifPresent(n -> effects.start(round.spec(), attempt, n));
-    }
-    if (work instanceof Work.Done<Result>(Result result)
-        && joined.size() == names.size()
-        && joined.values().stream().allMatch(report -> report.phase() == Phase.PREPARED)) {
-      return publish(attempt, round, result, joined);
     }
     return Optional.empty();
   }
@@ -184,7 +200,7 @@ public final class Coordinator implements Decider<HubState> {
     }
     return work instanceof Work.Lost<?>(String cause)
         ? Optional.of("hub: " + cause)
-        : firstIn(joined, Phase.LOST);
+        : firstIn(joined, Phase.LOST).or(() -> firstIn(joined, Phase.ORPHANED));
   }
 
   private Optional<String> firstIn(Map<Integer, Report> joined, Phase phase) {
@@ -298,14 +314,14 @@ public final class Coordinator implements Decider<HubState> {
                 state.attempt(),
                 state.open().map(Current::spec).orElse(null),
                 state.latestAttempt(),
-                manifestFor(bank, state),
+                commitFor(bank, state),
                 health.stale(),
                 health.unreachable()));
       }
     }
   }
 
-  private @Nullable Manifest manifestFor(int bank, HubState state) {
+  private Directive.@Nullable Commit commitFor(int bank, HubState state) {
     Optional<Report> report = banks.report(bank);
     if (report.isEmpty()) {
       return null;
@@ -314,7 +330,9 @@ public final class Coordinator implements Decider<HubState> {
     return state
         .latest()
         .filter(c -> !c.attempt().equals(has.served()) || c.finished() != has.servedFinished())
-        .map(Clustering::manifest)
+        .map(c ->
+            new Directive.Commit(
+                c.manifest(), c.outcome(), effects.work(c.attempt()) instanceof Work.Done))
         .orElse(null);
   }
 }

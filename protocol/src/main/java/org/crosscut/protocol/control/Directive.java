@@ -12,14 +12,23 @@ import org.jspecify.annotations.Nullable;
  * @param attempt the newest attempt at any round
  * @param running that attempt's round, unless it has ended
  * @param published the attempt that made the newest clustering
- * @param manifest of that clustering, unless the bank is known to have it
+ * @param commit of that clustering, unless the bank is known to have it
  */
 public record Directive(
     long version,
     AttemptId attempt,
     @Nullable RoundSpec running,
     AttemptId published,
-    @Nullable Manifest manifest,
+    @Nullable Commit commit,
     boolean stale,
     List<Integer> unreachable)
-    implements Signal {}
+    implements Signal {
+
+  /**
+   * What a bank needs besides its own labels to serve a clustering.
+   *
+   * @param outcome the name of the outcome's file
+   * @param onItsWay whether the computation that made the outcome is still delivering it
+   */
+  public record Commit(Manifest manifest, String outcome, boolean onItsWay) {}
+}

@@ -26,6 +26,7 @@ public final class Participant implements Decider<BankState> {
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Pacer reports = new Pacer(Timing.HEARTBEAT_MILLIS);
   private final Pacer pings = new Pacer(Timing.HEARTBEAT_MILLIS);
+  private final Download download = new Download();
   private @Nullable Directive directive;
   private long sequence;
   private long meteredRound;
@@ -54,6 +55,8 @@ public final class Participant implements Decider<BankState> {
   public void hear(int site, Signal message, long nowMillis) {
     if (site != hub) {
       hearing.heard(site, nowMillis);
+    } else if (message instanceof Signal.Piece piece) {
+      download.accept(piece).ifPresent(effects::store);
     } else if (message instanceof Directive heard
         && (directive == null || heard.version() >= directive.version())) {
       hearing.heard(site, nowMillis);
@@ -68,7 +71,7 @@ public final class Participant implements Decider<BankState> {
   @Override
   public void step(BankState state, long nowMillis) {
     if (directive != null) {
-      compute(state, directive);
+      compute(state, directive, nowMillis);
       Optional<BankEvent> event = nextEvent(state, directive);
       if (event.isPresent() && proposals.due(event.get(), nowMillis)) {
         effects.propose(event.get());
@@ -102,9 +105,11 @@ public final class Participant implements Decider<BankState> {
     return new Health(behind || !unreachable.isEmpty(), List.copyOf(unreachable), stage);
   }
 
-  private void compute(BankState state, Directive wanted) {
+  private void compute(BankState state, Directive wanted, long nowMillis) {
     RoundSpec spec = wanted.running();
-    if (spec == null || !state.open()) {
+    if (state.owes(wanted.published())) {
+      obtainOutcome(wanted.commit(), nowMillis);
+    } else if (spec == null || !state.open()) {
       effects.stop();
     } else if (state.tenure() == tenure
         && state.attempt().equals(wanted.attempt())
@@ -114,10 +119,21 @@ public final class Participant implements Decider<BankState> {
     }
   }
 
+  /** The computation delivers the outcome only if it is still there at both ends. */
+  private void obtainOutcome(Directive.@Nullable Commit commit, long nowMillis) {
+    if (commit == null) {
+      return;
+    }
+    Custody custody = effects.custody(commit.outcome());
+    if (custody == Custody.ABSENT || (custody == Custody.AWAITED && !commit.onItsWay())) {
+      download.request(commit.outcome(), nowMillis).ifPresent(fetch -> effects.signal(hub, fetch));
+    }
+  }
+
   private Optional<BankEvent> nextEvent(BankState state, Directive wanted) {
-    Manifest manifest = wanted.manifest();
+    Optional<Directive.Commit> commit = Optional.ofNullable(wanted.commit());
     if (state.owes(wanted.published())) {
-      return Optional.ofNullable(manifest).map(m -> new BankEvent.Served(m, keptClusterings));
+      return commit.filter(c -> effects.custody(c.outcome()) == Custody.STORED).map(this::served);
     }
     long round = state.attempt().round();
     long newest = wanted.attempt().round();
@@ -132,13 +148,15 @@ public final class Participant implements Decider<BankState> {
         && effects.work(state.attempt()) instanceof Work.Done<Result>(Result result)) {
       return Optional.of(new BankEvent.Prepared(state.attempt(), result));
     }
-    if (manifest != null
-        && manifest.finishedAt() != null
-        && wanted.published().equals(state.latestAttempt())
-        && !state.clusterings().getLast().finished()) {
-      return Optional.of(new BankEvent.Served(manifest, keptClusterings));
-    }
-    return Optional.empty();
+    return commit
+        .filter(c ->
+            c.manifest().finishedAt() != null && wanted.published().equals(state.latestAttempt()))
+        .filter(_ -> !state.clusterings().getLast().finished())
+        .map(this::served);
+  }
+
+  private BankEvent served(Directive.Commit commit) {
+    return new BankEvent.Served(commit.manifest(), keptClusterings, commit.outcome());
   }
 
   private record Standing(Phase phase, String detail) {}
@@ -148,7 +166,9 @@ public final class Participant implements Decider<BankState> {
       return new Standing(Phase.CLOSED, "");
     }
     if (state.prepared() != null) {
-      return new Standing(Phase.PREPARED, "");
+      return state.tenure() == tenure
+          ? new Standing(Phase.PREPARED, "")
+          : new Standing(Phase.ORPHANED, "its leader changed");
     }
     if (state.tenure() != tenure) {
       return new Standing(Phase.LOST, "its leader changed");

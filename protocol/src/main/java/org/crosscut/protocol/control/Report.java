@@ -34,8 +34,10 @@ public record Report(
   /** How the attempt stands at the bank. */
   public enum Phase {
     WORKING,
-    /** The labels are stored and that is logged: the bank can serve them whatever fails next. */
+    /** The labels are stored and that is logged, so they outlast whatever fails next. */
     PREPARED,
+    /** Prepared by an earlier leader, whose last messages may never arrive. */
+    ORPHANED,
     LOST,
     REFUSED,
     /** The round is over. */

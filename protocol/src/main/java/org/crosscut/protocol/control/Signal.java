@@ -8,9 +8,18 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 @JsonSubTypes({
   @JsonSubTypes.Type(Directive.class),
   @JsonSubTypes.Type(Report.class),
-  @JsonSubTypes.Type(Signal.Ping.class)
+  @JsonSubTypes.Type(Signal.Ping.class),
+  @JsonSubTypes.Type(Signal.Fetch.class),
+  @JsonSubTypes.Type(Signal.Piece.class)
 })
-public sealed interface Signal permits Directive, Report, Signal.Ping {
+public sealed interface Signal permits Directive, Report, Signal.Ping, Signal.Fetch, Signal.Piece {
   /** From bank to bank, so that a broken link between two of them shows. */
   record Ping() implements Signal {}
+
+  /** From a bank that missed a committed outcome: it asks for that file from this offset on. */
+  record Fetch(String outcome, int offset) implements Signal {}
+
+  /** The hub's answer: some bytes of a file that has {@code length} in all. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Piece(Fetch asked, int length, byte[] bytes) implements Signal {}
 }

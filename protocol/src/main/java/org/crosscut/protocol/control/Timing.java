@@ -14,6 +14,9 @@ public final class Timing {
   /** How long a proposed event may stay unapplied before it is proposed again. */
   static final long PROPOSE_AGAIN_MILLIS = 1000;
 
+  /** How long a piece of an outcome may take, on a slow link too, before it is asked for again. */
+  static final long FETCH_AGAIN_MILLIS = 2000;
+
   /** The least time between attempts, so that one fault seen by several sites costs one attempt. */
   static final long ATTEMPT_GAP_MILLIS = 250;
 

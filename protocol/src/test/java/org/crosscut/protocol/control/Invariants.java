@@ -54,7 +54,7 @@ final class Invariants {
     saved(clustering.manifest());
     oneSnapshot(clustering);
     Manifest.Bytes bytes = clustering.manifest().bytes();
-    long oneAttempt = 2L * world.names.size() * Simulation.DATA_BYTES;
+    long oneAttempt = 3L * world.names.size() * Simulation.DATA_BYTES;
     assertTrue(bytes.total() <= bytes.bound(), "BytesWithinBound");
     assertTrue(bytes.total() >= oneAttempt, "BytesAreCounted");
   }
@@ -68,7 +68,7 @@ final class Invariants {
   }
 
   private void oneSnapshot(Clustering clustering) {
-    List<String> uploads = List.of(clustering.files().outcome().split(" "));
+    List<String> uploads = List.of(clustering.outcome().split(" "));
     for (SimulatedBank bank : world.banks) {
       long cut = clustering.manifest().cutOf(world.names.get(bank.site)).position();
       assertEquals(bank.cuts.get(clustering.manifest().id()), cut, "OneCutARound");
@@ -85,12 +85,14 @@ final class Invariants {
           committed.stream()
               .anyMatch(c ->
                   c.attempt().equals(served.attempt())
-                      && c.files().outcome().equals(served.files().outcome())),
+                      && c.outcome().equals(served.outcome())
+                      && SimulatedBank.labelsFor(c.outcome()).equals(served.files().labels())),
           "NeverPartial");
+      assertTrue(served.files().names().allMatch(bank.stored::contains), "ServedFilesAreStored");
     }
     if (!committed.isEmpty()) {
-      String outcome = committed.getLast().files().outcome();
-      assertTrue(bank.state.files().contains(outcome), "CommittedLabelsAreHeld");
+      String labels = SimulatedBank.labelsFor(committed.getLast().outcome());
+      assertTrue(bank.state.files().contains(labels), "CommittedLabelsAreHeld");
     }
     long newest = bank.state.latestAttempt().round();
     assertTrue(newest >= newestServed.getOrDefault(bank.site, 0L), "NeverGoesBack");
@@ -109,11 +111,21 @@ final class Invariants {
       boolean knows = cutOff || (site == world.names.size() && longestCut > 10_000);
       assertTrue(!knows || world.site(site).stale(), "StaleWithinTenSeconds");
     }
+    world.hub.state.latest().filter(Clustering::finished).ifPresent(this::servedOrStale);
     List<HubState.Ended> ended = world.hub.state.ended();
     if (!ended.isEmpty()
         && ended.getLast().refusal() != null
         && world.hub.state.current() == null) {
       assertTrue(world.hub.stale(), "StaleAfterRefusal");
+    }
+  }
+
+  /** Once the hub calls a round published, no bank passes an older clustering off as current. */
+  private void servedOrStale(Clustering published) {
+    for (SimulatedBank bank : world.banks) {
+      assertTrue(
+          bank.stale() || !published.attempt().isAfter(bank.state.latestAttempt()),
+          "ServedOrStale");
     }
   }
 

@@ -20,8 +20,10 @@ class RoundSimulationTest {
   }
 
   @Test
-  void theSchedulesReachRetriesAndEachKindOfRefusal() {
-    List<HubState> ends = LongStream.range(0, 300).mapToObj(s -> run(s).hub.state).toList();
+  void theSchedulesReachRetriesMissedOutcomesAndEachKindOfRefusal() {
+    List<SimulatedHub> hubs = LongStream.range(0, 300).mapToObj(s -> run(s).hub).toList();
+    assertTrue(hubs.stream().anyMatch(hub -> hub.piecesSupplied > 2));
+    List<HubState> ends = hubs.stream().map(hub -> hub.state).toList();
     List<String> refusals =
         ends.stream()
             .flatMap(state -> state.ended().stream())

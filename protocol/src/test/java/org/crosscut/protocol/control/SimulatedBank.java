@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,6 +18,10 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
 
   SimulatedBank(Simulation world, int site) {
     super(world, site, BankState.EMPTY);
+  }
+
+  static String labelsFor(String merged) {
+    return "labels of " + merged;
   }
 
   void ingest() {
@@ -50,17 +56,27 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
     }
 
     @Override
-    void compute(Map<Integer, String> data) {
-      long cut = Objects.requireNonNull(cuts.get(computing.round()));
+    void compute() {
       int hub = world.names.size();
-      if (work.equals(new Work.Running<>("begun"))) {
+      String labels = mail(computing, "labels").get(hub);
+      String outcome = mail(computing, "outcome").get(hub);
+      if (isAt("begun")) {
         work = new Work.Running<>("uploaded");
         world.invariants.computed(site, computing);
-        world.send(this, site, hub, computing, cut + "@" + computing + "#" + tenure);
-      } else if (data.containsKey(hub)) {
-        Manifest.Cut exact = new Manifest.Cut(cut, cut, AMOUNT, null);
-        work = new Work.Done<>(new Participant.Result(exact, new Stored(data.get(hub), "", null)));
+        world.send(this, site, hub, computing, "upload", cut() + "@" + computing + "#" + tenure);
+      } else if (isAt("uploaded") && labels != null) {
+        world.send(this, site, hub, computing, "sums", "");
+        Manifest.Cut exact = new Manifest.Cut(cut(), cut(), AMOUNT, null);
+        Stored files = new Stored(null, labelsFor(labels), null);
+        files.names().forEach(stored::add);
+        work = new Work.Done<>(new Participant.Result(exact, files));
+      } else if (outcome != null) {
+        store(outcome.getBytes(UTF_8));
       }
+    }
+
+    private long cut() {
+      return Objects.requireNonNull(cuts.get(computing.round()));
     }
   }
 }

@@ -3,7 +3,6 @@ package org.crosscut.protocol.control;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.crosscut.graph.Method;
 import org.crosscut.protocol.RoundSpec;
 
@@ -54,16 +53,26 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     }
 
     @Override
-    void compute(Map<Integer, String> data) {
-      if (data.size() < site) {
-        return;
+    void compute() {
+      List<String> uploads = List.copyOf(mail(computing, "upload").values());
+      if (isAt("begun") && uploads.size() == site) {
+        work = new Work.Running<>("labelled");
+        world.invariants.computed(site, computing);
+        sendToAll("labels", String.join(" ", uploads));
+      } else if (isAt("labelled") && mail(computing, "sums").size() == site) {
+        conclude(uploads);
       }
-      world.invariants.computed(site, computing);
-      List<String> uploads = List.copyOf(new TreeMap<>(data).values());
-      String merged = String.join(" ", uploads);
+    }
+
+    private void sendToAll(String topic, String data) {
       for (int bank = 0; bank < site; bank++) {
-        world.send(this, site, bank, computing, merged);
+        world.send(this, site, bank, computing, topic, data);
       }
+    }
+
+    private void conclude(List<String> uploads) {
+      String merged = String.join(" ", uploads);
+      sendToAll("outcome", merged);
       List<Long> cuts =
           uploads.stream().map(u -> Long.valueOf(u.substring(0, u.indexOf('@')))).toList();
       Stored files = new Stored(merged, null, null);

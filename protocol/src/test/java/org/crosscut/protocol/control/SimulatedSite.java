@@ -1,9 +1,15 @@
 package org.crosscut.protocol.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +23,11 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
   final Scheduler time;
   final int site;
   final List<Leader> leaders = new ArrayList<>();
+
+  /** The files that are on a majority of its disks. Each is its own name. */
+  final Set<String> stored = new HashSet<>();
+
+  int piecesSupplied;
   S state;
 
   SimulatedSite(Simulation world, int site, S empty) {
@@ -64,7 +75,8 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     final long tenure = ++world.tenures;
     final long[] sent = new long[world.sites()];
     final long[] received = new long[world.sites()];
-    final Map<AttemptId, Map<Integer, String>> inbox = new HashMap<>();
+    private final Map<String, Map<Integer, String>> inbox = new HashMap<>();
+    private final Map<String, Custody> outcomes = new HashMap<>();
     S seen = state;
     boolean deposed;
     AttemptId computing = AttemptId.NONE;
@@ -73,15 +85,22 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     abstract Decider<S> decider();
 
     /** Goes on with the computation, given the data that has come for its attempt. */
-    abstract void compute(Map<Integer, String> data);
+    abstract void compute();
+
+    /** What has come on a topic, by sender. */
+    Map<Integer, String> mail(AttemptId attempt, String topic) {
+      return inbox.computeIfAbsent(attempt + topic, _ -> new TreeMap<>());
+    }
+
+    boolean isAt(String stage) {
+      return work.equals(new Work.Running<>(stage));
+    }
 
     void step() {
       if (!deposed) {
         seen = state;
       }
-      if (work instanceof Work.Running) {
-        compute(inbox.getOrDefault(computing, Map.of()));
-      }
+      compute();
       decider().step(seen, time.now());
     }
 
@@ -123,6 +142,35 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     @Override
     public Work<R> work(AttemptId attempt) {
       return attempt.equals(computing) ? work : new Work.Idle<>();
+    }
+
+    @Override
+    public Custody custody(String outcome) {
+      return outcomes.getOrDefault(
+          outcome, computing.equals(AttemptId.NONE) ? Custody.ABSENT : Custody.AWAITED);
+    }
+
+    @Override
+    public void store(byte[] bytes) {
+      String outcome = new String(bytes, UTF_8);
+      if (outcomes.putIfAbsent(outcome, Custody.STORING) == null) {
+        time.after(
+            world.delayMillis(30),
+            () -> {
+              stored.add(outcome);
+              outcomes.put(outcome, Custody.STORED);
+              tick();
+            });
+      }
+    }
+
+    @Override
+    public void supply(int bank, Signal.Fetch asked) {
+      byte[] file = asked.outcome().getBytes(UTF_8);
+      byte[] bytes =
+          Arrays.copyOfRange(file, asked.offset(), Math.min(file.length, asked.offset() + 20));
+      piecesSupplied++;
+      signal(bank, new Signal.Piece(asked, file.length, bytes));
     }
 
     @Override

@@ -2,13 +2,12 @@ package org.crosscut.protocol.control;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Banks and a hub on a network that loses, delays, repeats and reorders, under random faults. */
 final class Simulation {
-  static final int DATA_BYTES = 30_000;
+  static final int DATA_BYTES = 15_000;
 
   final Scheduler time;
   final List<String> names;
@@ -119,7 +118,12 @@ final class Simulation {
 
   /** Like a courier, tries until the message arrives or its attempt is called off. */
   void send(
-      SimulatedSite<?, ?, ?>.Leader sender, int from, int to, AttemptId attempt, String data) {
+      SimulatedSite<?, ?, ?>.Leader sender,
+      int from,
+      int to,
+      AttemptId attempt,
+      String topic,
+      String data) {
     time.after(
         time.between(100, 1200),
         () -> {
@@ -128,12 +132,12 @@ final class Simulation {
           }
           SimulatedSite<?, ?, ?>.Leader receiver = site(to).leader();
           if (receiver == null || !linked(from, to)) {
-            send(sender, from, to, attempt, data);
+            send(sender, from, to, attempt, topic, data);
             return;
           }
           sender.sent[to] += DATA_BYTES;
           receiver.received[from] += DATA_BYTES;
-          receiver.inbox.computeIfAbsent(attempt, _ -> new HashMap<>()).put(from, data);
+          receiver.mail(attempt, topic).put(from, data);
         });
   }
 }

@@ -84,7 +84,7 @@ public final class Shelf {
   }
 
   public Outcome outcome(Clustering clustering) {
-    return outcomes.get(clustering.files().outcome());
+    return outcomes.get(clustering.outcome());
   }
 
   /** What the site kept for an audit of the clustering that the path names. */

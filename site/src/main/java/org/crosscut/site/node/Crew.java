@@ -2,6 +2,7 @@ package org.crosscut.site.node;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -28,6 +29,7 @@ final class Crew {
   private final List<Mate> mates;
   private final BooleanSupplier unrivalled;
   private ByteCounts standbyBytes;
+  private @Nullable Bulletin told;
   private long toldVersion = -1;
   private long toldSinceMillis;
 
@@ -80,6 +82,7 @@ final class Crew {
   }
 
   synchronized void announce(Bulletin bulletin, long nowMillis) {
+    told = bulletin;
     if (bulletin.version() != toldVersion) {
       toldVersion = bulletin.version();
       toldSinceMillis = Node.monotonicMillis();
@@ -118,6 +121,10 @@ final class Crew {
       if (reply.length > 0) {
         record(mate, Json.read(reply, Bulletin.Answer.class));
       }
+    }
+    if (mate.member.voter() && !Objects.equals(mate.sent, told)) {
+      // News came while this call was under way, and a publication may be waiting for it.
+      wake.run();
     }
     notifyAll();
   }

@@ -127,12 +127,12 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   }
 
   /** Puts a clustering's files on a majority of the site's disks. */
-  public Stored store(byte[] outcome, @Nullable List<byte[]> labels, byte @Nullable [] audit) {
-    CompletableFuture<String> outcomeName =
-        CompletableFuture.supplyAsync(() -> files.put(outcome), Threads.POOL);
-    String labelsName = labels == null ? null : files.put(labels.toArray(byte[][]::new));
-    String auditName = audit == null ? null : files.put(audit);
-    return new Stored(outcomeName.join(), labelsName, auditName);
+  public Stored store(
+      byte @Nullable [] outcome, @Nullable List<byte[]> labels, byte @Nullable [] audit) {
+    return new Stored(
+        outcome == null ? null : files.put(outcome),
+        labels == null ? null : files.put(labels.toArray(byte[][]::new)),
+        audit == null ? null : files.put(audit));
   }
 
   /** Reads a file of an earlier clustering. A round can do without one that is lost. */

@@ -1,0 +1,11 @@
+package org.crosscut.protocol.control;
+
+/** How far a bank's leader has got with an outcome. */
+public enum Custody {
+  ABSENT,
+  /** Its own computation listens for the hub's. */
+  AWAITED,
+  STORING,
+  /** It is on a majority of the site's disks. */
+  STORED
+}

@@ -1,0 +1,83 @@
+package org.crosscut.site.node;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.crosscut.net.files.ContentName;
+import org.crosscut.net.socket.Threads;
+import org.crosscut.net.store.FileStore;
+import org.crosscut.protocol.control.Custody;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores the hub's outcome at a bank. That happens as it arrives, beside the hub's own storing and
+ * commit, so it is usually done when the news of the commit comes.
+ */
+final class Handover {
+  private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
+  private static final long RETRY_MILLIS = 1000;
+
+  /** Stores delete a file that no log entry names after a minute, so it is then put again. */
+  private static final long STORED_FOR_MILLIS = 30_000;
+
+  private final FileStore files;
+  private final Runnable wake;
+  private CompletableFuture<?> awaited = CompletableFuture.allOf();
+  private @Nullable Put put;
+
+  /** One try at storing. */
+  private static final class Put {
+    final String name;
+    final byte[] content;
+    volatile long endedMillis;
+    final CompletableFuture<String> result;
+
+    Put(FileStore files, byte[] content) {
+      this.name = ContentName.of(content);
+      this.content = content;
+      result =
+          CompletableFuture.supplyAsync(() -> files.put(content), Threads.POOL)
+              .whenComplete((_, _) -> endedMillis = Node.monotonicMillis());
+    }
+  }
+
+  Handover(FileStore files, Runnable wake) {
+    this.files = files;
+    this.wake = wake;
+  }
+
+  /** Stores what the source gives, unless it throws because its attempt is over. */
+  synchronized void await(Supplier<byte[]> source) {
+    awaited = CompletableFuture.supplyAsync(source, Threads.POOL).thenAccept(this::store);
+  }
+
+  synchronized void store(byte[] outcome) {
+    put = new Put(files, outcome);
+    var _ =
+        put.result.whenComplete((_, failure) -> {
+          if (failure != null) LOG.warn("the outcome is not yet stored: {}", failure.getMessage());
+          wake.run();
+        });
+  }
+
+  synchronized Custody custody(String outcome) {
+    Put last = put;
+    if (last == null || !last.name.equals(outcome)) {
+      return awaited.isDone() ? Custody.ABSENT : Custody.AWAITED;
+    }
+    if (!last.result.isDone()) {
+      return Custody.STORING;
+    }
+    boolean stored = !last.result.isCompletedExceptionally();
+    if (Node.monotonicMillis() - last.endedMillis > (stored ? STORED_FOR_MILLIS : RETRY_MILLIS)) {
+      store(last.content);
+      return Custody.STORING;
+    }
+    return stored ? Custody.STORED : Custody.STORING;
+  }
+
+  synchronized void forget() {
+    put = null;
+  }
+}
