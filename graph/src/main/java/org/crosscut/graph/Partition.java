@@ -28,10 +28,12 @@ public record Partition(int[] starts) {
 
   /** The partition in which each rank has the count that it gives. Collective. */
   public static Partition ofCounts(Team team, int count) {
-    int[] counts = Collectives.allGather(team, new int[] {count});
+    long[] own = new long[team.size()];
+    own[team.rank()] = count;
+    long[] counts = Collectives.sum(team, own);
     int[] starts = new int[counts.length + 1];
     for (int rank = 0; rank < counts.length; rank++) {
-      starts[rank + 1] = Math.addExact(starts[rank], counts[rank]);
+      starts[rank + 1] = Math.toIntExact(starts[rank] + counts[rank]);
     }
     return new Partition(starts);
   }
@@ -50,6 +52,11 @@ public record Partition(int[] starts) {
 
   public int count(int rank) {
     return starts[rank + 1] - starts[rank];
+  }
+
+  /** The owner, found quickly if it is {@code guess}, as it mostly is when ids ascend. */
+  public int owner(int id, int guess) {
+    return id >= starts[guess] && id < starts[guess + 1] ? guess : owner(id);
   }
 
   public int owner(int id) {

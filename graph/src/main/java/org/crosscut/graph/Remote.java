@@ -41,8 +41,9 @@ public final class Remote {
     this.team = team;
     this.count = globalIds.length;
     int[] sizes = new int[team.size()];
-    for (int id : globalIds) {
-      sizes[partition.owner(id)]++;
+    for (int place = 0, rank = 0; place < count; place++) {
+      rank = partition.owner(globalIds[place], rank);
+      sizes[rank]++;
     }
     places = new int[team.size()][];
     int[][] wanted = new int[team.size()][];
@@ -51,8 +52,8 @@ public final class Remote {
       wanted[rank] = new int[sizes[rank]];
       sizes[rank] = 0;
     }
-    for (int place = 0; place < count; place++) {
-      int rank = partition.owner(globalIds[place]);
+    for (int place = 0, rank = 0; place < count; place++) {
+      rank = partition.owner(globalIds[place], rank);
       places[rank][sizes[rank]] = place;
       wanted[rank][sizes[rank]++] = globalIds[place] - partition.first(rank);
     }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -47,8 +48,10 @@ class CollectivesTest {
       int bitsDropped = shift;
       int[] values =
           random.ints(random.nextInt(70)).map(v -> (int) ((long) v >> bitsDropped)).toArray();
-      assertArrayEquals(
-          values, LocalTeams.run(2, team -> Collectives.broadcast(team, values)).getLast());
+      for (int[] sent : List.of(values, IntStream.of(values).sorted().toArray())) {
+        assertArrayEquals(
+            sent, LocalTeams.run(2, team -> Collectives.broadcast(team, sent)).getLast());
+      }
     }
   }
 

@@ -8,12 +8,15 @@ import java.util.Arrays;
  * take a tenth to two thirds of an int, and packing one costs far less than sending the rest.
  *
  * <pre>
- * Ints    = count:u32 least:i32 width:u8 word:u32*    each value less the least, lowest bits first
+ * Ints    = count:u32 base:i32 width:u8 gaps:u8 word:u32*         lowest bits first
  * Varints = zigzag:varint*
  * </pre>
+ *
+ * <p>Each value is written less the base. With {@code gaps}, which suits lists that ascend, it then
+ * becomes the base of the next.
  */
 public final class Narrow {
-  private static final int HEADER_BYTES = 2 * Integer.BYTES + 1;
+  private static final int HEADER_BYTES = 2 * Integer.BYTES + 2;
 
   private Narrow() {}
 
@@ -25,17 +28,24 @@ public final class Narrow {
   public static byte[] of(int[] values, int from, int to) {
     int least = from < to ? values[from] : 0;
     int most = least;
-    for (int i = from; i < to; i++) {
+    int gapBits = 0;
+    for (int i = from + 1; i < to; i++) {
       least = Math.min(least, values[i]);
       most = Math.max(most, values[i]);
+      gapBits |= values[i] - values[i - 1];
     }
-    int width = Integer.SIZE - Integer.numberOfLeadingZeros(most - least);
+    int plainWidth = Integer.SIZE - Integer.numberOfLeadingZeros(most - least);
+    int width = Math.min(plainWidth, Integer.SIZE - Integer.numberOfLeadingZeros(gapBits));
+    boolean gaps = width < plainWidth;
+    int base = gaps ? values[from] : least;
     long words = (long) (to - from) * width / Integer.SIZE + 1;
     byte[] bytes = new byte[Math.toIntExact(HEADER_BYTES + words * Integer.BYTES)];
-    ByteBuffer out = Packed.view(bytes).putInt(to - from).putInt(least).put((byte) width);
+    ByteBuffer out = Packed.view(bytes).putInt(to - from).putInt(base);
+    out.put((byte) width).put((byte) (gaps ? 1 : 0));
     long pending = 0;
     for (int i = from, bits = 0; i < to; i++) {
-      pending |= Integer.toUnsignedLong(values[i] - least) << bits;
+      pending |= Integer.toUnsignedLong(values[i] - base) << bits;
+      base = gaps ? values[i] : base;
       bits += width;
       if (bits >= Integer.SIZE) {
         out.putInt((int) pending);
@@ -62,8 +72,9 @@ public final class Narrow {
   public static int unpack(byte[] message, int[] into, int first) {
     ByteBuffer in = Packed.view(message);
     int end = first + in.getInt();
-    int least = in.getInt();
+    int base = in.getInt();
     int width = in.get();
+    boolean gaps = in.get() != 0;
     long mask = (1L << width) - 1;
     long pending = 0;
     for (int i = first, bits = 0; i < end; i++) {
@@ -71,7 +82,8 @@ public final class Narrow {
         pending |= Integer.toUnsignedLong(in.getInt()) << bits;
         bits += Integer.SIZE;
       }
-      into[i] = least + (int) (pending & mask);
+      into[i] = base + (int) (pending & mask);
+      base = gaps ? into[i] : base;
       pending >>>= width;
       bits -= width;
     }

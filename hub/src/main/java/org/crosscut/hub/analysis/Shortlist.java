@@ -8,6 +8,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Indices;
 import org.crosscut.graph.Partition;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Candidate.FoundAs;
@@ -35,7 +36,7 @@ public record Shortlist(List<Group> groups, Partition banks) {
    * The best groups by the score that the sparsifier gives them; none except at rank 0. Collective.
    */
   public static Shortlist of(Graph graph, int[] accounts, Partition banks, int[] label, int limit) {
-    long all = Collectives.sum(graph.team(), Arrays.stream(accounts).asLongStream().sum());
+    long all = Collectives.sum(graph.team(), Indices.sum(accounts));
     int places = Math.clamp(all / VERTICES_A_CANDIDATE, FEWEST_PLACES, Watchlist.MOST_GROUPS);
     RingSearch search =
         new RingSearch(

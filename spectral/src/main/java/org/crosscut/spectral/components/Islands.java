@@ -1,10 +1,11 @@
 package org.crosscut.spectral.components;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Indices;
+import org.crosscut.graph.Parallel;
+import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
 
 /**
@@ -19,6 +20,8 @@ import org.crosscut.graph.Team;
 public record Islands(int[] number, int count, long clusteredVertices, int clusteredComponents) {
   public static final int CLUSTERED = -1;
 
+  private static final int GRAIN = 1 << 16;
+
   /**
    * Finds the islands. Collective.
    *
@@ -26,55 +29,65 @@ public record Islands(int[] number, int count, long clusteredVertices, int clust
    */
   public static Islands split(Graph graph, int[] accounts, int k) {
     Team team = graph.team();
-    int[] root = Components.of(graph);
-    Roots roots = Roots.of(graph, root);
-    int[] shares = new int[roots.count()];
-    long ownAccounts = 0;
-    for (int vertex = 0; vertex < graph.owned(); vertex++) {
-      shares[roots.indexOfVertex()[vertex]] += accounts[vertex];
-      ownAccounts += accounts[vertex];
-    }
-    int[] size = new int[graph.owned()];
-    roots.remote().combineInto(size, shares, Math::addExact);
-    int[] clustered = largest(graph, size, Collectives.sum(team, ownAccounts), k);
-
+    Components components = Components.find(graph);
+    int[] root = components.root();
+    int giant = components.giant();
+    Roots rest = Roots.of(graph, root, Indices.where(graph.owned(), v -> root[v] != giant));
+    int[] restAccounts = Arrays.stream(rest.vertices()).map(v -> accounts[v]).toArray();
+    long[] totals =
+        Collectives.sum(team, new long[] {Indices.sum(accounts), Indices.sum(restAccounts)});
+    // By root, first its component's accounts and then its number.
     int[] number = new int[graph.slots()];
-    for (int id : clustered) {
-      if (graph.partition().owner(id) == team.rank()) {
-        number[id - graph.first()] = CLUSTERED;
-      }
+    rest.combineIntoRoots(number, restAccounts, 0, Math::addExact);
+    int[] ownRoots = Indices.where(graph.owned(), v -> root[v] == graph.first() + v);
+    boolean ownsGiant = graph.partition().owner(giant) == team.rank() && graph.owned() > 0;
+    if (ownsGiant) {
+      number[giant - graph.first()] = Math.toIntExact(totals[0] - totals[1]);
     }
-    int count = numberRoots(graph, root, number);
-    roots.copyFromRootsInPlace(number);
-    graph.refresh(number);
-    long ownClustered = Arrays.stream(number, 0, graph.owned()).filter(n -> n == CLUSTERED).count();
+    int[] clustered = largest(graph, ownRoots, number, totals[0], k);
+    int count = numberRoots(graph, ownRoots, clustered, number);
+
+    rest.copyFromRootsInPlace(number);
+    long ofGiant = ownsGiant ? number[giant - graph.first()] : CLUSTERED;
+    int giantNumber = (int) Collectives.max(team, ofGiant);
+    Parallel.forRange(
+        number.length,
+        GRAIN,
+        (from, to) -> {
+          for (int slot = from; slot < to; slot++) {
+            number[slot] = root[slot] == giant ? giantNumber : number[slot];
+          }
+        });
+    graph.refreshChanged(number, mark -> Arrays.stream(rest.vertices()).forEach(mark));
+    long ownClustered =
+        Arrays.stream(rest.vertices()).filter(v -> number[v] == CLUSTERED).count()
+            + (giantNumber == CLUSTERED ? graph.owned() - rest.vertices().length : 0);
     return new Islands(number, count, Collectives.sum(team, ownClustered), clustered.length);
   }
 
-  /** The roots of the clustered components. At most 10 k are big enough, so all can be gathered. */
-  private static int[] largest(Graph graph, int[] size, long totalAccounts, int k) {
+  /** The roots of the clustered components, ascending. At most 10 k are big enough to be sent. */
+  private static int[] largest(Graph graph, int[] ownRoots, int[] size, long totalAccounts, int k) {
     long least = Math.max(1, Math.ceilDiv(totalAccounts, 10L * k));
-    LongArrayList bigEnough = new LongArrayList();
-    for (int vertex = 0; vertex < size.length; vertex++) {
-      if (size[vertex] >= least) {
-        bigEnough.add((long) -size[vertex] << 32 | graph.globalId(vertex));
-      }
-    }
-    long[] all = Collectives.allGather(graph.team(), bigEnough.toLongArray());
-    return Arrays.stream(all).sorted().limit(k).mapToInt(key -> (int) key).toArray();
+    long[] bigEnough =
+        Arrays.stream(ownRoots)
+            .filter(v -> size[v] >= least)
+            .mapToLong(v -> (long) -size[v] << 32 | graph.globalId(v))
+            .toArray();
+    long[] all = Collectives.allGather(graph.team(), bigEnough);
+    return Arrays.stream(all).sorted().limit(k).mapToInt(key -> (int) key).sorted().toArray();
   }
 
-  /** Numbers the roots that are not marked as clustered, in id order; returns how many. */
-  private static int numberRoots(Graph graph, int[] root, int[] number) {
+  /** Numbers the roots that are not clustered, in id order; returns how many all ranks have. */
+  private static int numberRoots(Graph graph, int[] ownRoots, int[] clustered, int[] number) {
+    Arrays.stream(ownRoots).forEach(v -> number[v] = CLUSTERED);
     int[] islandRoots =
-        IntStream.range(0, graph.owned())
-            .filter(vertex -> root[vertex] == graph.globalId(vertex) && number[vertex] != CLUSTERED)
+        Arrays.stream(ownRoots)
+            .filter(v -> Arrays.binarySearch(clustered, graph.globalId(v)) < 0)
             .toArray();
-    int[] counts = Collectives.allGather(graph.team(), new int[] {islandRoots.length});
-    int next = Arrays.stream(counts, 0, graph.team().rank()).sum();
-    for (int vertex : islandRoots) {
-      number[vertex] = next++;
+    Partition numbers = Partition.ofCounts(graph.team(), islandRoots.length);
+    for (int i = 0; i < islandRoots.length; i++) {
+      number[islandRoots[i]] = numbers.first(graph.team().rank()) + i;
     }
-    return Arrays.stream(counts).sum();
+    return numbers.total();
   }
 }

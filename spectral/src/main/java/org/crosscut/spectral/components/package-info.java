@@ -3,8 +3,9 @@
  *
  * <ul>
  *   <li>{@link org.crosscut.spectral.components.Components}: the components of a partitioned graph.
+ *   <li>{@code AcrossRanks}: joins what each rank has found alone.
  *   <li>{@link org.crosscut.spectral.components.Islands}: those that are published whole.
- *   <li>{@code Roots}: how both reach a component's root on another rank.
+ *   <li>{@code Roots}: how these reach a component's root on another rank.
  *   <li>{@link org.crosscut.spectral.components.DisjointSets}: union-find, safe across threads.
  * </ul>
  */

@@ -1,10 +1,8 @@
 package org.crosscut.spectral.lasting;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Team;
@@ -34,10 +32,12 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
             chunk
                 .long2IntEntrySet()
                 .fastForEach(cell -> mine.addTo(cell.getLongKey(), cell.getIntValue())));
+    if (team.size() == 1) {
+      return of(mine);
+    }
     IntArrayList triples = new IntArrayList();
     mine.forEach(
         (key, count) -> triples.addAll(IntArrayList.of((int) (key >> 32), (int) key, count)));
-
     return of(Collectives.gather(team, triples.toIntArray()));
   }
 
@@ -47,14 +47,23 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
     for (int i = 0; i < all.length; i += 3) {
       cells.addTo(key(all[i], all[i + 1]), all[i + 2]);
     }
-    long[] keys = cells.keySet().longStream().sorted().toArray();
-    int[] counts = Arrays.stream(keys).mapToInt(cells::get).toArray();
-    int[] order = IntStream.range(0, keys.length).toArray();
-    IntArrays.mergeSort(order, (a, b) -> Integer.compare(counts[b], counts[a]));
-    return new Overlaps(
-        Arrays.stream(order).map(i -> (int) (keys[i] >> 32)).toArray(),
-        Arrays.stream(order).map(i -> (int) keys[i]).toArray(),
-        Arrays.stream(order).map(i -> counts[i]).toArray());
+    return of(cells);
+  }
+
+  private static Overlaps of(Long2IntOpenHashMap cells) {
+    long[] keys = cells.keySet().toLongArray();
+    Arrays.parallelSort(keys);
+    long[] order = new long[keys.length];
+    Arrays.setAll(order, i -> (long) -cells.get(keys[i]) << 32 | i);
+    Arrays.parallelSort(order);
+    Overlaps table = new Overlaps(new int[keys.length], new int[keys.length], new int[keys.length]);
+    for (int cell = 0; cell < keys.length; cell++) {
+      long key = keys[(int) order[cell]];
+      table.now[cell] = (int) (key >> 32);
+      table.before[cell] = (int) key;
+      table.accounts[cell] = (int) -(order[cell] >> 32);
+    }
+    return table;
   }
 
   private static Long2IntOpenHashMap countChunk(

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Indices;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Team;
 
@@ -48,7 +49,7 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
           }
         });
     graph.refresh(isEnd);
-    int[] ends = IntStream.range(0, graph.owned()).filter(v -> isEnd[v] > 0).toArray();
+    int[] ends = Indices.where(graph.owned(), v -> isEnd[v] > 0);
     IntArrayList triples = new IntArrayList();
     Parallel.map(
             Math.ceilDiv(ends.length, GRAIN),

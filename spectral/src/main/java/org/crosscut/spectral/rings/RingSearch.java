@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Indices;
 import org.crosscut.graph.Partition;
 
 /**
@@ -34,7 +35,7 @@ public record RingSearch(Partition banks, int most, ToDoubleFunction<Group> scor
    * @param label by slot, each vertex's cluster or island, below {@code limit}
    */
   public List<Group> find(Graph graph, int[] accounts, int[] label, int limit) {
-    long all = Collectives.sum(graph.team(), Arrays.stream(accounts).asLongStream().sum());
+    long all = Collectives.sum(graph.team(), Indices.sum(accounts));
     long budget = Math.max(FEWEST_EDGES, all / VERTICES_AN_EDGE);
     HeavyEdges heavy =
         HeavyEdges.gather(Ungrouped.of(graph, accounts), graph.degrees(), budget, _ -> true);

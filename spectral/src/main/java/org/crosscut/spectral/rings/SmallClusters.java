@@ -11,6 +11,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Indices;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 
@@ -45,7 +46,11 @@ final class SmallClusters {
     this.banks = banks;
     this.label = label;
     Parallel.RangeSums count =
-        (from, to, into) -> IntStream.range(from, to).forEach(v -> into[label[v]] += accounts[v]);
+        (from, to, into) -> {
+          for (int v = from; v < to; v++) {
+            into[label[v]] += accounts[v];
+          }
+        };
     double[] size =
         Collectives.sum(
             graph.team(), Parallel.sums(graph.owned(), Math.max(GRAIN, limit), limit, count));
@@ -54,7 +59,7 @@ final class SmallClusters {
         .filter(id -> Group.allowsSize((int) size[id], banks))
         .forEach(isSmall::set);
     this.small = isSmall.stream().toArray();
-    this.vertices = IntStream.range(0, graph.owned()).filter(v -> isSmall.get(label[v])).toArray();
+    this.vertices = Indices.where(graph.owned(), v -> isSmall.get(label[v]));
     double[] mine = new double[FIELDS * small.length];
     Arrays.stream(vertices).forEach(v -> addRow(v, mine));
     this.sums = Collectives.sum(graph.team(), mine);

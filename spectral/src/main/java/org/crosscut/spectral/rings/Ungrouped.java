@@ -3,6 +3,7 @@ package org.crosscut.spectral.rings;
 import java.util.Arrays;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Indices;
 
 /**
  * Hides groups from a search for rings. An edge between two groups sums many payments, and would
@@ -17,8 +18,7 @@ public final class Ungrouped {
    * @param accounts by owned vertex
    */
   public static Graph of(Graph graph, int[] accounts) {
-    long largest = Collectives.max(graph.team(), (long) Arrays.stream(accounts).max().orElse(1));
-    if (largest == 1) {
+    if (Collectives.sum(graph.team(), Indices.sum(accounts)) == graph.partition().total()) {
       return graph;
     }
     int[] size = Arrays.copyOf(accounts, graph.slots());

@@ -10,7 +10,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.LocalTeams;
+import org.crosscut.graph.Team;
 import org.crosscut.spectral.SmallGraphs;
+import org.crosscut.spectral.Solved;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +40,35 @@ class ComponentsTest {
       }
       assertArrayEquals(
           expected, SmallGraphs.byVertex(ranks, vertices, edges, Components::of), "seed " + seed);
+    }
+  }
+
+  /** Runs of ids are chains, so ranks have giants, of which only some touch. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 7, 70})
+  void everySlotOfEveryRankAgreesWithATeamOfOne(int ranks) {
+    for (int seed = 0; seed < 10; seed++) {
+      Random random = new Random(seed);
+      int vertices = 1 + random.nextInt(2000);
+      EdgeList edges = new EdgeList();
+      for (int v = 1; v < vertices; v++) {
+        edges.add(v, random.nextInt(20) > 0 ? v - 1 : random.nextInt(vertices), random.nextInt(30));
+      }
+      Graph whole = SmallGraphs.build(Team.SOLO, vertices, edges);
+      int[] root = Components.of(whole);
+      int[] number = Islands.split(whole, Solved.ones(whole), 3).number();
+      LocalTeams.run(
+          ranks,
+          team -> {
+            Graph graph = SmallGraphs.build(team, vertices, edges);
+            int[] ids = IntStream.range(0, graph.slots()).map(graph::globalId).toArray();
+            assertArrayEquals(
+                IntStream.of(ids).map(id -> root[id]).toArray(), Components.of(graph));
+            assertArrayEquals(
+                IntStream.of(ids).map(id -> number[id]).toArray(),
+                Islands.split(graph, Solved.ones(graph), 3).number());
+            return true;
+          });
     }
   }
 
@@ -70,7 +103,8 @@ class ComponentsTest {
             10,
             SmallGraphs.cliques(5, 2, 0),
             graph -> {
-              int[] own = Arrays.copyOfRange(accounts, graph.first(), accounts.length);
+              int[] own =
+                  Arrays.copyOfRange(accounts, graph.first(), graph.first() + graph.owned());
               Islands islands = Islands.split(graph, own, k);
               assertEquals(5, islands.count() + islands.clusteredComponents());
               assertEquals(2L * islands.clusteredComponents(), islands.clusteredVertices());

@@ -1,0 +1,52 @@
+package org.crosscut.graph;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** Scans of all vertices, on all cores. A stream would take 5 ns for each, on one. */
+public final class Indices {
+  private static final int GRAIN = 1 << 14;
+
+  private Indices() {}
+
+  /** The numbers below {@code count} that pass, ascending. Several threads call the test. */
+  public static int[] where(int count, IntPredicate test) {
+    List<int[]> chunks =
+        Parallel.map(
+            Math.ceilDiv(count, GRAIN),
+            chunk -> where(chunk * GRAIN, Math.min(GRAIN, count - chunk * GRAIN), test));
+    int[] all = new int[chunks.stream().mapToInt(chunk -> chunk.length).sum()];
+    int next = 0;
+    for (int[] chunk : chunks) {
+      System.arraycopy(chunk, 0, all, next, chunk.length);
+      next += chunk.length;
+    }
+    return all;
+  }
+
+  private static int[] where(int first, int count, IntPredicate test) {
+    int[] found = new int[16];
+    int size = 0;
+    for (int i = first; i < first + count; i++) {
+      if (test.test(i)) {
+        found = size < found.length ? found : Arrays.copyOf(found, 4 * size);
+        found[size++] = i;
+      }
+    }
+    return Arrays.copyOf(found, size);
+  }
+
+  /** Exact up to 2^53. */
+  public static long sum(int[] values) {
+    Parallel.RangeSum range =
+        (from, to) -> {
+          long sum = 0;
+          for (int i = from; i < to; i++) {
+            sum += values[i];
+          }
+          return sum;
+        };
+    return (long) Parallel.sum(values.length, GRAIN << 2, range);
+  }
+}
