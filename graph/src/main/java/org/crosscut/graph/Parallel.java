@@ -50,7 +50,13 @@ public final class Parallel {
 
   /** A round fills every core, and must give way to the threads that answer clients. */
   private static ForkJoinWorkerThread newThread(ForkJoinPool pool) {
-    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+    ForkJoinWorkerThread thread =
+        new ForkJoinWorkerThread(pool) {
+          @Override
+          protected void onStart() {
+            Background.enter();
+          }
+        };
     thread.setPriority(Thread.MIN_PRIORITY);
     return thread;
   }

@@ -8,13 +8,15 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.crosscut.bank.align.PayeeSide.Payees;
 import org.crosscut.graph.Aborted;
+import org.crosscut.graph.Background;
 import org.crosscut.graph.Parallel;
 import org.crosscut.ledger.Snapshot;
-import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.slf4j.Logger;
@@ -46,7 +48,7 @@ public final class Aligner {
       PayerSide payer =
           new PayerSide(courier, peer, directory.accounts(), directory.live(peer), pairKey);
       pending.add(
-          Threads.POOL.submit(() ->
+          inBackground(() ->
               peer == bank
                   ? new Agreement(new int[0], new Payees(new BitSet(), List.of()))
                   : agree(payer, directory, snapshot)));
@@ -58,6 +60,12 @@ public final class Aligner {
     }
   }
 
+  private static Future<Agreement> inBackground(Callable<Agreement> agreeing) {
+    FutureTask<Agreement> task = new FutureTask<>(agreeing);
+    Background.start("align-payee", task);
+    return task;
+  }
+
   private static Agreement agree(PayerSide payer, Directory directory, Snapshot snapshot) {
     int peer = payer.peer();
     payer.offer(directory.order());
@@ -65,7 +73,7 @@ public final class Aligner {
     Offer offer = Offer.decode(payer.courier().receive(peer, Offer.TOPIC));
     Names names = new Names(directory.accounts());
     long[] orderHashes = offer.orderKey().hash(payer.ghosts(), names);
-    Threads.POOL.execute(() -> serve(payer, orderHashes));
+    Background.start("align-payer", () -> serve(payer, orderHashes));
     Payees payees = new PayeeSide(payer.courier(), peer, directory, offer, guess).resolve();
     return new Agreement(OrderKey.sort(payer.ghosts(), orderHashes, names), payees);
   }

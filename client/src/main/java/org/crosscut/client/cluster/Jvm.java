@@ -1,8 +1,10 @@
 package org.crosscut.client.cluster;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,10 +16,16 @@ import java.util.Objects;
  *
  * @param quick whether to start cheaply instead of computing fast. The optimizing compiler is most
  *     of the cost of a start, and without it scalar kernels beat the Vector API's.
+ * @param processes how many share this machine
  * @param options override the usual ones, as {@code CROSSCUT_NODE_OPTS} does in turn
  */
-record Jvm(boolean quick, List<String> options) {
+record Jvm(boolean quick, int processes, List<String> options) {
   private static final int MOST_GC_THREADS = 8;
+
+  /** The least heap in node.options, which a small or crowded machine cannot give every node. */
+  private static final long LEAST_HEAP_MIB = 512;
+
+  private static final long LEAST_QUICK_HEAP_MIB = 64;
 
   /**
    * @param first options that lead the command, where even a shortened process listing shows them
@@ -32,6 +40,7 @@ record Jvm(boolean quick, List<String> options) {
     command.add(
         "-XX:ParallelGCThreads="
             + Math.min(MOST_GC_THREADS, Runtime.getRuntime().availableProcessors()));
+    command.add("-Xms" + leastHeapMib() + "m");
     if (quick) {
       command.remove("--add-modules=jdk.incubator.vector");
       command.add("-XX:TieredStopAtLevel=1");
@@ -45,6 +54,13 @@ record Jvm(boolean quick, List<String> options) {
     command.add(ProcessMain.class.getName());
     command.addAll(arguments);
     return command;
+  }
+
+  /** Together, at most a sixth of the machine's memory. */
+  private long leastHeapMib() {
+    long machineMib =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    return Math.clamp(quick ? 0 : machineMib / 6 / processes, LEAST_QUICK_HEAP_MIB, LEAST_HEAP_MIB);
   }
 
   private static List<String> nodeOptions() {

@@ -272,7 +272,7 @@ public final class LocalCluster implements AutoCloseable {
     boolean quick =
         name.equals(Link.NAME)
             || (settings().spec().small() && !file().siteOf(name).equals(NodeConfig.HUB));
-    long pid = processes.start(name, new Jvm(quick, jvmOptions));
+    long pid = processes.start(name, new Jvm(quick, file().nodes().size(), jvmOptions));
     file().withPids(Map.of(name, pid)).write(folder.path());
     return true;
   }

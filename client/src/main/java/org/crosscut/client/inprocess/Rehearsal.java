@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.crosscut.client.Folders;
+import org.crosscut.graph.Background;
 import org.crosscut.graph.Method;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Progress;
@@ -51,7 +52,7 @@ public final class Rehearsal {
             LOG.warn("the rehearsal failed, so the first round will be slower", e);
           }
         };
-    Thread.ofPlatform().daemon().name("rehearsal").start(task);
+    Background.start("rehearsal", task);
   }
 
   /** Rehearses the hub's part or a bank's. It replaces, and then deletes, the scratch folder. */

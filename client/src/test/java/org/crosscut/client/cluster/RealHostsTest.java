@@ -50,7 +50,9 @@ class RealHostsTest {
       Files.move(made.path().resolve("ca"), laptop.resolve("ca"));
       Files.move(made.path().resolve(ClusterFile.NAME), laptop.resolve(ClusterFile.NAME));
       for (ClusterFile.Node node : ClusterFile.read(laptop).nodes()) {
-        long pid = processes.start(node.name(), new Jvm(node.name().startsWith("a"), List.of()));
+        long pid =
+            processes.start(
+                node.name(), new Jvm(node.name().startsWith("a"), LIST.size(), List.of()));
         started.add(new ClusterFile.Node(node.name(), null, pid, node.data()));
       }
       Manifest manifest = clusterASquare(laptop);

@@ -24,7 +24,7 @@ final class OpenLoop {
     Histogram micros = new ConcurrentHistogram(SIGNIFICANT_DIGITS);
     AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
     long began = System.nanoTime();
-    try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (ExecutorService callers = Executors.newCachedThreadPool()) {
       for (int i = 0; i < callsASecond * length.toSeconds() && failure.get() == null; i++) {
         Runnable call = prepare.apply(i);
         long due = began + (long) (i * 1e9 / callsASecond);

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.crosscut.graph.Aborted;
+import org.crosscut.graph.Background;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
 import org.slf4j.Logger;
@@ -47,8 +48,10 @@ public final class PairStore implements AutoCloseable {
 
   private final Scratch scratch;
   private final int memtableRows;
-  private final ExecutorService saver = background("ledger-save");
-  private final ExecutorService merger = background("ledger-merge");
+  private final ExecutorService saver =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("ledger-save").daemon().factory());
+  private final ExecutorService merger =
+      Executors.newSingleThreadExecutor(task -> Background.unstarted("ledger-merge", task));
   private final AtomicInteger waitingMemtables = new AtomicInteger();
   private final AtomicInteger unfinishedTidies = new AtomicInteger();
   private final AtomicBoolean tidyScheduled = new AtomicBoolean();
@@ -311,9 +314,5 @@ public final class PairStore implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       LOG.warn("Could not {}", what, e);
     }
-  }
-
-  private static ExecutorService background(String name) {
-    return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
   }
 }

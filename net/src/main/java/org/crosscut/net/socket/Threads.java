@@ -1,7 +1,11 @@
 package org.crosscut.net.socket;
 
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The process's threads for blocking network work. They are platform threads, because the kernel
@@ -9,8 +13,47 @@ import java.util.concurrent.Executors;
  */
 public final class Threads {
   /** Grows on demand, and lets idle threads go. Its threads never keep the process alive. */
-  public static final ExecutorService POOL =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("net-", 0).factory());
+  public static final ExecutorService POOL = new Pool();
 
   private Threads() {}
+
+  /**
+   * A new thread inherits its starter's priority. A round's {@link org.crosscut.graph.Background}
+   * threads use this pool as the log does, so one thread of ordinary priority starts them all.
+   */
+  private static final class Pool extends ThreadPoolExecutor {
+    private static final long IDLE_SECONDS = 60;
+
+    private final Executor starter = starter();
+
+    Pool() {
+      super(
+          0,
+          Integer.MAX_VALUE,
+          IDLE_SECONDS,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().daemon().name("net-", 0).factory());
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      if (!getQueue().offer(task)) {
+        starter.execute(() -> super.execute(task));
+      }
+    }
+
+    private static Executor starter() {
+      ThreadPoolExecutor single =
+          new ThreadPoolExecutor(
+              1,
+              1,
+              0,
+              TimeUnit.SECONDS,
+              new LinkedBlockingQueue<>(),
+              Thread.ofPlatform().daemon().name("net-starter").factory());
+      single.prestartCoreThread();
+      return single;
+    }
+  }
 }

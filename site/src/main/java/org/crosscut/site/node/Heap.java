@@ -3,6 +3,7 @@ package org.crosscut.site.node;
 import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.crosscut.graph.Background;
 import org.crosscut.graph.Parallel;
 
 /**
@@ -34,11 +35,7 @@ public final class Heap {
     boolean worthwhile = wanted > Math.max(reservedBytes * 9 / 8, usedBytes());
     if (worthwhile && BUSY.compareAndSet(false, true)) {
       reservedBytes = wanted;
-      Thread.ofPlatform()
-          .daemon()
-          .name("heap")
-          .priority(Thread.MIN_PRIORITY)
-          .start(() -> fill(wanted));
+      Background.start("heap", () -> fill(wanted));
     }
   }
 

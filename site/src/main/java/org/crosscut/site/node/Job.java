@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.crosscut.graph.Aborted;
+import org.crosscut.graph.Background;
 import org.crosscut.graph.Progress;
 import org.crosscut.graph.Refusal;
 import org.crosscut.graph.Team;
@@ -52,10 +53,8 @@ final class Job<R> {
   }
 
   void start(long term, RoundSpec spec, Crew crew, int workers, Program<R> program) {
-    Thread.ofPlatform()
-        .daemon()
-        .name("attempt-" + attempt)
-        .start(() -> settle(compute(term, spec, crew, workers, program)));
+    Background.start(
+        "attempt-" + attempt, () -> settle(compute(term, spec, crew, workers, program)));
   }
 
   private Work<R> compute(long term, RoundSpec spec, Crew crew, int workers, Program<R> program) {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.crosscut.graph.Aborted;
+import org.crosscut.graph.Background;
 import org.crosscut.graph.Refusal;
 import org.crosscut.graph.Team;
 import org.crosscut.net.mesh.MeshTeam;
@@ -77,8 +78,6 @@ public final class Worker<T> {
     if (computation != null && heard.over() >= round) {
       leaveTeam("the round is over");
       computation = null;
-      // A round's arrays are most of the heap, and the next round is a day away.
-      Thread.ofPlatform().daemon().name("after-round").start(System::gc);
     }
   }
 
@@ -99,7 +98,7 @@ public final class Worker<T> {
         leaveTeam("a newer attempt has begun");
         team = joined;
         T work = computation(assignment.spec);
-        Thread.ofPlatform().daemon().name("assist").start(() -> run(work, joined));
+        Background.start("assist", () -> run(work, joined));
       }
     }
     return new byte[0];
