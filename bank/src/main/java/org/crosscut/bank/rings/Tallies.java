@@ -4,6 +4,7 @@ import static org.crosscut.protocol.wire.TallySums.FIELDS;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntPredicate;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
@@ -16,7 +17,7 @@ public final class Tallies {
 
   private final Graph share;
   private final Team team;
-  private final int ownAccounts;
+  private final IntPredicate isOwn;
 
   /** The vertices and their tallies, the same on every rank. */
   private final int[] vertex;
@@ -24,11 +25,11 @@ public final class Tallies {
   private final int[] tally;
   private final Int2IntOpenHashMap placeOfVertex;
 
-  /** The two arrays, which have one length, are rank 0's. */
-  public Tallies(Graph share, int ownAccounts, int[] vertex, int[] tally) {
+  /** The two arrays, which have one length, are rank 0's. {@code isOwn} is by global id. */
+  public Tallies(Graph share, IntPredicate isOwn, int[] vertex, int[] tally) {
     this.share = share;
     this.team = share.team();
-    this.ownAccounts = ownAccounts;
+    this.isOwn = isOwn;
     this.vertex = Collectives.broadcast(team, vertex);
     this.tally = Collectives.broadcast(team, tally);
     this.placeOfVertex = places(this.vertex);
@@ -63,7 +64,7 @@ public final class Tallies {
       int other = placeOfVertex.get(neighbour);
       int field = TallySums.CUT;
       if (other != NONE && tally[other] == tally[place]) {
-        boolean bothOwn = Math.max(neighbour, vertex[place]) < ownAccounts;
+        boolean bothOwn = isOwn.test(neighbour) && isOwn.test(vertex[place]);
         field = bothOwn ? TallySums.WITHIN_BANK : TallySums.ACROSS_BANKS;
       }
       if (field == TallySums.CUT || neighbour > vertex[place]) {
@@ -80,8 +81,8 @@ public final class Tallies {
   public EdgeList ownPairs(Payments payments) {
     IntArrayList found = new IntArrayList();
     for (int row = 0; row < payments.payer().length; row++) {
-      int payer =
-          payments.payer()[row] < ownAccounts ? placeOfVertex.get(payments.payer()[row]) : NONE;
+      boolean pays = payments.start()[row + 1] > payments.start()[row];
+      int payer = pays ? placeOfVertex.get(payments.payer()[row]) : NONE;
       if (payer != NONE) {
         addPairs(payer, payments, row, found);
       }
@@ -97,7 +98,7 @@ public final class Tallies {
   private void addPairs(int payer, Payments payments, int row, IntArrayList triples) {
     for (int e = payments.start()[row]; e < payments.start()[row + 1]; e++) {
       int payee = placeOfVertex.get(payments.payee()[e]);
-      if (payee != NONE && tally[payee] == tally[payer] && vertex[payee] < ownAccounts) {
+      if (payee != NONE && tally[payee] == tally[payer] && isOwn.test(vertex[payee])) {
         triples.addAll(
             IntArrayList.of(payer, payee, Float.floatToRawIntBits(payments.weight()[e])));
       }

@@ -67,9 +67,9 @@ public final class BankRound {
 
     progress.stage("resistances");
     Seated seated;
-    int[] classes;
+    byte[] classes;
     try (Aligning aligning = new Aligning(courier, spec, bank, snapshot, built, secret)) {
-      classes = spec.hasGroups() ? new int[0] : sparsifying.classes(share, snapshot.position());
+      classes = spec.hasGroups() ? new byte[0] : sparsifying.classes(share, snapshot.position());
       seated = aligning.await();
     }
     Seating seating = seated.seating();

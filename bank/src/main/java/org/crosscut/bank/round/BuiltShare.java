@@ -15,10 +15,9 @@ import org.jspecify.annotations.Nullable;
  * others read their shards; all the rest is shared among the team.
  *
  * @param payments the directed pairs that this rank read
- * @param blockStarts each block's first vertex, then the number of own vertices
  * @param vertexOfAccount at rank 0, by dictionary id; -1 for an account with no edge
  */
-record BuiltShare(Share share, Payments payments, int[] blockStarts, int[] vertexOfAccount) {
+record BuiltShare(Share share, Payments payments, int[] vertexOfAccount) {
   /** What rank 0 alone knows: the dictionary's size, and the badge of each id in it. */
   record Source(int accounts, IntToLongFunction badge) {}
 
@@ -39,10 +38,6 @@ record BuiltShare(Share share, Payments payments, int[] blockStarts, int[] verte
     int[] vertexOfAccount = places.toRankZero(numbering.vertex());
     Payments payments = payers.renumberInPlace(numbering.vertex());
     Graph graph = Graph.build(team, numbering.balance(team, degree), List.of(payments.edges()));
-    return new BuiltShare(
-        new Share(graph, numbering.ghostStarts()),
-        payments,
-        numbering.blockStarts(),
-        vertexOfAccount);
+    return new BuiltShare(new Share(graph, numbering.runs()), payments, vertexOfAccount);
   }
 }

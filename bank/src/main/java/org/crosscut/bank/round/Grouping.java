@@ -1,6 +1,7 @@
 package org.crosscut.bank.round;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
@@ -88,7 +89,7 @@ record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
     return Tables.fromSlots(
         graph,
         BankRegions.of(
-            graph, share.own(), spec.groupSize(), spec.k(), Hashing.mix(spec.seed(), -1)));
+            graph, share::isOwn, spec.groupSize(), spec.k(), Hashing.mix(spec.seed(), -1)));
   }
 
   @SuppressWarnings("ArrayRecordComponent")
@@ -119,7 +120,9 @@ record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
     Arrays.setAll(before, s -> s == 0 ? 0 : before[s - 1] + Long.signum(linked[s - 1]));
     Arrays.parallelSetAll(seat, v -> linked[seat[v]] > 0 ? before[seat[v]] : -1);
     Graph small = graph.contract(seat, Partition.even(live.length, team.size()));
-    return new Contracted(new Share(small, Tables.select(before, starts)), live);
+    int[] runStarts = Tables.join(List.of(new int[1], Tables.select(before, starts)));
+    Runs oneBlock = new Runs(starts.length - 1, new Partition(runStarts));
+    return new Contracted(new Share(small, oneBlock), live);
   }
 
   /**

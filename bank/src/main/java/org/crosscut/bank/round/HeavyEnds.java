@@ -20,7 +20,8 @@ final class HeavyEnds {
   static int[] find(Share share) {
     Graph graph = share.graph();
     HeavyEdges heavy =
-        HeavyEdges.gather(graph, graph.degrees(), share.own() / ACCOUNTS_A_HEAVY_EDGE, _ -> true);
+        HeavyEdges.gather(
+            graph, graph.degrees(), share.runs().ownAccounts() / ACCOUNTS_A_HEAVY_EDGE, _ -> true);
     EdgeList edges = heavy.edges();
     int[] ends = new int[2 * edges.size()];
     Arrays.setAll(ends, i -> heavy.ids()[(i % 2 == 0 ? edges.from() : edges.to())[i / 2]]);

@@ -11,21 +11,22 @@ import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
 
 /**
- * The vertices of a bank's share: its own accounts block by block, then its ghosts bank by bank and
- * by a payer's block. Within such a <em>run</em> they stand in the order of their {@link Badges}.
+ * The vertices of a bank's share. Within each of its {@link Runs} they stand in the order of their
+ * {@link Badges}.
  *
  * <p>The team sorts them together. Runs' sizes are added up first, and a badge is random, so each
  * account knows about where it will stand, and goes to the rank that sorts that stretch.
  *
  * @param vertex for each of this rank's places, its vertex, or -1 if it has no edge
- * @param blockStarts each block's first vertex, then the number of own vertices
- * @param ghostStarts each bank's first ghost, then the number of vertices
  */
-record Numbering(int[] vertex, int[] blockStarts, int[] ghostStarts) {
+record Numbering(int[] vertex, Runs runs) {
   private static final int GRAIN = 1 << 15;
 
-  /** A ghost has few edges, and each ends on another rank, so they cost more than inner ones. */
-  private static final int COST_OF_GHOST_EDGE = 3;
+  /** In edges: a vertex has its vectors, and is sent to the ranks that read it. */
+  private static final int COST_OF_VERTEX = 4;
+
+  /** The edges of block 0 mostly end on other ranks. */
+  private static final int COST_IN_REST = 2;
 
   private static final int BINS_A_RANK = 256;
 
@@ -44,17 +45,14 @@ record Numbering(int[] vertex, int[] blockStarts, int[] ghostStarts) {
         GRAIN,
         (from, to) -> {
           for (int place = from; place < to; place++) {
-            int first = Badges.side(badge[place]) * blocks.count();
-            run[place] = degree[place] > 0 ? first + blocks.of(neighbourhood[place]) : -1;
+            int block = blocks.of(neighbourhood[place]);
+            run[place] =
+                degree[place] > 0 ? Runs.number(banks, block, Badges.side(badge[place])) : -1;
           }
         });
     int[] runStarts = starts(team, run, Math.multiplyExact(banks + 1, blocks.count()));
-    int[] ghostStarts = new int[banks + 1];
-    Arrays.setAll(ghostStarts, bank -> runStarts[(bank + 1) * blocks.count()]);
     return new Numbering(
-        sort(team, badge, run, runStarts),
-        Arrays.copyOf(runStarts, blocks.count() + 1),
-        ghostStarts);
+        sort(team, badge, run, runStarts), new Runs(banks, new Partition(runStarts)));
   }
 
   private static int[] starts(Team team, int[] run, int runs) {
@@ -135,13 +133,13 @@ record Numbering(int[] vertex, int[] blockStarts, int[] ghostStarts) {
 
   /** Ranges of vertices of about equal cost. {@code degree} is by place. Collective. */
   Partition balance(Team team, int[] degree) {
-    int vertices = ghostStarts[ghostStarts.length - 1];
+    int vertices = runs.vertices();
     int binWidth = vertices / (BINS_A_RANK * team.size()) + 1;
     long[] costHere = new long[Math.ceilDiv(vertices, binWidth)];
     for (int place = 0; place < vertex.length; place++) {
       if (vertex[place] >= 0) {
-        int factor = vertex[place] < ghostStarts[0] ? 1 : COST_OF_GHOST_EDGE;
-        costHere[vertex[place] / binWidth] += (degree[place] + 1L) * factor;
+        int factor = vertex[place] < runs.first(1) ? COST_IN_REST : 1;
+        costHere[vertex[place] / binWidth] += ((long) degree[place] + COST_OF_VERTEX) * factor;
       }
     }
     long[] cost = Collectives.sum(team, costHere);

@@ -5,12 +5,15 @@ import java.util.List;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Counts;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
 import org.crosscut.graph.codec.WeightCode;
 import org.crosscut.protocol.stage.Relay;
+import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.EdgePage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns kept edges into coded pages, over the team. Each edge travels to its page's rank as one
@@ -19,14 +22,23 @@ import org.crosscut.protocol.wire.EdgePage;
 final class Pages {
   private static final int STEP_BITS = 16;
   private static final int ROW_SHIFT = STEP_BITS + Integer.SIZE;
+  private static final int EDGES_A_SLICE = 1 << 17;
 
   private Pages() {}
 
-  /** At rank 0, all pages in order. The edges are between seats. Collective. */
-  static List<byte[]> encode(Team team, EdgeList edges, int[] blockStarts, int seats) {
+  /**
+   * At rank 0, all pages in order. The edges are between the share's slots, and are used up. {@code
+   * seating} is null except at rank 0. Collective.
+   */
+  static List<byte[]> encode(Graph share, EdgeList edges, @Nullable Seating seating) {
+    Team team = share.team();
+    int[] seat = Tables.toSlots(share, seating == null ? new int[0] : seating.seatOfVertex());
+    int[] blockStarts =
+        Collectives.broadcast(team, seating == null ? new int[0] : seating.blockStarts());
+    int seats = (int) Collectives.max(team, seating == null ? 0L : seating.seats());
     int rows = blockStarts[blockStarts.length - 1];
     Partition coders = Workers.deal(EdgePage.count(rows), team);
-    long[][] arrived = Collectives.exchange(team, deal(edges, coders));
+    long[][] arrived = Collectives.exchange(team, deal(edges, seat, coders));
     int first = coders.first(team.rank());
     return Relay.gather(
         team,
@@ -36,35 +48,59 @@ final class Pages {
   }
 
   /** For each rank: where each of its pages begins, where the last one ends, and then the edges. */
-  private static long[][] deal(EdgeList edges, Partition coders) {
-    int[] from = edges.from();
-    int[] to = edges.to();
-    int[] next = new int[coders.total()];
-    for (int i = 0; i < edges.size(); i++) {
-      next[Math.min(from[i], to[i]) >>> EdgePage.ROW_BITS]++;
-    }
+  private static long[][] deal(EdgeList edges, int[] seat, Partition coders) {
+    int[][] next = new int[Math.ceilDiv(edges.size(), EDGES_A_SLICE)][coders.total()];
+    Parallel.forRange(
+        edges.size(),
+        EDGES_A_SLICE,
+        (from, to) -> seatAndCount(edges, from, to, seat, next[from / EDGES_A_SLICE]));
     long[][] messages = new long[coders.ranks()][];
     long[][] messageOfPage = new long[coders.total()][];
     for (int rank = 0; rank < messages.length; rank++) {
-      int first = coders.first(rank);
-      int pages = coders.count(rank);
-      messages[rank] = new long[pages + 1 + Arrays.stream(next, first, first + pages).sum()];
-      messages[rank][0] = pages + 1L;
-      for (int i = 0; i < pages; i++) {
-        messages[rank][i + 1] = messages[rank][i] + next[first + i];
-        next[first + i] = (int) messages[rank][i];
-        messageOfPage[first + i] = messages[rank];
+      messages[rank] = emptyMessage(coders.first(rank), coders.count(rank), next);
+      Arrays.fill(messageOfPage, coders.first(rank), coders.first(rank + 1), messages[rank]);
+    }
+    Parallel.forRange(
+        edges.size(),
+        EDGES_A_SLICE,
+        (from, to) -> {
+          int[] cursor = next[from / EDGES_A_SLICE];
+          for (int i = from; i < to; i++) {
+            int page = edges.from()[i] >>> EdgePage.ROW_BITS;
+            messageOfPage[page][cursor[page]++] =
+                (long) (edges.from()[i] % EdgePage.ROWS) << ROW_SHIFT
+                    | (long) edges.to()[i] << STEP_BITS
+                    | (char) WeightCode.step(edges.weight()[i]);
+          }
+        });
+    return messages;
+  }
+
+  /** Turns each edge to run from its lower seat to its higher. */
+  private static void seatAndCount(EdgeList edges, int from, int to, int[] seat, int[] byPage) {
+    for (int i = from; i < to; i++) {
+      int a = seat[edges.from()[i]];
+      int b = seat[edges.to()[i]];
+      edges.from()[i] = Math.min(a, b);
+      edges.to()[i] = Math.max(a, b);
+      byPage[Math.min(a, b) >>> EdgePage.ROW_BITS]++;
+    }
+  }
+
+  /** Also turns the slices' counts for these pages into where their edges go. */
+  private static long[] emptyMessage(int firstPage, int pages, int[][] bySlice) {
+    long[] starts = new long[pages + 1];
+    int end = starts.length;
+    for (int i = 0; i < pages; i++) {
+      starts[i] = end;
+      for (int[] slice : bySlice) {
+        int count = slice[firstPage + i];
+        slice[firstPage + i] = end;
+        end += count;
       }
     }
-    for (int i = 0; i < edges.size(); i++) {
-      int row = Math.min(from[i], to[i]);
-      int page = row >>> EdgePage.ROW_BITS;
-      messageOfPage[page][next[page]++] =
-          (long) (row % EdgePage.ROWS) << ROW_SHIFT
-              | (long) Math.max(from[i], to[i]) << STEP_BITS
-              | (char) WeightCode.step(edges.weight()[i]);
-    }
-    return messages;
+    starts[pages] = end;
+    return Arrays.copyOf(starts, end);
   }
 
   /** The {@code page}-th that this rank codes, which is the {@code index}-th of the bank. */

@@ -33,7 +33,7 @@ import org.crosscut.spectral.sparsify.Sparsifier;
 record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating) {
 
   /** What the peers answered: each ghost's class, by vertex, and each bank's cut. */
-  record Answers(int[] classes, List<Long> cuts) {}
+  record Answers(byte[] classes, List<Long> cuts) {}
 
   /** The hub's clustering: its message, with labels and holds extended to all seats. */
   record Labels(int limit, byte[] totals, int[] labels, int[] holds) {}
@@ -43,10 +43,13 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
   }
 
   /** Tells each peer the classes of the accounts that it pays, and learns those of the ghosts. */
-  Answers swapClasses(int[] classOfVertex) {
-    int[] bySeat = new int[seating.seats()];
+  Answers swapClasses(byte[] classOfVertex) {
+    int[] seatOf = seating.seatOfVertex();
+    byte[] bySeat = new byte[seating.seats()];
     Arrays.fill(bySeat, Sparsifier.NO_CLASS);
-    seating.toSeatsInPlace(classOfVertex, bySeat);
+    for (int v = 0; v < seatOf.length; v++) {
+      bySeat[seatOf[v]] = classOfVertex[v];
+    }
     sendToPeers(
         GhostClasses.TOPIC,
         peer -> new GhostClasses(cut, Tables.select(bySeat, seating.paidRows()[peer])).encode());
@@ -58,7 +61,7 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
       System.arraycopy(answer.classes(), 0, bySeat, seating.ghostStarts()[peer], ghosts(peer));
       cuts[peer] = answer.cut();
     });
-    return new Answers(seating.toVertices(bySeat), List.of(cuts));
+    return new Answers(Tables.select(bySeat, seatOf), List.of(cuts));
   }
 
   Upload.Sealed seal(

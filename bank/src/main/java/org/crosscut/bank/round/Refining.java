@@ -70,7 +70,7 @@ final class Refining {
     int[] label = Tables.toSlots(graph, labels);
     byte[] hold = Tables.toOwnedBytes(graph, holds);
     return Tables.fromSlots(
-        graph, RawRefinement.refine(graph, share.own(), label, hold, shared, seed));
+        graph, RawRefinement.refine(graph, share::isOwn, label, hold, shared, seed));
   }
 
   /** The weight inside each cluster, then each one's cut. The last two arguments are rank 0's. */

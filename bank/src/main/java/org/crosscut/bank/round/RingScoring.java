@@ -45,7 +45,10 @@ final class RingScoring {
     int[] seats = Tables.select(seatOf, vertices);
     Tallies tallies =
         new Tallies(
-            share.graph(), share.own(), vertices, Arrays.stream(seats).map(tallyOfSeat).toArray());
+            share.graph(),
+            share.runs()::isOwn,
+            vertices,
+            Arrays.stream(seats).map(tallyOfSeat).toArray());
     post.sendTallySums(tallies.sum(list.tallies()));
 
     EdgeList pairs = tallies.ownPairs(payments);
@@ -57,7 +60,7 @@ final class RingScoring {
   }
 
   static void assist(Share share, Payments payments) {
-    Tallies tallies = new Tallies(share.graph(), share.own(), NOTHING, NOTHING);
+    Tallies tallies = new Tallies(share.graph(), share.runs()::isOwn, NOTHING, NOTHING);
     tallies.sum(0);
     tallies.ownPairs(payments);
   }

@@ -17,10 +17,10 @@ record Seated(Seating seating, int[] accountOfRow, Names names) {
     int[] own = alignment.own();
     int[] vertexOfPseudonym = new int[own.length];
     Arrays.setAll(vertexOfPseudonym, p -> own[p] < 0 ? -1 : vertexOfAccount[own[p]]);
-    Roster roster = roster(built.blockStarts(), vertexOfPseudonym, alignment.paidBy());
+    Roster roster = roster(built.share().runs(), vertexOfPseudonym, alignment.paidBy());
     int[] rows = roster.rows();
     int[] accountOfRow = new int[rows.length];
-    int[] seatOfVertex = new int[built.share().graph().partition().total()];
+    int[] seatOfVertex = new int[built.share().runs().vertices()];
     int seated = 0;
     for (int pseudonym = 0; pseudonym < rows.length; pseudonym++) {
       accountOfRow[rows[pseudonym]] = own[pseudonym];
@@ -48,15 +48,14 @@ record Seated(Seating seating, int[] accountOfRow, Names names) {
         Seating.of(roster, rows, ghostStarts, seatOfVertex), accountOfRow, alignment.names());
   }
 
-  private static Roster roster(int[] blockStarts, int[] vertexOfPseudonym, int[][] paidBy) {
-    int blocks = blockStarts.length - 1;
-    int[] blockOfVertex = new int[blockStarts[blocks]];
-    for (int block = 0; block < blocks; block++) {
-      Arrays.fill(blockOfVertex, blockStarts[block], blockStarts[block + 1], block);
+  private static Roster roster(Runs runs, int[] vertexOfPseudonym, int[][] paidBy) {
+    int[] blockOfVertex = new int[runs.vertices()];
+    for (int block = 0; block < runs.blocks(); block++) {
+      Arrays.fill(blockOfVertex, runs.first(block), runs.firstGhost(block), block);
     }
     int[] block = new int[vertexOfPseudonym.length];
     Arrays.setAll(block, p -> vertexOfPseudonym[p] < 0 ? 0 : blockOfVertex[vertexOfPseudonym[p]]);
-    return new Roster(blocks, block, paidBy);
+    return new Roster(runs.blocks(), block, paidBy);
   }
 
   byte[] name(int row) {

@@ -1,15 +1,19 @@
 package org.crosscut.bank.round;
 
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.sparsify.Sparsifier;
 
 /**
  * One rank's part of the pairs that a bank owns at its cut. It needs no word from any peer.
  *
- * @param ghostStarts each bank's first ghost, then the number of vertices
+ * @param ghostBank by slot, a ghost's bank, or else {@link Sparsifier#OWN}
  */
-record Share(Graph graph, int[] ghostStarts) {
-  /** The number of the bank's own accounts among the vertices. They come first. */
-  int own() {
-    return ghostStarts[0];
+record Share(Graph graph, Runs runs, byte[] ghostBank) {
+  Share(Graph graph, Runs runs) {
+    this(graph, runs, runs.ghostBanks(graph));
+  }
+
+  boolean isOwn(int slot) {
+    return ghostBank[slot] == Sparsifier.OWN;
   }
 }

@@ -2,16 +2,17 @@ package org.crosscut.bank.round;
 
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.crosscut.graph.Collectives;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
+import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
+import org.crosscut.graph.codec.Packed;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.stage.Kept;
-import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.sparsify.Prepared;
@@ -26,13 +27,13 @@ import org.jspecify.annotations.Nullable;
  * same bytes, even from another team, so the peers and the hub can keep their own work too.
  */
 final class Sparsifying {
-  private static final int[] NOTHING = new int[0];
+  private static final byte[] NOTHING = new byte[0];
   private static final Upload.Sealed NO_UPLOAD = new Upload.Sealed(new byte[0], List.of());
 
   private final RoundSpec spec;
   private final long seed;
   private final Kept<Prepared> keptPrepared = new Kept<>();
-  private final Kept<int[]> keptClasses = new Kept<>();
+  private final Kept<byte[]> keptClasses = new Kept<>();
   private final Kept<Upload.Sealed> keptUpload = new Kept<>();
 
   Sparsifying(RoundSpec spec, int bank) {
@@ -41,13 +42,10 @@ final class Sparsifying {
   }
 
   /** At rank 0, each vertex's class. This needs no peer. {@code cut} is null at other ranks. */
-  int[] classes(Share share, @Nullable Long cut) {
+  byte[] classes(Share share, @Nullable Long cut) {
     Team team = share.graph().team();
     return keptClasses.getAtRankZero(
-        team,
-        cut,
-        NOTHING,
-        () -> Collectives.gather(team, Tables.widen(prepared(share).classes())));
+        team, cut, NOTHING, () -> Packed.join(Collectives.gather(team, prepared(share).classes())));
   }
 
   /** Frees the resistances, which refer to the share and are the bulk of this stage's memory. */
@@ -56,7 +54,7 @@ final class Sparsifying {
   }
 
   /** As rank 0. Collective with {@link #assistUpload}. */
-  void upload(Share share, Post post, int[] classes) {
+  void upload(Share share, Post post, byte[] classes) {
     post.upload(sealed(share, post, classes));
     dropResistances();
   }
@@ -67,20 +65,20 @@ final class Sparsifying {
         null,
         NO_UPLOAD,
         () -> {
-          pages(share, sample(share, NOTHING), null);
+          Pages.encode(share.graph(), sample(share, NOTHING).kept(), null);
           return NO_UPLOAD;
         });
     dropResistances();
   }
 
-  private Upload.Sealed sealed(Share share, Post post, int[] classes) {
+  private Upload.Sealed sealed(Share share, Post post, byte[] classes) {
     Seating seating = post.seating();
     Post.Answers answers = post.swapClasses(classes);
     byte[] roster = seating.roster();
     List<Object> inputs =
         List.of(
             answers.cuts(),
-            IntBuffer.wrap(answers.classes()),
+            ByteBuffer.wrap(answers.classes()),
             IntBuffer.wrap(seating.seatOfVertex()),
             ByteBuffer.wrap(roster));
     return keptUpload.getAtRankZero(
@@ -97,7 +95,8 @@ final class Sparsifying {
                   (double) sample.boundedEdges(),
                   "repairs",
                   (double) sample.repairs());
-          return post.seal(answers.cuts(), errors, roster, pages(share, sample, seating));
+          return post.seal(
+              answers.cuts(), errors, roster, Pages.encode(share.graph(), sample.kept(), seating));
         });
   }
 
@@ -105,27 +104,17 @@ final class Sparsifying {
     return keptPrepared.get(
         share.graph().team(),
         null,
-        () -> Sparsifier.prepare(share.graph(), share.ghostStarts(), spec.epsilon(), seed));
+        () ->
+            Sparsifier.prepare(share.graph(), share.ghostBank(), spec.hub(), spec.epsilon(), seed));
   }
 
-  private Sample sample(Share share, int[] classes) {
-    return prepared(share).sample(Tables.toOwnedBytes(share.graph(), classes));
-  }
-
-  private static List<byte[]> pages(Share share, Sample sample, @Nullable Seating seating) {
+  private Sample sample(Share share, byte[] classes) {
     Graph graph = share.graph();
-    Team team = graph.team();
-    int[] seat = Tables.toSlots(graph, seating == null ? NOTHING : seating.seatOfVertex());
-    EdgeList kept = sample.kept();
-    EdgeList seated =
-        new EdgeList(
-            Tables.select(seat, kept.from()),
-            Tables.select(seat, kept.to()),
-            kept.weight(),
-            kept.size());
-    int[] blockStarts =
-        Collectives.broadcast(team, seating == null ? NOTHING : seating.blockStarts());
-    int seats = (int) Collectives.max(team, seating == null ? 0L : seating.seats());
-    return Pages.encode(team, seated, blockStarts, seats);
+    Partition owners = graph.partition();
+    byte[][] parts = new byte[owners.ranks()][0];
+    if (graph.team().rank() == 0) {
+      Arrays.setAll(parts, r -> Arrays.copyOfRange(classes, owners.first(r), owners.first(r + 1)));
+    }
+    return prepared(share).sample(graph.team().exchange(parts)[0]);
   }
 }

@@ -29,7 +29,7 @@ class NumberingTest {
   private final int[] label = random.ints(PLACES).map(Integer::numberOfTrailingZeros).toArray();
 
   @Test
-  void anyTeamNumbersBySideThenBlockThenBadge() {
+  void anyTeamNumbersByBlockThenSideThenBadge() {
     List<Integer> expected = plainOrder();
     for (int ranks : new int[] {1, 2, 7}) {
       Partition places = Partition.even(PLACES, ranks);
@@ -42,14 +42,14 @@ class NumberingTest {
   }
 
   @Test
-  void aLargeTeamSparesRankZeroAndSharesOwnAccountsEvenly() {
+  void aLargeTeamSparesRankZeroAndSharesBlocksEvenly() {
     Partition places = Partition.even(PLACES, 41);
     Partition share =
         LocalTeams.run(41, team -> number(team, places).balance(team, mine(degree, team, places)))
             .getFirst();
     assertEquals(0, share.count(0));
     assertEquals(plainOrder().size(), share.total());
-    assertTrue(Math.abs(share.count(1) - share.count(2)) < share.count(1) / 10, share.toString());
+    assertTrue(Math.abs(share.count(2) - share.count(39)) < share.count(2) / 10, share.toString());
   }
 
   private Numbering number(Team team, Partition places) {
@@ -68,9 +68,9 @@ class NumberingTest {
     live.stream().filter(p -> Badges.side(badge[p]) == 0).forEach(p -> size[label[p]]++);
     return live.stream()
         .sorted(
-            Comparator.<Integer>comparingInt(p -> Badges.side(badge[p]))
-                .thenComparingInt(p -> size[label[p]] < 16 ? -PLACES : -size[label[p]])
+            Comparator.<Integer>comparingInt(p -> size[label[p]] < 16 ? -PLACES : -size[label[p]])
                 .thenComparingInt(p -> size[label[p]] < 16 ? 0 : label[p])
+                .thenComparingInt(p -> Badges.side(badge[p]))
                 .thenComparing(p -> badge[p], Long::compareUnsigned))
         .toList();
   }

@@ -36,13 +36,6 @@ public final class Tables {
     return bytes;
   }
 
-  /** The bytes as numbers from 0 to 255. Not collective. */
-  public static int[] widen(byte[] bytes) {
-    int[] values = new int[bytes.length];
-    Arrays.parallelSetAll(values, i -> bytes[i] & 0xff);
-    return values;
-  }
-
   /** At rank 0, the table of all the graph's vertices, from every rank's values by slot. */
   public static int[] fromSlots(Graph graph, int[] bySlot) {
     return Collectives.gather(graph.team(), Arrays.copyOf(bySlot, graph.owned()));
@@ -140,6 +133,15 @@ public final class Tables {
             values[i] = table[places[i]];
           }
         });
+    return values;
+  }
+
+  /** The table's entries at the given places. Not collective. */
+  public static byte[] select(byte[] table, int[] places) {
+    byte[] values = new byte[places.length];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = table[places[i]];
+    }
     return values;
   }
 

@@ -12,21 +12,22 @@ import org.crosscut.graph.codec.Envelope;
  * </pre>
  *
  * @param cut the sender's log position, which the peer's upload repeats to the hub
- * @param classes from 0 to 255, in the order of the peer's list of ghosts
+ * @param classes unsigned, in the order of the peer's list of ghosts
  */
-public record GhostClasses(long cut, int[] classes) {
+public record GhostClasses(long cut, byte[] classes) {
   public static final String TOPIC = "ghost-classes";
 
   public byte[] encode() {
     int[] counts = new int[1 << Byte.SIZE];
     int usual = 0;
-    for (int value : classes) {
+    for (byte signed : classes) {
+      int value = signed & 0xff;
       usual = ++counts[value] > counts[usual] ? value : usual;
     }
     SymbolWriter out = new SymbolWriter();
     out.put(0, usual);
-    for (int value : classes) {
-      out.putSigned(1, value - usual);
+    for (byte value : classes) {
+      out.putSigned(1, (value & 0xff) - usual);
     }
     return Envelope.seal(TOPIC, 1, out.writeTo(new ByteWriter().writeVarLong(cut)).toArray());
   }
@@ -36,9 +37,9 @@ public record GhostClasses(long cut, int[] classes) {
     long cut = fields.readVarLong();
     SymbolReader in = new SymbolReader(fields);
     int usual = in.get(0);
-    int[] classes = new int[ghosts];
+    byte[] classes = new byte[ghosts];
     for (int i = 0; i < ghosts; i++) {
-      classes[i] = usual + in.getSigned(1);
+      classes[i] = (byte) (usual + in.getSigned(1));
     }
     in.expectEnd();
     return new GhostClasses(cut, classes);

@@ -99,8 +99,10 @@ class FormatsTest {
       assertEquals(rows, RowCount.decode(RowCount.encode(rows)));
       assertTruncationRefused(RowCount.encode(rows), RowCount::decode);
 
-      byte[] classes = new GhostClasses(9, small).encode();
-      assertArrayEquals(small, GhostClasses.decode(classes, rows).classes());
+      byte[] plain = new byte[rows];
+      IntStream.range(0, rows).forEach(row -> plain[row] = (byte) small[row]);
+      byte[] classes = new GhostClasses(9, plain).encode();
+      assertArrayEquals(plain, GhostClasses.decode(classes, rows).classes());
       assertTruncationRefused(classes, bytes -> GhostClasses.decode(bytes, rows));
 
       int[] read = new int[rows];

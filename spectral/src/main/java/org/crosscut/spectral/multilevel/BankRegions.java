@@ -4,6 +4,7 @@ import static org.crosscut.spectral.multilevel.Regions.FREE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 
@@ -24,10 +25,10 @@ public final class BankRegions {
    * Each slot's region. One has fewer than {@code least} of the bank's own accounts only if no
    * larger region is near. Collective.
    *
-   * @param own the global ids below this are the bank's own accounts
+   * @param isOwn by slot, whether it is the bank's own account and not a ghost
    * @param k the round's, as a share may touch every cluster
    */
-  public static int[] of(Graph share, int own, int least, int k, long seed) {
+  public static int[] of(Graph share, IntPredicate isOwn, int least, int k, long seed) {
     int vertices = share.partition().total();
     int[] label = Vertices.map(share.slots(), _ -> FREE);
     if (vertices == 0) {
@@ -43,15 +44,15 @@ public final class BankRegions {
     Aggregates fine = Aggregates.of(damped, label, regions.count(), damped.degrees(), ones);
     regions.renumber(Merging.toAbout(fine, 0, REGIONS_A_CLUSTER * k, k));
     regions.purify();
-    return withoutSmall(damped, label, regions.count(), own, least, seed);
+    return withoutSmall(damped, label, regions.count(), isOwn, least, seed);
   }
 
   /** The members of small regions vote for a large one. */
   private static int[] withoutSmall(
-      Graph graph, int[] region, int count, int own, int least, long seed) {
+      Graph graph, int[] region, int count, IntPredicate isOwn, int least, long seed) {
     long[] counted = new long[count];
-    for (int v = 0; v < graph.owned() && graph.first() + v < own; v++) {
-      counted[region[v]]++;
+    for (int v = 0; v < graph.owned(); v++) {
+      counted[region[v]] += isOwn.test(v) ? 1 : 0;
     }
     long[] size = Collectives.sum(graph.team(), counted);
     int[] label = Vertices.map(region.length, v -> size[region[v]] < least ? FREE : region[v]);

@@ -1,6 +1,7 @@
 package org.crosscut.spectral.refine;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.crosscut.graph.Graph;
 
 /** The last step of both methods: {@link Refinement} on edges that were never sparsified. */
@@ -13,16 +14,17 @@ public final class RawRefinement {
    * Refines one bank's accounts on the edges that it owns, with no word from other banks meanwhile.
    * Ghosts and islands keep their labels. Collective.
    *
-   * @param ownAccounts the global ids below this are the bank's own; the rest are ghosts
+   * @param isOwn by slot, whether it is the bank's own account and not a ghost
    * @param label by slot
    * @param hold each owned vertex's class from {@link Holds}; ignored for ghosts
    * @return the new labels by slot
    */
   public static int[] refine(
-      Graph share, int ownAccounts, int[] label, byte[] hold, ClusterTotals totals, long seed) {
-    byte[] held = Arrays.copyOf(hold, share.owned());
-    int firstGhost = Math.clamp(ownAccounts - share.first(), 0, held.length);
-    Arrays.fill(held, firstGhost, held.length, Holds.PINNED);
+      Graph share, IntPredicate isOwn, int[] label, byte[] hold, ClusterTotals totals, long seed) {
+    byte[] held = new byte[share.owned()];
+    for (int v = 0; v < held.length; v++) {
+      held[v] = isOwn.test(v) ? hold[v] : Holds.PINNED;
+    }
     return new Refinement(share, ones(share), label, held, totals).run(SWEEPS, seed);
   }
 

@@ -23,14 +23,15 @@ final class CrossBankBound {
   private static final int CLASSES = 256;
 
   private static final int SIGNIFICAND_BITS = 23;
+  private static final int GRAIN = 1 << 16;
 
   private final float[] vouched;
-  private final int[] ghostStarts;
+  private final byte[] ghostBank;
   private final float[] rateOfPeer;
 
-  private CrossBankBound(float[] vouched, int[] ghostStarts, float[] rateOfPeer) {
+  private CrossBankBound(float[] vouched, byte[] ghostBank, float[] rateOfPeer) {
     this.vouched = vouched;
-    this.ghostStarts = ghostStarts;
+    this.ghostBank = ghostBank;
     this.rateOfPeer = rateOfPeer;
   }
 
@@ -50,37 +51,39 @@ final class CrossBankBound {
 
   /** Collective. The classes are by owned slot, and only the ghosts' are read. */
   static CrossBankBound of(
-      Graph share, int[] ghostStarts, Resistances resistances, byte[] classes, Budget budget) {
+      Graph share,
+      byte[] ghostBank,
+      int peers,
+      Resistances resistances,
+      byte[] classes,
+      Budget budget) {
     float[] vouched = new float[share.slots()];
     Sweep.rows(
         share,
         (from, to) -> {
           for (int v = from; v < to; v++) {
-            vouched[v] = resistanceOf(share.globalId(v) < ghostStarts[0] ? 0 : classes[v] & 0xff);
+            vouched[v] = resistanceOf(ghostBank[v] == Sparsifier.OWN ? 0 : classes[v] & 0xff);
           }
         });
     share.roundAndRefresh(vouched, 1);
 
-    int peers = ghostStarts.length - 1;
-    double[] weightByOctave = new double[peers * CLASSES];
-    Parallel.forEach(
-        peers,
-        peer -> {
-          int from = Math.clamp(ghostStarts[peer] - share.first(), 0, share.owned());
-          int to = Math.clamp(ghostStarts[peer + 1] - share.first(), 0, share.owned());
-          for (int ghost = from; ghost < to; ghost++) {
-            for (int e = share.start()[ghost]; e < share.start()[ghost + 1]; e++) {
-              float rate = rateOfEnds(resistances, share.target()[e], vouched[ghost], budget);
-              weightByOctave[peer * CLASSES + octaveAbove(rate)] += share.weight()[e];
+    Parallel.RangeSums ghosts =
+        (from, to, into) -> {
+          for (int v = from; v < to; v++) {
+            int end = ghostBank[v] == Sparsifier.OWN ? 0 : share.start()[v + 1];
+            for (int e = share.start()[v]; e < end; e++) {
+              float rate = rateOfEnds(resistances, share.target()[e], vouched[v], budget);
+              into[ghostBank[v] * CLASSES + octaveAbove(rate)] += share.weight()[e];
             }
           }
-        });
+        };
+    double[] weightByOctave = Parallel.sums(share.owned(), GRAIN, peers * CLASSES, ghosts);
     double[] total = Collectives.sum(share.team(), weightByOctave);
     float[] rateOfPeer = new float[peers];
     for (int peer = 0; peer < peers; peer++) {
       rateOfPeer[peer] = cheapestCrossing(total, peer * CLASSES, budget);
     }
-    return new CrossBankBound(vouched, ghostStarts, rateOfPeer);
+    return new CrossBankBound(vouched, ghostBank, rateOfPeer);
   }
 
   /** The rate that an edge needs for the two outer legs alone. */
@@ -108,8 +111,8 @@ final class CrossBankBound {
     return (float) cheapest;
   }
 
-  boolean isGhost(int id) {
-    return id >= ghostStarts[0];
+  boolean isGhost(int slot) {
+    return ghostBank[slot] != Sparsifier.OWN;
   }
 
   /** What the peer vouched for; infinite for an own account or a ghost without a class. */
@@ -117,12 +120,8 @@ final class CrossBankBound {
     return vouched[slot];
   }
 
-  /** The least sampling rate that the crossing to a ghost's bank allows, by its global id. */
-  float crossingRate(int id) {
-    int peer = 0;
-    while (id >= ghostStarts[peer + 1]) {
-      peer++;
-    }
-    return rateOfPeer[peer];
+  /** The least sampling rate that the crossing to a ghost's bank allows. */
+  float crossingRate(int slot) {
+    return rateOfPeer[ghostBank[slot]];
   }
 }

@@ -79,14 +79,13 @@ final class EdgeRates {
   }
 
   private long describe(int slot, CrossBankBound bound) {
-    int id = share.globalId(slot);
     float local = resistances.local()[slot];
     float likely = local;
-    if (bound.isGhost(id)) {
+    if (bound.isGhost(slot)) {
       // A narrow crossing to the ghost's bank counts as a worse class.
-      likely = Math.min(local, Math.max(bound.vouched(slot), bound.crossingRate(id) / ghostRate));
+      likely = Math.min(local, Math.max(bound.vouched(slot), bound.crossingRate(slot) / ghostRate));
     }
-    return (bound.isGhost(id) ? GHOST : 0)
+    return (bound.isGhost(slot) ? GHOST : 0)
         | (long) Magnitudes.brief((float) Math.sqrt(local)) << ROOT
         | (long) Magnitudes.brief((float) Math.sqrt(likely)) << LIKELY_ROOT
         | (long) Magnitudes.brief(slowRate * resistances.toBulk()[slot]) << REMOTENESS;

@@ -9,14 +9,17 @@ public final class Prepared {
   private static final int MAX_REPAIRS = 30;
 
   private final Graph share;
-  private final int[] ghostStarts;
+  private final byte[] ghostBank;
+  private final int banks;
   private final Resistances resistances;
   private final Budget budget;
   private final long seed;
 
-  Prepared(Graph share, int[] ghostStarts, Resistances resistances, Budget budget, long seed) {
+  Prepared(
+      Graph share, byte[] ghostBank, int banks, Resistances resistances, Budget budget, long seed) {
     this.share = share;
-    this.ghostStarts = ghostStarts;
+    this.ghostBank = ghostBank;
+    this.banks = banks;
     this.resistances = resistances;
     this.budget = budget;
     this.seed = seed;
@@ -44,7 +47,8 @@ public final class Prepared {
    * @throws Refusal on every rank, if no repair brings the error within the limit
    */
   public Sample sample(byte[] ghostClasses) {
-    CrossBankBound bound = CrossBankBound.of(share, ghostStarts, resistances, ghostClasses, budget);
+    CrossBankBound bound =
+        CrossBankBound.of(share, ghostBank, banks, resistances, ghostClasses, budget);
     // For the measurement, a ghost's class stands for the rest of its edges, at its own bank.
     float[] ground = new float[share.owned()];
     for (int v = 0; v < ground.length; v++) {

@@ -15,6 +15,9 @@ public final class Sparsifier {
   /** The class of an account whose bank can vouch for no route from it to the bank's bulk. */
   public static final byte NO_CLASS = 0;
 
+  /** In place of a ghost's bank: one of the bank's own accounts. */
+  public static final byte OWN = -1;
+
   /** Rounding alone moves a bridge's weight by up to 9.1%. */
   public static final double MIN_EPSILON = 0.1;
 
@@ -23,27 +26,23 @@ public final class Sparsifier {
   /**
    * Estimates the share's resistances. Collective.
    *
-   * @param share own accounts first, then the ghosts bank by bank; no edge joins two ghosts
-   * @param ghostStarts the global id of each bank's first ghost, then the number of ids
+   * @param share no edge joins two ghosts
+   * @param ghostBank by slot, a ghost's bank, which is below {@code banks}, or else {@link #OWN}
    * @throws Refusal on every rank, if epsilon is below {@link #MIN_EPSILON}
    */
-  public static Prepared prepare(Graph share, int[] ghostStarts, double epsilon, long seed) {
+  public static Prepared prepare(
+      Graph share, byte[] ghostBank, int banks, double epsilon, long seed) {
     if (!(epsilon >= MIN_EPSILON)) {
       throw new Refusal(
           "epsilon must be at least %s, as weights are rounded by up to 9.1%%; got %s"
               .formatted(MIN_EPSILON, epsilon));
     }
-    if (ghostStarts[ghostStarts.length - 1] != share.partition().total()) {
+    if (ghostBank.length != share.slots()) {
       throw new IllegalArgumentException(
-          "the ghosts end at %d, but the share has %d vertices"
-              .formatted(ghostStarts[ghostStarts.length - 1], share.partition().total()));
+          "expected the banks of %d slots, got %d".formatted(share.slots(), ghostBank.length));
     }
     Resistances resistances = Resistances.estimate(share, Hashing.mix(seed, 0));
     return new Prepared(
-        share,
-        ghostStarts.clone(),
-        resistances,
-        Budget.of(epsilon, ghostStarts.length - 1),
-        Hashing.mix(seed, 1));
+        share, ghostBank, banks, resistances, Budget.of(epsilon, banks), Hashing.mix(seed, 1));
   }
 }

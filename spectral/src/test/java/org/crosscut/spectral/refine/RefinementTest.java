@@ -105,11 +105,11 @@ class RefinementTest {
     ClusterTotals totals = ClusterTotals.measure(merged, Solved.ones(merged), label, 3);
     Graph share = SmallGraphs.build(Team.SOLO, vertices, made);
     byte[] hold = new byte[vertices];
-    int[] blind = RawRefinement.refine(share, 1, label, hold, totals, 1);
+    int[] blind = RawRefinement.refine(share, v -> v == 0, label, hold, totals, 1);
     assertEquals(1, blind[0]);
     assertTrue(Arrays.equals(label, 1, vertices, blind, 1, vertices), "a ghost moved");
     hold[0] = (byte) classes[0];
-    assertArrayEquals(label, RawRefinement.refine(share, 1, label, hold, totals, 1));
+    assertArrayEquals(label, RawRefinement.refine(share, v -> v == 0, label, hold, totals, 1));
   }
 
   /** The edges whose payees this rank owns, between slots and a list for each payee. */

@@ -29,7 +29,14 @@ final class Banks {
     Part prepare(Team team, double epsilon, long seed) {
       Partition partition = Partition.even(account.length, team.size());
       Graph graph = Graph.build(team, partition, team.rank() == 0 ? List.of(edges) : List.of());
-      return new Part(graph, Sparsifier.prepare(graph, ghostStarts, epsilon, seed));
+      byte[] ghostBank = new byte[graph.slots()];
+      for (int slot = 0; slot < ghostBank.length; slot++) {
+        int id = graph.globalId(slot);
+        ghostBank[slot] =
+            (byte) (Arrays.stream(ghostStarts).filter(first -> first <= id).count() - 1);
+      }
+      return new Part(
+          graph, Sparsifier.prepare(graph, ghostBank, ghostStarts.length - 1, epsilon, seed));
     }
 
     byte[] owned(Team team, byte[] byAccount) {

@@ -114,8 +114,9 @@ class SparsifierTest {
   }
 
   private static Sample sampleAlone(Graph graph, Budget budget) {
-    int[] noGhosts = {graph.owned(), graph.owned()};
-    return new Prepared(graph, noGhosts, Resistances.estimate(graph, 1), budget, 1)
+    byte[] noGhosts = new byte[graph.slots()];
+    Arrays.fill(noGhosts, Sparsifier.OWN);
+    return new Prepared(graph, noGhosts, 1, Resistances.estimate(graph, 1), budget, 1)
         .sample(new byte[graph.owned()]);
   }
 
