@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.crosscut.net.TestNetwork;
 import org.crosscut.net.files.ContentName;
 import org.crosscut.net.raft.TestSite.Node;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** Disks that come back old, empty, torn or damaged. */
 @Execution(ExecutionMode.CONCURRENT)
 class RecoveryTest {
+  private static final long LATER_ID = 1_000_000;
+
   @TempDir Path folder;
 
   /** The control: Ratis with no floor elects the two voters that lack the second hundred. */
@@ -35,9 +38,12 @@ class RecoveryTest {
       List<Node> order = leaveEntriesOnTheFirstVoterAlone(site);
       try (Replica first = startTrusting(order.get(1));
           Replica second = startTrusting(order.get(2))) {
-        await("they elect a leader", () -> first.isLeader() || second.isLeader());
-        long lost = site.acknowledgedButMissingAt(order.get(first.isLeader() ? 1 : 2));
-        assertTrue(lost >= 100, "only " + lost + " acknowledged entries were lost");
+        // A leader that has applied nothing yet would lack every entry, and prove nothing.
+        await("they elect a leader that commits", () -> commits(first) || commits(second));
+        await("both have applied it", () -> hasApplied(order.get(1)) && hasApplied(order.get(2)));
+        assertEquals(200, site.acknowledged());
+        assertEquals(100, site.acknowledgedButMissingAt(order.get(1)));
+        assertEquals(100, site.acknowledgedButMissingAt(order.get(2)));
       }
     }
   }
@@ -196,6 +202,21 @@ class RecoveryTest {
     site.nodes.getFirst().stop();
     site.nodes.get(1).restoreBackup();
     return site.nodes;
+  }
+
+  private static boolean commits(Replica replica) {
+    try {
+      return replica
+          .submit(ByteString.copyFrom(IdMachine.entry(LATER_ID, 8)))
+          .handle((_, failure) -> failure == null)
+          .join();
+    } catch (IOException | NotSubmitted e) {
+      return false;
+    }
+  }
+
+  private static boolean hasApplied(Node node) {
+    return node.machine.ids().contains(LATER_ID);
   }
 
   private static Replica startTrusting(Node node) throws IOException {
