@@ -22,6 +22,7 @@ import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -181,6 +182,21 @@ final class Replica implements AutoCloseable {
       if (followers.confirmLeadership() && term == term()) return TermIndex.valueOf(term, index);
     }
     throw new NotSubmitted(config.self() + " does not lead");
+  }
+
+  /** Steps down, and stays out of the election that follows. */
+  void resign() throws IOException {
+    transport.abstain();
+    long timeoutMillis = config.electionTimeout().toMillis();
+    var _ =
+        server.transferLeadershipAsync(
+            new TransferLeadershipRequest(
+                client,
+                server.getId(),
+                RatisSettings.GROUP,
+                CallId.getAndIncrement(),
+                null,
+                timeoutMillis));
   }
 
   byte[] onVote(byte[] body) throws IOException {

@@ -61,6 +61,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private final Peers peers;
   private final TermIndex floor;
   private final Followers followers;
+  private volatile long abstainUntilNanos = System.nanoTime();
 
   Transport(LogConfig config, Peers peers, TermIndex floor, Followers followers) {
     this.config = config;
@@ -83,6 +84,11 @@ final class Transport implements ServerFactory, RaftServerRpc {
     }
   }
 
+  /** Keeps this voter from standing for as long as the others may need to elect one of them. */
+  void abstain() {
+    abstainUntilNanos = System.nanoTime() + config.contactTimeout().multipliedBy(2).toNanos();
+  }
+
   CompletableFuture<byte[]> send(RaftPeerId to, String method, byte[] body, Duration timeout) {
     return peers.call(to.toString(), method, body, timeout);
   }
@@ -90,6 +96,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     checkCandidate(request);
+    if (System.nanoTime() - abstainUntilNanos < 0) throw new IOException("it has just resigned");
     String voter = request.getServerRequest().getReplyId().toStringUtf8();
     byte[] reply = peers.ask(voter, VOTE, request.toByteArray(), config.electionTimeout());
     // Ratis ignores the votes of empty logs. The floor covers that case, and lets them count.
@@ -117,7 +124,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(
       StartLeaderElectionRequestProto request) {
-    throw new UnsupportedOperationException("leadership is never handed over");
+    throw new UnsupportedOperationException("a leader only resigns, and names no successor");
   }
 
   @Override

@@ -39,6 +39,7 @@ final class Voter implements AutoCloseable {
   private final CheckpointCopy copy;
   private final Compactor compactor;
   private final Surveyor surveyor;
+  private final Resignation resignation;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final AtomicReference<@Nullable String> checkpointSource = new AtomicReference<>();
   private @Nullable Thread thread;
@@ -61,6 +62,7 @@ final class Voter implements AutoCloseable {
             config, peers, checkpoints, file -> fail(new IOException(file + " is damaged")));
     compactor = new Compactor(config, machine, checkpoints, copy);
     surveyor = new Surveyor(config, peers, this::report);
+    resignation = new Resignation(config, peers, this);
     peers.serve(Transport.VOTE, (_, body) -> running().onVote(body));
     peers.serve(Transport.ENTRIES, (_, body) -> running().onEntries(body));
     peers.serve(
@@ -213,6 +215,7 @@ final class Voter implements AutoCloseable {
         current.checkHealth();
         onTick.accept(current);
         if (isOverruled(current) || copiedCheckpoint(current)) return;
+        resignation.step(current);
         compactor.step(current);
       }
     } finally {

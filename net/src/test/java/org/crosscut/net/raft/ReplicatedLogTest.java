@@ -92,6 +92,23 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void aLeaderWithAFullDiskGivesWayOnceAnotherVoterHasRoom() throws Exception {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      site.nodes.forEach(node -> node.freeBytes.set(LogConfig.DEFAULT_FLOOR_BYTES - 1));
+      List<Node> order = site.leaderFirst();
+      assertTrue(
+          TestSite.refusal(order.get(1).log().append(IdMachine.entry(1000, 8)))
+              .contains("nearly full"));
+
+      Node roomy = order.getLast();
+      roomy.freeBytes.set(Long.MAX_VALUE);
+      site.append(roomy, 5, 8);
+      assertEquals(roomy, site.leaderFirst().getFirst());
+      site.assertNothingLost();
+    }
+  }
+
+  @Test
   void aFolderServesOneVoterOnly() throws IOException {
     try (TestSite site = new TestSite(folder, 3, config -> config)) {
       Node first = site.nodes.get(0);
