@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.crosscut.client.Failure;
@@ -19,6 +21,7 @@ import org.crosscut.lab.faults.FaultRun;
 import org.crosscut.lab.faults.check.Checker;
 import org.crosscut.lab.faults.check.Findings;
 import org.crosscut.lab.faults.clients.Wire;
+import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
 import org.crosscut.lab.faults.history.Plan;
 import org.crosscut.lab.faults.nemesis.Schedule;
@@ -26,6 +29,7 @@ import org.crosscut.lab.faults.nemesis.Sweep;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -49,6 +53,11 @@ final class FaultsCommand extends Action {
     private boolean sweep;
 
     @Option(
+        names = "--steady",
+        description = "Strike every two seconds on average, and give no round time to end.")
+    private boolean steady;
+
+    @Option(
         names = "--against",
         paramLabel = "DIR",
         description =
@@ -63,6 +72,14 @@ final class FaultsCommand extends Action {
 
   @Option(names = "--count", paramLabel = "N", description = "Faults to cause.")
   private int count = 200;
+
+  @Option(
+      names = "--only",
+      paramLabel = "KIND",
+      split = ",",
+      description = "Cause only these: ${COMPLETION-CANDIDATES}.",
+      showDefaultValue = Visibility.NEVER)
+  private Set<Fault.Kind> kinds = EnumSet.allOf(Fault.Kind.class);
 
   @Option(
       names = "--seconds",
@@ -87,6 +104,9 @@ final class FaultsCommand extends Action {
 
   @Option(names = "--k", description = "Clusters, planted and sought.")
   private int k = 30;
+
+  @Option(names = "--group-size", paramLabel = "G", description = "Of every round.")
+  private int groupSize = 1;
 
   @Option(names = "--seed", description = "Default: a fresh one, which is printed.")
   private @Nullable Long seed;
@@ -122,14 +142,12 @@ final class FaultsCommand extends Action {
     terminal.print("seed %d, history in %s", chosen, folder);
     if (source.cluster != null) {
       try (ClusterClient cluster = ClusterClient.open(source.cluster)) {
-        Plan plan = new Plan(chosen, cluster.banks(), accounts, k, transfersASecond);
-        return new FaultRun(plan, folder, terminal)
+        return new FaultRun(plan(chosen, cluster.banks()), folder, terminal)
             .record(cluster, Wire.to(cluster), _ -> Tasks.sleep(Duration.ofSeconds(seconds)));
       }
     }
     List<String> names = IntStream.range(0, banks).mapToObj(bank -> "bank" + bank).toList();
-    FaultRun run =
-        new FaultRun(new Plan(chosen, names, accounts, k, transfersASecond), folder, terminal);
+    FaultRun run = new FaultRun(plan(chosen, names), folder, terminal);
     try (LocalCluster cluster = LocalCluster.at(folder.resolve("cluster"), Lifetime.OWNED)) {
       cluster.up(
           ClusterSpec.of(names, VOTERS)
@@ -138,11 +156,15 @@ final class FaultsCommand extends Action {
               .forSmallGraphs(),
           terminal);
       List<String> sites = List.copyOf(cluster.client().file().sites().keySet());
-      return run.record(
-          cluster,
-          source.sweep
-              ? new Sweep(cluster, chosen, count)::run
-              : Schedule.draw(chosen, count, sites)::run);
+      if (source.sweep) {
+        return run.record(cluster, new Sweep(cluster, chosen, count)::run);
+      }
+      Schedule bursts = Schedule.draw(chosen, count, kinds, sites);
+      return run.record(cluster, (source.steady ? bursts.steady() : bursts)::run);
     }
+  }
+
+  private Plan plan(long chosenSeed, List<String> names) {
+    return new Plan(chosenSeed, names, accounts, k, transfersASecond, groupSize);
   }
 }

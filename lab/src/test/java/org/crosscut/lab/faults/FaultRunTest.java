@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -31,9 +32,13 @@ class FaultRunTest {
   @Test
   void everyPromiseHoldsThroughEveryKindOfFault(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
-    Plan plan = new Plan(SEED, List.of("north", "south"), 2000, 6, 1000);
+    Plan plan = new Plan(SEED, List.of("north", "south"), 2000, 6, 1000, 1);
     Schedule schedule =
-        Schedule.draw(SEED, Fault.Kind.values().length, List.of("north", "south", "hub"));
+        Schedule.draw(
+            SEED,
+            Fault.Kind.values().length,
+            EnumSet.allOf(Fault.Kind.class),
+            List.of("north", "south", "hub"));
     History history;
     try (LocalCluster cluster =
         LocalCluster.at(folder.resolve("cluster"), Lifetime.OWNED, "-XX:TieredStopAtLevel=1")) {

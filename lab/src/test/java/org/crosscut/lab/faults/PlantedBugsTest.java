@@ -43,7 +43,7 @@ import tools.jackson.databind.node.ObjectNode;
  * the clients and a real cluster, or by tampering with what a real cluster gave.
  */
 class PlantedBugsTest {
-  private static final Plan PLAN = new Plan(2, List.of("north", "south"), 2000, 6, 4000);
+  private static final Plan PLAN = new Plan(2, List.of("north", "south"), 2000, 6, 4000, 1);
   private static final int VICTIM_BATCH = 20;
   private static final String VICTIM = "faults-" + VICTIM_BATCH;
 

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -17,7 +18,7 @@ import org.crosscut.lab.faults.history.Fault;
 
 /**
  * Bursts of blows that follow from a seed. A burst falls on one round, which then gets time to end:
- * under a steady hail nothing is published, and so nothing is checked. Blows at different sites
+ * under a steady hail little is published, and so little is checked. Blows at different sites
  * overlap. A site takes its own one at a time, because a restarting voter must hear from all the
  * others before it counts again.
  */
@@ -48,13 +49,15 @@ public record Schedule(List<List<Step>> bursts) {
   public record Step(Duration gap, Blow blow) {}
 
   /** The first blows are one of each kind, and the rest come by their shares. */
-  public static Schedule draw(long seed, int count, List<String> sites) {
+  public static Schedule draw(long seed, int count, Set<Fault.Kind> kinds, List<String> sites) {
+    Map<Fault.Kind, Integer> shares = new EnumMap<>(SHARES);
+    shares.keySet().retainAll(kinds);
     SplittableRandom random = new SplittableRandom(seed);
-    List<Fault.Kind> deck = new ArrayList<>(SHARES.keySet());
+    List<Fault.Kind> deck = new ArrayList<>(shares.keySet());
     Collections.shuffle(deck, random);
     while (deck.size() < count) {
       List<Fault.Kind> more = new ArrayList<>();
-      SHARES.forEach((kind, share) -> more.addAll(Collections.nCopies(share, kind)));
+      shares.forEach((kind, share) -> more.addAll(Collections.nCopies(share, kind)));
       Collections.shuffle(more, random);
       deck.addAll(more);
     }
@@ -74,6 +77,16 @@ public record Schedule(List<List<Step>> bursts) {
           steps.subList(first, Math.min(count, first + 1 + random.nextInt(MOST_BLOWS_A_BURST))));
     }
     return new Schedule(bursts);
+  }
+
+  /** The same blows, one every two seconds on average, whatever the rounds do. */
+  public Schedule steady() {
+    return new Schedule(
+        List.of(
+            bursts.stream()
+                .flatMap(List::stream)
+                .map(step -> new Step(step.gap.multipliedBy(2), step.blow))
+                .toList()));
   }
 
   /** A site that fails to recover is spared the rest of its blows. */
