@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.crosscut.graph.Aborted;
 import org.crosscut.graph.Team;
 import org.crosscut.graph.codec.ByteWriter;
@@ -17,6 +18,8 @@ import org.crosscut.net.rpc.Channel;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.rpc.RpcException;
 import org.crosscut.net.socket.Threads;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One node's view of a team, with a connection of its own to each other rank.
@@ -25,6 +28,8 @@ import org.crosscut.net.socket.Threads;
  * for any length of time: whoever watches for paused nodes calls {@link #abort}.
  */
 public final class MeshTeam implements Team, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MeshTeam.class);
+
   /** Below this size, handing a write to another thread costs more than doing it. */
   private static final int PARALLEL_WRITE_BYTES = 64 << 10;
 
@@ -37,6 +42,9 @@ public final class MeshTeam implements Team, AutoCloseable {
   private final Mailbox mailbox;
   private final Map<Integer, Channel> channels = new HashMap<>();
   private final Set<Channel> writing = new HashSet<>();
+  private final long joinedNanos = System.nanoTime();
+  private final LongAdder sentBytes = new LongAdder();
+  private final LongAdder waitedNanos = new LongAdder();
   private volatile boolean leaving;
 
   MeshTeam(Rpc rpc, String id, List<String> nodes, Mailbox mailbox) {
@@ -100,6 +108,7 @@ public final class MeshTeam implements Team, AutoCloseable {
   }
 
   private <T> T orAbort(Step<T> step) {
+    long startNanos = System.nanoTime();
     try {
       mailbox.checkRunning();
       return step.run();
@@ -108,6 +117,8 @@ public final class MeshTeam implements Team, AutoCloseable {
       throw new Aborted(abortFor(new Aborted(rpc.self() + " was interrupted")), e);
     } catch (Aborted | RpcException | ExecutionException e) {
       throw new Aborted(abortFor(e), e);
+    } finally {
+      waitedNanos.add(System.nanoTime() - startNanos);
     }
   }
 
@@ -122,6 +133,20 @@ public final class MeshTeam implements Team, AutoCloseable {
     if (mailbox.ended().isDone()) return;
     leaving = true;
     mailbox.end(rpc.self() + " has left the team");
+    logEffort();
+  }
+
+  /** The rank that works longest is the one that its team waits for. */
+  private void logEffort() {
+    long waited = waitedNanos.sum();
+    LOG.info(
+        "team {}: rank {} of {} worked for {} ms, waited for {} ms and sent {} kB",
+        id,
+        rank,
+        size(),
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - joinedNanos - waited),
+        TimeUnit.NANOSECONDS.toMillis(waited),
+        sentBytes.sum() / 1000);
   }
 
   /** Each rank starts with its successor, so that they do not all write to rank 0 at once. */
@@ -148,6 +173,7 @@ public final class MeshTeam implements Team, AutoCloseable {
       writing.add(channel);
     }
     channel.post(Mesh.STEP, id, body);
+    sentBytes.add(body.length);
     synchronized (this) {
       writing.remove(channel);
     }

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class Crew {
   private static final long BULLETIN_MILLIS = 250;
 
+  /** Repeats to workers are spread out, or a few hundred of them would take the leader's core. */
+  private static final long MILLIS_A_WORKER = 25;
+
+  private static final long SLOWEST_BULLETIN_MILLIS = 1000;
+
   /** A node this slow to answer is left behind, though it may only be paused. */
   private static final Duration ANSWER_LIMIT = Duration.ofMillis(3000);
 
@@ -89,7 +94,7 @@ final class Crew {
     }
     for (Mate mate : mates) {
       boolean news = !bulletin.equals(mate.sent) || mate.failures == 1 || mate.leaseDue;
-      if (!mate.waiting && (news || nowMillis - mate.sentMillis >= BULLETIN_MILLIS)) {
+      if (!mate.waiting && (news || nowMillis - mate.sentMillis >= repeatMillis(mate))) {
         mate.sent = bulletin;
         mate.sentMillis = nowMillis;
         mate.waiting = true;
@@ -97,6 +102,12 @@ final class Crew {
         send(mate, bulletin).whenComplete((reply, _) -> answered(mate, reply));
       }
     }
+  }
+
+  private long repeatMillis(Mate mate) {
+    return mate.member.voter()
+        ? BULLETIN_MILLIS
+        : Math.clamp(MILLIS_A_WORKER * mates.size(), BULLETIN_MILLIS, SLOWEST_BULLETIN_MILLIS);
   }
 
   private CompletableFuture<byte[]> send(Mate mate, Bulletin bulletin) {
