@@ -1,6 +1,7 @@
 package org.crosscut.bank.round;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
@@ -122,12 +123,21 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
     return LabelChanges.between(before, after, count).encode(spec.k(), count);
   }
 
-  /** Brings the ghosts' labels, which are by seat, up to date. */
-  void receiveChangesInPlace(int[] labels) {
-    byte[][] arrived = receiveFromPeers(peer -> courier.receive(peer, LabelChanges.TOPIC));
-    forEachPeer(peer ->
-        LabelChanges.decode(arrived[peer], spec.k(), ghosts(peer))
-            .applyInPlace(labels, seating.ghostStarts()[peer]));
+  /** Brings the ghosts' labels, which are by seat, up to date. Returns the seats that changed. */
+  BitSet receiveChangesInPlace(int[] labels) {
+    BitSet changed = new BitSet(labels.length);
+    for (int peer = 0; peer < spec.hub(); peer++) {
+      if (peer != bank) {
+        LabelChanges changes =
+            LabelChanges.decode(courier.receive(peer, LabelChanges.TOPIC), spec.k(), ghosts(peer));
+        for (int i = 0; i < changes.places().length; i++) {
+          int seat = seating.ghostStarts()[peer] + changes.places()[i];
+          labels[seat] = changes.labels()[i];
+          changed.set(seat);
+        }
+      }
+    }
+    return changed;
   }
 
   void sendSums(String topic, ClusterSums sums, int limit) {

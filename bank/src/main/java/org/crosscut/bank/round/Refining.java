@@ -1,8 +1,10 @@
 package org.crosscut.bank.round;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Indices;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Team;
 import org.crosscut.protocol.stage.Tables;
@@ -21,63 +23,92 @@ final class Refining {
   /** As rank 0. Returns the final labels by row. Collective with {@link #assist}. */
   static int[] lead(Share share, long seed, Post post, Post.Labels hub) {
     Seating seating = post.seating();
-    int[] refined =
-        refine(
-            share,
-            seed,
-            hub.totals(),
-            seating.toVertices(hub.labels()),
-            seating.toVertices(hub.holds()));
+    Graph graph = share.graph();
+    int[] label = Tables.toSlots(graph, seating.toVertices(hub.labels()));
+    int[] refined = refine(share, seed, hub.totals(), label, seating.toVertices(hub.holds()));
     int[] labels = hub.labels().clone();
-    seating.toSeatsInPlace(refined, labels);
+    int[] moves = gatherMoves(graph, label, refined);
+    for (int i = 0; i < moves.length; i += 2) {
+      labels[seating.seatOfVertex()[moves[i]]] = moves[i + 1];
+    }
     post.sendChanges(hub.labels(), labels);
-    post.receiveChangesInPlace(labels);
+    int[] accounts = accounts(labels, seating.rows(), hub.limit());
 
-    sendSums(ClusterSums.TOPIC, share, post, hub.limit(), labels);
+    BitSet movedGhosts = post.receiveChangesInPlace(labels);
+    int[] seatOf = seating.seatOfVertex();
+    int[] ghosts = Indices.where(seatOf.length, v -> movedGhosts.get(seatOf[v]));
+    relabelInPlace(graph, refined, ghosts, Tables.select(labels, Tables.select(seatOf, ghosts)));
+    sendSums(ClusterSums.TOPIC, post, accounts, sum(graph, hub.limit(), refined));
     if (post.spec().hasGroups()) {
       // Refined labels split groups, so the hub can check its cuts only under its own.
-      sendSums(GroupNumbers.SUMS_TOPIC, share, post, hub.limit(), hub.labels());
+      int[] assigned = accounts(hub.labels(), seating.rows(), hub.limit());
+      sendSums(GroupNumbers.SUMS_TOPIC, post, assigned, sum(graph, hub.limit(), label));
     }
     return Arrays.copyOf(labels, seating.rows());
   }
 
-  private static void sendSums(String topic, Share share, Post post, int limit, int[] labels) {
-    Seating seating = post.seating();
-    double[] sums = sum(share.graph(), limit, seating.toVertices(labels));
-    int[] accounts = new int[limit];
-    for (int row = 0; row < seating.rows(); row++) {
-      accounts[labels[row]]++;
-    }
-    double[] inside = Arrays.copyOf(sums, limit);
-    post.sendSums(
-        topic,
-        ClusterSums.ofAll(accounts, inside, Arrays.copyOfRange(sums, limit, 2 * limit)),
-        limit);
-  }
-
   static void assist(Share share, long seed, boolean grouped) {
-    refine(share, seed, new byte[0], NOTHING, NOTHING);
-    sum(share.graph(), 0, NOTHING);
+    Graph graph = share.graph();
+    int[] label = Tables.toSlots(graph, NOTHING);
+    int[] refined = refine(share, seed, new byte[0], label, NOTHING);
+    gatherMoves(graph, label, refined);
+    relabelInPlace(graph, refined, NOTHING, NOTHING);
+    sum(graph, 0, refined);
     if (grouped) {
-      sum(share.graph(), 0, NOTHING);
+      sum(graph, 0, label);
     }
   }
 
-  /** The arguments after the seed, and the result, are rank 0's, by vertex. */
-  private static int[] refine(Share share, long seed, byte[] totals, int[] labels, int[] holds) {
+  /** The labels are by slot. The totals and the holds, by vertex, are rank 0's. */
+  private static int[] refine(Share share, long seed, byte[] totals, int[] label, int[] holds) {
     Graph graph = share.graph();
     ClusterTotals shared = ClusterTotals.decode(Collectives.broadcast(graph.team(), totals));
-    int[] label = Tables.toSlots(graph, labels);
     byte[] hold = Tables.toOwnedBytes(graph, holds);
-    return Tables.fromSlots(
-        graph, RawRefinement.refine(graph, share::isOwn, label, hold, shared, seed));
+    return RawRefinement.refine(graph, share::isOwn, label, hold, shared, seed);
   }
 
-  /** The weight inside each cluster, then each one's cut. The last two arguments are rank 0's. */
-  private static double[] sum(Graph graph, int limitAtRankZero, int[] labels) {
+  /** At rank 0, pairs of a vertex and its new label. About one vertex in a hundred moves. */
+  private static int[] gatherMoves(Graph graph, int[] before, int[] after) {
+    int[] moved = Indices.where(graph.owned(), v -> before[v] != after[v]);
+    int[] pairs = new int[2 * moved.length];
+    for (int i = 0; i < moved.length; i++) {
+      pairs[2 * i] = graph.globalId(moved[i]);
+      pairs[2 * i + 1] = after[moved[i]];
+    }
+    return Collectives.gather(graph.team(), pairs);
+  }
+
+  /** Gives rank 0's vertices its labels, in the table by slot. */
+  private static void relabelInPlace(Graph graph, int[] label, int[] vertices, int[] newLabels) {
+    int[] ids = Collectives.broadcast(graph.team(), vertices);
+    int[] values = Collectives.broadcast(graph.team(), newLabels);
+    int[] own =
+        Indices.where(
+            ids.length, i -> ids[i] >= graph.first() && ids[i] - graph.first() < graph.owned());
+    Arrays.stream(own).forEach(i -> label[ids[i] - graph.first()] = values[i]);
+    graph.refreshChanged(
+        label, mark -> Arrays.stream(own).forEach(i -> mark.accept(ids[i] - graph.first())));
+  }
+
+  private static int[] accounts(int[] labels, int rows, int limit) {
+    int[] accounts = new int[limit];
+    for (int row = 0; row < rows; row++) {
+      accounts[labels[row]]++;
+    }
+    return accounts;
+  }
+
+  private static void sendSums(String topic, Post post, int[] accounts, double[] sums) {
+    int limit = accounts.length;
+    double[] inside = Arrays.copyOf(sums, limit);
+    double[] cut = Arrays.copyOfRange(sums, limit, 2 * limit);
+    post.sendSums(topic, ClusterSums.ofAll(accounts, inside, cut), limit);
+  }
+
+  /** The weight inside each cluster, then each one's cut. {@code label} is by slot. */
+  private static double[] sum(Graph graph, int limitAtRankZero, int[] label) {
     Team team = graph.team();
     int limit = (int) Collectives.max(team, (long) limitAtRankZero);
-    int[] label = Tables.toSlots(graph, labels);
     int[] start = graph.start();
     int[] target = graph.target();
     float[] weight = graph.weight();
@@ -88,10 +119,10 @@ final class Refining {
           for (int v = from; v < to; v++) {
             double inside = 0;
             double cut = 0;
-            for (int e = start[v]; e < start[v + 1]; e++) {
-              boolean same = label[target[e]] == label[v];
-              inside += same ? weight[e] : 0;
-              cut += same ? 0 : weight[e];
+            for (int e = start[v], end = start[v + 1]; e < end; e++) {
+              float same = ClusterTotals.ifSame(label[v], label[target[e]], weight[e]);
+              inside += same;
+              cut += weight[e] - same;
             }
             into[label[v]] += inside / 2;
             into[limit + label[v]] += cut;

@@ -44,11 +44,4 @@ public record LabelChanges(int[] places, int[] labels) {
     in.expectEnd();
     return new LabelChanges(places, labels);
   }
-
-  /** Changes a table in which place 0 is at {@code offset}. */
-  public void applyInPlace(int[] table, int offset) {
-    for (int i = 0; i < places.length; i++) {
-      table[offset + places[i]] = labels[i];
-    }
-  }
 }

@@ -113,7 +113,9 @@ class FormatsTest {
 
       int[] after = IntStream.of(labels).map(c -> random.nextBoolean() ? c : c / 2).toArray();
       byte[] changes = LabelChanges.between(labels, after, rows).encode(limit, rows);
-      LabelChanges.decode(changes, limit, rows).applyInPlace(read, 0);
+      LabelChanges moved = LabelChanges.decode(changes, limit, rows);
+      IntStream.range(0, moved.places().length)
+          .forEach(i -> read[moved.places()[i]] = moved.labels()[i]);
       assertArrayEquals(after, read);
       assertTruncationRefused(changes, bytes -> LabelChanges.decode(bytes, limit, rows));
     });

@@ -65,7 +65,7 @@ public final class ClusterTotals {
   }
 
   /** The weight if the labels are equal and else zero, without a branch that would be a guess. */
-  static float ifSame(int label, int other, float weight) {
+  public static float ifSame(int label, int other, float weight) {
     int differ = label ^ other;
     return Float.intBitsToFloat(Float.floatToRawIntBits(weight) & ~((differ | -differ) >> 31));
   }

@@ -41,6 +41,12 @@ public final class Refinement {
   /** Totals are estimates, too rough to say what is left once more than this share has gone. */
   private static final double MOST_SHARE_OF_CLUSTER = 0.8;
 
+  /** Nor is one that stays, if no other cluster has this share of its own's weight or evidence. */
+  private static final double RIVAL_SHARE = 0.5;
+
+  /** Sweeps end with one that moves no more than this share of what the first did. */
+  private static final double LAST_SWEEP_SHARE = 0.05;
+
   private static final double WEAK_CONDUCTANCE = 0.65;
   private static final int TURNS = 2;
   private static final int GRAIN = 1 << 12;
@@ -93,10 +99,18 @@ public final class Refinement {
 
   int[] run(int sweeps, long seed) {
     int chunks = Math.ceilDiv(graph.owned(), GRAIN);
-    for (int step = 0; step < TURNS * sweeps; step++) {
-      long salt = Hashing.mix(seed, step / TURNS);
-      int turn = step % TURNS;
-      apply(Parallel.map(chunks, chunk -> propose(chunk, salt, turn)));
+    double firstMoves = 0;
+    for (int sweep = 0; sweep < sweeps; sweep++) {
+      long salt = Hashing.mix(seed, sweep);
+      double moves = 0;
+      for (int turn = 0; turn < TURNS; turn++) {
+        int parity = turn;
+        moves += apply(Parallel.map(chunks, chunk -> propose(chunk, salt, parity)));
+      }
+      firstMoves = sweep == 0 ? moves : firstMoves;
+      if (moves <= LAST_SWEEP_SHARE * firstMoves) {
+        break;
+      }
     }
     return label;
   }
@@ -144,10 +158,15 @@ public final class Refinement {
     return inside < SETTLED_SHARE * degree;
   }
 
-  /** Neighbours that move in one turn leave the cuts slightly off, which a gain hardly feels. */
-  private void apply(List<List<Move>> chunks) {
-    double[] change = new double[FIELDS * k];
+  /**
+   * Returns the number of moves on all ranks. Neighbours that move in one turn leave the cuts
+   * slightly off, which a gain hardly feels.
+   */
+  private double apply(List<List<Move>> chunks) {
+    int count = FIELDS * k;
+    double[] change = new double[count + 1];
     for (List<Move> moves : chunks) {
+      change[count] += moves.size();
       for (Move move : moves) {
         int from = FIELDS * label[move.vertex];
         int to = FIELDS * move.to;
@@ -160,9 +179,11 @@ public final class Refinement {
         label[move.vertex] = move.to;
       }
     }
-    totals = totals.plus(Collectives.sum(graph.team(), change));
+    double[] all = Collectives.sum(graph.team(), change);
+    totals = totals.plus(all);
     graph.refreshChanged(
         label, mark -> chunks.forEach(moves -> moves.forEach(move -> mark.accept(move.vertex))));
+    return all[count];
   }
 
   /** One chunk's scratch space, and the moves that it has chosen. */
@@ -187,10 +208,12 @@ public final class Refinement {
       double leaving = gainOf(own, 2 * weights.sum(own) - degree, -degree);
       double bestScore = 0;
       int best = own;
+      boolean hasRival = false;
       for (int place = 0; place < weights.size(); place++) {
         int other = weights.label(place);
         double joining = gainOf(other, degree - 2 * weights.sum(other), degree);
         double score = leaving + joining + accounts[v] * worthOfEvidence(own, other);
+        hasRival |= other != own && isRival(other, own);
         if (other != own && score > bestScore) {
           bestScore = score;
           best = other;
@@ -199,6 +222,12 @@ public final class Refinement {
       if (best != own) {
         moves.add(new Move(v, best, degree, weights.sum(own), weights.sum(best)));
       }
+      firm[v] = best == own && !hasRival;
+    }
+
+    private boolean isRival(int other, int own) {
+      return weights.sum(other) > RIVAL_SHARE * weights.sum(own)
+          || evidence.sum(other) > RIVAL_SHARE * evidence.sum(own);
     }
 
     private void count(int v) {
