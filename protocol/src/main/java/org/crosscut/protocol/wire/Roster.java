@@ -54,7 +54,8 @@ public record Roster(int blocks, int[] block, int[][] paidBy) {
   }
 
   public byte[] encode() {
-    SymbolWriter out = new SymbolWriter();
+    SymbolWriter out =
+        new SymbolWriter(block.length + Arrays.stream(paidBy).mapToInt(list -> list.length).sum());
     out.put(SIZES, blocks);
     out.put(SIZES, block.length);
     for (int b : block) {

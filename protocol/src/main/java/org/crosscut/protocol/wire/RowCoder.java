@@ -8,7 +8,7 @@ import org.crosscut.graph.codec.WeightCode;
  * directions must choose alike.
  */
 final class RowCoder {
-  private static final int RUNS = 3;
+  static final int RUNS = 3;
   private static final int PLACES_IN_BLOCK = 8;
   private static final int EARLIER_STEPS = 4;
 

@@ -1,5 +1,10 @@
 package org.crosscut.protocol.wire;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.stream.IntStream;
+
 /**
  * What {@link SymbolWriter} and {@link SymbolReader} must agree on: how a number splits into a
  * modelled token and raw bits, and how token counts become coding frequencies.
@@ -16,26 +21,43 @@ final class SymbolCode {
   static final int STATE_FLOOR = 1 << 16;
 
   private static final int DIRECT = 16;
+  private static final int[] RAW_BITS =
+      IntStream.range(0, ALPHABET).map(token -> token < DIRECT ? 0 : (token >>> 2) - 2).toArray();
+  private static final int[] BASE =
+      IntStream.range(0, ALPHABET)
+          .map(token -> token < DIRECT ? token : (4 + (token & 3)) << RAW_BITS[token])
+          .toArray();
+
+  /** Raw bits are moved eight bytes at a time, lowest first. */
+  static final VarHandle RAW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.BIG_ENDIAN);
 
   private SymbolCode() {}
 
   static int of(int value) {
-    int rawBits = 29 - Integer.numberOfLeadingZeros(value);
-    return value < DIRECT ? value : 4 * rawBits + 4 + (value >>> rawBits);
+    // Without a branch: small and large numbers alternate at random.
+    int rawBits = 29 - Integer.numberOfLeadingZeros(value | DIRECT);
+    int large = 4 * rawBits + 4 + (value >>> rawBits);
+    return large ^ ((large ^ value) & ((value - DIRECT) >> 31));
   }
 
   static int rawBits(int token) {
-    return token < DIRECT ? 0 : (token >>> 2) - 2;
+    return RAW_BITS[token];
   }
 
   /** The smallest number that has this token. */
   static int base(int token) {
-    return token < DIRECT ? token : (4 + (token & 3)) << rawBits(token);
+    return BASE[token];
   }
 
   /** The context, from 0 to 31, for a gap when {@code count} values remain in {@code room}. */
   static int gapContext(int room, int count) {
-    return Integer.SIZE - Integer.numberOfLeadingZeros(room / count);
+    // The bit length of room / count. A division would hold up each gap until the last was read.
+    int shift = Integer.numberOfLeadingZeros(count) - Integer.numberOfLeadingZeros(room);
+    return shift < 0 ? 0 : shift + 1 - ((room - (count << shift)) >>> 31);
   }
 
   /**

@@ -9,23 +9,29 @@ import org.crosscut.graph.codec.FormatException;
 public final class SymbolReader {
   private final byte[][] tokenOfSlot = new byte[SymbolCode.CONTEXTS][];
   private final int[][] ranges = new int[SymbolCode.CONTEXTS][];
+
+  /** Both have a tail of zeros, so that the next bits can be read before they are needed. */
   private final byte[] raw;
+
   private final byte[] coded;
   private long remaining;
-  private int rawAt;
+  private long rawBitsRead;
   private int codedAt;
   private int state;
-  private long pendingBits;
-  private int pendingCount;
 
   /** Consumes the symbols' bytes from {@code in} at once. */
   public SymbolReader(ByteReader in) {
     for (int contexts = in.readVarInt(); contexts > 0; contexts--) {
       readTable(in);
     }
-    raw = in.readBytes();
-    coded = in.readBytes();
-    state = nextWord() << Character.SIZE | nextWord();
+    raw = padded(in.readBytes());
+    coded = padded(in.readBytes());
+    state = word(0) << Character.SIZE | word(Character.BYTES);
+    codedAt = Integer.BYTES;
+  }
+
+  private static byte[] padded(byte[] bytes) {
+    return Arrays.copyOf(bytes, bytes.length + Long.BYTES);
   }
 
   /** Reads what {@link SymbolWriter#seal} wrote. */
@@ -55,17 +61,21 @@ public final class SymbolReader {
 
   public int get(int context) {
     byte[] tokens = tokenOfSlot[context];
-    if (tokens == null || --remaining < 0) {
+    if (tokens == null || --remaining < 0 || isPastEnd()) {
       throw new FormatException("more symbols were expected than were written");
     }
     int slot = state & (SymbolCode.FREQUENCY_TOTAL - 1);
     int token = tokens[slot];
     int range = ranges[context][token];
-    state = (range >>> 16) * (state >>> SymbolCode.FREQUENCY_BITS) + slot - (range & 0xffff);
-    if (state >>> Character.SIZE == 0) {
-      state = state << Character.SIZE | nextWord();
-    }
-    return SymbolCode.base(token) + nextBits(SymbolCode.rawBits(token));
+    int next = (range >>> 16) * (state >>> SymbolCode.FREQUENCY_BITS) + slot - (range & 0xffff);
+    // Whether a word is due is a coin's toss, so masks take the place of a branch.
+    int due = ((next >>> Character.SIZE) - 1) >> 31;
+    state = next << (due & Character.SIZE) | (word(codedAt) & due);
+    codedAt += due & Character.BYTES;
+    int count = SymbolCode.rawBits(token);
+    long bits = (long) SymbolCode.RAW.get(raw, (int) (rawBitsRead >>> 3)) >>> (rawBitsRead & 7);
+    rawBitsRead += count;
+    return SymbolCode.base(token) + ((int) bits & ((1 << count) - 1));
   }
 
   /** A number that must be below {@code limit}. */
@@ -105,30 +115,20 @@ public final class SymbolReader {
 
   /** Refuses symbols that are left over, or a coder that did not come back to its first state. */
   public void expectEnd() {
-    if (remaining != 0 || state != SymbolCode.STATE_FLOOR || codedAt != coded.length) {
+    if (remaining != 0
+        || state != SymbolCode.STATE_FLOOR
+        || codedAt != coded.length - Long.BYTES
+        || isPastEnd()) {
       throw new FormatException("the symbols read are not those that were written");
     }
   }
 
-  private int nextWord() {
-    if (codedAt + 2 > coded.length) {
-      throw new FormatException("coded symbols are cut short");
-    }
-    return (coded[codedAt++] & 0xff) << Byte.SIZE | (coded[codedAt++] & 0xff);
+  private boolean isPastEnd() {
+    return codedAt > coded.length - Long.BYTES
+        || rawBitsRead > (long) (raw.length - Long.BYTES) * Byte.SIZE;
   }
 
-  private int nextBits(int count) {
-    if (pendingCount < count) {
-      for (; pendingCount <= Long.SIZE - Byte.SIZE && rawAt < raw.length; pendingCount += 8) {
-        pendingBits |= (raw[rawAt++] & 0xffL) << pendingCount;
-      }
-      if (pendingCount < count) {
-        throw new FormatException("the symbols' raw bits are cut short");
-      }
-    }
-    int bits = (int) pendingBits & ((1 << count) - 1);
-    pendingBits >>>= count;
-    pendingCount -= count;
-    return bits;
+  private int word(int at) {
+    return (char) SymbolCode.WORD.get(coded, at);
   }
 }

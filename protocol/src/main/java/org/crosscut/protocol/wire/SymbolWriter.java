@@ -1,6 +1,7 @@
 package org.crosscut.protocol.wire;
 
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.graph.codec.Envelope;
 
@@ -22,10 +23,17 @@ public final class SymbolWriter {
   /** How many contexts, from the one given, {@link #putAscending} uses. */
   public static final int ASCENDING_CONTEXTS = 32;
 
-  private final ByteWriter raw = new ByteWriter();
+  /** By frequency f, just over 2^63 / f: close enough to divide any 32-bit state exactly. */
+  private static final long[] RECIPROCALS =
+      LongStream.rangeClosed(0, SymbolCode.FREQUENCY_TOTAL)
+          .map(frequency -> Long.divideUnsigned(1L << 63, Math.max(1, frequency)) + 1)
+          .toArray();
+
   private final int[][] counts = new int[SymbolCode.CONTEXTS][];
   private char[] symbols;
   private int size;
+  private byte[] raw;
+  private int rawBytes;
   private long pendingBits;
   private int pendingCount;
 
@@ -36,6 +44,7 @@ public final class SymbolWriter {
   /** Makes room for a few more numbers than expected. Any amount may be appended. */
   public SymbolWriter(int expected) {
     symbols = new char[expected + expected / 8 + 256];
+    raw = new byte[symbols.length];
   }
 
   /** Appends a number that is not negative. */
@@ -48,16 +57,24 @@ public final class SymbolWriter {
       counts[context] = new int[SymbolCode.ALPHABET];
     }
     counts[context][token]++;
+    if (size == symbols.length || rawBytes + Long.BYTES > raw.length) {
+      grow();
+    }
+    symbols[size++] = (char) (context << Byte.SIZE | token);
+    long bits = pendingBits | (long) (value - SymbolCode.base(token)) << pendingCount;
+    int count = pendingCount + SymbolCode.rawBits(token);
+    SymbolCode.RAW.set(raw, rawBytes, bits);
+    rawBytes += count >>> 3;
+    pendingBits = bits >>> (count & ~7);
+    pendingCount = count & 7;
+  }
+
+  private void grow() {
     if (size == symbols.length) {
       symbols = Arrays.copyOf(symbols, Math.addExact(size, size / 2));
     }
-    symbols[size++] = (char) (context << Byte.SIZE | token);
-    pendingBits |= (long) (value - SymbolCode.base(token)) << pendingCount;
-    pendingCount += SymbolCode.rawBits(token);
-    if (pendingCount >= Integer.SIZE) {
-      raw.writeInt((int) pendingBits);
-      pendingBits >>>= Integer.SIZE;
-      pendingCount -= Integer.SIZE;
+    if (rawBytes + Long.BYTES > raw.length) {
+      raw = Arrays.copyOf(raw, Math.addExact(raw.length, raw.length / 2));
     }
   }
 
@@ -98,10 +115,8 @@ public final class SymbolWriter {
         ranges[context] = SymbolCode.ranges(counts[context]);
       }
     }
-    for (; pendingCount > 0; pendingCount -= Byte.SIZE, pendingBits >>>= Byte.SIZE) {
-      raw.writeByte((int) pendingBits);
-    }
-    out.writeBytes(raw.toArray());
+    int rawLength = rawBytes + Integer.signum(pendingCount);
+    out.writeVarInt(rawLength).writeRaw(raw, 0, rawLength);
     return writeCoded(ranges, out);
   }
 
@@ -129,12 +144,14 @@ public final class SymbolWriter {
     for (int i = size - 1; i >= 0; i--) {
       int range = ranges[symbols[i] >>> Byte.SIZE][symbols[i] & 0xff];
       int frequency = range >>> Character.SIZE;
-      if (state >>> (Integer.SIZE - SymbolCode.FREQUENCY_BITS) >= frequency) {
-        coded[--at] = (byte) state;
-        coded[--at] = (byte) (state >>> Byte.SIZE);
-        state >>>= Character.SIZE;
-      }
-      int quotient = Integer.divideUnsigned(state, frequency);
+      // The word is always written and seldom kept, since a branch here would be a guess.
+      int due = (frequency - 1 - (state >>> (Integer.SIZE - SymbolCode.FREQUENCY_BITS))) >> 31;
+      SymbolCode.WORD.set(coded, at - Character.BYTES, (char) state);
+      at -= due & Character.BYTES;
+      state >>>= due & Character.SIZE;
+      int quotient =
+          (int)
+              Math.unsignedMultiplyHigh(2 * Integer.toUnsignedLong(state), RECIPROCALS[frequency]);
       state += quotient * (SymbolCode.FREQUENCY_TOTAL - frequency) + (range & 0xffff);
     }
     for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
