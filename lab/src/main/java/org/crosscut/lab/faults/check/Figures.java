@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.crosscut.lab.faults.history.Call;
 import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
+import org.crosscut.protocol.Manifest;
 import org.crosscut.site.NodeConfig;
 
 /**
@@ -56,8 +57,25 @@ record Figures(History history, Receipts receipts, Rounds rounds, Findings findi
                     round -> round.last().reason().replaceAll("\\d+", "N"),
                     TreeMap::new,
                     Collectors.counting())));
+    addMeterErrors();
     addIngestGaps();
     addRoundCosts();
+  }
+
+  private void addMeterErrors() {
+    double[] percents =
+        rounds.manifests().stream()
+            .map(Manifest::bytes)
+            .flatMapToDouble(bytes ->
+                Stream.ofNullable(bytes.observed())
+                    .mapToDouble(observed -> 100.0 * bytes.total() / observed - 100))
+            .sorted()
+            .toArray();
+    if (percents.length > 0) {
+      findings.figure(
+          "the nodes' count of bytes differed from the link's by %+.1f%% (median), from %+.1f%% to %+.1f%%",
+          percents[percents.length / 2], percents[0], percents[percents.length - 1]);
+    }
   }
 
   private void addIngestGaps() {

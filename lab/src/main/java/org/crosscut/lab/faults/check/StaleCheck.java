@@ -29,7 +29,7 @@ record StaleCheck(History history, Rounds rounds, Findings findings) {
     }
   }
 
-  /** A clustering is stale once a later round has ended, whether published or refused. */
+  /** A clustering is stale as soon as a later round is published, and soon after one is refused. */
   private void checkOvertaken(List<Call> reads) {
     Map<String, Long> markedMillis = new HashMap<>();
     for (Call read : reads) {
@@ -41,7 +41,7 @@ record StaleCheck(History history, Rounds rounds, Findings findings) {
       Optional<Rounds.Round> known =
           rounds.after(read.clustering()).stream()
               .filter(later ->
-                  later.endedMillis() < read.sentMillis() - MARK_MILLIS
+                  later.endedMillis() < read.sentMillis() - (later.published() ? 0 : MARK_MILLIS)
                       || (later.refused() && later.endedMillis() < marked))
               .findFirst();
       findings.expect(
