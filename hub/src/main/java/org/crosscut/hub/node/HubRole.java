@@ -119,6 +119,7 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
         LongStream.of(result.cutPositions()).boxed().toList(),
         errors,
         stageSeconds,
+        result.outcome().length,
         voter.store(result.outcome(), null, result.auditGraph()));
   }
 }

@@ -71,10 +71,11 @@ final class Connector implements AutoCloseable {
         Connection.server(socket, credentials.consortiumContext(), Packet.PROTOCOL);
     int site = credentials.siteOf(connection.peer());
     if (site >= credentials.site()) throw new ProtocolException("site " + site + " may not dial");
-    meter.watch(socket, site);
+
     if (!(Packet.readFrom(connection) instanceof Packet.Hello hello)) {
       throw new ProtocolException("site " + site + " did not say which session it opens");
     }
+    meter.watch(socket, site, hello.session());
     peers
         .apply(site)
         .attach(Credentials.nodeOf(connection.peer()), hello.session())
@@ -110,7 +111,7 @@ final class Connector implements AutoCloseable {
   private boolean runLane(LinkRequest.Dial route, Session session, Packet.Hello hello) {
     try (RawSocket socket = new RawSocket()) {
       session.onClose(socket::close);
-      Connection connection = dial(route, socket);
+      Connection connection = dial(route, socket, session);
       hello.writeTo(connection);
       peers
           .apply(route.to())
@@ -135,13 +136,14 @@ final class Connector implements AutoCloseable {
         || (failure instanceof SSLException && !(failure.getCause() instanceof IOException));
   }
 
-  private Connection dial(LinkRequest.Dial route, RawSocket socket) throws IOException {
+  private Connection dial(LinkRequest.Dial route, RawSocket socket, Session session)
+      throws IOException {
     if (config.link() == null) {
       socket.dial(config.gateways().get(route.to()).get(route.voter()));
     } else {
       route.open(socket, config.link());
     }
-    meter.watch(socket, route.to());
+    meter.watch(socket, route.to(), session.id());
     Connection connection =
         Connection.client(socket, credentials.consortiumContext(), Packet.PROTOCOL);
     int answered = credentials.siteOf(connection.peer());

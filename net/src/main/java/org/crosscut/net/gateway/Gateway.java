@@ -60,7 +60,7 @@ public final class Gateway implements AutoCloseable {
             new LinkedBlockingQueue<>(MAX_QUEUED_EVENTS),
             threads,
             new ThreadPoolExecutor.DiscardOldestPolicy());
-    meter = new Meter(sites);
+    meter = new Meter(credentials.site(), sites, () -> System.nanoTime() / 1_000_000);
     capture = new Capture(config.capture());
     long heapBytes = Runtime.getRuntime().maxMemory();
     for (int site = 0; site < sites; site++) {
@@ -72,6 +72,7 @@ public final class Gateway implements AutoCloseable {
     clock = Executors.newSingleThreadScheduledExecutor(threads);
     clock.scheduleWithFixedDelay(
         () -> peers.values().forEach(Peer::tick), 0, Peer.TICK_MILLIS, TimeUnit.MILLISECONDS);
+    clock.scheduleWithFixedDelay(meter::tidy, 1, 1, TimeUnit.SECONDS);
   }
 
   /** Where this gateway listens. */
@@ -81,6 +82,11 @@ public final class Gateway implements AutoCloseable {
 
   public Meter meter() {
     return meter;
+  }
+
+  /** The bytes of the open attempt's messages that have yet to leave. */
+  public long unsentBytes() {
+    return peers.values().stream().mapToLong(peer -> peer.mail().unsentBytes()).sum();
   }
 
   /**

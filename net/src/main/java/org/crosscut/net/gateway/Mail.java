@@ -121,6 +121,10 @@ final class Mail {
     if (outbox != null && isOpen(stamp)) outbox.finish();
   }
 
+  synchronized long unsentBytes() {
+    return outbox == null ? 0 : outbox.unsentBytes();
+  }
+
   /** Stops sending until {@link #reroute}. */
   synchronized void suspend() {
     route = null;

@@ -1,38 +1,142 @@
 package org.crosscut.net.gateway;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.crosscut.net.socket.RawSocket;
+import org.crosscut.protocol.control.Traffic;
 
-/** The bytes that this process has exchanged with each other site, TLS and retries included. */
+/**
+ * The bytes that this process has exchanged with each other site, TLS and retries included. It
+ * remembers when the recent ones passed, since a node hears of a round only after it has begun.
+ */
 public final class Meter {
-  private final AtomicLong[] sent;
-  private final AtomicLong[] received;
+  /** Longer than a round waits for a site that has not heard of it. */
+  static final long MEMORY_MILLIS = 30_000;
 
-  Meter(int sites) {
-    sent = Stream.generate(AtomicLong::new).limit(sites).toArray(AtomicLong[]::new);
-    received = Stream.generate(AtomicLong::new).limit(sites).toArray(AtomicLong[]::new);
+  /** A count that nobody has asked about for so long is over. */
+  private static final long INTEREST_MILLIS = 600_000;
+
+  private static final long SLOT_MILLIS = 20;
+
+  private record Key(int site, int session) {}
+
+  /** The bytes until {@code endMillis}, from the slot before on. */
+  private static final class Slot {
+    long endMillis;
+    long sent;
+    long received;
+
+    void add(long moreSent, long moreReceived) {
+      sent += moreSent;
+      received += moreReceived;
+    }
   }
 
-  public long sent(int site) {
-    return sent[site].get();
+  /** A session's recent slots, and the sum of the older ones that still count. */
+  private static final class Line {
+    final Deque<Slot> recent = new ArrayDeque<>();
+    Slot older = new Slot();
   }
 
-  public long received(int site) {
-    return received[site].get();
+  private final int ownSite;
+  private final LongSupplier clockMillis;
+  private final long[] sent;
+  private final long[] received;
+  private final Map<Key, Line> lines = new HashMap<>();
+  private long countedFromMillis = Long.MAX_VALUE;
+  private long askedMillis;
+
+  Meter(int ownSite, int sites, LongSupplier clockMillis) {
+    this.ownSite = ownSite;
+    this.clockMillis = clockMillis;
+    sent = new long[sites];
+    received = new long[sites];
+  }
+
+  public synchronized long sent(int site) {
+    return sent[site];
+  }
+
+  public synchronized long received(int site) {
+    return received[site];
   }
 
   /** To all sites together. */
-  public long sent() {
-    return Stream.of(sent).mapToLong(AtomicLong::get).sum();
+  public synchronized long sent() {
+    return LongStream.of(sent).sum();
   }
 
   /** From all sites together. */
-  public long received() {
-    return Stream.of(received).mapToLong(AtomicLong::get).sum();
+  public synchronized long received() {
+    return LongStream.of(received).sum();
   }
 
-  void watch(RawSocket socket, int site) {
-    socket.chargeTo(sent[site], received[site]);
+  /**
+   * Each session's bytes since a moment of {@link System#nanoTime}, in milliseconds. That must be
+   * recent, or have been asked about while it was.
+   */
+  public synchronized Traffic since(long fromMillis) {
+    if (fromMillis > countedFromMillis) forgetOlder();
+    countedFromMillis = fromMillis;
+    askedMillis = clockMillis.getAsLong();
+    return new Traffic(
+        lines.entrySet().stream()
+            .map(line -> flow(line.getKey(), line.getValue()))
+            .filter(flow -> flow.there() + flow.back() > 0)
+            .toList());
+  }
+
+  /** Counts the socket's bytes, past and future, as the session's. */
+  void watch(RawSocket socket, int site, long session) {
+    socket.chargeTo(bytes -> add(site, session, bytes, 0), bytes -> add(site, session, 0, bytes));
+  }
+
+  synchronized void add(int site, long session, long moreSent, long moreReceived) {
+    sent[site] += moreSent;
+    received[site] += moreReceived;
+    // The id goes into every report, and 24 bits of it tell a link's few sessions apart.
+    Key key = new Key(site, (int) (session & 0xFFFFFF));
+    Deque<Slot> recent = lines.computeIfAbsent(key, _ -> new Line()).recent;
+    long nowMillis = clockMillis.getAsLong();
+    if (recent.isEmpty() || recent.getLast().endMillis <= nowMillis) {
+      recent.add(new Slot());
+      recent.getLast().endMillis = nowMillis + SLOT_MILLIS;
+    }
+    recent.getLast().add(moreSent, moreReceived);
+  }
+
+  /** Sums up or drops what is no longer recent. */
+  synchronized void tidy() {
+    long nowMillis = clockMillis.getAsLong();
+    if (nowMillis - askedMillis > INTEREST_MILLIS) forgetOlder();
+    for (Line line : lines.values()) {
+      while (!line.recent.isEmpty()
+          && line.recent.getFirst().endMillis < nowMillis - MEMORY_MILLIS) {
+        addIfCounted(line.recent.removeFirst(), line.older);
+      }
+    }
+    lines
+        .values()
+        .removeIf(line -> line.recent.isEmpty() && line.older.sent + line.older.received == 0);
+  }
+
+  private void forgetOlder() {
+    countedFromMillis = Long.MAX_VALUE;
+    lines.values().forEach(line -> line.older = new Slot());
+  }
+
+  private Traffic.Flow flow(Key key, Line line) {
+    Slot sum = new Slot();
+    sum.add(line.older.sent, line.older.received);
+    line.recent.forEach(slot -> addIfCounted(slot, sum));
+    return Traffic.Flow.at(ownSite, key.site, key.session, sum.sent, sum.received);
+  }
+
+  private void addIfCounted(Slot slot, Slot sum) {
+    if (slot.endMillis > countedFromMillis) sum.add(slot.sent, slot.received);
   }
 }

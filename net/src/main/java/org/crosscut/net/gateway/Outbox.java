@@ -50,6 +50,10 @@ final class Outbox {
     }
   }
 
+  long unsentBytes() {
+    return chunks.stream().skip(next).mapToLong(Chunk::length).sum();
+  }
+
   @Nullable Chunk poll() {
     return next < chunks.size() ? chunks.get(next++) : null;
   }

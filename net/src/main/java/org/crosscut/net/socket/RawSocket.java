@@ -10,7 +10,7 @@ import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -55,8 +55,8 @@ public final class RawSocket extends Socket {
     }
   }
 
-  /** Adds this socket's bytes, past and future, to the given totals. */
-  public void chargeTo(AtomicLong sentTotal, AtomicLong receivedTotal) {
+  /** Tells the given totals of this socket's bytes, past and future. */
+  public void chargeTo(LongConsumer sentTotal, LongConsumer receivedTotal) {
     sent.moveTo(sentTotal);
     received.moveTo(receivedTotal);
   }
@@ -95,8 +95,9 @@ public final class RawSocket extends Socket {
           new FilterOutputStream(super.getOutputStream()) {
             @Override
             public void write(byte[] bytes, int offset, int length) throws IOException {
-              out.write(bytes, offset, length);
+              // First, since a write that fails may have sent some.
               sent.add(length);
+              out.write(bytes, offset, length);
             }
           };
       output =
@@ -132,14 +133,15 @@ public final class RawSocket extends Socket {
 
   /** A count that is kept apart until the handshake shows whose total it belongs to. */
   private static final class Tally {
-    private AtomicLong total = new AtomicLong();
+    private long unowned;
+    private LongConsumer total = bytes -> unowned += bytes;
 
     synchronized void add(long bytes) {
-      total.addAndGet(bytes);
+      total.accept(bytes);
     }
 
-    synchronized void moveTo(AtomicLong owner) {
-      owner.addAndGet(total.get());
+    synchronized void moveTo(LongConsumer owner) {
+      owner.accept(unowned);
       total = owner;
     }
   }

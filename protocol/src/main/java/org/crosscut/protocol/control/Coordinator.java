@@ -23,12 +23,6 @@ public final class Coordinator implements Decider<HubState> {
   /** Ends a round whose failure recurs. A storm of unrelated faults must stay well below it. */
   public static final int MOST_ATTEMPTS = 64;
 
-  /** Kept back from the bound for each bank, for the manifests and reports after the commit. */
-  static final long COMMIT_BYTES_A_BANK = 24 << 10;
-
-  /** Also kept back: a node that dies takes its last counts with it, and one may restart late. */
-  private static final double UNCOUNTED_SHARE = 0.2;
-
   /**
    * What the hub's computation yields.
    *
@@ -39,6 +33,7 @@ public final class Coordinator implements Decider<HubState> {
       List<Long> cutPositions,
       Map<String, Map<String, Double>> errors,
       Map<String, Double> stageSeconds,
+      long outcomeBytes,
       Stored files) {}
 
   private final List<String> names;
@@ -47,13 +42,12 @@ public final class Coordinator implements Decider<HubState> {
   private final Effects<HubEvent, Result> effects;
   private final InstantSource clock;
   private final Banks banks;
+  private final Budget budget;
   private final List<Pacer> directives;
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Map<Integer, Signal.Fetch> fetches = new TreeMap<>();
   private AttemptId seenAttempt = AttemptId.NONE;
   private long attemptSeenMillis;
-  private @Nullable ByteCounts meterAtStart;
-  private Traffic traffic = Traffic.NONE;
 
   /** The clock gives the time of day, for the record only. */
   public Coordinator(
@@ -69,6 +63,7 @@ public final class Coordinator implements Decider<HubState> {
     this.effects = effects;
     this.clock = clock;
     this.banks = new Banks(names.size(), nowMillis);
+    this.budget = new Budget(names, effects.tally());
     this.directives =
         Stream.generate(() -> new Pacer(Timing.HEARTBEAT_MILLIS)).limit(names.size()).toList();
   }
@@ -79,9 +74,7 @@ public final class Coordinator implements Decider<HubState> {
       fetches.put(site, fetch);
     } else if (message instanceof Report report) {
       banks.hear(site, report, nowMillis);
-      if (report.bytes() != null && report.attempt().round() == seenAttempt.round()) {
-        traffic = traffic.with(new Traffic.Reading(site, report.tenure(), report.bytes()));
-      }
+      effects.tally().learn(report.count(), nowMillis);
     }
   }
 
@@ -89,7 +82,7 @@ public final class Coordinator implements Decider<HubState> {
   public void step(HubState state, long nowMillis) {
     Current round = state.current();
     if (round != null) {
-      follow(state.attempt(), round, nowMillis);
+      follow(state, round, nowMillis);
       Optional<HubEvent> event =
           state.open().isPresent()
               ? advance(state.attempt(), round, nowMillis)
@@ -135,20 +128,17 @@ public final class Coordinator implements Decider<HubState> {
     };
   }
 
-  private void follow(AttemptId attempt, Current round, long nowMillis) {
-    if (attempt.round() != seenAttempt.round() || meterAtStart == null) {
-      meterAtStart = effects.meter();
-      traffic = Traffic.NONE;
-    }
-    for (Traffic.Reading logged : round.traffic().readings()) {
-      traffic = traffic.with(logged);
-    }
-    if (!attempt.equals(seenAttempt)) {
-      seenAttempt = attempt;
+  private void follow(HubState state, Current round, long nowMillis) {
+    effects.tally().learn(count(state, round, round.traffic()), nowMillis);
+    if (!state.attempt().equals(seenAttempt)) {
+      seenAttempt = state.attempt();
       attemptSeenMillis = nowMillis;
     }
-    ByteCounts own = effects.meter().since(meterAtStart);
-    traffic = traffic.with(new Traffic.Reading(names.size(), tenure, own));
+  }
+
+  private Tally.Count count(HubState state, Current round, Traffic traffic) {
+    return new Tally.Count(
+        round.spec().round(), Budget.ageMillis(state, round, clock.instant()), traffic);
   }
 
   private Optional<HubEvent> advance(AttemptId attempt, Current round, long nowMillis) {
@@ -170,7 +160,7 @@ public final class Coordinator implements Decider<HubState> {
       }
       return nowMillis - attemptSeenMillis < Timing.ATTEMPT_GAP_MILLIS
           ? Optional.empty()
-          : Optional.of(new HubEvent.Retried(attempt.next(), tenure, traffic));
+          : Optional.of(new HubEvent.Retried(attempt.next(), tenure, effects.tally().traffic()));
     }
     if (work instanceof Work.Idle) {
       banks.accounts(attempt.round()).ifPresent(n -> effects.start(round.spec(), attempt, n));
@@ -191,7 +181,8 @@ public final class Coordinator implements Decider<HubState> {
     // The banks' accounts are at least the vertices, so this stops only a round that is doomed.
     OptionalLong accounts = banks.accounts(spec.round());
     return firstIn(joined, Phase.REFUSED)
-        .or(() -> accounts.isEmpty() ? Optional.empty() : overBound(spec, accounts.getAsLong()));
+        .or(() ->
+            accounts.isEmpty() ? Optional.empty() : budget.excess(spec, accounts.getAsLong(), 0));
   }
 
   private Optional<String> loss(Current round, Map<Integer, Report> joined, Work<Result> work) {
@@ -210,15 +201,6 @@ public final class Coordinator implements Decider<HubState> {
         .findFirst();
   }
 
-  private Optional<String> overBound(RoundSpec spec, long vertices) {
-    long counted = traffic.total(names.size() + 1);
-    long needed = (long) (counted * (1 + UNCOUNTED_SHARE)) + COMMIT_BYTES_A_BANK * names.size();
-    long bound = spec.boundBytes(vertices);
-    return needed < bound
-        ? Optional.empty()
-        : Optional.of("the round needs %d bytes, and the bound is %d".formatted(needed, bound));
-  }
-
   private Optional<HubEvent> refuse(AttemptId attempt, String reason) {
     return Optional.of(new HubEvent.Refused(attempt.round(), reason, clock.instant()));
   }
@@ -235,7 +217,8 @@ public final class Coordinator implements Decider<HubState> {
       }
       cuts.put(name, cut);
     }
-    Optional<String> over = overBound(spec, result.vertices());
+    long dueBytes = effects.unsentBytes() + Budget.refetchBytes(result.outcomeBytes());
+    Optional<String> over = budget.excess(spec, result.vertices(), dueBytes);
     if (over.isPresent()) {
       return refuse(attempt, over.get());
     }
@@ -253,12 +236,13 @@ public final class Coordinator implements Decider<HubState> {
             cuts,
             result.errors(),
             attempt.number(),
-            bytes(spec.boundBytes(result.vertices())),
+            budget.bytes(spec.boundBytes(result.vertices())),
             seconds(round.requestedAt(), clock.instant(), result.stageSeconds()),
             round.requestedAt(),
             null);
     Clustering clustering = new Clustering(manifest, result.files());
-    return Optional.of(new HubEvent.Published(clustering, keptClusterings, traffic));
+    return Optional.of(
+        new HubEvent.Published(clustering, keptClusterings, effects.tally().traffic()));
   }
 
   /**
@@ -276,7 +260,8 @@ public final class Coordinator implements Decider<HubState> {
     Instant now = clock.instant();
     Manifest.Seconds seconds = seconds(manifest.requestedAt(), now, manifest.seconds().stages());
     return Optional.of(
-        new HubEvent.Finished(manifest.finished(bytes(manifest.bytes().bound()), seconds, now)));
+        new HubEvent.Finished(
+            manifest.finished(budget.bytes(manifest.bytes().bound()), seconds, now)));
   }
 
   /**
@@ -289,21 +274,13 @@ public final class Coordinator implements Decider<HubState> {
         .isPresent();
   }
 
-  private Manifest.Bytes bytes(long bound) {
-    int sites = names.size() + 1;
-    Map<String, Long> sentBy = new LinkedHashMap<>();
-    for (int site = 0; site < sites; site++) {
-      sentBy.put(site < names.size() ? names.get(site) : "hub", traffic.sentBy(site, sites));
-    }
-    return new Manifest.Bytes(traffic.total(sites), null, bound, sentBy);
-  }
-
   private static Manifest.Seconds seconds(Instant from, Instant to, Map<String, Double> stages) {
     return new Manifest.Seconds(Duration.between(from, to).toMillis() / 1000.0, stages);
   }
 
   private void direct(HubState state, long nowMillis) {
     Health health = health(state, nowMillis);
+    Current round = state.current();
     Object gist = List.of(state.version(), health.unreachable());
     for (int bank = 0; bank < names.size(); bank++) {
       if (directives.get(bank).due(gist, nowMillis)) {
@@ -313,6 +290,7 @@ public final class Coordinator implements Decider<HubState> {
                 state.version(),
                 state.attempt(),
                 state.open().map(Current::spec).orElse(null),
+                round == null ? null : count(state, round, Traffic.NONE),
                 state.latestAttempt(),
                 commitFor(bank, state),
                 health.stale(),

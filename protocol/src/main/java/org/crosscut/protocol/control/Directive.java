@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param version of that state, which orders directives
  * @param attempt the newest attempt at any round
  * @param running that attempt's round, unless it has ended
+ * @param count asks for the bytes of a round that is open or being published; it lists none
  * @param published the attempt that made the newest clustering
  * @param commit of that clustering, unless the bank is known to have it
  */
@@ -18,6 +19,7 @@ public record Directive(
     long version,
     AttemptId attempt,
     @Nullable RoundSpec running,
+    Tally.@Nullable Count count,
     AttemptId published,
     @Nullable Commit commit,
     boolean stale,

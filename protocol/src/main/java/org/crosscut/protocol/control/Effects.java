@@ -37,6 +37,9 @@ public interface Effects<E, R> {
    */
   long sharedVersion();
 
-  /** A running count of the bytes through the gateways of all the site's voters. */
-  ByteCounts meter();
+  /** This node's count of the round's bytes, which it began before it led. */
+  Tally tally();
+
+  /** The bytes that the computation has queued for other sites, and that have yet to leave. */
+  long unsentBytes();
 }

@@ -29,8 +29,8 @@ public final class Participant implements Decider<BankState> {
   private final Download download = new Download();
   private @Nullable Directive directive;
   private long sequence;
-  private long meteredRound;
-  private @Nullable ByteCounts meterAtStart;
+  private long reportedVersion = -1;
+  private Traffic reportedTraffic = Traffic.NONE;
   private BankState shared = BankState.EMPTY;
 
   /** {@code accountsAtCut} gives the number of accounts known at an open round's cut. */
@@ -61,10 +61,7 @@ public final class Participant implements Decider<BankState> {
         && (directive == null || heard.version() >= directive.version())) {
       hearing.heard(site, nowMillis);
       directive = heard;
-      if (heard.running() != null && heard.attempt().round() != meteredRound) {
-        meteredRound = heard.attempt().round();
-        meterAtStart = effects.meter();
-      }
+      effects.tally().learn(heard.count(), nowMillis);
     }
   }
 
@@ -204,9 +201,20 @@ public final class Participant implements Decider<BankState> {
             shared.latestAttempt(),
             shared.latest().map(Clustering::finished).orElse(false),
             silent,
-            meterAtStart != null && meteredRound == round && state.newestRoundOver() < round
-                ? effects.meter().since(meterAtStart)
-                : null));
+            countToTell(state, nowMillis)));
+  }
+
+  /** A report may be lost, so each one that the hub may commit on tells everything. */
+  private Tally.@Nullable Count countToTell(BankState state, long nowMillis) {
+    Tally.Count count = effects.tally().count(nowMillis);
+    if (count == null) {
+      return null;
+    }
+    boolean whole = state.prepared() != null || state.version() != reportedVersion;
+    Traffic told = whole ? count.traffic() : count.traffic().changedSince(reportedTraffic);
+    reportedVersion = state.version();
+    reportedTraffic = count.traffic();
+    return new Tally.Count(count.round(), count.ageMillis(), told);
   }
 
   private Map<Integer, Long> silentBanks(long nowMillis) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param served the attempt that made the newest clustering that all its live voters serve
  * @param servedFinished whether that clustering's times and bytes have been appended
  * @param silentMillis for each bank that it cannot hear, for how long
- * @param bytes since this tenure learned of the attempt's round, while that is open here
+ * @param count of the round's bytes; between steps of the round, only the sessions that have grown
  */
 public record Report(
     long tenure,
@@ -28,7 +28,7 @@ public record Report(
     AttemptId served,
     boolean servedFinished,
     Map<Integer, Long> silentMillis,
-    @Nullable ByteCounts bytes)
+    Tally.@Nullable Count count)
     implements Signal {
 
   /** How the attempt stands at the bank. */

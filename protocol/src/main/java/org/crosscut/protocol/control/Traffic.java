@@ -1,52 +1,82 @@
 package org.crosscut.protocol.control;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A round's bytes, as every gateway that took part last told them.
- *
- * <p>Both ends of a link count it and the larger count is taken, so bytes still count against the
- * bound when a gateway dies before telling.
+ * A round's bytes, session by session. Both ends count a session from the round's start and the
+ * larger count is taken, so either end alone is enough. Counts only grow, so they may be passed on
+ * and merged in any order, any number of times.
  */
-public record Traffic(List<Reading> readings) {
+public record Traffic(List<Flow> flows) {
   public static final Traffic NONE = new Traffic(List.of());
 
-  /** What one tenure's gateway has counted since it learned of the round. */
-  public record Reading(int site, long tenure, ByteCounts counts) {}
+  /**
+   * The bytes of one session between two gateways.
+   *
+   * @param session tells it from the others between the same sites
+   * @param there from the site {@code low} to the site {@code high}
+   */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record Flow(int session, int low, int high, long there, long back) {
+    /** A session as one of its ends sees it. */
+    public static Flow at(int site, int peer, int session, long sent, long received) {
+      return site < peer
+          ? new Flow(session, site, peer, sent, received)
+          : new Flow(session, peer, site, received, sent);
+    }
 
-  /** Counts only grow, so a reading that arrives late is ignored. */
-  Traffic with(Reading reading) {
-    List<Reading> merged = new ArrayList<>(readings);
-    for (Reading known : readings) {
-      if (known.site == reading.site && known.tenure == reading.tenure) {
-        if (known.counts.total() >= reading.counts.total()) {
-          return this;
-        }
-        merged.remove(known);
+    private Flow larger(Flow other) {
+      return new Flow(session, low, high, Math.max(there, other.there), Math.max(back, other.back));
+    }
+  }
+
+  /** What logs held before sessions were told apart: a tenure's bytes to each site. */
+  record Reading(int site, long tenure, Map<String, List<Long>> counts) {}
+
+  @JsonCreator
+  static Traffic read(
+      @JsonProperty("flows") @Nullable List<Flow> flows,
+      @JsonProperty("readings") @Nullable List<Reading> readings) {
+    List<Flow> all = new ArrayList<>(flows == null ? List.of() : flows);
+    for (Reading old : readings == null ? List.<Reading>of() : readings) {
+      List<Long> sent = old.counts.getOrDefault("sent", List.of());
+      for (int peer = 0; peer < sent.size(); peer++) {
+        all.add(Flow.at(old.site, peer, Long.hashCode(old.tenure), sent.get(peer), 0));
       }
     }
-    merged.add(reading);
-    return new Traffic(List.copyOf(merged));
+    return new Traffic(List.copyOf(all));
   }
 
-  long sentBy(int site, int sites) {
-    return IntStream.range(0, sites)
-        .mapToLong(
-            to -> Math.max(sum(site, ByteCounts::sent, to), sum(to, ByteCounts::received, site)))
+  Traffic with(Traffic other) {
+    Map<List<Integer>, Flow> merged = new LinkedHashMap<>();
+    Stream.concat(flows.stream(), other.flows.stream())
+        .forEach(
+            flow -> merged.merge(List.of(flow.session, flow.low, flow.high), flow, Flow::larger));
+    return new Traffic(List.copyOf(merged.values()));
+  }
+
+  /** The flows that have grown, or are new. */
+  Traffic changedSince(Traffic earlier) {
+    Set<Flow> same = Set.copyOf(earlier.flows);
+    return new Traffic(flows.stream().filter(flow -> !same.contains(flow)).toList());
+  }
+
+  long sentBy(int site) {
+    return flows.stream()
+        .mapToLong(flow -> flow.low == site ? flow.there : flow.high == site ? flow.back : 0)
         .sum();
   }
 
-  long total(int sites) {
-    return IntStream.range(0, sites).mapToLong(site -> sentBy(site, sites)).sum();
-  }
-
-  private long sum(int site, Function<ByteCounts, List<Long>> direction, int peer) {
-    return readings.stream()
-        .filter(reading -> reading.site == site)
-        .mapToLong(reading -> direction.apply(reading.counts).get(peer))
-        .sum();
+  public long total() {
+    return flows.stream().mapToLong(flow -> flow.there + flow.back).sum();
   }
 }

@@ -7,7 +7,9 @@
  * org.crosscut.protocol.control.Participant}). The hub keeps repeating what it wants, a {@link
  * org.crosscut.protocol.control.Directive}, and each bank what it has, a {@link
  * org.crosscut.protocol.control.Report}. Neither describes a change, so loss, repetition and
- * reordering cost only time.
+ * reordering cost only time. So it is with a round's bytes: each voter has a {@link
+ * org.crosscut.protocol.control.Tally} of its {@link org.crosscut.protocol.control.Traffic}, which
+ * the hub holds to a {@code Budget}.
  *
  * <p>A <em>tenure</em> is one node's unbroken spell as leader, named by a random number. An attempt
  * is computed by at most one tenure at each site, because the first to log its claim wins. A log

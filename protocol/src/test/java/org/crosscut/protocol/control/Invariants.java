@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +27,12 @@ final class Invariants {
   private final Set<String> computations = new HashSet<>();
   private final Map<Integer, Long> newestServed = new HashMap<>();
 
+  /** A message, and the ends that lost their leader before they could pass its count on. */
+  private record Delivery(long round, int from, int to, long atMillis, Set<Integer> forgotten) {}
+
+  private final List<Delivery> deliveries = new ArrayList<>();
+  private long countedRound;
+
   Invariants(Simulation world) {
     this.world = world;
   }
@@ -37,6 +44,33 @@ final class Invariants {
 
   void computed(int site, AttemptId attempt) {
     assertTrue(computations.add(site + " " + attempt), "OneComputationAnAttempt");
+  }
+
+  /** A deposed sender is cut off from its site, and so can pass nothing on. */
+  void delivered(long round, int from, int to, boolean deposed) {
+    Set<Integer> forgotten = new HashSet<>(deposed ? List.of(from) : List.of());
+    deliveries.add(new Delivery(round, from, to, world.time.now(), forgotten));
+  }
+
+  void leaderLost(int site) {
+    for (Delivery delivery : deliveries) {
+      if (world.time.now() - delivery.atMillis <= Simulation.GOSSIP_MILLIS) {
+        delivery.forgotten.add(site);
+      }
+    }
+  }
+
+  /** At the commit, the count lacks only messages whose two ends were both lost with it. */
+  private void countedAtCommit(Manifest manifest) {
+    long decidedMillis =
+        manifest.requestedAt().toEpochMilli() + Math.round(1000 * manifest.seconds().total());
+    List<Delivery> all = deliveries.stream().filter(each -> each.round == manifest.id()).toList();
+    long told =
+        all.stream()
+            .filter(each -> each.atMillis < decidedMillis)
+            .filter(each -> !each.forgotten.containsAll(List.of(each.from, each.to)))
+            .count();
+    assertTrue(manifest.bytes().total() >= told * Simulation.DATA_BYTES, "NoByteIsMissed");
   }
 
   void sent(Signal message) {
@@ -53,6 +87,10 @@ final class Invariants {
   private void published(Clustering clustering) {
     saved(clustering.manifest());
     oneSnapshot(clustering);
+    if (clustering.manifest().id() > countedRound) {
+      countedRound = clustering.manifest().id();
+      countedAtCommit(clustering.manifest());
+    }
     Manifest.Bytes bytes = clustering.manifest().bytes();
     long oneAttempt = 3L * world.names.size() * Simulation.DATA_BYTES;
     assertTrue(bytes.total() <= bytes.bound(), "BytesWithinBound");

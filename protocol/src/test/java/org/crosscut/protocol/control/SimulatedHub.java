@@ -77,7 +77,8 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
           uploads.stream().map(u -> Long.valueOf(u.substring(0, u.indexOf('@')))).toList();
       Stored files = new Stored(merged, null, null);
       work =
-          new Work.Done<>(new Coordinator.Result(world.vertices, cuts, Map.of(), Map.of(), files));
+          new Work.Done<>(
+              new Coordinator.Result(world.vertices, cuts, Map.of(), Map.of(), 0, files));
     }
   }
 }

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +26,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
   /** The files that are on a majority of its disks. Each is its own name. */
   final Set<String> stored = new HashSet<>();
 
+  private final Tally standby = new Tally(_ -> Traffic.NONE);
   int piecesSupplied;
   S state;
 
@@ -47,7 +47,9 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
 
   void elect() {
     if (leader() == null) {
-      leaders.add(newLeader());
+      Leader elected = newLeader();
+      elected.tally.learn(standby.count(time.now()), time.now());
+      leaders.add(elected);
     }
   }
 
@@ -56,8 +58,19 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     Leader old = leader();
     if (old != null) {
       old.deposed = true;
+      world.invariants.leaderLost(site);
       time.after(lingerMillis, () -> leaders.remove(old));
       time.after(electionMillis, this::elect);
+    }
+  }
+
+  /**
+   * Its other voters hear the leader's count now and then, and the next leader has it from them.
+   */
+  void gossip() {
+    Leader leader = leader();
+    if (leader != null) {
+      standby.learn(leader.tally.count(time.now()), time.now());
     }
   }
 
@@ -71,10 +84,12 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     return leader == null || leader.decider().health(state, time.now()).stale();
   }
 
+  private record Passage(long atMillis, Traffic.Flow flow) {}
+
   abstract class Leader implements Effects<E, R> {
     final long tenure = ++world.tenures;
-    final long[] sent = new long[world.sites()];
-    final long[] received = new long[world.sites()];
+    private final List<Passage> passages = new ArrayList<>();
+    private final Tally tally = new Tally(this::meter);
     private final Map<String, Map<Integer, String>> inbox = new HashMap<>();
     private final Map<String, Custody> outcomes = new HashMap<>();
     S seen = state;
@@ -101,6 +116,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
         seen = state;
       }
       compute();
+      tally.end(seen.newestRoundOver());
       decider().step(seen, time.now());
     }
 
@@ -179,9 +195,36 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     }
 
     @Override
-    public ByteCounts meter() {
-      return new ByteCounts(
-          LongStream.of(sent).boxed().toList(), LongStream.of(received).boxed().toList());
+    public Tally tally() {
+      return tally;
+    }
+
+    @Override
+    public long unsentBytes() {
+      return 0;
+    }
+
+    /** Counts a message to another leader, at both ends. */
+    void charge(SimulatedSite<?, ?, ?>.Leader receiver, int to) {
+      int session = Math.toIntExact(tenure * receiver.tenure * 1000 + tenure + receiver.tenure);
+      Passage passage =
+          new Passage(time.now(), Traffic.Flow.at(site, to, session, Simulation.DATA_BYTES, 0));
+      passages.add(passage);
+      receiver.passages.add(passage);
+    }
+
+    private Traffic meter(long fromMillis) {
+      Map<Integer, Traffic.Flow> sums = new TreeMap<>();
+      for (int i = passages.size() - 1; i >= 0 && passages.get(i).atMillis >= fromMillis; i--) {
+        Traffic.Flow flow = passages.get(i).flow;
+        sums.merge(
+            flow.session(),
+            flow,
+            (a, b) ->
+                new Traffic.Flow(
+                    a.session(), a.low(), a.high(), a.there() + b.there(), a.back() + b.back()));
+      }
+      return new Traffic(List.copyOf(sums.values()));
     }
   }
 }

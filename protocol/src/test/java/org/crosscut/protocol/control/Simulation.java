@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 final class Simulation {
   static final int DATA_BYTES = 15_000;
 
+  static final int GOSSIP_MILLIS = 250;
+
   final Scheduler time;
   final List<String> names;
   final long vertices;
@@ -48,6 +50,7 @@ final class Simulation {
   void run() {
     all.forEach(SimulatedSite::elect);
     time.every(200, () -> all.forEach(SimulatedSite::tick));
+    time.every(GOSSIP_MILLIS, () -> all.forEach(SimulatedSite::gossip));
     time.every(170, () -> banks.forEach(SimulatedBank::ingest));
     time.every(500, invariants::nowAndThen);
     time.every(time.between(500, 6000), this::fault);
@@ -135,8 +138,8 @@ final class Simulation {
             send(sender, from, to, attempt, topic, data);
             return;
           }
-          sender.sent[to] += DATA_BYTES;
-          receiver.received[from] += DATA_BYTES;
+          sender.charge(receiver, to);
+          invariants.delivered(attempt.round(), from, to, sender.deposed);
           receiver.mail(attempt, topic).put(from, data);
         });
   }

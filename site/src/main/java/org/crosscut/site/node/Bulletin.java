@@ -1,8 +1,8 @@
 package org.crosscut.site.node;
 
 import java.util.List;
-import org.crosscut.protocol.control.ByteCounts;
 import org.crosscut.protocol.control.Health;
+import org.crosscut.protocol.control.Tally;
 import org.crosscut.site.NodeConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -25,17 +25,18 @@ public record Bulletin(
    * A bulletin as a voter gets it. Other nodes get it bare, and reply with no bytes.
    *
    * @param ticket from the voter's last answer, to renew its {@link Lease}
+   * @param count of the round's bytes, for the voter to go on from if it comes to lead
    */
-  record Sent(Bulletin bulletin, @Nullable Long ticket) {}
+  record Sent(Bulletin bulletin, @Nullable Long ticket, Tally.@Nullable Count count) {}
 
   /**
    * A voter's reply.
    *
    * @param version of the state that it serves; the greatest possible if it serves nothing yet
    * @param catchingUp whether its log is behind, so that it has no time to spare for a round
-   * @param bytes through its gateway since its last reply: a standby's handshakes cross links too
+   * @param count of the round's bytes: a standby's handshakes cross links too
    */
-  record Answer(long version, boolean catchingUp, long ticket, ByteCounts bytes) {}
+  record Answer(long version, boolean catchingUp, long ticket, Tally.@Nullable Count count) {}
 
   /** The site's nodes that answer. */
   public List<String> up(NodeConfig config) {

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.crosscut.protocol.Json;
-import org.crosscut.protocol.control.ByteCounts;
+import org.crosscut.protocol.control.Tally;
 import org.crosscut.site.NodeConfig.Member;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,7 @@ final class Crew {
   private final Runnable wake;
   private final List<Mate> mates;
   private final BooleanSupplier unrivalled;
-  private ByteCounts standbyBytes;
+  private final Tally tally;
   private @Nullable Bulletin told;
   private long toldVersion = -1;
   private long toldSinceMillis;
@@ -74,11 +74,11 @@ final class Crew {
   }
 
   /** {@code unrivalled} says whether it is certain that no later leader has been elected yet. */
-  Crew(Node node, BooleanSupplier unrivalled, Runnable wake) {
+  Crew(Node node, BooleanSupplier unrivalled, Tally tally, Runnable wake) {
     this.node = node;
     this.unrivalled = unrivalled;
     this.wake = wake;
-    this.standbyBytes = ByteCounts.of(node.config().banks().size() + 1, _ -> 0, _ -> 0);
+    this.tally = tally;
     this.mates =
         node.config().members().stream()
             .filter(member -> !member.name().equals(node.config().name()))
@@ -116,7 +116,10 @@ final class Crew {
       return node.rpc().call(name, Bulletin.METHOD, Json.write(bulletin), ANSWER_LIMIT);
     }
     Bulletin.Sent sent =
-        new Bulletin.Sent(bulletin, unrivalled.getAsBoolean() ? mate.ticket : null);
+        new Bulletin.Sent(
+            bulletin,
+            unrivalled.getAsBoolean() ? mate.ticket : null,
+            tally.count(Node.monotonicMillis()));
     return node.rpc().call(name, Bulletin.VOTER_METHOD, Json.write(sent), ANSWER_LIMIT);
   }
 
@@ -141,7 +144,7 @@ final class Crew {
   }
 
   private void record(Mate voter, Bulletin.Answer answer) {
-    standbyBytes = standbyBytes.plus(answer.bytes());
+    tally.learn(answer.count(), Node.monotonicMillis());
     voter.answeredMillis = Node.monotonicMillis();
     voter.ticket = answer.ticket();
     voter.catchingUp = answer.catchingUp();
@@ -149,11 +152,6 @@ final class Crew {
       voter.version = answer.version();
       wake.run();
     }
-  }
-
-  /** What the other voters' gateways have counted in this tenure. */
-  synchronized ByteCounts standbyBytes() {
-    return standbyBytes;
   }
 
   synchronized List<String> down() {

@@ -12,11 +12,11 @@ import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.AttemptId;
-import org.crosscut.protocol.control.ByteCounts;
 import org.crosscut.protocol.control.Custody;
 import org.crosscut.protocol.control.Effects;
 import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.control.SiteState;
+import org.crosscut.protocol.control.Tally;
 import org.crosscut.protocol.control.Work;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.wire.Parcels;
@@ -41,7 +41,7 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   Tenure(Voter<S, E, R> voter, long term) {
     this.voter = voter;
     this.term = term;
-    this.crew = new Crew(voter.node(), voter.log()::unrivalled, voter::wake);
+    this.crew = new Crew(voter.node(), voter.log()::unrivalled, voter.tally(), voter::wake);
     this.handover = new Handover(voter.files(), voter::wake);
   }
 
@@ -164,7 +164,12 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   }
 
   @Override
-  public ByteCounts meter() {
-    return voter.meter().plus(crew.standbyBytes());
+  public Tally tally() {
+    return voter.tally();
+  }
+
+  @Override
+  public long unsentBytes() {
+    return voter.gateway().unsentBytes();
   }
 }

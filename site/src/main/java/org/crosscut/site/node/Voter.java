@@ -21,11 +21,11 @@ import org.crosscut.net.raft.Unavailable;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Json;
-import org.crosscut.protocol.control.ByteCounts;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.control.SiteState;
 import org.crosscut.protocol.control.Stored;
+import org.crosscut.protocol.control.Tally;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Address;
 import org.crosscut.site.NodeConfig.Member;
@@ -52,13 +52,12 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final FileStore files;
   private final Gateway gateway;
   private final Stock<S> stock;
+  private final Tally tally;
   private final Lease lease = new Lease();
   private final BlockingQueue<Heard> heard = new ArrayBlockingQueue<>(MOST_WAITING_SIGNALS);
   private final Semaphore wakeups = new Semaphore(0);
   private volatile @Nullable Leading<S, E, R> leading;
   private volatile boolean closed;
-
-  private ByteCounts toldBytes;
 
   private Voter(Node node, Worker<?> worker, Role<S, E, R> role) throws IOException {
     this.node = node;
@@ -68,7 +67,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     List<String> voters = config.voters().stream().map(Member::name).toList();
     files = node.own(new FileStore(node.path("files"), config.name(), voters, node.rpc()));
     gateway = node.own(new Gateway(gatewayConfig(node), node.credentials()));
-    toldBytes = ByteCounts.of(config.banks().size() + 1, _ -> 0, _ -> 0);
+    tally = new Tally(gateway.meter()::since);
     LogConfig logConfig = LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), voters);
     log = node.own(ReplicatedLog.start(logConfig, role, node.rpc()));
     stock = node.own(new Stock<>(role.rounds()::get, log::caughtUp, files));
@@ -231,6 +230,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   private byte[] follow(Bulletin.Sent sent) throws InterruptedException {
     Bulletin bulletin = sent.bulletin();
+    tally.learn(sent.count(), Node.monotonicMillis());
     long deadlineMillis = Node.monotonicMillis() + BARRIER_MILLIS;
     // The leader waits for this answer to publish, and would otherwise have to ask again.
     if (log.caughtUp() && bulletin.version() > state().version()) {
@@ -247,18 +247,11 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
             served().map(SiteState::version).orElse(Long.MAX_VALUE),
             !log.caughtUp() || bulletin.version() > state().version(),
             lease.ticket(nowMillis),
-            takeUntoldBytes()));
+            tally.count(nowMillis)));
   }
 
-  ByteCounts meter() {
-    int sites = node.config().banks().size() + 1;
-    return ByteCounts.of(sites, gateway.meter()::sent, gateway.meter()::received);
-  }
-
-  private synchronized ByteCounts takeUntoldBytes() {
-    ByteCounts before = toldBytes;
-    toldBytes = meter();
-    return toldBytes.since(before);
+  Tally tally() {
+    return tally;
   }
 
   private void run() {
@@ -284,6 +277,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
       }
     }
     S state = state();
+    tally.end(state.newestRoundOver());
     if (leader != null) {
       List<String> down = leader.tenure.rollCall();
       Bulletin bulletin =
@@ -311,8 +305,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
       LOG.info("no longer the leader");
       leading = null;
       before.tenure.end();
-      // It told the hub of these itself.
-      takeUntoldBytes();
+
       gateway.setActive(false, before.tenure.term());
     }
     if (leads && leading == null) {
