@@ -1,6 +1,7 @@
 package org.crosscut.lab.verify;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.crosscut.lab.verify.Rounds.EPSILON;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -26,19 +27,14 @@ import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Method;
 import org.crosscut.graph.Partition;
-import org.crosscut.graph.Progress;
 import org.crosscut.graph.Refusal;
 import org.crosscut.graph.Team;
 import org.crosscut.hub.round.AuditGraph;
-import org.crosscut.lab.central.Central;
 import org.crosscut.lab.central.ClusterScores;
 import org.crosscut.lab.generate.Dataset;
-import org.crosscut.lab.generate.DatasetFiles;
 import org.crosscut.lab.generate.HardGraph;
 import org.crosscut.ledger.LabelTable;
-import org.crosscut.ledger.LocalLedger;
 import org.crosscut.ledger.Snapshot;
-import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
@@ -56,21 +52,21 @@ class GroupsTest {
   private static final int ACCOUNTS = 4000;
   private static final int K = HardGraph.k(ACCOUNTS);
   private static final int G = 8;
-  private static final double EPSILON = 0.5;
 
   @TempDir Path folder;
-  private final List<LocalLedger> ledgers = new ArrayList<>();
+  private final List<Rounds> opened = new ArrayList<>();
 
   @AfterEach
   void closeLedgers() {
-    ledgers.forEach(LocalLedger::close);
+    opened.forEach(Rounds::close);
   }
 
   @ParameterizedTest
   @EnumSource(names = {"DENSITY_4", "HASHED_BANKS", "WIDE_AMOUNTS"})
   void epsilonHoldsForVectorsThatAreConstantOnGroups(HardGraph graph) throws IOException {
     Dataset data = graph.build(ACCOUNTS, 1);
-    Result result = round(data, snapshots(data, true), 1, G).attempt(new Switchboard(), _ -> 2);
+    Rounds rounds = open(data);
+    Result result = round(rounds, rounds.load(true), 1, G).attempt(new Switchboard(), _ -> 2);
     Map<String, Integer> numbers = new HashMap<>();
     int[] group = groups(data, result, numbers);
     ByteArrayOutputStream csv = new ByteArrayOutputStream();
@@ -85,7 +81,7 @@ class GroupsTest {
     Partition groups = Partition.even(numbers.size(), 1);
     DoubleSummaryStatistics ratios =
         Distortion.ratios(
-            whole(data).contract(group, groups), Graph.build(Team.SOLO, groups, List.of(kept)));
+            rounds.whole().contract(group, groups), Graph.build(Team.SOLO, groups, List.of(kept)));
     assertTrue(ratios.getMin() >= 1 - EPSILON && ratios.getMax() <= 1 + EPSILON, ratios.toString());
 
     int[] size = new int[numbers.size()];
@@ -104,22 +100,18 @@ class GroupsTest {
   })
   void whatIsPublishedIsAboutAccounts(HardGraph graph, Method method) {
     Dataset data = graph.build(ACCOUNTS, 1);
-    RoundSpec spec = new RoundSpec(1, K, EPSILON, 1, method, G, data.bankNames(), false);
+    Rounds rounds = open(data);
     Result result =
-        new InProcessRound(spec, snapshots(data, false), _ -> Progress.NONE)
+        rounds
+            .round(rounds.load(false), 1, K, method, G)
             .attempt(new Switchboard(), site -> 1 + site % 3);
-    int[] label = labels(data, result);
-    int[] live = IntStream.range(0, label.length).filter(account -> label[account] >= 0).toArray();
-    int[] vertex = new int[label.length];
-    Arrays.setAll(vertex, account -> Math.max(-1, Arrays.binarySearch(live, account)));
-    Graph whole = whole(data).contract(vertex, Partition.even(live.length, 1));
-    ClusterScores ours = ClusterScores.of(whole, Arrays.stream(live).map(a -> label[a]).toArray());
-    ClusterScores central =
-        ClusterScores.of(whole, Central.cluster(whole, K, method, 1, Progress.NONE));
+    Rounds.Comparison comparison = rounds.compare(result, K, method, 1);
+    ClusterScores ours = comparison.ours();
     Outcome outcome = Outcome.decode(result.hub().outcome());
 
-    assertEquals(live.length, result.hub().vertices());
-    assertEquals(central.accounts().length, outcome.clusters().size(), "clusters and islands");
+    assertEquals(Arrays.stream(ours.accounts()).sum(), result.hub().vertices());
+    assertEquals(
+        comparison.central().accounts().length, outcome.clusters().size(), "clusters and islands");
     outcome
         .clusters()
         .forEach(row -> {
@@ -127,13 +119,12 @@ class GroupsTest {
           assertEquals(ours.accounts()[row.cluster()], row.accounts());
           assertEquals(conductance, row.conductance(), 0.01 * conductance);
         });
-    double ratio = Verifier.worstRatio(ours.sortedConductances(K), central.sortedConductances(K));
-    assertTrue(ratio <= 2, "the worst rank is " + ratio + " times the centralized run's");
+    comparison.assertWithinTwice(K);
     assertCandidatesAreTrue(data, result, outcome.candidates());
   }
 
   private static void assertCandidatesAreTrue(Dataset data, Result result, List<Candidate> found) {
-    List<LabelTable> tables = tables(result);
+    List<LabelTable> tables = Rounds.tables(result);
     int[] group = new int[data.accounts()];
     Arrays.setAll(
         group,
@@ -162,11 +153,12 @@ class GroupsTest {
   @Test
   void idsLastFromARoundOfPairsToOneOfGroups() {
     Dataset data = HardGraph.DENSITY_1.build(ACCOUNTS, 1);
-    List<Snapshot> snapshots = snapshots(data, true);
-    Result first = round(data, snapshots, 1, 1).attempt(new Switchboard(), _ -> 1);
-    Result second = round(data, snapshots, 2, G).after(first).attempt(new Switchboard(), _ -> 2);
-    int[] before = labels(data, first);
-    int[] after = labels(data, second);
+    Rounds rounds = open(data);
+    List<Snapshot> snapshots = rounds.load(true);
+    Result first = round(rounds, snapshots, 1, 1).attempt(new Switchboard(), _ -> 1);
+    Result second = round(rounds, snapshots, 2, G).after(first).attempt(new Switchboard(), _ -> 2);
+    int[] before = rounds.labels(first);
+    int[] after = rounds.labels(second);
     assertTrue(
         IntStream.range(0, ACCOUNTS).filter(a -> before[a] == after[a]).count() > 0.95 * ACCOUNTS);
     Lineage lineage = Outcome.decode(second.hub().outcome()).lineage();
@@ -178,9 +170,10 @@ class GroupsTest {
   @Test
   void brokenAttemptsLostNodesAndMissingMirrorsChangeNoLabel() {
     Dataset data = HardGraph.RECEIVE_ONLY.build(ACCOUNTS, 2);
+    Rounds rounds = open(data);
     int[] expected =
-        labels(data, round(data, snapshots(data, true), 1, G).attempt(new Switchboard(), _ -> 2));
-    InProcessRound round = round(data, snapshots(data, false), 1, G);
+        rounds.labels(round(rounds, rounds.load(true), 1, G).attempt(new Switchboard(), _ -> 2));
+    InProcessRound round = round(rounds, rounds.load(false), 1, G);
     int node = 0;
     for (String kind : List.of("group-sums", "heavy-ends", "assignment", "ghost-groups")) {
       Switchboard failing =
@@ -193,16 +186,15 @@ class GroupsTest {
       assertThrows(Aborted.class, () -> round.attempt(failing, _ -> 2));
       round.restart(3 * node, node++ % 2);
     }
-    assertArrayEquals(expected, labels(data, round.attempt(new Switchboard(), _ -> 2)));
+    assertArrayEquals(expected, rounds.labels(round.attempt(new Switchboard(), _ -> 2)));
   }
 
   @Test
   void largeGroupsAreRefused() {
     Dataset data = HardGraph.DENSITY_1.build(ACCOUNTS, 1);
-    assertThrows(IllegalArgumentException.class, () -> round(data, List.of(), 1, G + 1));
-    RoundSpec spec =
-        new RoundSpec(1, 26, EPSILON, 1, Method.MULTILEVEL, G, data.bankNames(), false);
-    InProcessRound round = new InProcessRound(spec, snapshots(data, true), _ -> Progress.NONE);
+    Rounds rounds = open(data);
+    assertThrows(IllegalArgumentException.class, () -> round(rounds, List.of(), 1, G + 1));
+    InProcessRound round = rounds.round(rounds.load(true), 1, 26, Method.MULTILEVEL, G);
     assertEquals(
         "a group size of 8 is too large for 4000 accounts in 26 clusters; the most is 7",
         assertThrows(Refusal.class, () -> round.attempt(new Switchboard(), _ -> 2)).getMessage());
@@ -230,45 +222,12 @@ class GroupsTest {
     return csv.toString(UTF_8).lines().skip(1).map(line -> line.split(",", -1)).toList();
   }
 
-  private static Graph whole(Dataset data) {
-    EdgeList edges = new EdgeList();
-    for (int chunk = 0; chunk < data.chunks(); chunk++) {
-      data.transfers(chunk, (payer, payee, amount) -> edges.add(payer, payee, (float) amount));
-    }
-    return Graph.build(Team.SOLO, Partition.even(data.accounts(), 1), List.of(edges));
+  private Rounds open(Dataset data) {
+    opened.add(new Rounds(data, folder));
+    return opened.getLast();
   }
 
-  private static byte[] name(int account) {
-    return Dataset.accountName(account).getBytes(UTF_8);
-  }
-
-  private static List<LabelTable> tables(Result result) {
-    return result.banks().stream().map(bank -> LabelTable.of(bank.labelTable())).toList();
-  }
-
-  private static int[] labels(Dataset data, Result result) {
-    List<LabelTable> tables = tables(result);
-    return IntStream.range(0, data.accounts())
-        .map(account -> tables.get(data.bankOf()[account]).clusterOf(name(account)))
-        .toArray();
-  }
-
-  private static InProcessRound round(Dataset data, List<Snapshot> cuts, long round, int size) {
-    RoundSpec spec =
-        new RoundSpec(round, K, EPSILON, round, Method.MULTILEVEL, size, data.bankNames(), true);
-    return new InProcessRound(spec, cuts, _ -> Progress.NONE);
-  }
-
-  private List<Snapshot> snapshots(Dataset data, boolean mirrors) {
-    List<Snapshot> snapshots = new ArrayList<>();
-    for (int bank = 0; bank < data.banks(); bank++) {
-      ledgers.add(
-          new LocalLedger(folder.resolve("ledger" + ledgers.size()), data.bankNames(), bank));
-      for (int chunk = 0; chunk < data.chunks(); chunk++) {
-        ledgers.getLast().addCsv(DatasetFiles.batch(data, chunk, bank, mirrors));
-      }
-      snapshots.add(ledgers.getLast().cut());
-    }
-    return snapshots;
+  private static InProcessRound round(Rounds rounds, List<Snapshot> cuts, long number, int size) {
+    return rounds.round(cuts, number, K, Method.MULTILEVEL, size);
   }
 }

@@ -25,11 +25,13 @@ final class BlockwiseClustering {
   private static final int UNLABELLED = -1;
 
   private final Graph graph;
+  private final double[] cut;
   private final double[] volume;
   private final int[][] blocks;
 
-  BlockwiseClustering(Graph graph, double[] volume, int[][] blocks) {
+  BlockwiseClustering(Graph graph, double[] cut, double[] volume, int[][] blocks) {
     this.graph = graph;
+    this.cut = cut;
     this.volume = volume;
     this.blocks = blocks;
   }
@@ -79,16 +81,14 @@ final class BlockwiseClustering {
     float[] weight = graph.weight();
     Matrix matrix = new Matrix(blocks[block].length, blocks[block].length);
     for (int node : blocks[block]) {
-      double cut = 0;
       for (int edge = graph.start()[node], end = graph.start()[node + 1]; edge < end; edge++) {
         int other = target[edge];
-        cut += weight[edge];
         if (blockOf[other] == block) {
           double entry = -weight[edge] / Math.sqrt(volume[node] * volume[other]);
           matrix.set(rowOf[node], rowOf[other], entry);
         }
       }
-      matrix.set(rowOf[node], rowOf[node], cut / volume[node]);
+      matrix.set(rowOf[node], rowOf[node], cut[node] / volume[node]);
     }
     return matrix;
   }

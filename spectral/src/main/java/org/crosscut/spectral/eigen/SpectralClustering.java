@@ -99,16 +99,18 @@ public final class SpectralClustering {
   /**
    * Clusters a graph of aggregates, which one rank holds whole. Nothing in it is random.
    *
-   * @param volume for each node, positive and at least its degree; the rest is weight inside it
+   * @param cut for each node, at least its degree; the rest is weight on edges that were left out
+   * @param volume for each node, positive and at least its cut; the rest is weight inside it
    * @return a label for each node
    */
-  public static int[] coarse(Graph graph, double[] volume, int k) {
+  public static int[] coarse(Graph graph, double[] cut, double[] volume, int k) {
     int nodes = graph.owned();
     if (graph.team().size() != 1 || k < 1 || k > nodes) {
       throw new IllegalArgumentException(
           "needs a whole graph and k from 1 to its " + nodes + " nodes, got k = " + k);
     }
-    return new BlockwiseClustering(graph, volume, StrongBlocks.of(graph, BLOCK_NODES)).cluster(k);
+    return new BlockwiseClustering(graph, cut, volume, StrongBlocks.of(graph, BLOCK_NODES))
+        .cluster(k);
   }
 
   /** The sum over clusters of cut / volume. */

@@ -1,29 +1,29 @@
 package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
-import java.util.List;
-import org.crosscut.graph.Collectives;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Partition;
-import org.crosscut.graph.Team;
-import org.crosscut.graph.codec.Packed;
-import org.crosscut.spectral.refine.Tally;
 
 /**
- * A graph whose nodes are sets of accounts. Its edges are partitioned; its few numbers for each
- * node are known to every rank.
+ * A graph whose nodes are sets of accounts. One rank holds it whole.
  *
- * @param volume by node, its accounts' degrees in the finest graph
- * @param squares by node, the squares of those degrees
+ * @param graph the heaviest links of each node
+ * @param faint by node, the weight of its other links; it counts as cut wherever the node goes
+ * @param volume by node, the weight between its accounts and all that are in any node
+ * @param squares by node, the squares of its accounts' degrees
  * @param accounts by node
- * @param links by node, its accounts that have exactly two neighbours, as in a chain
+ * @param inChains by node, its accounts that have exactly two neighbours
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Aggregates(
-    Graph graph, double[] volume, double[] squares, double[] accounts, double[] links) {
-  private static final int CHUNKS = 512;
+    Graph graph,
+    double[] faint,
+    double[] volume,
+    double[] squares,
+    double[] accounts,
+    double[] inChains) {
+  /** Above this conductance in {@link Votes}, a set is no community. */
+  static final double WEAK_CONDUCTANCE = 0.6;
+
   private static final double FEWEST_EFFECTIVE_ACCOUNTS = 4;
   private static final double CHAIN_SHARE = 0.8;
   private static final int MOST_STRETCHES = 3;
@@ -33,7 +33,7 @@ record Aggregates(
   }
 
   boolean isChain(int node) {
-    return links[node] > CHAIN_SHARE * accounts[node];
+    return inChains[node] > CHAIN_SHARE * accounts[node];
   }
 
   /** Whether a few accounts hold nearly all of the volume, as the ends of one payment would. */
@@ -45,139 +45,76 @@ record Aggregates(
     return Arrays.stream(accounts).sum();
   }
 
+  /** By node, all the weight that leaves it. */
+  double[] cuts() {
+    double[] cut = graph.degrees();
+    Arrays.setAll(cut, node -> cut[node] + faint[node]);
+    return cut;
+  }
+
+  /**
+   * By node, whether it is clearly a community. A large one must cut less, as any large set does.
+   */
+  boolean[] crisp() {
+    double[] cut = cuts();
+    double all = allAccounts();
+    boolean[] crisp = new boolean[count()];
+    for (int node = 0; node < crisp.length; node++) {
+      double rest = 1 - accounts[node] / all;
+      crisp[node] = cut[node] < WEAK_CONDUCTANCE * rest * rest * volume[node];
+    }
+    return crisp;
+  }
+
+  Aggregates withVolumes(double[] newVolume) {
+    return new Aggregates(graph, faint, newVolume, squares, accounts, inChains);
+  }
+
   /**
    * Merges the vertices that share a label below {@code count}, and drops those with a negative
-   * one. Collective.
+   * one. Ranks other than 0 get no nodes. Collective.
    *
    * @param label by slot
-   * @param volume by owned vertex
    * @param accounts by owned vertex
    */
-  static Aggregates of(Graph fine, int[] label, int count, double[] volume, int[] accounts) {
+  static Aggregates of(Graph fine, int[] label, int count, int[] accounts) {
     int[] start = fine.start();
-    double[] volumes = new double[count];
-    double[] squares = new double[count];
-    double[] sizes = new double[count];
-    double[] links = new double[count];
-    for (int v = 0; v < fine.owned(); v++) {
-      if (label[v] >= 0) {
-        volumes[label[v]] += volume[v];
-        squares[label[v]] += volume[v] * volume[v];
-        sizes[label[v]] += accounts[v];
-        links[label[v]] += isLink(start[v + 1] - start[v], accounts[v]) ? accounts[v] : 0;
-      }
-    }
-    Team team = fine.team();
-    return new Aggregates(
-        contract(fine, label, count),
-        Collectives.sum(team, volumes),
-        Collectives.sum(team, squares),
-        Collectives.sum(team, sizes),
-        Collectives.sum(team, links));
+    float[] weight = fine.weight();
+    return Contraction.of(
+        fine,
+        label,
+        count,
+        (v, sums) -> {
+          double degree = 0;
+          for (int e = start[v]; e < start[v + 1]; e++) {
+            degree += weight[e];
+          }
+          sums.addTotal(NodeRow.SQUARES, degree * degree);
+          sums.addTotal(NodeRow.ACCOUNTS, accounts[v]);
+          if (isInChain(start[v + 1] - start[v], accounts[v])) {
+            sums.addTotal(NodeRow.IN_CHAINS, accounts[v]);
+          }
+        });
   }
 
   /** A group may hold several stretches of a chain, and has two neighbours for each. */
-  private static boolean isLink(int neighbours, int accounts) {
+  private static boolean isInChain(int neighbours, int accounts) {
     return neighbours >= 2 && neighbours <= 2 * Math.min(accounts, MOST_STRETCHES);
   }
 
-  /** Merges the nodes that share a number below {@code count}. Collective. */
-  Aggregates merged(int[] number, int count) {
-    int[] label = Vertices.map(graph.slots(), slot -> number[graph.globalId(slot)]);
-    return new Aggregates(
-        contract(graph, label, count),
-        sums(volume, number, count),
-        sums(squares, number, count),
-        sums(accounts, number, count),
-        sums(links, number, count));
-  }
-
-  private static double[] sums(double[] values, int[] number, int count) {
-    double[] sums = new double[count];
-    for (int node = 0; node < values.length; node++) {
-      sums[number[node]] += values[node];
-    }
-    return sums;
-  }
-
-  /** Unlike {@link Graph#contract}, adds up parallel edges before they are sent or sorted. */
-  private static Graph contract(Graph fine, int[] label, int count) {
-    int[] start = new int[count + 2];
-    for (int v = 0; v < fine.owned(); v++) {
-      if (label[v] >= 0) {
-        start[label[v] + 2]++;
-      }
-    }
-    Arrays.setAll(start, i -> i == 0 ? 0 : start[i - 1] + start[i]);
-    int[] members = new int[start[count + 1]];
-    for (int v = 0; v < fine.owned(); v++) {
-      if (label[v] >= 0) {
-        members[start[label[v] + 1]++] = v;
-      }
-    }
-    Partition chunks = Partition.even(count, Math.clamp(count, 1, CHUNKS));
-    Tally.Pool tallies = new Tally.Pool(count);
-    List<EdgeList> edges =
-        Parallel.map(
-            chunks.ranks(),
-            chunk -> {
-              EdgeList list = new EdgeList();
-              try (Tally tally = tallies.take()) {
-                for (int node = chunks.first(chunk); node < chunks.first(chunk + 1); node++) {
-                  for (int i = start[node]; i < start[node + 1]; i++) {
-                    addRow(fine, label, members[i], tally);
-                  }
-                  emit(node, tally, list);
-                }
-              }
-              return list;
-            });
-    return Graph.build(fine.team(), Partition.even(count, fine.team().size()), edges);
-  }
-
-  private static void addRow(Graph fine, int[] label, int v, Tally tally) {
-    int[] target = fine.target();
-    float[] weight = fine.weight();
-    for (int e = fine.start()[v], end = fine.start()[v + 1]; e < end; e++) {
-      int other = label[target[e]];
-      if (other >= 0) {
-        tally.add(other, weight[e]);
-      }
-    }
-  }
-
-  private static void emit(int node, Tally tally, EdgeList edges) {
-    for (int place = 0; place < tally.size(); place++) {
-      int other = tally.label(place);
-      // Either end could give the edge; parity spreads that evenly over ranks and chunks.
-      if (node != other && (node < other) == ((node ^ other) % 2 == 0)) {
-        edges.add(node, other, (float) tally.sum(other));
-      }
-    }
-    tally.clear();
-  }
-
-  /** At rank 0, the whole graph on a team of one; elsewhere, a graph of no nodes. Collective. */
-  Aggregates gathered() {
-    Team team = graph.team();
-    if (team.size() == 1) {
-      return this;
-    }
-    int[] lengths = new int[graph.owned()];
-    Arrays.setAll(lengths, v -> graph.start()[v + 1] - graph.start()[v]);
-    int[] targets = new int[graph.entries()];
-    Arrays.setAll(targets, e -> graph.globalId(graph.target()[e]));
-    int[] allLengths = Collectives.gather(team, lengths);
-    int[] start = new int[allLengths.length + 1];
-    Arrays.setAll(start, v -> v == 0 ? 0 : start[v - 1] + allLengths[v - 1]);
-    byte[] weights = Packed.of(Arrays.copyOf(graph.weight(), graph.entries()));
-    Graph whole =
-        Graph.ofRows(
-            Team.SOLO,
-            Partition.even(allLengths.length, 1),
-            start,
-            Collectives.gather(team, targets),
-            Packed.floats(Packed.join(Collectives.gather(team, weights))));
-    return new Aggregates(whole, volume, squares, accounts, links);
+  /** The volume on links is left to {@link Contraction}, which adds that of every edge. */
+  Aggregates merged(Numbering joins) {
+    double[] linked = graph.degrees();
+    return Contraction.of(
+        graph,
+        joins.number(),
+        joins.count(),
+        (node, sums) -> {
+          sums.addTotal(NodeRow.FAINT, faint[node]);
+          sums.addTotal(NodeRow.VOLUME, volume[node] - linked[node]);
+          sums.addTotal(NodeRow.SQUARES, squares[node]);
+          sums.addTotal(NodeRow.ACCOUNTS, accounts[node]);
+          sums.addTotal(NodeRow.IN_CHAINS, inChains[node]);
+        });
   }
 }

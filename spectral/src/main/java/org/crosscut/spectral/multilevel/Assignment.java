@@ -9,7 +9,13 @@ import org.crosscut.spectral.refine.Tally;
 /** The cluster of each node of a graph that one rank holds whole, and the clusters' totals. */
 final class Assignment {
   /** Beyond this share of a cluster's volume, what a node would leave behind is rounding error. */
-  static final double MOST_SHARE_OF_CLUSTER = 0.999;
+  private static final double MOST_SHARE_OF_CLUSTER = 0.999;
+
+  /**
+   * A node may worsen a cluster only if its weight to it is this share of that to its own. The
+   * lowest sum would otherwise sacrifice one community as a dump for every other's scraps.
+   */
+  private static final double LEAST_SHARE_OF_OWN_LINK = 0.25;
 
   private static final double LEAST_GAIN = 1e-9;
   private static final int MOST_SWEEPS = 8;
@@ -28,16 +34,12 @@ final class Assignment {
     this.cut = new double[k];
     Graph graph = nodes.graph();
     for (int node = 0; node < label.length; node++) {
-      double leaving = 0;
+      double leaving = nodes.faint()[node];
       for (int e = graph.start()[node]; e < graph.start()[node + 1]; e++) {
         leaving += label[graph.target()[e]] == label[node] ? 0 : graph.weight()[e];
       }
       add(label[node], node, 1, leaving);
     }
-  }
-
-  Aggregates nodes() {
-    return nodes;
   }
 
   int[] labels() {
@@ -50,14 +52,6 @@ final class Assignment {
 
   double accounts(int cluster) {
     return accounts[cluster];
-  }
-
-  double volume(int cluster) {
-    return volume[cluster];
-  }
-
-  double cut(int cluster) {
-    return cut[cluster];
   }
 
   double largest() {
@@ -95,7 +89,7 @@ final class Assignment {
 
   private boolean move(int node, Tally weights, double cap) {
     Graph graph = nodes.graph();
-    double degree = 0;
+    double degree = nodes.faint()[node];
     weights.clear();
     for (int e = graph.start()[node]; e < graph.start()[node + 1]; e++) {
       weights.add(label[graph.target()[e]], graph.weight()[e]);
@@ -113,7 +107,9 @@ final class Assignment {
       int other = weights.label(place);
       double moreCut = degree - 2 * weights.sum(other);
       double gain = Refinement.gain(cut[other], volume[other], moreCut, nodes.volume()[node]);
-      if (other != own && gain > bestGain && accounts[other] + size <= cap) {
+      boolean welcome =
+          gain > 0 || weights.sum(other) >= LEAST_SHARE_OF_OWN_LINK * weights.sum(own);
+      if (other != own && welcome && gain > bestGain && accounts[other] + size <= cap) {
         bestGain = gain;
         best = other;
       }

@@ -1,15 +1,21 @@
 package org.crosscut.spectral.multilevel;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntConsumer;
+import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Parallel;
-import org.crosscut.spectral.refine.Tally;
 
 /**
- * One turn of voting in {@link Regions}: finds the vertices that would change region. It reads the
- * labels and changes none, so the outcome does not depend on threads.
+ * A series of turns of voting in {@link Regions}. A turn first {@linkplain #poll polls} the
+ * vertices and changes no label, so its outcome does not depend on threads. Nothing else may change
+ * the labels during a series.
+ *
+ * <p>Sets of owned vertices are bits, 64 to a word.
  */
 final class Ballot {
   /** A vertex with a region votes once in this many turns, or neighbours would swap labels. */
@@ -18,83 +24,200 @@ final class Ballot {
   /** A vertex whose region has this share of its votes does not vote again in the same series. */
   private static final double FIRM_SHARE = 0.6;
 
-  private static final int GRAIN = 1 << 12;
+  /** Added to a label, this makes an index of {@link Regions#FREE} and {@link Regions#OUT} too. */
+  private static final int OFFSET = -Regions.FREE;
+
+  private static final int WORDS_A_TASK = 64;
 
   private final Graph graph;
   private final int[] label;
   private final int closed;
+  private final int regions;
+
+  /** By label plus {@link #OFFSET}; zero for those that get no votes. */
   private final float[] appeal;
-  private final boolean[] firm;
-  private final Tally.Pool tallies;
+
+  private final long[] free;
+  private final long[] unsettled;
+  private final long[] moving;
+
+  /** By owned vertex, its new region if it is moving. */
+  private final int[] choice;
+
+  private final Queue<Teller> tellers = new ConcurrentLinkedQueue<>();
 
   /**
    * @param closed labels below this get no votes
-   * @param appeal by label, a factor on its votes; the caller may change it between turns
+   * @param regions all labels are below this
    */
-  Ballot(Graph graph, int[] label, int closed, float[] appeal) {
+  Ballot(Graph graph, int[] label, int closed, int regions) {
     this.graph = graph;
     this.label = label;
     this.closed = closed;
-    this.appeal = appeal;
-    this.firm = new boolean[graph.owned()];
-    this.tallies = new Tally.Pool(appeal.length);
+    this.regions = regions;
+    this.appeal = new float[OFFSET + regions];
+    Arrays.fill(appeal, OFFSET + closed, appeal.length, 1);
+    this.free = new long[Math.ceilDiv(graph.owned(), Long.SIZE)];
+    this.unsettled = new long[free.length];
+    this.moving = new long[free.length];
+    this.choice = new int[graph.owned()];
+    Parallel.forRange(graph.owned(), WORDS_A_TASK * Long.SIZE, this::enrol);
   }
 
-  /** Lists of pairs: a vertex and its new region. Unless {@code everyone}, only free ones vote. */
-  List<IntArrayList> moves(long seed, int turn, boolean everyone) {
-    long salt = Hashing.mix(seed, turn / TURNS_A_SWEEP);
-    int side = everyone ? turn % TURNS_A_SWEEP : -1;
-    return Parallel.map(Math.ceilDiv(graph.owned(), GRAIN), chunk -> movesOf(chunk, salt, side));
+  private void enrol(int from, int to) {
+    for (int v = from; v < to; v++) {
+      free[v / Long.SIZE] |= (label[v] == Regions.FREE ? 1L : 0L) << v;
+      unsettled[v / Long.SIZE] |= (label[v] >= closed ? 1L : 0L) << v;
+    }
   }
 
-  private IntArrayList movesOf(int chunk, long salt, int side) {
-    IntArrayList moves = new IntArrayList();
-    try (Tally votes = tallies.take()) {
-      int end = (int) Math.min(graph.owned(), (chunk + 1L) * GRAIN);
-      for (int v = chunk * GRAIN; v < end; v++) {
-        if (label[v] == Regions.FREE || (side >= 0 && label[v] >= closed && !firm[v])) {
-          long hash = Hashing.mix(salt, graph.first() + v);
-          if (label[v] == Regions.FREE || (hash & (TURNS_A_SWEEP - 1)) == side) {
-            vote(v, votes, (int) (hash >>> 32), moves);
+  /** Sets the factor on an open region's votes, which is 1 at first. */
+  void weigh(int region, double factor) {
+    appeal[OFFSET + region] = (float) factor;
+  }
+
+  /**
+   * Finds the vertices that would change region. Unless {@code everyone}, only free ones vote.
+   * Collective.
+   *
+   * @return for all ranks together, the change in each region's size, and last the number of moves
+   */
+  long[] poll(long seed, int turn, boolean everyone) {
+    long salt = Hashing.mix(seed, turn / TURNS_A_SWEEP, graph.first());
+    long side = turn % TURNS_A_SWEEP == 0 ? 0 : -1L;
+    Parallel.forRange(
+        free.length,
+        WORDS_A_TASK,
+        (from, to) -> {
+          Teller idle = tellers.poll();
+          Teller teller = idle == null ? new Teller() : idle;
+          for (int word = from; word < to; word++) {
+            long hash = Hashing.mix(salt, word);
+            long voters = free[word] | (everyone ? unsettled[word] & (hash ^ side) : 0);
+            moving[word] = teller.count(word, voters, hash);
           }
-        }
-      }
-    }
-    return moves;
+          tellers.add(teller);
+        });
+    return Collectives.sum(graph.team(), collectChanges());
   }
 
-  private void vote(int v, Tally votes, int hash, IntArrayList moves) {
-    int[] target = graph.target();
-    float[] weight = graph.weight();
-    float all = 0;
-    for (int e = graph.start()[v], end = graph.start()[v + 1]; e < end; e++) {
-      int region = label[target[e]];
-      float vote = (float) Math.sqrt(weight[e]);
-      all += vote;
-      if (region >= closed) {
-        votes.add(region, vote);
+  private long[] collectChanges() {
+    long[] change = new long[regions + 1];
+    List<Teller> all = List.copyOf(tellers);
+    Parallel.forRange(
+        change.length,
+        WORDS_A_TASK * Long.SIZE,
+        (from, to) -> {
+          for (Teller teller : all) {
+            for (int i = from; i < to; i++) {
+              change[i] += teller.change[OFFSET + i];
+            }
+            Arrays.fill(teller.change, OFFSET + from, OFFSET + to, 0);
+          }
+        });
+    return change;
+  }
+
+  /** Makes the moves of the last poll. Collective. */
+  void apply() {
+    Parallel.forRange(
+        moving.length,
+        WORDS_A_TASK * Long.SIZE / 8,
+        (from, to) -> {
+          forMoving(from, to, v -> label[v] = choice[v]);
+          for (int word = from; word < to; word++) {
+            unsettled[word] |= moving[word];
+            free[word] &= ~moving[word];
+          }
+        });
+    graph.refreshChanged(label, mark -> forMoving(0, moving.length, mark));
+  }
+
+  private void forMoving(int fromWord, int toWord, IntConsumer action) {
+    for (int word = fromWord; word < toWord; word++) {
+      for (long bits = moving[word]; bits != 0; bits &= bits - 1) {
+        action.accept(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
       }
-    }
-    if (votes.size() > 0) {
-      int winner = winner(votes, hash);
-      if (winner == label[v]) {
-        firm[v] = votes.sum(winner) >= FIRM_SHARE * all;
-      } else {
-        moves.add(v);
-        moves.add(winner);
-      }
-      votes.clear();
     }
   }
 
-  /** Equal amounts tie often; the hash keeps ties from always going to the same regions. */
-  private int winner(Tally votes, int hash) {
-    long best = 0;
-    for (int place = 0; place < votes.size(); place++) {
-      int region = votes.label(place);
-      long score = Float.floatToRawIntBits((float) votes.sum(region) * appeal[region]);
-      best = Math.max(best, score << 32 | Integer.toUnsignedLong(region ^ hash));
+  /** One thread's scratch space. Its arrays by region are indexed like {@link #appeal}. */
+  private final class Teller {
+    private final int[] change = new int[OFFSET + regions + 1];
+
+    /** A region's votes as a float, above the stamp of the voter who cast them: never cleared. */
+    private final long[] votes = new long[OFFSET + regions];
+
+    private final Neighbours neighbours = new Neighbours(graph);
+    private int stamp;
+
+    /** Returns those of one word's voters that would move. */
+    long count(int word, long voters, long hash) {
+      if (voters == 0) {
+        return 0;
+      }
+      int first = word * Long.SIZE;
+      neighbours.clear();
+      for (long bits = voters; bits != 0; bits &= bits - 1) {
+        neighbours.addRow(first + Long.numberOfTrailingZeros(bits));
+      }
+      int[] heard = neighbours.lookUp(label);
+      int from = 0;
+      long moves = 0;
+      long firm = 0;
+      for (long bits = voters; bits != 0; bits &= bits - 1) {
+        int v = first + Long.numberOfTrailingZeros(bits);
+        int to = from + graph.start()[v + 1] - graph.start()[v];
+        int outcome = vote(v, heard, from, to, (int) Long.rotateLeft(hash, v));
+        from = to;
+        int differs = choice[v] == label[v] ? 0 : 1;
+        change[OFFSET + label[v]] -= differs;
+        change[OFFSET + choice[v]] += differs;
+        moves |= (long) differs << v;
+        firm |= (long) (outcome & ~differs) << v;
+      }
+      unsettled[word] &= ~firm;
+      change[OFFSET + regions] += Long.bitCount(moves);
+      return moves;
     }
-    return (int) best ^ hash;
+
+    /**
+     * Leaves the winner in {@link #choice}, and returns 1 if it has a firm share. Equal amounts tie
+     * often; the hash keeps ties from always going to the same regions.
+     */
+    private int vote(int v, int[] heard, int from, int to, int hash) {
+      if (++stamp == 0) {
+        Arrays.fill(votes, 0);
+      }
+      float[] weight = neighbours.weights();
+      float all = 0;
+      long best = 0;
+      for (int e = from; e < to; e++) {
+        int region = OFFSET + heard[e];
+        float vote = weight[e];
+        float sum = votesFor(region) + vote;
+        votes[region] = above(sum, stamp);
+        all += vote;
+        long behind = above(sum * appeal[region], region ^ hash) - best;
+        best += behind & ~(behind >> 63);
+      }
+      if (best >>> Integer.SIZE == 0) {
+        choice[v] = label[v];
+        return 0;
+      }
+      int winner = (int) best ^ hash;
+      choice[v] = winner - OFFSET;
+      return votesFor(winner) >= FIRM_SHARE * all ? 1 : 0;
+    }
+
+    /** Zero if they are another voter's, without a branch that would be a guess. */
+    private float votesFor(int region) {
+      int stale = (int) votes[region] ^ stamp;
+      return Float.intBitsToFloat((int) (votes[region] >>> 32) & ~((stale | -stale) >> 31));
+    }
+  }
+
+  private static long above(float value, int low) {
+    return (long) Float.floatToRawIntBits(value) << 32 | Integer.toUnsignedLong(low);
   }
 }

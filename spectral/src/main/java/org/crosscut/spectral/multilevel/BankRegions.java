@@ -2,8 +2,6 @@ package org.crosscut.spectral.multilevel;
 
 import static org.crosscut.spectral.multilevel.Regions.FREE;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
@@ -34,17 +32,14 @@ public final class BankRegions {
     if (vertices == 0) {
       return label;
     }
-    double[] degree = share.degrees();
-    share.refresh(degree);
-    Graph damped = Damping.of(share, degree);
-    Regions regions = new Regions(damped, label, 0, vertices, k, seed);
+    Graph votes = Votes.of(share, Votes.sharedDegrees(share, share.degrees()));
+    Regions regions = new Regions(votes, label, 0, vertices, k, seed);
     regions.grow(Math.min(MOST_SEED_SHARE, (double) SEEDS_A_CLUSTER * k / vertices));
 
     int[] ones = Vertices.map(share.owned(), _ -> 1);
-    Aggregates fine = Aggregates.of(damped, label, regions.count(), damped.degrees(), ones);
-    regions.renumber(Merging.toAbout(fine, 0, REGIONS_A_CLUSTER * k, k));
+    regions.merge(label, ones, REGIONS_A_CLUSTER * k, k);
     regions.purify();
-    return withoutSmall(damped, label, regions.count(), isOwn, least, seed);
+    return withoutSmall(votes, label, regions.count(), isOwn, least, seed);
   }
 
   /** The members of small regions vote for a large one. */
@@ -56,19 +51,11 @@ public final class BankRegions {
     }
     long[] size = Collectives.sum(graph.team(), counted);
     int[] label = Vertices.map(region.length, v -> size[region[v]] < least ? FREE : region[v]);
-    float[] appeal = new float[count];
-    Arrays.fill(appeal, 1);
-    Ballot ballot = new Ballot(graph, label, 0, appeal);
-    long moved = 1;
-    for (int turn = 0; turn < MOST_ADOPTING_TURNS && moved > 0; turn++) {
-      moved = 0;
-      for (IntArrayList pairs : ballot.moves(seed, turn, false)) {
-        for (int i = 0; i < pairs.size(); i += 2, moved++) {
-          label[pairs.getInt(i)] = pairs.getInt(i + 1);
-        }
-      }
-      graph.refresh(label);
-      moved = Collectives.sum(graph.team(), moved);
+    Ballot ballot = new Ballot(graph, label, 0, count);
+    for (int turn = 0;
+        turn < MOST_ADOPTING_TURNS && ballot.poll(seed, turn, false)[count] > 0;
+        turn++) {
+      ballot.apply();
     }
     return Vertices.map(label.length, v -> label[v] == FREE ? region[v] : label[v]);
   }

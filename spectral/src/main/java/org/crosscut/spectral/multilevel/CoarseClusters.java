@@ -2,6 +2,7 @@ package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.crosscut.spectral.components.DisjointSets;
 import org.crosscut.spectral.eigen.SpectralClustering;
 
 /**
@@ -9,10 +10,9 @@ import org.crosscut.spectral.eigen.SpectralClustering;
  *
  * <p>They come from its bottom k eigenvectors and k-means. On many real graphs that gives k - 1
  * fringes and one giant, which has a low conductance and no use. So when a cluster is oversized,
- * the aggregates are also merged down to k under a cap on size. That result is taken if the giant
- * held most accounts, or if its conductances are about as good. A looser rule would cut through a
- * large true community at the hub and not in the centralized run. Either result then goes through
- * {@link Reunion}.
+ * its aggregates and the other clusters are also merged down to k under a cap on size. That result
+ * is taken if the giant held most accounts, or if its conductances are about as good. A looser rule
+ * would cut through a large true community at the hub and not in the centralized run.
  */
 final class CoarseClusters {
   private static final double OVERSIZED_SHARE = 0.19;
@@ -34,7 +34,7 @@ final class CoarseClusters {
   private CoarseClusters() {}
 
   /** Each node's cluster; all k are used. The first {@code closed} nodes are heavy groups. */
-  static int[] of(Aggregates nodes, int closed, int k) {
+  static Numbering of(Aggregates nodes, int closed, int k) {
     double inChains =
         IntStream.range(0, nodes.count())
             .filter(nodes::isChain)
@@ -44,40 +44,60 @@ final class CoarseClusters {
     if (inChains == 0 || 2 * inChains > nodes.allAccounts()) {
       return cluster(withLessCreditForScraps(nodes, closed, k), closed, k);
     }
-    int[] number = Merging.withoutChains(nodes, closed, k);
-    Aggregates rest = nodes.merged(number, Arrays.stream(number).max().orElseThrow() + 1);
-    int[] label = cluster(withLessCreditForScraps(rest, closed, k), closed, k);
-    return Vertices.map(number.length, node -> label[number[node]]);
+    Numbering unchained = Merging.withoutChains(nodes, closed, k);
+    Aggregates rest = withLessCreditForScraps(nodes.merged(unchained), closed, k);
+    return unchained.then(cluster(rest, closed, k));
   }
 
-  private static int[] cluster(Aggregates nodes, int closed, int k) {
-    Assignment first = spectralOrCapped(nodes, closed, k);
-    double cap = Math.max(OVERSIZED_SHARE * nodes.allAccounts(), first.largest());
-    return Reunion.of(first, cap).labels();
+  private static Numbering cluster(Aggregates nodes, int closed, int k) {
+    return new Numbering(spectralOrCapped(nodes, closed, k).labels(), k);
   }
 
   private static Assignment spectralOrCapped(Aggregates nodes, int closed, int k) {
     double cap = OVERSIZED_SHARE * nodes.allAccounts();
-    Assignment spectral =
-        new Assignment(nodes, SpectralClustering.coarse(nodes.graph(), nodes.volume(), k), k);
+    int[] label = SpectralClustering.coarse(nodes.graph(), nodes.cuts(), nodes.volume(), k);
+    Assignment spectral = new Assignment(nodes, label, k);
     boolean balancing = k >= FEWEST_TO_BALANCE;
     spectral.polish(closed, balancing ? Math.max(cap, spectral.largest()) : nodes.allAccounts());
+    boolean oversized = spectral.largest() > cap;
     // If rings take most eigenvectors, k-means deals the communities out among the rings at random.
-    boolean suspect = spectral.largest() > cap || 2 * closed > k;
-    int[] merged = balancing && suspect ? Merging.toExactly(nodes, closed, k, cap) : null;
+    boolean crowded = 2 * closed > k;
+    if (!balancing || !(oversized || crowded)) {
+      return spectral;
+    }
+    Numbering kept = clustersUpTo(crowded ? 0 : cap, spectral, closed);
+    Numbering merged = Merging.toExactly(nodes.merged(kept), closed, k, cap);
     if (merged == null) {
       return spectral;
     }
-    Assignment capped = new Assignment(nodes, merged, k);
+    Assignment capped = new Assignment(nodes, kept.then(merged).number(), k);
     capped.polish(closed, cap);
-    boolean majority = 2 * spectral.largest() > nodes.allAccounts();
-    return majority || isAboutAsGood(capped, spectral) ? capped : spectral;
+    boolean useless = 2 * spectral.largest() > nodes.allAccounts() || (crowded && oversized);
+    return useless || isAboutAsGood(capped, spectral) ? capped : spectral;
+  }
+
+  /**
+   * Joins the nodes of each cluster of at most so many accounts. Heavy groups keep their numbers.
+   */
+  private static Numbering clustersUpTo(double accounts, Assignment clusters, int closed) {
+    int[] label = clusters.labels();
+    DisjointSets sets = new DisjointSets(label.length);
+    int[] first = new int[clusters.count()];
+    Arrays.fill(first, -1);
+    for (int node = 0; node < label.length; node++) {
+      if (first[label[node]] < 0) {
+        first[label[node]] = node;
+      } else if (node >= closed && clusters.accounts(label[node]) <= accounts) {
+        sets.union(first[label[node]], node);
+      }
+    }
+    return Numbering.of(sets, label.length);
   }
 
   /** The weight inside a node of few accounts is likely to be one large payment. */
   private static Aggregates withLessCreditForScraps(Aggregates nodes, int closed, int k) {
     double meanAccounts = nodes.allAccounts() / k;
-    double[] cut = nodes.graph().degrees();
+    double[] cut = nodes.cuts();
     double[] volume = new double[nodes.count()];
     for (int node = 0; node < volume.length; node++) {
       double share = nodes.accounts()[node] / meanAccounts;
@@ -87,7 +107,7 @@ final class CoarseClusters {
       double inside = Math.max(0, nodes.volume()[node] - cut[node]);
       volume[node] = cut[node] + (trusted ? inside : credit * inside);
     }
-    return new Aggregates(nodes.graph(), volume, nodes.squares(), nodes.accounts(), nodes.links());
+    return nodes.withVolumes(volume);
   }
 
   private static boolean isAboutAsGood(Assignment one, Assignment other) {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Indices;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Remote;
 
@@ -42,14 +43,14 @@ final class DanglingTrees {
   /** Peels the trees of at most {@code mostAccounts} accounts. Collective. */
   static DanglingTrees peel(Graph graph, int[] accounts, long mostAccounts) {
     DanglingTrees trees = new DanglingTrees(graph, accounts, mostAccounts);
-    int[] leaves = Vertices.select(graph.owned(), trees::isLeaf);
+    int[] leaves = Indices.where(graph.owned(), trees::isLeaf);
     for (int round = 0; round < MOST_ROUNDS; round++) {
       if (Collectives.sum(graph.team(), leaves.length) == 0) {
         break;
       }
       leaves = trees.remove(leaves);
     }
-    trees.peeled = Vertices.select(graph.owned(), trees::isPeeled);
+    trees.peeled = Indices.where(graph.owned(), trees::isPeeled);
     return trees;
   }
 
@@ -57,9 +58,9 @@ final class DanglingTrees {
     return neighbours[v] < 0;
   }
 
-  /** A copy of the labels in which each tree has that of the vertex it hangs on. Collective. */
+  /** A copy of the labels by slot, with each tree in that of the vertex it hangs on. Collective. */
   int[] inherit(int[] coreLabel) {
-    int[] label = coreLabel.clone();
+    int[] label = Vertices.map(coreLabel.length, slot -> coreLabel[slot]);
     // Pointer jumping: a negative entry names an ancestor, and each step doubles its distance.
     int[] waiting = peeled;
     for (int v : waiting) {
@@ -73,7 +74,7 @@ final class DanglingTrees {
       }
       waiting = Arrays.stream(waiting).filter(v -> label[v] < -1).toArray();
     }
-    graph.refresh(label);
+    graph.refreshChanged(label, Arrays.stream(peeled)::forEach);
     return label;
   }
 

@@ -1,9 +1,9 @@
 package org.crosscut.spectral.multilevel;
 
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Indices;
 import org.crosscut.spectral.rings.HeavyEdges;
 import org.crosscut.spectral.rings.Ungrouped;
 
@@ -30,11 +30,12 @@ final class HeavyGroups {
    */
   static int labelInPlace(Graph whole, int[] accounts, double[] degree, int[] label, int most) {
     Graph graph = Ungrouped.of(whole, accounts);
-    long all = Collectives.sum(graph.team(), Arrays.stream(accounts).asLongStream().sum());
+    long all = Collectives.sum(graph.team(), Indices.sum(accounts));
     long wanted = all / VERTICES_A_HEAVY_EDGE + (long) HEAVY_EDGES_A_GROUP * most;
     long edges = Collectives.sum(graph.team(), graph.entries()) / 2;
     long budget = Math.min(wanted, (long) (MOST_HEAVY_SHARE * edges));
-    HeavyEdges heavy = HeavyEdges.gather(graph, degree, budget, v -> label[v] == Regions.FREE);
+    HeavyEdges heavy =
+        HeavyEdges.gatherLinked(graph, degree, budget, v -> label[v] == Regions.FREE);
     int[] members = Collectives.broadcast(graph.team(), members(heavy, most));
     int groups = 0;
     for (int i = 0; i < members.length; i += 2) {

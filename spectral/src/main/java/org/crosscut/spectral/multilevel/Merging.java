@@ -1,7 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
-import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
 import org.crosscut.spectral.components.DisjointSets;
@@ -12,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  * neighbours.
  *
  * <p>A fragment of a community has a high conductance and a whole one a low conductance. So nodes
- * join in order of descending conductance, and the best are spared. Owners choose the partners;
- * every rank then makes the same joins.
+ * join in order of descending conductance, and the best are spared.
  */
 final class Merging {
   /** Added to a node's conductance, over its accounts: a scrap is bad however little it cuts. */
@@ -35,16 +33,17 @@ final class Merging {
   private static final double SUBSTANCE_OF_LINK = 1e-3;
 
   private static final double CAP_RAISE = 1.3;
+  private static final double SMALL_CAP_RAISE = 1.1;
   private static final double AFFINITY_TO_CLOSED = 0.1;
   private static final int GRAIN = 1 << 7;
 
   private final int closed;
-  private final int[] nodeOf;
+  private Numbering joins;
   private Aggregates nodes;
   private int count;
 
   /** The last level's joins. They are contracted only if another level follows. */
-  private int @Nullable [] pending;
+  private @Nullable Numbering pending;
 
   /**
    * One level's rules.
@@ -61,61 +60,68 @@ final class Merging {
     this.nodes = nodes;
     this.closed = closed;
     this.count = nodes.count();
-    this.nodeOf = Vertices.map(count, node -> node);
+    this.joins = new Numbering(Vertices.map(count, node -> node), count);
   }
 
   /**
-   * New numbers for the nodes, which leave about {@code target} of them and no fewer. Collective.
+   * New numbers for the nodes, which leave about {@code target} of them and no fewer.
    *
    * @param closed this many first nodes are complete; they keep their numbers and seek no partner
    */
-  static int[] toAbout(Aggregates nodes, int closed, int target, int spared) {
+  static Numbering toAbout(Aggregates nodes, int closed, int target, int spared) {
     Merging merging = new Merging(nodes, closed);
     double all = nodes.allAccounts();
     for (double raise = 1; merging.count > SLACK * target; ) {
       int needed = merging.count - target;
       double cap = raise * all * Math.min(MOST_UNEVENNESS / target, MOST_GROWTH / merging.count);
-      int joins =
+      int made =
           merging.join(new Level(target, Math.max(spared, merging.count / 10), false, cap, 0.5));
-      if (joins == 0 && cap >= all) {
+      if (made == 0 && cap >= all) {
         break;
       }
-      raise *= joins < SLOW_PROGRESS * needed ? CAP_RAISE : 1;
+      raise *= made < SLOW_PROGRESS * needed ? CAP_RAISE : 1;
     }
-    return merging.nodeOf;
+    return merging.joins;
   }
 
   /**
    * New numbers that join each stretch of chain to what the chain ends in, but leave at least
    * {@code fewest} nodes. A long chain cuts almost nothing anywhere, and would take every cluster.
    */
-  static int[] withoutChains(Aggregates nodes, int closed, int fewest) {
+  static Numbering withoutChains(Aggregates nodes, int closed, int fewest) {
     Merging merging = new Merging(nodes, closed);
     Level level = new Level(fewest, 0, true, Double.POSITIVE_INFINITY, 0);
-    int joins = 1;
-    while (joins > 0) {
-      joins = merging.join(level);
+    int made = 1;
+    while (made > 0) {
+      made = merging.join(level);
     }
-    return merging.nodeOf;
+    return merging.joins;
   }
 
-  /** New numbers that leave exactly {@code target} nodes, or null if the cap forbids it. */
-  static int @Nullable [] toExactly(Aggregates nodes, int closed, int target, double capAccounts) {
+  /**
+   * New numbers that leave exactly {@code target} nodes, or null if no links lead there. The cap
+   * gives way only where it forbids every join.
+   */
+  static @Nullable Numbering toExactly(
+      Aggregates nodes, int closed, int target, double capAccounts) {
     Merging merging = new Merging(nodes, closed);
-    while (merging.count > target) {
+    for (double cap = capAccounts; merging.count > target; ) {
       // Small steps, because these joins are final and each changes who is worst.
       int next = merging.count - 1 - (merging.count - target) / 4;
-      if (merging.join(new Level(next, 0, false, capAccounts, 0)) == 0) {
-        return null;
+      if (merging.join(new Level(next, 0, false, cap, 0)) == 0) {
+        if (cap > nodes.allAccounts()) {
+          return null;
+        }
+        cap *= SMALL_CAP_RAISE;
       }
     }
-    return merging.nodeOf;
+    return merging.joins;
   }
 
   /** Runs one level, and returns the number of joins. */
   private int join(Level level) {
     if (pending != null) {
-      nodes = nodes.merged(pending, count);
+      nodes = nodes.merged(pending);
     }
     int[] partner = partners(level);
     long[] order = bestFirst();
@@ -131,49 +137,42 @@ final class Merging {
         count--;
       }
     }
-    int[] number = new int[order.length];
-    for (int node = 0, next = 0; node < number.length; node++) {
-      number[node] = sets.find(node) == node ? next++ : number[sets.find(node)];
-    }
-    Arrays.setAll(nodeOf, node -> number[nodeOf[node]]);
-    pending = count < number.length ? number : null;
-    return number.length - count;
+    Numbering made = Numbering.of(sets, order.length);
+    joins = joins.then(made);
+    pending = count < order.length ? made : null;
+    return order.length - count;
   }
 
   /** Keys with a node in the lower half, in ascending order of how bad a cluster it would be. */
   private long[] bestFirst() {
-    Graph graph = nodes.graph();
-    double[] cut = graph.degrees();
-    long[] keys = new long[graph.owned()];
-    for (int v = 0; v < keys.length; v++) {
-      int node = graph.first() + v;
-      double substance = nodes.accounts()[node] - (1 - SUBSTANCE_OF_LINK) * nodes.links()[node];
-      double badness = cut[v] / nodes.volume()[node] + SCRAP_CHARGE / substance;
-      boolean complete = node < closed || cut[v] == 0;
-      keys[v] = (long) Float.floatToRawIntBits(complete ? 0 : (float) badness) << 32 | node;
+    double[] cut = nodes.cuts();
+    long[] keys = new long[cut.length];
+    for (int node = 0; node < keys.length; node++) {
+      double substance = nodes.accounts()[node] - (1 - SUBSTANCE_OF_LINK) * nodes.inChains()[node];
+      double badness = cut[node] / nodes.volume()[node] + SCRAP_CHARGE / substance;
+      boolean complete = node < closed || cut[node] == 0;
+      keys[node] = (long) Float.floatToRawIntBits(complete ? 0 : (float) badness) << 32 | node;
     }
-    long[] all = Collectives.allGather(graph.team(), keys);
-    Arrays.sort(all);
-    return all;
+    Arrays.parallelSort(keys);
+    return keys;
   }
 
   private int[] partners(Level level) {
-    int[] mine = new int[nodes.graph().owned()];
+    int[] partner = new int[nodes.count()];
     Parallel.forRange(
-        mine.length,
+        partner.length,
         GRAIN,
         (from, to) -> {
-          for (int v = from; v < to; v++) {
-            mine[v] = partner(v, level);
+          for (int node = from; node < to; node++) {
+            partner[node] = partner(node, level);
           }
         });
-    return Collectives.allGather(nodes.graph().team(), mine);
+    return partner;
   }
 
-  /** The closest neighbour with room for an owned node, or -1. */
-  private int partner(int v, Level level) {
+  /** The closest neighbour with room for a node, or -1. */
+  private int partner(int node, Level level) {
     Graph graph = nodes.graph();
-    int node = graph.first() + v;
     if (node < closed || (level.chainsOnly && !nodes.isChain(node))) {
       return -1;
     }
@@ -181,8 +180,8 @@ final class Merging {
     double closest = 0;
     double closestWithRoom = 0;
     int best = -1;
-    for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {
-      int other = graph.globalId(graph.target()[e]);
+    for (int e = graph.start()[node]; e < graph.start()[node + 1]; e++) {
+      int other = graph.target()[e];
       double affinity = graph.weight()[e] / Math.sqrt(nodes.volume()[node] + nodes.volume()[other]);
       affinity *= other < closed ? AFFINITY_TO_CLOSED : 1;
       closest = Math.max(closest, affinity);

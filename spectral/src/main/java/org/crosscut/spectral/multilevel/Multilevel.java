@@ -3,8 +3,10 @@ package org.crosscut.spectral.multilevel;
 import java.util.Arrays;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Indices;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Progress;
+import org.crosscut.graph.Team;
 import org.crosscut.spectral.refine.Refinement;
 
 /**
@@ -29,12 +31,18 @@ public final class Multilevel {
   /** However many rings there are, the other accounts need enough clusters to avoid a giant. */
   private static final int CLUSTERS_NOT_FOR_RINGS = 10;
 
+  /** A second draft costs as much as the first, so a large graph lets a few spare labels pass. */
+  private static final int LABELS_A_TOLERATED_SPARE = 50;
+
+  private static final int VERTICES_A_TOLERATED_SPARE = 250_000;
+
   private static final int REFINING_SWEEPS = 4;
   private static final int GRAIN = 1 << 16;
 
   private final Graph graph;
   private final int[] accounts;
-  private final double[] degree;
+  private final double[] ownDegree;
+  private final float[] degree;
   private final int k;
   private final long seed;
   private final Progress progress;
@@ -48,14 +56,29 @@ public final class Multilevel {
   @SuppressWarnings("ArrayRecordComponent")
   private record Core(DanglingTrees trees, int[] label, int groups, long free) {}
 
+  /**
+   * One run from seeds to clusters.
+   *
+   * @param node by slot, its aggregate, or -1 on an island
+   * @param cluster by aggregate; all k are used
+   * @param community by aggregate
+   * @param spare the labels below k that no community has
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Draft(int[] node, int[] cluster, int[] community, int[] spare) {
+    int[] bySlot(int[] byNode) {
+      return Vertices.relabel(node, byNode);
+    }
+  }
+
   private Multilevel(Graph graph, int[] accounts, int k, long seed, Progress progress) {
     this.graph = graph;
     this.accounts = accounts;
     this.k = k;
     this.seed = seed;
     this.progress = progress;
-    this.degree = graph.degrees();
-    graph.refresh(degree);
+    this.ownDegree = graph.degrees();
+    this.degree = Votes.sharedDegrees(graph, ownDegree);
   }
 
   /**
@@ -70,12 +93,9 @@ public final class Multilevel {
     progress.stage("trees and rings");
     Multilevel method = new Multilevel(graph, accounts, k, seed, progress);
     Core core = method.core(island);
-    int nodes = method.aggregate(core);
-    progress.stage("eigenvectors");
-    int[] node = core.trees.inherit(core.label);
-    int[] cluster = method.solveCoarse(node, nodes, core.groups);
+    Draft draft = method.draft(core);
     progress.stage("refine");
-    return method.refine(node, cluster, core.groups);
+    return method.refine(core, draft);
   }
 
   private Core core(int[] island) {
@@ -100,43 +120,56 @@ public final class Multilevel {
         Vertices.map(
             graph.slots(),
             v -> v < owned && island[v] < 0 && !trees.isPeeled(v) ? Regions.FREE : Regions.OUT);
-    int groups = HeavyGroups.labelInPlace(graph, accounts, degree, label, mostGroups);
+    int groups = HeavyGroups.labelInPlace(graph, accounts, ownDegree, label, mostGroups);
     Parallel.RangeSum free =
         (from, to) -> Arrays.stream(label, from, to).filter(id -> id == Regions.FREE).count();
     double allFree = Collectives.sum(graph.team(), Parallel.sum(owned, GRAIN, free));
     return new Core(trees, label, groups, (long) allFree);
   }
 
-  /** Leaves each core vertex's aggregate in its label, and returns the number of aggregates. */
-  private int aggregate(Core core) {
+  /**
+   * A spare label often means that one region has flooded two communities. Shielded from the rest
+   * of the graph, they come apart easily, so a second draft mutes the edges between the first one's
+   * communities.
+   */
+  private Draft draft(Core core) {
     progress.stage("regions");
-    Graph damped = Damping.of(graph, degree);
-    Regions regions = new Regions(damped, core.label, core.groups, core.free, k, seed);
+    Graph votes = Votes.of(graph, degree);
+    Draft first = solve(core, votes, aggregate(core, votes));
+    if (first.spare.length
+        <= Math.min(k / LABELS_A_TOLERATED_SPARE, core.free / VERTICES_A_TOLERATED_SPARE)) {
+      return first;
+    }
+    progress.stage("regions");
+    Arrays.setAll(core.label, v -> core.label[v] < core.groups ? core.label[v] : Regions.FREE);
+    return solve(core, votes, aggregate(core, Votes.muted(votes, first.bySlot(first.community))));
+  }
+
+  /** Leaves each core vertex's aggregate in its label. */
+  private Regions aggregate(Core core, Graph votes) {
+    Regions regions = new Regions(votes, core.label, core.groups, core.free, k, seed);
     regions.grow(seedShare(core.free));
     progress.stage("aggregates");
-    double[] volume = damped.degrees();
     int target = NODES_A_CLUSTER * k + SPARE_NODES;
     // Small regions hide each other's kin in noise, so merging pauses for votes on the way.
     while (regions.count() > MOST_SHRINKING * target) {
       int before = regions.count();
       double excess = (double) before / target;
       double cycles = Math.ceil(Math.log(excess) / Math.log(MOST_SHRINKING));
-      merge(core, damped, volume, regions, (int) (before / Math.pow(excess, 1 / cycles)));
+      merge(core, regions, (int) (before / Math.pow(excess, 1 / cycles)));
       regions.regrow();
       if (regions.count() >= before) {
         break;
       }
     }
-    merge(core, damped, volume, regions, target);
+    merge(core, regions, target);
     progress.stage("purify");
     regions.purify();
-    return regions.count();
+    return regions;
   }
 
-  private void merge(Core core, Graph damped, double[] volume, Regions regions, int target) {
-    int[] region = core.trees.inherit(core.label);
-    Aggregates nodes = Aggregates.of(damped, region, regions.count(), volume, accounts);
-    regions.renumber(Merging.toAbout(nodes, core.groups, target, k + k / 4));
+  private void merge(Core core, Regions regions, int target) {
+    regions.merge(core.trees.inherit(core.label), accounts, target, k + k / 4);
   }
 
   /** A graph too small for its seeds starts from single vertices. */
@@ -147,18 +180,52 @@ public final class Multilevel {
     return wanted > MOST_SEED_SHARE ? 1 : Math.max(wanted, least);
   }
 
-  /** Aggregates are large enough to drown one payment, so this step uses the undamped weights. */
-  private int[] solveCoarse(int[] node, int nodes, int groups) {
-    Aggregates coarse = Aggregates.of(graph, node, nodes, degree, accounts).gathered();
-    int[] cluster = graph.team().rank() == 0 ? CoarseClusters.of(coarse, groups, k) : new int[0];
-    return Collectives.broadcast(graph.team(), cluster);
+  /**
+   * Aggregates are large enough to drown one payment, so they are clustered by the true weights.
+   */
+  private Draft solve(Core core, Graph votes, Regions regions) {
+    progress.stage("eigenvectors");
+    Team team = graph.team();
+    int[] node = core.trees.inherit(core.label);
+    Aggregates nodes = Aggregates.of(graph, node, regions.count(), accounts);
+    int[] cluster =
+        Collectives.broadcast(
+            team,
+            team.rank() == 0 ? CoarseClusters.of(nodes, core.groups, k).number() : new int[0]);
+
+    // Processors would make their clusters look weak, and trees would make pieces look whole.
+    int[] heard = cluster.clone();
+    Arrays.fill(heard, heard.length - regions.processorCount(), heard.length, -1);
+    Aggregates clusters = Aggregates.of(votes, Vertices.relabel(core.label, heard), k, accounts);
+    int[] community =
+        Collectives.broadcast(
+            team,
+            team.rank() == 0
+                ? Communities.of(nodes, core.groups, new Numbering(cluster, k), clusters)
+                : new int[0]);
+    boolean[] used = new boolean[k];
+    Arrays.stream(community).forEach(label -> used[label] = true);
+    return new Draft(node, cluster, community, Indices.where(k, label -> !used[label]));
+  }
+
+  /** Labels by slot. A graph with too few pairs for its spare labels keeps its clusters. */
+  private int[] allClusters(Core core, Draft draft) {
+    int[] label = draft.bySlot(draft.community);
+    if (draft.spare.length == 0) {
+      return label;
+    }
+    int[] loose = Vertices.map(label.length, v -> core.label[v] < core.groups ? -1 : label[v]);
+    return TightPairs.labelInPlace(graph, degree, loose, k, draft.spare)
+        ? core.trees.inherit(Vertices.map(label.length, v -> loose[v] < 0 ? label[v] : loose[v]))
+        : draft.bySlot(draft.cluster);
   }
 
   /** Heavy groups are hidden meanwhile: a sampled graph would pad them with chance neighbours. */
-  private int[] refine(int[] node, int[] cluster, int groups) {
-    int[] open = Vertices.map(node.length, v -> node[v] < groups ? -1 : cluster[node[v]]);
+  private int[] refine(Core core, Draft draft) {
+    int[] node = draft.node;
+    int[] label = allClusters(core, draft);
+    int[] open = Vertices.map(node.length, v -> node[v] < core.groups ? -1 : label[v]);
     int[] refined = Refinement.refine(graph, accounts, open, k, REFINING_SWEEPS, seed);
-    return Vertices.map(
-        node.length, v -> node[v] >= 0 && node[v] < groups ? cluster[node[v]] : refined[v]);
+    return Vertices.map(node.length, v -> node[v] < core.groups ? label[v] : refined[v]);
   }
 }

@@ -2,13 +2,11 @@ package org.crosscut.spectral.multilevel;
 
 import static org.crosscut.spectral.multilevel.Ballot.TURNS_A_SWEEP;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.IntConsumer;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
+import org.crosscut.graph.Indices;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 
@@ -20,10 +18,10 @@ import org.crosscut.graph.Partition;
  * scattered and are outvoted, so regions become purer as they grow. This shrinks the graph a
  * hundredfold in one level, and sends nothing but labels and the regions' sizes.
  *
- * <p>Four rules keep one label from flooding several communities. A vote is the square root of its
- * edge's weight. Votes for a large region count less. <em>Busy</em> vertices are not heard until
- * their neighbours have labels. And <em>processors</em>, which have more neighbours than a cluster
- * has members, are never heard, and each gets a region to itself.
+ * <p>Four rules keep one label from flooding several communities. The weights are {@link Votes}.
+ * Votes for a large region count less. <em>Busy</em> vertices are not heard until their neighbours
+ * have labels. And <em>processors</em>, which have more neighbours than a cluster has members, are
+ * never heard, and each gets a region to itself.
  *
  * <p>The constructor and all methods that change labels are collective.
  */
@@ -66,6 +64,7 @@ final class Regions {
   private final long seed;
   private final int[] busy;
   private final int[] processors;
+  private final int processorCount;
   private final int[] label;
 
   /** By open region, its vertices on all ranks. */
@@ -95,11 +94,17 @@ final class Regions {
             Math.max(
                 PROCESSOR_IN_MEAN_DEGREES * meanDegree,
                 (double) PROCESSOR_IN_CLUSTER_SIZES * vertices / k));
+    this.processorCount = (int) Collectives.sum(graph.team(), processors.length);
   }
 
   /** The labels in use are those below this. */
   int count() {
     return size.length;
+  }
+
+  /** The last this many regions hold one processor each. */
+  int processorCount() {
+    return processorCount;
   }
 
   /** Puts every free vertex in a region. About {@code seedShare} of them start one. */
@@ -109,9 +114,7 @@ final class Regions {
       plant(seedShare);
       vote(START);
       mark(busy, FREE);
-      mark(processors, OUT);
-      vote(GROW);
-      startRegions(processors);
+      voteWithoutProcessors(GROW);
       vote(FILL);
     }
     // Labels spread slowly along chains and across geography, so what is left is seeded again.
@@ -121,8 +124,22 @@ final class Regions {
     dropEmpty();
   }
 
-  /** Gives the regions new numbers, which may join some. */
-  void renumber(int[] numberOfRegion) {
+  /**
+   * Joins the regions until about {@code target} are left; see {@link Merging#toAbout}.
+   *
+   * @param region by slot: the labels, and perhaps regions for vertices that take no part in voting
+   * @param accounts by owned vertex
+   */
+  void merge(int[] region, int[] accounts, int target, int spared) {
+    Aggregates nodes = Aggregates.of(graph, region, count(), accounts);
+    int[] number =
+        graph.team().rank() == 0
+            ? Merging.toAbout(nodes, closed, target, spared).number()
+            : new int[0];
+    renumber(Collectives.broadcast(graph.team(), number));
+  }
+
+  private void renumber(int[] numberOfRegion) {
     Parallel.forRange(
         label.length,
         GRAIN,
@@ -151,10 +168,18 @@ final class Regions {
   }
 
   private void voteAgain(Series series) {
-    mark(processors, OUT);
-    vote(series);
-    startRegions(processors);
+    voteWithoutProcessors(series);
     dropEmpty();
+  }
+
+  private void voteWithoutProcessors(Series series) {
+    if (processorCount > 0) {
+      mark(processors, OUT);
+    }
+    vote(series);
+    if (processorCount > 0) {
+      startRegions(processors);
+    }
   }
 
   private double freeEntries() {
@@ -172,7 +197,7 @@ final class Regions {
 
   private int[] freeWithMoreNeighbours(double than) {
     int[] start = graph.start();
-    return Vertices.select(graph.owned(), v -> start[v + 1] - start[v] > than && label[v] == FREE);
+    return Indices.where(graph.owned(), v -> start[v + 1] - start[v] > than && label[v] == FREE);
   }
 
   private void mark(int[] owned, int state) {
@@ -190,13 +215,13 @@ final class Regions {
 
   /** Starts regions at a share of the free vertices. False if there are no free vertices. */
   private boolean plant(double share) {
-    int[] free = Vertices.select(graph.owned(), v -> label[v] == FREE);
+    int[] free = Indices.where(graph.owned(), v -> label[v] == FREE);
     if (Collectives.sum(graph.team(), free.length) == 0) {
       return false;
     }
     long salt = Hashing.mix(~seed, turn);
     int[] drawn =
-        Vertices.select(
+        Indices.where(
             free.length, i -> Hashing.unit(Hashing.mix(salt, graph.first() + free[i])) < share);
     startRegions(Vertices.map(drawn.length, i -> free[drawn[i]]));
     return true;
@@ -224,18 +249,17 @@ final class Regions {
   private void vote(Series series) {
     double fewest = series.fewestRegionsACluster * k;
     boolean everyone = fewest <= count();
-    float[] appeal = new float[count()];
-    Ballot ballot = new Ballot(graph, label, closed, appeal);
+    Ballot ballot = new Ballot(graph, label, closed, count());
     turn += Math.floorMod(-turn, TURNS_A_SWEEP);
     for (int end = turn + TURNS_A_SWEEP * series.mostSweeps; turn < end; ) {
-      fillAppeal(appeal, series.leadInMeanSizes);
-      List<IntArrayList> moves = ballot.moves(seed, turn++, everyone);
-      long[] change = changes(moves);
+      weighBySize(ballot, series.leadInMeanSizes);
+      long[] change = ballot.poll(seed, turn++, everyone);
       long moved = change[count()];
       if (everyone && leavesTooFew(change, fewest)) {
         everyone = false;
       } else {
-        apply(moves, change);
+        ballot.apply();
+        Arrays.setAll(size, region -> size[region] + change[region]);
         if (TURNS_A_SWEEP * moved <= series.calmShare * vertices) {
           return;
         }
@@ -247,29 +271,12 @@ final class Regions {
    * One factor keeps a region within a cluster's size. The other keeps it in step with the rest:
    * the first to grow would otherwise outvote the scattered labels of other communities.
    */
-  private void fillAppeal(float[] appeal, double leadInMeanSizes) {
+  private void weighBySize(Ballot ballot, double leadInMeanSizes) {
     double alive = Arrays.stream(size).filter(members -> members > 0).count();
-    for (int region = closed; region < appeal.length; region++) {
+    for (int region = closed; region < size.length; region++) {
       double share = (double) size[region] / vertices;
-      appeal[region] =
-          (float) (1 / Math.sqrt(1 + share * k) / (1 + share * alive / leadInMeanSizes));
+      ballot.weigh(region, 1 / (Math.sqrt(1 + share * k) * (1 + share * alive / leadInMeanSizes)));
     }
-  }
-
-  /** On all ranks together, the change in each region's size, and last the number of moves. */
-  private long[] changes(List<IntArrayList> moves) {
-    long[] change = new long[count() + 1];
-    for (IntArrayList pairs : moves) {
-      for (int i = 0; i < pairs.size(); i += 2) {
-        int before = label[pairs.getInt(i)];
-        if (before != FREE) {
-          change[before]--;
-        }
-        change[pairs.getInt(i + 1)]++;
-      }
-      change[count()] += pairs.size() / 2;
-    }
-    return Collectives.sum(graph.team(), change);
   }
 
   /** With fewer communities than k, unchecked voting would leave too few regions to choose from. */
@@ -286,24 +293,5 @@ final class Regions {
     }
     double enough = SIZABLE_REGIONS_A_CLUSTER * k;
     return left < fewest || (sizableBefore >= enough && sizableAfter < enough);
-  }
-
-  private void apply(List<IntArrayList> moves, long[] change) {
-    Parallel.forEach(
-        moves.size(),
-        chunk -> {
-          IntArrayList pairs = moves.get(chunk);
-          for (int i = 0; i < pairs.size(); i += 2) {
-            label[pairs.getInt(i)] = pairs.getInt(i + 1);
-          }
-        });
-    Arrays.setAll(size, region -> size[region] + change[region]);
-    graph.refreshChanged(label, mark -> moves.forEach(pairs -> forMoved(pairs, mark)));
-  }
-
-  private static void forMoved(IntArrayList pairs, IntConsumer action) {
-    for (int i = 0; i < pairs.size(); i += 2) {
-      action.accept(pairs.getInt(i));
-    }
   }
 }

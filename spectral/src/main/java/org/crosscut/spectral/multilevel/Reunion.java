@@ -1,212 +1,161 @@
 package org.crosscut.spectral.multilevel;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
-import org.crosscut.spectral.refine.Tally;
+import org.crosscut.spectral.components.DisjointSets;
 
 /**
- * Puts crisp communities back together when k is far above their number.
+ * Finds the clusters that are only pieces of one community.
  *
- * <p>The spare clusters can then halve communities or take scraps off them, at nearly the same sum
- * of conductances. A sampled graph leans to halves and the whole graph to scraps, which leaves
- * their lowest conductances several times apart. Here both are steered to scraps by a score that
- * values one crisp cluster above two middling ones. A swap joins two clusters and gives the freed
- * label to a single node. Swaps are made in passes, each of which changes a cluster at most once.
+ * <p>Pieces are known by their <em>cohesion</em>: the weight between them, over what it would be if
+ * the weight inside their union fell at random. That is over a half for any cut through a community
+ * without structure, and less between true communities, even those of one family.
+ *
+ * <p>Clusters are linked into groups, closest first. A group that is cohesive and {@linkplain
+ * Aggregates#crisp crisp} is one community, and counts as one piece from then on.
  */
 final class Reunion {
-  /** Conductances below this are all about equally good. */
-  private static final double FLOOR = 0.01;
+  private static final double LEAST_COHESION = 0.5;
 
-  /** A cluster may join the one that takes most of its cut, if that is at least this share. */
-  private static final double LEAST_TIE = 0.15;
+  /** Two of many pieces are less cohesive than all of them together, so a link asks for less. */
+  private static final double LEAST_COHESION_TO_LINK = 0.2;
 
-  /** The swaps stand only if they divide the conductance at some rank by this much. */
-  private static final double WORTHWHILE_FACTOR = 1.4;
-
-  /**
-   * A node gets a label only with this share of the mean cluster's accounts. The whole graph has
-   * far smaller nodes than a sampled one, and with them could keep more communities whole.
-   */
-  private static final double LEAST_SHARE = 0.08;
-
-  private static final double LEAST_GAIN = 1e-3;
+  private static final double MOST_SHARE_OF_ACCOUNTS = 0.5;
   private static final int MOST_PASSES = 64;
 
-  private final Assignment clusters;
-  private final Aggregates nodes;
-  private final int[] label;
-  private final double[] degree;
-  private final double fewestAccounts;
-  private final List<List<Integer>> members;
+  private final double capAccounts;
+  private final DisjointSets communities;
 
-  /** By node, its weight to the rest of its cluster. */
-  private final double[] inside;
+  /** By cluster. */
+  private final int[] groupOf;
 
-  /** Two clusters, the cut and volume of their union, and what joining adds to the score. */
-  private record Join(int emptied, int kept, double cut, double volume, double gain) {}
+  /** The arrays below are by its nodes. */
+  private Aggregates groups;
 
-  /** A node, and what making it a cluster of its own adds to the score. */
-  private record Exit(int node, double gain) {}
+  private double[] cut;
+  private boolean[] standsAlone;
 
-  private Reunion(Assignment clusters, double[] degree) {
-    this.clusters = clusters;
-    this.nodes = clusters.nodes();
-    this.label = clusters.labels();
-    this.degree = degree;
-    this.fewestAccounts = LEAST_SHARE * nodes.allAccounts() / clusters.count();
-    this.inside = new double[label.length];
-    this.members = Stream.<List<Integer>>generate(ArrayList::new).limit(clusters.count()).toList();
-    for (int node = 0; node < label.length; node++) {
-      members.get(label[node]).add(node);
-    }
+  /** The weight between a group's pieces, from both ends. */
+  private double[] between;
+
+  /** The sum of the squares of its pieces' volumes. */
+  private double[] squares;
+
+  private record Link(int group, int partner, double cohesion) {}
+
+  private Reunion(Aggregates clusters, boolean[] standsAlone) {
+    this.capAccounts = MOST_SHARE_OF_ACCOUNTS * clusters.allAccounts();
+    this.communities = new DisjointSets(clusters.count());
+    this.groupOf = Vertices.map(clusters.count(), cluster -> cluster);
+    this.groups = clusters;
+    this.cut = clusters.cuts();
+    this.standsAlone = standsAlone;
+    this.between = new double[clusters.count()];
+    this.squares = Arrays.stream(clusters.volume()).map(volume -> volume * volume).toArray();
   }
 
-  /** As many clusters as before; {@code first} itself unless it cuts through crisp communities. */
-  static Assignment of(Assignment first, double capAccounts) {
-    double[] degree = first.nodes().graph().degrees();
-    Assignment last = first;
+  /**
+   * The clusters' communities.
+   *
+   * @param standsAlone by cluster, whether it is no piece of anything larger
+   */
+  static Numbering of(Aggregates clusters, boolean[] standsAlone) {
+    Reunion reunion = new Reunion(clusters, standsAlone);
     for (int pass = 0; pass < MOST_PASSES; pass++) {
-      int[] swapped = new Reunion(last, degree).swapped(capAccounts);
-      if (Arrays.equals(swapped, last.labels())) {
+      Numbering linked = reunion.link();
+      if (linked.count() == reunion.groups.count()) {
         break;
       }
-      last = new Assignment(first.nodes(), swapped, first.count());
+      reunion.regroup(linked);
+      reunion.joinCohesive();
     }
-    double[] before = first.sortedConductances();
-    double[] after = last.sortedConductances();
-    boolean worthwhile =
-        IntStream.range(0, before.length)
-            .anyMatch(rank -> before[rank] > WORTHWHILE_FACTOR * after[rank] + FLOOR);
-    return worthwhile ? last : first;
+    return Numbering.of(reunion.communities, clusters.count());
   }
 
-  private static double score(double cut, double volume) {
-    return 1 / Math.sqrt(Math.max(0, cut) / volume + FLOOR);
-  }
-
-  private double score(int cluster) {
-    return score(clusters.cut(cluster), clusters.volume(cluster));
-  }
-
-  /** The labels after one pass. */
-  private int[] swapped(double capAccounts) {
-    List<Join> joins = joins(capAccounts);
-    List<Exit> exits = exits();
-    int[] next = label.clone();
-    boolean[] changed = new boolean[clusters.count()];
-    for (Join join : joins) {
-      if (changed[join.emptied] || changed[join.kept]) {
-        continue;
-      }
-      Exit best = bestExitFrom(join);
-      for (int place = 0; place < exits.size() && exits.get(place).gain > best.gain; place++) {
-        int home = label[exits.get(place).node];
-        if (!changed[home] && home != join.emptied && home != join.kept) {
-          best = exits.get(place);
-        }
-      }
-      if (join.gain + best.gain > LEAST_GAIN) {
-        members.get(join.emptied).forEach(node -> next[node] = join.kept);
-        next[best.node] = join.emptied;
-        changed[join.emptied] = true;
-        changed[join.kept] = true;
-        changed[label[best.node]] = true;
+  /**
+   * Links the pairs that are each other's closest. A scrap need not wait its turn, since one
+   * community may have hundreds.
+   */
+  private Numbering link() {
+    List<Link> best = IntStream.range(0, groups.count()).mapToObj(this::closest).toList();
+    DisjointSets sets = new DisjointSets(best.size());
+    double[] accounts = groups.accounts().clone();
+    boolean[] guest = new boolean[best.size()];
+    boolean[] host = new boolean[best.size()];
+    for (Link link :
+        best.stream().sorted(Comparator.comparingDouble(Link::cohesion).reversed()).toList()) {
+      int from = link.group;
+      int to = link.partner;
+      boolean due = best.get(to).partner == from || link.cohesion >= LEAST_COHESION;
+      boolean available = !host[from] && !guest[to] && accounts[from] + accounts[to] <= capAccounts;
+      if (from != to && smaller(from, to) == from && due && available) {
+        sets.union(from, to);
+        accounts[to] += accounts[from];
+        guest[from] = true;
+        host[to] = true;
       }
     }
-    return next;
+    return Numbering.of(sets, best.size());
   }
 
-  /** The allowed joins, best first. The same walk over the edges fills {@link #inside}. */
-  private List<Join> joins(double capAccounts) {
-    Tally.Pool tallies = new Tally.Pool(clusters.count());
-    List<Optional<Join>> byCluster =
-        Parallel.map(
-            clusters.count(),
-            own -> {
-              try (Tally weights = tallies.take()) {
-                tally(own, weights);
-                return withClosest(own, weights, capAccounts);
-              }
-            });
-    return byCluster.stream()
-        .flatMap(Optional::stream)
-        .sorted(Comparator.comparingDouble(Join::gain).reversed())
-        .toList();
-  }
-
-  private void tally(int own, Tally weights) {
-    Graph graph = nodes.graph();
-    weights.clear();
-    for (int node : members.get(own)) {
-      double before = weights.sum(own);
-      for (int e = graph.start()[node]; e < graph.start()[node + 1]; e++) {
-        weights.add(label[graph.target()[e]], graph.weight()[e]);
-      }
-      inside[node] = weights.sum(own) - before;
-    }
-  }
-
-  private Optional<Join> withClosest(int own, Tally weights, double capAccounts) {
-    int closest = own;
-    double tie = LEAST_TIE * clusters.cut(own);
-    for (int place = 0; place < weights.size(); place++) {
-      int other = weights.label(place);
-      boolean fits = clusters.accounts(own) + clusters.accounts(other) <= capAccounts;
-      if (other != own && fits && weights.sum(other) > tie) {
-        closest = other;
-        tie = weights.sum(other);
+  /** A link from the group to itself if no neighbour is close enough. */
+  private Link closest(int group) {
+    Graph graph = groups.graph();
+    Link best = new Link(group, group, LEAST_COHESION_TO_LINK);
+    for (int e = graph.start()[group]; e < graph.start()[group + 1]; e++) {
+      int other = graph.target()[e];
+      double weight = graph.weight()[e];
+      double cohesion = weight / (inside(group) + weight) + weight / (inside(other) + weight);
+      boolean fits = groups.accounts()[group] + groups.accounts()[other] <= capAccounts;
+      if (cohesion > best.cohesion && fits && !standsAlone[smaller(group, other)]) {
+        best = new Link(group, other, cohesion);
       }
     }
-    return closest == own ? Optional.empty() : Optional.of(join(own, closest, tie));
+    return best;
   }
 
-  private Join join(int emptied, int kept, double weightBetween) {
-    double cut = clusters.cut(emptied) + clusters.cut(kept) - 2 * weightBetween;
-    double volume = clusters.volume(emptied) + clusters.volume(kept);
-    return new Join(emptied, kept, cut, volume, score(cut, volume) - score(emptied) - score(kept));
+  private int smaller(int one, int other) {
+    return groups.volume()[one] <= groups.volume()[other] ? one : other;
   }
 
-  /** The exits from the clusters as they are, best first. */
-  private List<Exit> exits() {
-    return IntStream.range(0, label.length)
-        .mapToObj(v -> exit(v, inside[v], clusters.cut(label[v]), clusters.volume(label[v])))
-        .sorted(Comparator.comparingDouble(Exit::gain).reversed())
-        .toList();
+  private double inside(int group) {
+    return Math.max(0, groups.volume()[group] - cut[group]);
   }
 
-  /** A smaller scrap of the same community is often the best successor to a larger one. */
-  private Exit bestExitFrom(Join join) {
-    return Stream.concat(members.get(join.emptied).stream(), members.get(join.kept).stream())
-        .map(node -> exit(node, weightTo(join, node), join.cut, join.volume))
-        .max(Comparator.comparingDouble(Exit::gain))
-        .orElseThrow();
-  }
-
-  private double weightTo(Join join, int node) {
-    Graph graph = nodes.graph();
-    double sum = 0;
-    for (int e = graph.start()[node]; e < graph.start()[node + 1]; e++) {
-      int cluster = label[graph.target()[e]];
-      sum += cluster == join.emptied || cluster == join.kept ? graph.weight()[e] : 0;
+  private void regroup(Numbering linked) {
+    double[] cutOfPieces = new double[linked.count()];
+    double[] newSquares = new double[linked.count()];
+    for (int group = 0; group < groups.count(); group++) {
+      cutOfPieces[linked.number()[group]] += between[group] + cut[group];
+      newSquares[linked.number()[group]] += squares[group];
     }
-    return sum;
+    groups = groups.merged(linked);
+    cut = groups.cuts();
+    standsAlone = linked.any(standsAlone);
+    squares = newSquares;
+    between = new double[linked.count()];
+    Arrays.setAll(between, group -> cutOfPieces[group] - cut[group]);
+    Arrays.setAll(groupOf, cluster -> linked.number()[groupOf[cluster]]);
   }
 
-  /** A node leaves a cluster of this cut and volume, to the rest of which it has this weight. */
-  private Exit exit(int node, double weight, double cut, double volume) {
-    double own = nodes.volume()[node];
-    if (nodes.accounts()[node] < fewestAccounts
-        || own >= Assignment.MOST_SHARE_OF_CLUSTER * volume) {
-      return new Exit(node, Double.NEGATIVE_INFINITY);
+  private void joinCohesive() {
+    boolean[] crisp = groups.crisp();
+    int[] first = new int[groups.count()];
+    Arrays.fill(first, -1);
+    for (int cluster = 0; cluster < groupOf.length; cluster++) {
+      int group = groupOf[cluster];
+      double volume = groups.volume()[group];
+      double atRandom = inside(group) * (1 - squares[group] / (volume * volume));
+      if (first[group] >= 0) {
+        communities.union(first[group], cluster);
+      } else if (crisp[group] && between[group] >= LEAST_COHESION * atRandom) {
+        first[group] = cluster;
+        between[group] = 0;
+        squares[group] = volume * volume;
+      }
     }
-    double rest = score(cut + 2 * weight - degree[node], volume - own);
-    return new Exit(node, score(degree[node], own) + rest - score(cut, volume));
   }
 }

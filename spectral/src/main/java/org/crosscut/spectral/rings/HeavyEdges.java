@@ -37,23 +37,39 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
    * @param allowed whether an owned vertex may be an end; called from several threads
    */
   public static HeavyEdges gather(Graph graph, double[] degree, long budget, IntPredicate allowed) {
+    return gather(graph, degree, budget, allowed, true);
+  }
+
+  /**
+   * The same, without the edges that are the only heavy one at both ends. Most are, and in a whole
+   * graph they are no part of a ring.
+   */
+  public static HeavyEdges gatherLinked(
+      Graph graph, double[] degree, long budget, IntPredicate allowed) {
+    return gather(graph, degree, budget, allowed, false);
+  }
+
+  private static HeavyEdges gather(
+      Graph graph, double[] degree, long budget, IntPredicate allowed, boolean keepPairs) {
     float threshold = threshold(graph, Math.min(budget, MOST_EDGES));
-    int[] isEnd = new int[graph.slots()];
+    // By slot: 0 for a vertex that is no end, 1 for one that needs a linked partner, else 2.
+    int[] heavy = new int[graph.slots()];
     Parallel.forRange(
         graph.owned(),
         GRAIN,
         (from, to) -> {
           for (int v = from; v < to; v++) {
-            double heavy = weightFrom(graph, v, threshold);
-            isEnd[v] = heavy > 0 && 2 * heavy >= degree[v] && allowed.test(v) ? 1 : 0;
+            int edges = heavyEdgesOfEnd(graph, v, degree[v], threshold);
+            heavy[v] = edges > 0 && allowed.test(v) ? (keepPairs ? 2 : Math.min(edges, 2)) : 0;
           }
         });
-    graph.refresh(isEnd);
-    int[] ends = Indices.where(graph.owned(), v -> isEnd[v] > 0);
+    graph.refresh(heavy);
+    int[] ends =
+        Indices.where(graph.owned(), v -> heavy[v] > 0 && keepsAny(graph, v, heavy, threshold));
     IntArrayList triples = new IntArrayList();
     Parallel.map(
             Math.ceilDiv(ends.length, GRAIN),
-            chunk -> triples(graph, ends, chunk * GRAIN, isEnd, threshold))
+            chunk -> triples(graph, ends, chunk * GRAIN, heavy, threshold))
         .forEach(triples::addAll);
 
     Team team = graph.team();
@@ -64,14 +80,31 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
         betweenPlaces(ids, Collectives.gather(team, triples.toIntArray())));
   }
 
-  /** The weight of the vertex's edges that weigh at least {@code threshold}. */
-  private static double weightFrom(Graph graph, int v, float threshold) {
+  /** The number of the vertex's heavy edges, or 0 unless they carry most of its weight. */
+  private static int heavyEdgesOfEnd(Graph graph, int v, double degree, float threshold) {
     float[] weight = graph.weight();
     double sum = 0;
+    int edges = 0;
     for (int e = graph.start()[v], end = graph.start()[v + 1]; e < end; e++) {
-      sum += weight[e] >= threshold ? weight[e] : 0;
+      if (weight[e] >= threshold) {
+        sum += weight[e];
+        edges++;
+      }
     }
-    return sum;
+    return sum > 0 && 2 * sum >= degree ? edges : 0;
+  }
+
+  private static boolean keepsAny(Graph graph, int v, int[] heavy, float threshold) {
+    for (int e = graph.start()[v], end = graph.start()[v + 1]; e < end; e++) {
+      if (keeps(graph, v, e, heavy, threshold)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean keeps(Graph graph, int v, int entry, int[] heavy, float threshold) {
+    return graph.weight()[entry] >= threshold && heavy[v] * heavy[graph.target()[entry]] > 1;
   }
 
   /** The lowest bin boundary with at most {@code edges} edges at or above it. */
@@ -94,15 +127,13 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
 
   /** For one chunk of the ends, each edge's two global ids and the bits of its weight. */
   private static IntArrayList triples(
-      Graph graph, int[] ends, int first, int[] isEnd, float threshold) {
+      Graph graph, int[] ends, int first, int[] heavy, float threshold) {
     IntArrayList triples = new IntArrayList();
     for (int i = first; i < Math.min(ends.length, first + GRAIN); i++) {
       int v = ends[i];
       for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {
         int u = graph.target()[e];
-        if (graph.weight()[e] >= threshold
-            && isEnd[u] > 0
-            && graph.globalId(u) > graph.globalId(v)) {
+        if (keeps(graph, v, e, heavy, threshold) && graph.globalId(u) > graph.globalId(v)) {
           triples.add(graph.globalId(v));
           triples.add(graph.globalId(u));
           triples.add(Float.floatToRawIntBits(graph.weight()[e]));

@@ -38,7 +38,7 @@ public record RingSearch(Partition banks, int most, ToDoubleFunction<Group> scor
     long all = Collectives.sum(graph.team(), Indices.sum(accounts));
     long budget = Math.max(FEWEST_EDGES, all / VERTICES_AN_EDGE);
     HeavyEdges heavy =
-        HeavyEdges.gather(Ungrouped.of(graph, accounts), graph.degrees(), budget, _ -> true);
+        HeavyEdges.gatherLinked(Ungrouped.of(graph, accounts), graph.degrees(), budget, _ -> true);
     List<Group> whole = new SmallClusters(graph, accounts, banks, label, limit).best(most, score);
     return combine(Dendrogram.groups(heavy, banks), whole)
         .sorted(Comparator.comparingDouble(score).reversed())

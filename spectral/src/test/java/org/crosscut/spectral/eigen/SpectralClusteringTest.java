@@ -66,8 +66,8 @@ class SpectralClusteringTest {
     Graph graph = SmallGraphs.build(Team.SOLO, nodes, edges);
     double[] volume = Arrays.stream(graph.degrees()).map(degree -> degree + 1).toArray();
     int[][] whole = {IntStream.range(0, nodes).toArray()};
-    int[] exact = new BlockwiseClustering(graph, volume, whole).cluster(groups);
-    int[] blockwise = SpectralClustering.coarse(graph, volume, groups);
+    int[] exact = new BlockwiseClustering(graph, graph.degrees(), volume, whole).cluster(groups);
+    int[] blockwise = SpectralClustering.coarse(graph, graph.degrees(), volume, groups);
     for (int[] label : new int[][] {exact, blockwise}) {
       assertUsesEveryLabel(label, groups);
       assertGroupsWhole(label, 3);
@@ -80,7 +80,7 @@ class SpectralClusteringTest {
     Graph graph = SmallGraphs.build(Team.SOLO, 1000, SmallGraphs.path(997));
     double[] volume = graph.degrees();
     Arrays.setAll(volume, node -> volume[node] + Math.pow(10, node % 21 - 10));
-    assertUsesEveryLabel(SpectralClustering.coarse(graph, volume, k), k);
+    assertUsesEveryLabel(SpectralClustering.coarse(graph, graph.degrees(), volume, k), k);
   }
 
   private static int[] textbook(int ranks, int vertices, EdgeList edges, int k) {

@@ -5,10 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.LocalTeams;
 import org.crosscut.graph.Method;
+import org.crosscut.graph.Partition;
 import org.crosscut.spectral.Planted;
 import org.crosscut.spectral.SmallGraphs;
 import org.crosscut.spectral.Solved;
@@ -45,17 +49,63 @@ class MultilevelTest {
         .orElseThrow();
   }
 
-  /** On so small a graph, one or two runs in twelve fuse two communities. */
   @Test
   void findsCommunitiesAtHeavyMixing() {
-    int exact = 0;
-    for (int seed = 0; seed < 12; seed++) {
+    for (int seed = 0; seed < 24; seed++) {
       Planted graph = planted(0.4, seed);
-      int[] label = solve(1 + seed % 3, graph, COMMUNITIES);
-      assertRecovered(0.8, graph, label);
-      exact += graph.recovered(label) >= 0.95 ? 1 : 0;
+      assertRecovered(0.95, graph, solve(1 + seed % 3, graph, COMMUNITIES));
     }
-    assertTrue(exact >= 9, exact + " of 12 runs found every community");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void spareLabelsGoToTheTightestPairsAndLeaveCommunitiesWhole(int ranks) {
+    Planted graph = planted(0.2, 11);
+    graph.chain(50_000, 7, 8);
+    int[] label = solve(ranks, graph, 3 * COMMUNITIES);
+    assertEquals(3 * COMMUNITIES, Arrays.stream(label).distinct().count());
+    assertRecovered(0.97, graph, label);
+    assertArrayEquals(new int[] {7, 8}, clusterOf(7, label));
+  }
+
+  /** Most links between so many aggregates are faint. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void thinnedAggregatesKeepTheirCutsAndTheirHeaviestLinks(int ranks) {
+    int nodes = 20_000;
+    int members = 6;
+    Planted planted = new Planted(nodes, members, 0.5, 0, 12);
+    for (int node = 0; node < nodes; node += 2) {
+      planted.chain(1000, node * members, (node + 1) * members);
+    }
+    double[] cut = new double[nodes];
+    EdgeList edges = planted.edges();
+    for (int i = 0; i < edges.size(); i++) {
+      int a = edges.from()[i] / members;
+      int b = edges.to()[i] / members;
+      cut[a] += a == b ? 0 : edges.weight()[i];
+      cut[b] += a == b ? 0 : edges.weight()[i];
+    }
+    Aggregates thinned =
+        LocalTeams.run(
+                ranks,
+                team -> {
+                  Partition partition = Partition.even(planted.vertices(), ranks);
+                  Graph graph =
+                      Graph.build(team, partition, team.rank() == 0 ? List.of(edges) : List.of());
+                  int[] label = Vertices.map(graph.slots(), v -> graph.globalId(v) / members);
+                  return Aggregates.of(graph, label, nodes, Solved.ones(graph));
+                })
+            .getFirst();
+    assertArrayEquals(cut, thinned.cuts(), 0.01);
+    Graph links = thinned.graph();
+    assertTrue(links.entries() < 48 * nodes, links.entries() + " entries");
+    for (int node = 0; node < nodes; node++) {
+      int place =
+          Arrays.binarySearch(
+              links.target(), links.start()[node], links.start()[node + 1], node ^ 1);
+      assertTrue(place >= 0 && links.weight()[place] >= 1000, "node " + node);
+    }
   }
 
   /** In a dense graph, the first label to take hold can outvote all those of other communities. */

@@ -1,0 +1,82 @@
+package org.crosscut.spectral.multilevel;
+
+import java.util.stream.IntStream;
+import org.crosscut.graph.Graph;
+import org.crosscut.spectral.refine.Tally;
+
+/**
+ * Reduces k clusters to the communities behind them, which may be fewer.
+ *
+ * <p>With labels to spare, k-means cuts through some communities and collects leftovers from
+ * several. Which ones is chance, and differs between a sampled graph and the whole. So {@link
+ * Reunion} joins the pieces, and the leftovers are dissolved. Both are judged by {@link Votes}, in
+ * which a large payment cannot make a scrap look like a community.
+ */
+final class Communities {
+  /** A cluster with a conductance this low on the true weights is one, whatever the votes say. */
+  private static final double UNDOUBTED_CONDUCTANCE = 0.03;
+
+  /** So is one of this conductance that no few accounts dominate, such as an unrecognized ring. */
+  private static final double UNDOUBTED_IF_EVEN = 0.15;
+
+  /** With fewer accounts than this in crisp communities, the graph has none to go by. */
+  private static final double LEAST_CRISP_SHARE = 0.6;
+
+  private Communities() {}
+
+  /**
+   * Each node's community, below k.
+   *
+   * @param nodes with the true weights; the first {@code closed} are heavy groups
+   * @param votes a node for each of the k clusters
+   */
+  static int[] of(Aggregates nodes, int closed, Numbering clusters, Aggregates votes) {
+    Aggregates weights = nodes.merged(clusters);
+    double[] cut = weights.cuts();
+    boolean[] standsAlone = new boolean[clusters.count()];
+    for (int cluster = 0; cluster < standsAlone.length; cluster++) {
+      double limit = weights.isDominated(cluster) ? UNDOUBTED_CONDUCTANCE : UNDOUBTED_IF_EVEN;
+      standsAlone[cluster] = cut[cluster] < limit * weights.volume()[cluster];
+    }
+    IntStream.range(0, closed).forEach(group -> standsAlone[clusters.number()[group]] = true);
+
+    Numbering reunited = Reunion.of(votes, standsAlone);
+    Aggregates communities = reunited.count() < votes.count() ? votes.merged(reunited) : votes;
+    boolean[] crisp = communities.crisp();
+    double inCrisp =
+        IntStream.range(0, crisp.length)
+            .mapToDouble(c -> crisp[c] ? communities.accounts()[c] : 0)
+            .sum();
+    if (inCrisp < LEAST_CRISP_SHARE * communities.allAccounts()) {
+      return clusters.number();
+    }
+    boolean[] lasting = reunited.any(standsAlone);
+    double[] votesCut = communities.cuts();
+    for (int c = 0; c < lasting.length; c++) {
+      lasting[c] |= votesCut[c] < Aggregates.WEAK_CONDUCTANCE * communities.volume()[c];
+    }
+    return dissolved(nodes.graph(), clusters.then(reunited).number(), lasting);
+  }
+
+  /**
+   * Each node of a community that does not last goes to the lasting one that it has most weight to.
+   */
+  private static int[] dissolved(Graph graph, int[] community, boolean[] lasting) {
+    int[] next = community.clone();
+    try (Tally weights = new Tally.Pool(lasting.length).take()) {
+      for (int node = 0; node < next.length; node++) {
+        for (int e = graph.start()[node];
+            !lasting[community[node]] && e < graph.start()[node + 1];
+            e++) {
+          int other = community[graph.target()[e]];
+          if (lasting[other]) {
+            weights.add(other, graph.weight()[e]);
+            next[node] = weights.sum(other) > weights.sum(next[node]) ? other : next[node];
+          }
+        }
+        weights.clear();
+      }
+    }
+    return next;
+  }
+}

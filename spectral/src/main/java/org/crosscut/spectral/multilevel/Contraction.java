@@ -1,0 +1,216 @@
+package org.crosscut.spectral.multilevel;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Parallel;
+import org.crosscut.graph.Partition;
+import org.crosscut.graph.Team;
+import org.crosscut.spectral.refine.Tally;
+
+/**
+ * Sums a graph's vertices into {@link Aggregates} at rank 0.
+ *
+ * <p>Stray payments link every aggregate to nearly every other, so the exact sum would grow with
+ * the edges. Each node keeps only its heaviest links, and the total weight of the rest. Every rank
+ * sums and thins its own members' edges, one rank for each node does the same to those rows, and
+ * rank 0 receives a graph whose size follows the nodes.
+ */
+final class Contraction {
+  private static final int FEWEST_LINKS_A_NODE = 24;
+
+  /** Few nodes may keep more, up to this many together. Below 600 nodes, that is all of them. */
+  private static final int AFFORDABLE_LINKS = 360_000;
+
+  /**
+   * A rank with one in this many of a node's members sends a full row, and others in proportion.
+   */
+  private static final int FULL_ROWS_A_NODE = 4;
+
+  private static final int NODES_A_TASK = 32;
+  private static final int ENTRIES_A_BATCH = 512;
+
+  /** Adds one vertex of the finer graph to its node's totals. */
+  interface Summand {
+    void add(int vertex, NodeRow sums);
+  }
+
+  private interface RowMaker {
+    void make(int node, NodeRow sums, Neighbours scratch, LongArrayList rows);
+  }
+
+  private final Graph fine;
+  private final int count;
+  private final int mostLinks;
+  private final Tally.Pool tallies;
+
+  private Contraction(Graph fine, int count) {
+    this.fine = fine;
+    this.count = count;
+    this.mostLinks = Math.max(FEWEST_LINKS_A_NODE, AFFORDABLE_LINKS / Math.max(1, count));
+    this.tallies = new Tally.Pool(count);
+  }
+
+  /**
+   * At rank 0, a node for each label below {@code count}; elsewhere, no nodes. Collective.
+   *
+   * @param label by slot; vertices with a negative one are left out
+   */
+  static Aggregates of(Graph fine, int[] label, int count, Summand summand) {
+    Contraction contraction = new Contraction(fine, count);
+    Team team = fine.team();
+    long[] rows = contraction.ownRows(label, summand);
+    if (team.size() > 1) {
+      long[][] toRankZero = new long[team.size()][0];
+      toRankZero[0] = contraction.wholeRows(team, rows);
+      rows =
+          join(
+              Arrays.stream(Collectives.exchange(team, toRankZero))
+                  .map(LongArrayList::wrap)
+                  .toList());
+    }
+    return assemble(rows, team.rank() == 0 ? count : 0);
+  }
+
+  private long[] ownRows(int[] label, Summand summand) {
+    Members members = Members.of(label, fine.owned(), count);
+    long[] here = new long[count];
+    Arrays.setAll(here, members::size);
+    long[] size = Collectives.sum(fine.team(), here);
+    return rows(
+        0,
+        count,
+        (node, sums, neighbours, rows) -> {
+          for (int at = members.start()[node]; at < members.start()[node + 1]; at++) {
+            summand.add(members.index()[at], sums);
+            neighbours.addRow(members.index()[at]);
+            if (neighbours.size() > ENTRIES_A_BATCH || at + 1 == members.start()[node + 1]) {
+              sums.addTotal(NodeRow.VOLUME, sums.addEdges(neighbours, label));
+            }
+          }
+          if (members.size(node) > 0) {
+            double share = Math.min(1, (double) FULL_ROWS_A_NODE * members.size(node) / size[node]);
+            sums.moveTo(rows, node, (int) Math.ceil(share * mostLinks));
+          }
+        });
+  }
+
+  /** For this rank's range of nodes, the sums of every rank's rows. */
+  private long[] wholeRows(Team team, long[] own) {
+    Partition ranges = Partition.even(count, team.size());
+    long[][] toEach = new long[team.size()][];
+    for (int rank = 0, row = 0; rank < toEach.length; rank++) {
+      int first = row;
+      while (row < own.length && NodeRow.node(own, row) < ranges.first(rank + 1)) {
+        row = NodeRow.end(own, row);
+      }
+      toEach[rank] = Arrays.copyOfRange(own, first, row);
+    }
+    long[] parts =
+        join(Arrays.stream(Collectives.exchange(team, toEach)).map(LongArrayList::wrap).toList());
+    int[] starts = starts(parts);
+    int[] nodes = Vertices.map(starts.length, i -> NodeRow.node(parts, starts[i]));
+    Members byNode = Members.of(nodes, nodes.length, count);
+    return rows(
+        ranges.first(team.rank()),
+        ranges.first(team.rank() + 1),
+        (node, sums, _, rows) -> {
+          for (int at = byNode.start()[node]; at < byNode.start()[node + 1]; at++) {
+            sums.addRow(parts, starts[byNode.index()[at]]);
+          }
+          sums.moveTo(rows, node, mostLinks);
+        });
+  }
+
+  private long[] rows(int from, int to, RowMaker maker) {
+    int grain = Math.clamp((to - from) / (8 * NODES_A_TASK), 1, NODES_A_TASK);
+    return join(
+        Parallel.map(
+            Math.ceilDiv(to - from, grain),
+            task -> {
+              LongArrayList rows = new LongArrayList();
+              Neighbours scratch = new Neighbours(fine);
+              try (NodeRow sums = new NodeRow(tallies)) {
+                int first = from + task * grain;
+                for (int node = first; node < Math.min(to, first + grain); node++) {
+                  maker.make(node, sums, scratch, rows);
+                }
+              }
+              return rows;
+            }));
+  }
+
+  private static long[] join(List<LongArrayList> lists) {
+    long[] all = new long[lists.stream().mapToInt(LongArrayList::size).sum()];
+    int next = 0;
+    for (LongArrayList list : lists) {
+      list.getElements(0, all, next, list.size());
+      next += list.size();
+    }
+    return all;
+  }
+
+  private static int[] starts(long[] rows) {
+    IntArrayList starts = new IntArrayList();
+    for (int row = 0; row < rows.length; row = NodeRow.end(rows, row)) {
+      starts.add(row);
+    }
+    return starts.toIntArray();
+  }
+
+  /** A link that only one end kept is given back to the other, out of its faint weight. */
+  private static Aggregates assemble(long[] rows, int count) {
+    double[][] totals = new double[NodeRow.TOTALS][count];
+    double[] kept = new double[count];
+    int[] rowOf = new int[count];
+    int[] starts = starts(rows);
+    for (int row : starts) {
+      rowOf[NodeRow.node(rows, row)] = row;
+    }
+    List<EdgeList> edges =
+        Parallel.map(
+            Math.ceilDiv(starts.length, 8 * NODES_A_TASK),
+            task -> {
+              EdgeList list = new EdgeList();
+              int first = task * 8 * NODES_A_TASK;
+              for (int i = first; i < Math.min(starts.length, first + 8 * NODES_A_TASK); i++) {
+                int node = NodeRow.node(rows, starts[i]);
+                for (int which = 0; which < totals.length; which++) {
+                  totals[which][node] = NodeRow.total(rows, starts[i], which);
+                }
+                kept[node] = addLinks(rows, rowOf, node, list);
+              }
+              return list;
+            });
+    Graph graph = Graph.build(Team.SOLO, Partition.even(count, 1), edges);
+    double[] linked = graph.degrees();
+    double[] faint = totals[NodeRow.FAINT];
+    Arrays.setAll(faint, v -> Math.clamp(faint[v] + kept[v] - linked[v], 0, faint[v]));
+    return new Aggregates(
+        graph,
+        faint,
+        totals[NodeRow.VOLUME],
+        totals[NodeRow.SQUARES],
+        totals[NodeRow.ACCOUNTS],
+        totals[NodeRow.IN_CHAINS]);
+  }
+
+  /** Adds the links of which this node has the larger account, and returns the weight of all. */
+  private static double addLinks(long[] rows, int[] rowOf, int node, EdgeList edges) {
+    double all = 0;
+    for (int at = NodeRow.firstLink(rowOf[node]); at < NodeRow.end(rows, rowOf[node]); at++) {
+      int other = NodeRow.neighbour(rows[at]);
+      float weight = NodeRow.weight(rows[at]);
+      float back = NodeRow.weightTo(rows, rowOf[other], node);
+      if (weight > back || (weight == back && node < other)) {
+        edges.add(node, other, weight);
+      }
+      all += weight;
+    }
+    return all;
+  }
+}

@@ -1,0 +1,55 @@
+package org.crosscut.spectral.multilevel;
+
+import org.crosscut.graph.Parallel;
+import org.crosscut.graph.Partition;
+
+/**
+ * Indices sorted by their labels, and ascending within each. Those with a negative one are left
+ * out.
+ *
+ * @param start label c has the places from {@code start[c]} to {@code start[c + 1]}
+ * @param index by place
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record Members(int[] start, int[] index) {
+  private static final int MOST_STRIPES = 12;
+
+  /** Sorts the first n labels, which are below {@code count}. */
+  static Members of(int[] label, int n, int count) {
+    int wanted = Math.min(Parallel.threads(), n / (count + 1));
+    Partition stripes = Partition.even(n, Math.clamp(wanted, 1, MOST_STRIPES));
+    int[][] next = new int[stripes.ranks()][count];
+    Parallel.forEach(
+        next.length,
+        stripe -> {
+          for (int i = stripes.first(stripe), end = stripes.first(stripe + 1); i < end; i++) {
+            if (label[i] >= 0) {
+              next[stripe][label[i]]++;
+            }
+          }
+        });
+    int[] start = new int[count + 1];
+    for (int c = 0, place = 0; c < count; start[++c] = place) {
+      for (int[] ofStripe : next) {
+        int size = ofStripe[c];
+        ofStripe[c] = place;
+        place += size;
+      }
+    }
+    int[] index = new int[start[count]];
+    Parallel.forEach(
+        next.length,
+        stripe -> {
+          for (int i = stripes.first(stripe), end = stripes.first(stripe + 1); i < end; i++) {
+            if (label[i] >= 0) {
+              index[next[stripe][label[i]]++] = i;
+            }
+          }
+        });
+    return new Members(start, index);
+  }
+
+  int size(int label) {
+    return start[label + 1] - start[label];
+  }
+}

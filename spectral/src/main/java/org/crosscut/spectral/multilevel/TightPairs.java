@@ -1,0 +1,130 @@
+package org.crosscut.spectral.multilevel;
+
+import java.util.Arrays;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Indices;
+
+/**
+ * Gives the labels that no community needs to the pairs of lowest conductance.
+ *
+ * <p>That is where the exact eigenvectors would put them. A pair takes next to nothing from its
+ * community, and its edge is heavy for both ends, so a sparsifier keeps it. The hub and the
+ * centralized run therefore choose nearly the same pairs.
+ */
+final class TightPairs {
+  /** A vertex with more of its cluster's volume than this stays in it. */
+  private static final double MOST_SHARE_OF_CLUSTER = 0.1;
+
+  private static final int NONE = -1;
+
+  private final Graph graph;
+  private final float[] degree;
+
+  /** By slot. */
+  private final boolean[] mayLeave;
+
+  /** By owned vertex, its entry for the neighbour with which it makes the tightest pair. */
+  private final int[] entry;
+
+  /** By slot, that neighbour's global id. */
+  private final int[] partner;
+
+  private TightPairs(Graph graph, float[] degree, int[] label, int k) {
+    this.graph = graph;
+    this.degree = degree;
+    this.mayLeave = mayLeave(graph, degree, label, k);
+    this.entry = Vertices.map(graph.owned(), this::tightestEntry);
+    this.partner =
+        Vertices.map(
+            graph.slots(),
+            v ->
+                v < entry.length && entry[v] != NONE
+                    ? graph.globalId(graph.target()[entry[v]])
+                    : NONE);
+    graph.refresh(partner);
+  }
+
+  /**
+   * Moves a pair to each of the unused labels, and empties no cluster. Changes nothing and returns
+   * false if there are too few pairs. Collective.
+   *
+   * @param degree by slot
+   * @param label by slot, below k; vertices with a negative one are not taken
+   */
+  static boolean labelInPlace(Graph graph, float[] degree, int[] label, int k, int[] unused) {
+    TightPairs pairs = new TightPairs(graph, degree, label, k);
+    int[] paired = Indices.where(graph.owned(), pairs::isPaired);
+    int[] chosen = pairs.tightest(paired, unused.length);
+    if (chosen.length < unused.length) {
+      return false;
+    }
+    for (int v : paired) {
+      int place = Arrays.binarySearch(chosen, Math.min(pairs.partner[v], graph.globalId(v)));
+      label[v] = place < 0 ? label[v] : unused[place];
+    }
+    graph.refresh(label);
+    return true;
+  }
+
+  /** A cluster always keeps its last vertex. */
+  private static boolean[] mayLeave(Graph graph, float[] degree, int[] label, int k) {
+    double[] ownVolume = new double[k];
+    long[] ownLast = new long[k];
+    for (int v = 0; v < graph.owned(); v++) {
+      if (label[v] >= 0) {
+        ownVolume[label[v]] += degree[v];
+        ownLast[label[v]] = graph.globalId(v);
+      }
+    }
+    double[] volume = Collectives.sum(graph.team(), ownVolume);
+    long[] last = Collectives.reduce(graph.team(), ownLast, Math::max);
+    boolean[] may = new boolean[label.length];
+    for (int v = 0; v < label.length; v++) {
+      int own = label[v];
+      may[v] =
+          own >= 0
+              && degree[v] < MOST_SHARE_OF_CLUSTER * volume[own]
+              && graph.globalId(v) != last[own];
+    }
+    return may;
+  }
+
+  private float conductance(int v, int edge) {
+    return Math.max(0, 1 - 2 * graph.weight()[edge] / (degree[v] + degree[graph.target()[edge]]));
+  }
+
+  private int tightestEntry(int v) {
+    int best = NONE;
+    for (int e = graph.start()[v]; mayLeave[v] && e < graph.start()[v + 1]; e++) {
+      if (mayLeave[graph.target()[e]]
+          && (best == NONE || conductance(v, e) < conductance(v, best))) {
+        best = e;
+      }
+    }
+    return best;
+  }
+
+  /** Pairs in which each chose the other share no vertex. */
+  private boolean isPaired(int v) {
+    return entry[v] != NONE && partner[graph.target()[entry[v]]] == graph.globalId(v);
+  }
+
+  /** The lower global ids of the tightest pairs on all ranks, ascending. */
+  private int[] tightest(int[] paired, int count) {
+    long[] keys =
+        Arrays.stream(paired)
+            .filter(v -> graph.globalId(v) < partner[v])
+            .mapToLong(v ->
+                (long) Float.floatToRawIntBits(conductance(v, entry[v])) << 32 | graph.globalId(v))
+            .sorted()
+            .limit(count)
+            .toArray();
+    return Arrays.stream(Collectives.allGather(graph.team(), keys))
+        .sorted()
+        .limit(count)
+        .mapToInt(key -> (int) key)
+        .sorted()
+        .toArray();
+  }
+}
