@@ -22,6 +22,9 @@ import java.util.Objects;
 record Jvm(boolean quick, int processes, List<String> options) {
   private static final int MOST_GC_THREADS = 8;
 
+  /** A process with this many to itself can afford work that may turn out not to be needed. */
+  private static final int AMPLE_CORES = 2;
+
   /** The least heap in node.options, which a small or crowded machine cannot give every node. */
   private static final long LEAST_HEAP_MIB = 512;
 
@@ -41,6 +44,9 @@ record Jvm(boolean quick, int processes, List<String> options) {
         "-XX:ParallelGCThreads="
             + Math.min(MOST_GC_THREADS, Runtime.getRuntime().availableProcessors()));
     command.add("-Xms" + leastHeapMib() + "m");
+    if (quick || Runtime.getRuntime().availableProcessors() < AMPLE_CORES * processes) {
+      command.add("-D" + ProcessMain.CROWDED_PROPERTY + "=true");
+    }
     if (quick) {
       command.remove("--add-modules=jdk.incubator.vector");
       command.add("-XX:TieredStopAtLevel=1");

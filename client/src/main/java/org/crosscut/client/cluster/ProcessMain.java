@@ -15,6 +15,9 @@ public final class ProcessMain {
   /** Set on a process that must end when its standard input does, as when its parent dies. */
   static final String OWNED_PROPERTY = "crosscut.owned";
 
+  /** Set on a node that should not rehearse until its data shows that its rounds will be large. */
+  static final String CROWDED_PROPERTY = "crosscut.crowded";
+
   private ProcessMain() {}
 
   public static void main(String[] arguments) {
@@ -41,7 +44,8 @@ public final class ProcessMain {
     NodeConfig config = NodeConfig.read(configFile);
     boolean hub = config.site().equals(NodeConfig.HUB);
     Node node = hub ? HubNode.start(config) : BankNode.start(config);
-    Rehearsal.schedule(hub, node.path("rehearsal"), node::expectsLargeRounds);
+    boolean crowded = Boolean.getBoolean(CROWDED_PROPERTY);
+    Rehearsal.schedule(hub, node.path("rehearsal"), () -> !crowded || node.expectsLargeRounds());
     return node;
   }
 
