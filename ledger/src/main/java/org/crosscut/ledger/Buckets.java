@@ -21,6 +21,8 @@ final class Buckets {
 
   private static final int GRAIN = 1 << 15;
 
+  private static final byte[] TAKEN = new byte[0];
+
   private final int[] order;
   private final int[] starts;
 
@@ -80,9 +82,11 @@ final class Buckets {
     return Arrays.copyOfRange(order, starts[bucket], starts[bucket + 1]);
   }
 
-  /** What {@link #join} gives for the bucket's accounts. */
-  byte[] names(int bucket) {
-    return names[bucket];
+  /** What {@link #join} gives for the bucket's accounts. It is given once, and then freed. */
+  byte[] takeNames(int bucket) {
+    byte[] taken = names[bucket];
+    names[bucket] = TAKEN;
+    return taken;
   }
 
   /** Each account's cluster in a table with the given buckets, or -1. Both are read in order. */

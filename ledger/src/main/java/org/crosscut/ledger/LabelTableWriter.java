@@ -35,6 +35,8 @@ public final class LabelTableWriter {
    * The finished table, in pieces, as one array could not hold a large bank's. The bytes do not
    * depend on the accounts' order.
    *
+   * <p>It uses the draft up, so that the names are never in memory twice.
+   *
    * @param candidate by account, its ring candidate or {@link LabelTable#NO_CANDIDATE}
    * @param ringPairs pairs of accounts; those inside one candidate are kept
    */
@@ -55,7 +57,7 @@ public final class LabelTableWriter {
         Buckets.BUCKETS_A_TASK,
         (from, to) -> {
           for (int bucket = from; bucket < to; bucket++) {
-            byte[] names = buckets.names(bucket);
+            byte[] names = buckets.takeNames(bucket);
             ByteWriter out = new ByteWriter(names.length * 3 / 2);
             labels[bucket] =
                 write(buckets.accounts(bucket), names, cluster, candidate, out).toArray();

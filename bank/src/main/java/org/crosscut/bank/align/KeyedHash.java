@@ -48,7 +48,7 @@ final class KeyedHash implements Hasher {
     int words = (to - from) / Long.BYTES + 1;
     // The four closing rounds are two more steps, on words of zero.
     for (int step = 0; step < words + 2; step++) {
-      long word = step < words ? word(bytes, from + step * Long.BYTES, to, to - from) : 0;
+      long word = step < words ? word(bytes, from + step * Long.BYTES, from, to) : 0;
       v2 ^= step == words ? 0xff : 0;
       v3 ^= word;
       for (int round = 0; round < 2; round++) {
@@ -68,10 +68,14 @@ final class KeyedHash implements Hasher {
   }
 
   /** The next eight bytes or, if fewer are left, those below the input's length. */
-  private static long word(byte[] bytes, int at, int to, long length) {
+  private static long word(byte[] bytes, int at, int from, int to) {
     if (to - at >= Long.BYTES) return (long) WORDS.get(bytes, at);
     long word = 0;
-    for (int i = to - 1; i >= at; i--) word = word << Byte.SIZE | (bytes[i] & 0xff);
-    return word | length << (Long.SIZE - Byte.SIZE);
+    if (to >= Long.BYTES && at < to) {
+      word = (long) WORDS.get(bytes, to - Long.BYTES) >>> (Byte.SIZE * (at + Long.BYTES - to));
+    } else {
+      for (int i = to - 1; i >= at; i--) word = word << Byte.SIZE | (bytes[i] & 0xff);
+    }
+    return word | (long) (to - from) << (Long.SIZE - Byte.SIZE);
   }
 }

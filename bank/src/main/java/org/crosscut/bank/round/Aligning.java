@@ -1,5 +1,6 @@
 package org.crosscut.bank.round;
 
+import org.crosscut.graph.Background;
 import java.util.BitSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -14,6 +15,7 @@ import org.crosscut.protocol.RoundSpec;
 final class Aligning implements AutoCloseable {
   private final FutureTask<Seated> task;
 
+  /** Collective with the other ranks' {@link BuiltShare#vertexOfAccount}. */
   Aligning(
       Courier courier,
       RoundSpec spec,
@@ -21,13 +23,14 @@ final class Aligning implements AutoCloseable {
       Snapshot snapshot,
       BuiltShare built,
       byte[] secret) {
+    int[] vertexOfAccount = built.vertexOfAccount();
     task =
         new FutureTask<>(() -> {
-          BitSet live = live(built.vertexOfAccount());
+          BitSet live = live(vertexOfAccount);
           Alignment alignment = Aligner.run(courier, spec, bank, snapshot, live, secret);
-          return Seated.of(built, alignment);
+          return Seated.of(built.share().runs(), vertexOfAccount, alignment);
         });
-    Thread.ofPlatform().daemon().name("align").start(task);
+    Background.start("align", task);
   }
 
   private static BitSet live(int[] vertexOfAccount) {

@@ -116,6 +116,7 @@ public final class BankRound {
     team.renew(attemptTeam);
     BuiltShare built = build(shards, null, null);
     Share share = built.share();
+    built.vertexOfAccount();
     if (spec.hasGroups()) {
       Grouping.assist(share, spec, bank);
     } else {

@@ -15,9 +15,8 @@ import org.jspecify.annotations.Nullable;
  * others read their shards; all the rest is shared among the team.
  *
  * @param payments the directed pairs that this rank read
- * @param vertexOfAccount at rank 0, by dictionary id; -1 for an account with no edge
  */
-record BuiltShare(Share share, Payments payments, int[] vertexOfAccount) {
+record BuiltShare(Share share, Payments payments, Places places) {
   /** What rank 0 alone knows: the dictionary's size, and the badge of each id in it. */
   record Source(int accounts, IntToLongFunction badge) {}
 
@@ -35,9 +34,16 @@ record BuiltShare(Share share, Payments payments, int[] vertexOfAccount) {
     int[] degree = payers.degrees();
     int[] neighbourhood = Neighbourhoods.find(payers.rows(), badge, degree);
     Numbering numbering = Numbering.of(team, banks, badge, degree, neighbourhood);
-    int[] vertexOfAccount = places.toRankZero(numbering.vertex());
     Payments payments = payers.renumberInPlace(numbering.vertex());
     Graph graph = Graph.build(team, numbering.balance(team, degree), List.of(payments.edges()));
-    return new BuiltShare(new Share(graph, numbering.runs()), payments, vertexOfAccount);
+    return new BuiltShare(new Share(graph, numbering.runs()), payments, places);
+  }
+
+  /**
+   * At rank 0, each dictionary id's vertex, or -1. It is gathered for each alignment, so that rank 0
+   * need not keep it. Collective.
+   */
+  int[] vertexOfAccount() {
+    return places.toRankZero(payments.payer());
   }
 }

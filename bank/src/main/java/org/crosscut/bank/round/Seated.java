@@ -12,15 +12,14 @@ import org.crosscut.protocol.wire.Roster;
  * an alignment.
  */
 record Seated(Seating seating, int[] accountOfRow, Names names) {
-  static Seated of(BuiltShare built, Alignment alignment) {
-    int[] vertexOfAccount = built.vertexOfAccount();
+  static Seated of(Runs runs, int[] vertexOfAccount, Alignment alignment) {
     int[] own = alignment.own();
     int[] vertexOfPseudonym = new int[own.length];
     Arrays.setAll(vertexOfPseudonym, p -> own[p] < 0 ? -1 : vertexOfAccount[own[p]]);
-    Roster roster = roster(built.share().runs(), vertexOfPseudonym, alignment.paidBy());
+    Roster roster = roster(runs, vertexOfPseudonym, alignment.paidBy());
     int[] rows = roster.rows();
     int[] accountOfRow = new int[rows.length];
-    int[] seatOfVertex = new int[built.share().runs().vertices()];
+    int[] seatOfVertex = new int[runs.vertices()];
     int seated = 0;
     for (int pseudonym = 0; pseudonym < rows.length; pseudonym++) {
       accountOfRow[rows[pseudonym]] = own[pseudonym];
