@@ -15,6 +15,7 @@
  *       org.crosscut.graph.Remote}: who owns a vertex, its edges, and values owned elsewhere.
  *   <li>{@link org.crosscut.graph.HashOrder} and {@link org.crosscut.graph.Counts}: sorting in
  *       linear time.
+ *   <li>{@link org.crosscut.graph.Aside}: work beside a rank's own thread.
  * </ul>
  */
 package org.crosscut.graph;

@@ -8,12 +8,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import org.crosscut.bank.align.PayeeSide.Payees;
 import org.crosscut.graph.Aborted;
+import org.crosscut.graph.Aside;
 import org.crosscut.graph.Background;
 import org.crosscut.graph.Parallel;
 import org.crosscut.ledger.Snapshot;
@@ -41,29 +38,25 @@ public final class Aligner {
       Courier courier, RoundSpec spec, int bank, Snapshot snapshot, BitSet live, byte[] secret) {
     OrderKey order = OrderKey.ofPseudonyms(secret, spec.round());
     Directory directory = new Directory(snapshot.accounts(), spec.hub(), bank, live, order);
-    List<Future<Agreement>> pending = new ArrayList<>();
+    List<Aside<Agreement>> pending = new ArrayList<>();
     for (int other = 0; other < spec.hub(); other++) {
       int peer = other;
       byte[] pairKey = OrderKey.derive(secret, "ghosts at " + peer, spec.round()).bytes();
       PayerSide payer =
           new PayerSide(courier, peer, directory.accounts(), directory.live(peer), pairKey);
       pending.add(
-          inBackground(() ->
-              peer == bank
-                  ? new Agreement(new int[0], new Payees(new BitSet(), List.of()))
-                  : agree(payer, directory, snapshot)));
+          new Aside<>(
+              "align-payee",
+              () ->
+                  peer == bank
+                      ? new Agreement(new int[0], new Payees(new BitSet(), List.of()))
+                      : agree(payer, directory, snapshot)));
     }
     try {
-      return combine(directory, pending.stream().map(Aligner::await).toList());
+      return combine(directory, pending.stream().map(Aside::await).toList());
     } finally {
-      pending.forEach(agreement -> agreement.cancel(true));
+      pending.forEach(Aside::close);
     }
-  }
-
-  private static Future<Agreement> inBackground(Callable<Agreement> agreeing) {
-    FutureTask<Agreement> task = new FutureTask<>(agreeing);
-    Background.start("align-payee", task);
-    return task;
   }
 
   private static Agreement agree(PayerSide payer, Directory directory, Snapshot snapshot) {
@@ -128,17 +121,5 @@ public final class Aligner {
       paid[peer] = ids.toIntArray();
     }
     return paid;
-  }
-
-  private static Agreement await(Future<Agreement> agreement) {
-    try {
-      return agreement.get();
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof RuntimeException cause) throw cause;
-      throw new IllegalStateException("alignment failed", e.getCause());
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new Aborted("interrupted", e);
-    }
   }
 }

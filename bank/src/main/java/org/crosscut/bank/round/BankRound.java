@@ -1,24 +1,21 @@
 package org.crosscut.bank.round;
 
-import java.util.List;
 import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
+import org.crosscut.bank.align.Aligner;
 import org.crosscut.bank.align.OrderKey;
+import org.crosscut.graph.Aside;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.LastingTeam;
 import org.crosscut.graph.Progress;
 import org.crosscut.graph.Team;
 import org.crosscut.ledger.Accounts;
 import org.crosscut.ledger.LabelTable;
-import org.crosscut.ledger.LabelTableWriter;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.ledger.store.Hasher;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
-import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.stage.Kept;
 import org.crosscut.protocol.wire.Parcels;
-import org.crosscut.protocol.wire.Watchlist;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +65,8 @@ public final class BankRound {
     progress.stage("resistances");
     Seated seated;
     byte[] classes;
-    try (Aligning aligning = new Aligning(courier, spec, bank, snapshot, built, secret)) {
+    try (Aside<Seated> aligning =
+        Seated.start(built, live -> Aligner.run(courier, spec, bank, snapshot, live, secret))) {
       classes = spec.hasGroups() ? new byte[0] : sparsifying.classes(share, snapshot.position());
       seated = aligning.await();
     }
@@ -85,30 +83,7 @@ public final class BankRound {
     }
 
     progress.stage("solve at hub");
-    IntFunction<byte[]> name = seated::name;
-    LabelTableWriter draft = LabelTable.draft(seating.rows(), name);
-    long since = previous == null ? Lineage.NO_ROUND : previous.round();
-    int[] earlier = previous == null ? new int[0] : previous.clustersOf(draft);
-    if (grouping == null) {
-      post.sendEarlierLabels(since, earlier);
-    } else {
-      grouping.sendEarlierLabels(since, earlier);
-    }
-    IntUnaryOperator sentAs = row -> grouping == null ? row : grouping.groupSeat()[row];
-    byte[] audit = spec.audit() ? AuditPseudonyms.encode(seating.rows(), sentAs, name) : null;
-    Post.Labels assigned = grouping == null ? post.receiveLabels() : grouping.receiveLabels();
-
-    progress.stage("refine");
-    int[] labels = Refining.lead(share, spec.seed(), post, assigned);
-    if (grouping != null) {
-      grouping.report(assigned, labels, earlier);
-    }
-
-    progress.stage("score at hub");
-    Watchlist list = grouping == null ? post.receiveWatchlist() : grouping.receiveWatchlist();
-    RingScoring.Members members = RingScoring.lead(share, post, list, built.payments());
-    List<byte[]> table = draft.encode(spec.round(), labels, members.groupOfRow(), members.pairs());
-    return new BankResult(table, audit);
+    return new Closing(built, post, grouping, seated::name, previous).lead(progress);
   }
 
   /** Runs one attempt as any other rank. */
@@ -123,8 +98,7 @@ public final class BankRound {
       sparsifying.classes(share, null);
       sparsifying.assistUpload(share);
     }
-    Refining.assist(share, spec.seed(), spec.hasGroups());
-    RingScoring.assist(share, built.payments());
+    Closing.assist(spec, built);
   }
 
   private BuiltShare build(

@@ -40,8 +40,8 @@ record BuiltShare(Share share, Payments payments, Places places) {
   }
 
   /**
-   * At rank 0, each dictionary id's vertex, or -1. It is gathered for each alignment, so that rank 0
-   * need not keep it. Collective.
+   * At rank 0, each dictionary id's vertex, or -1. It is gathered for each alignment, so that rank
+   * 0 need not keep it. Collective.
    */
   int[] vertexOfAccount() {
     return places.toRankZero(payments.payer());

@@ -131,11 +131,11 @@ record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
    */
   Post.Labels receiveLabels() {
     Post.Labels hub = post.receiveLabels();
-    int[] holds = new int[groupSeat.length];
+    byte[] holds = new byte[groupSeat.length];
     int[] leader = groups.leaders();
     int[] sizes = groups.sizes();
     for (int group = 0; group < sizes.length; group++) {
-      int hold = hub.holds()[group];
+      byte hold = hub.holds()[group];
       holds[leader[group]] = sizes[group] == 1 || hold == Holds.PINNED ? hold : 0;
     }
     return new Post.Labels(

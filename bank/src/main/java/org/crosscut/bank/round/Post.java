@@ -1,7 +1,7 @@
 package org.crosscut.bank.round;
 
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
@@ -37,7 +37,7 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
   record Answers(byte[] classes, List<Long> cuts) {}
 
   /** The hub's clustering: its message, with labels and holds extended to all seats. */
-  record Labels(int limit, byte[] totals, int[] labels, int[] holds) {}
+  record Labels(int limit, byte[] totals, int[] labels, byte[] holds) {}
 
   void announceRows() {
     courier.send(spec.hub(), RowCount.TOPIC, RowCount.encode(seating.rows()));
@@ -102,7 +102,7 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
     return new Labels(own.limit(), own.totals(), own.labels(), own.holds());
   }
 
-  /** Tells the peers and the hub which accounts moved. Both arrays are by seat. */
+  /** Tells the peers and the hub which accounts moved. Both arrays are by row. */
   void sendChanges(int[] before, int[] after) {
     sendToPeers(
         LabelChanges.TOPIC,
@@ -123,21 +123,20 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
     return LabelChanges.between(before, after, count).encode(spec.k(), count);
   }
 
-  /** Brings the ghosts' labels, which are by seat, up to date. Returns the seats that changed. */
-  BitSet receiveChangesInPlace(int[] labels) {
-    BitSet changed = new BitSet(labels.length);
+  /** The ghosts that their own banks moved, by seat. */
+  LabelChanges receiveChanges() {
+    List<int[]> seats = new ArrayList<>();
+    List<int[]> labels = new ArrayList<>();
     for (int peer = 0; peer < spec.hub(); peer++) {
       if (peer != bank) {
         LabelChanges changes =
             LabelChanges.decode(courier.receive(peer, LabelChanges.TOPIC), spec.k(), ghosts(peer));
-        for (int i = 0; i < changes.places().length; i++) {
-          int seat = seating.ghostStarts()[peer] + changes.places()[i];
-          labels[seat] = changes.labels()[i];
-          changed.set(seat);
-        }
+        int first = seating.ghostStarts()[peer];
+        seats.add(Arrays.stream(changes.places()).map(place -> first + place).toArray());
+        labels.add(changes.labels());
       }
     }
-    return changed;
+    return new LabelChanges(Tables.join(seats), Tables.join(labels));
   }
 
   void sendSums(String topic, ClusterSums sums, int limit) {

@@ -7,9 +7,11 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.Indices;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Team;
+import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.GroupNumbers;
+import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.refine.RawRefinement;
 
@@ -18,52 +20,83 @@ final class Refining {
   private static final int[] NOTHING = new int[0];
   private static final int GRAIN = 1 << 13;
 
-  private Refining() {}
+  private final Graph graph;
 
-  /** As rank 0. Returns the final labels by row. Collective with {@link #assist}. */
-  static int[] lead(Share share, long seed, Post post, Post.Labels hub) {
+  /** By slot. */
+  private final int[] refined;
+
+  /** At rank 0, the final labels by row. */
+  private final int[] labels;
+
+  /** At rank 0, each cluster's accounts. */
+  private final int[] accounts;
+
+  private Refining(Graph graph, int[] refined, int[] labels, int limit) {
+    this.graph = graph;
+    this.refined = refined;
+    this.labels = labels;
+    this.accounts = accounts(labels, labels.length, limit);
+  }
+
+  /** As rank 0, refines and tells the other sites. Collective with {@link #assist}. */
+  static Refining lead(Share share, Post post, Post.Labels hub) {
     Seating seating = post.seating();
     Graph graph = share.graph();
     int[] label = Tables.toSlots(graph, seating.toVertices(hub.labels()));
-    int[] refined = refine(share, seed, hub.totals(), label, seating.toVertices(hub.holds()));
-    int[] labels = hub.labels().clone();
+    byte[] holds = Tables.select(hub.holds(), seating.seatOfVertex());
+    int[] refined = refine(share, post.spec().seed(), hub.totals(), label, holds);
+    int[] labels = Arrays.copyOf(hub.labels(), seating.rows());
     int[] moves = gatherMoves(graph, label, refined);
     for (int i = 0; i < moves.length; i += 2) {
       labels[seating.seatOfVertex()[moves[i]]] = moves[i + 1];
     }
     post.sendChanges(hub.labels(), labels);
-    int[] accounts = accounts(labels, seating.rows(), hub.limit());
-
-    BitSet movedGhosts = post.receiveChangesInPlace(labels);
-    int[] seatOf = seating.seatOfVertex();
-    int[] ghosts = Indices.where(seatOf.length, v -> movedGhosts.get(seatOf[v]));
-    relabelInPlace(graph, refined, ghosts, Tables.select(labels, Tables.select(seatOf, ghosts)));
-    sendSums(ClusterSums.TOPIC, post, accounts, sum(graph, hub.limit(), refined));
     if (post.spec().hasGroups()) {
       // Refined labels split groups, so the hub can check its cuts only under its own.
       int[] assigned = accounts(hub.labels(), seating.rows(), hub.limit());
-      sendSums(GroupNumbers.SUMS_TOPIC, post, assigned, sum(graph, hub.limit(), label));
+      send(GroupNumbers.SUMS_TOPIC, post, assigned, sum(graph, hub.limit(), label));
     }
-    return Arrays.copyOf(labels, seating.rows());
+    return new Refining(graph, refined, labels, hub.limit());
   }
 
-  static void assist(Share share, long seed, boolean grouped) {
+  static Refining assist(Share share, RoundSpec spec) {
     Graph graph = share.graph();
     int[] label = Tables.toSlots(graph, NOTHING);
-    int[] refined = refine(share, seed, new byte[0], label, NOTHING);
+    int[] refined = refine(share, spec.seed(), new byte[0], label, new byte[0]);
     gatherMoves(graph, label, refined);
-    relabelInPlace(graph, refined, NOTHING, NOTHING);
-    sum(graph, 0, refined);
-    if (grouped) {
+    if (spec.hasGroups()) {
       sum(graph, 0, label);
     }
+    return new Refining(graph, refined, NOTHING, 0);
+  }
+
+  int[] labels() {
+    return labels;
+  }
+
+  /** As rank 0, once the peers' changes have come. Collective with {@link #assistSums}. */
+  void sendSums(Post post) {
+    LabelChanges changes = post.receiveChanges();
+    int[] seatOf = post.seating().seatOfVertex();
+    BitSet moved = new BitSet(post.seating().seats());
+    Arrays.stream(changes.places()).forEach(moved::set);
+    int[] ghosts = Indices.where(seatOf.length, v -> moved.get(seatOf[v]));
+    int[] change =
+        Arrays.stream(ghosts).map(v -> Arrays.binarySearch(changes.places(), seatOf[v])).toArray();
+    relabelInPlace(graph, refined, ghosts, Tables.select(changes.labels(), change));
+    send(ClusterSums.TOPIC, post, accounts, sum(graph, accounts.length, refined));
+  }
+
+  void assistSums() {
+    relabelInPlace(graph, refined, NOTHING, NOTHING);
+    sum(graph, 0, refined);
   }
 
   /** The labels are by slot. The totals and the holds, by vertex, are rank 0's. */
-  private static int[] refine(Share share, long seed, byte[] totals, int[] label, int[] holds) {
+  private static int[] refine(Share share, long seed, byte[] totals, int[] label, byte[] holds) {
     Graph graph = share.graph();
     ClusterTotals shared = ClusterTotals.decode(Collectives.broadcast(graph.team(), totals));
-    byte[] hold = Tables.toOwnedBytes(graph, holds);
+    byte[] hold = Tables.toOwned(graph, holds);
     return RawRefinement.refine(graph, share::isOwn, label, hold, shared, seed);
   }
 
@@ -98,7 +131,7 @@ final class Refining {
     return accounts;
   }
 
-  private static void sendSums(String topic, Post post, int[] accounts, double[] sums) {
+  private static void send(String topic, Post post, int[] accounts, double[] sums) {
     int limit = accounts.length;
     double[] inside = Arrays.copyOf(sums, limit);
     double[] cut = Arrays.copyOfRange(sums, limit, 2 * limit);

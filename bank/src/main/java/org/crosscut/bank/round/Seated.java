@@ -1,8 +1,11 @@
 package org.crosscut.bank.round;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.Function;
 import org.crosscut.bank.align.Alignment;
 import org.crosscut.bank.align.Names;
+import org.crosscut.graph.Aside;
 import org.crosscut.graph.Parallel;
 import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.Roster;
@@ -12,7 +15,28 @@ import org.crosscut.protocol.wire.Roster;
  * an alignment.
  */
 record Seated(Seating seating, int[] accountOfRow, Names names) {
-  static Seated of(Runs runs, int[] vertexOfAccount, Alignment alignment) {
+  /**
+   * Starts to align, which is mostly waiting for other banks, so that rank 0 can work on.
+   * Collective with the other ranks' {@link BuiltShare#vertexOfAccount}.
+   *
+   * @param aligner aligns the dictionary ids that it is given
+   */
+  static Aside<Seated> start(BuiltShare built, Function<BitSet, Alignment> aligner) {
+    int[] vertexOfAccount = built.vertexOfAccount();
+    Runs runs = built.share().runs();
+    return new Aside<>(
+        "align", () -> of(runs, vertexOfAccount, aligner.apply(live(vertexOfAccount))));
+  }
+
+  private static BitSet live(int[] vertexOfAccount) {
+    long[] words = new long[Math.ceilDiv(vertexOfAccount.length, Long.SIZE)];
+    for (int id = 0; id < vertexOfAccount.length; id++) {
+      words[id / Long.SIZE] |= vertexOfAccount[id] < 0 ? 0 : 1L << id;
+    }
+    return BitSet.valueOf(words);
+  }
+
+  private static Seated of(Runs runs, int[] vertexOfAccount, Alignment alignment) {
     int[] own = alignment.own();
     int[] vertexOfPseudonym = new int[own.length];
     Arrays.setAll(vertexOfPseudonym, p -> own[p] < 0 ? -1 : vertexOfAccount[own[p]]);

@@ -2,17 +2,15 @@ package org.crosscut.bank.round;
 
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.crosscut.graph.Collectives;
-import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
-import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
 import org.crosscut.graph.codec.Packed;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.stage.Kept;
+import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.sparsify.Prepared;
@@ -109,12 +107,6 @@ final class Sparsifying {
   }
 
   private Sample sample(Share share, byte[] classes) {
-    Graph graph = share.graph();
-    Partition owners = graph.partition();
-    byte[][] parts = new byte[owners.ranks()][0];
-    if (graph.team().rank() == 0) {
-      Arrays.setAll(parts, r -> Arrays.copyOfRange(classes, owners.first(r), owners.first(r + 1)));
-    }
-    return prepared(share).sample(graph.team().exchange(parts)[0]);
+    return prepared(share).sample(Tables.toOwned(share.graph(), classes));
   }
 }

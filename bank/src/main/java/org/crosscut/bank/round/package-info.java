@@ -7,13 +7,13 @@
  *       get {@code Badges}, both by {@code Places}. They find {@code Neighbourhoods} by {@code
  *       Ballots}, name the large ones {@code Blocks}, and agree a {@code Numbering} whose {@code
  *       Runs} keep each together with its ghosts.
- *   <li>{@code Aligning} agrees another numbering with the peers. {@code Seating} joins the two,
- *       and {@code Seated} adds the accounts.
+ *   <li>Alignment agrees another numbering with the peers. {@code Seating} joins the two, and
+ *       {@code Seated} adds the accounts.
  *   <li>If the round has groups, {@code Grouping} cuts all but the {@code HeavyEnds} into {@code
  *       Groups}, and stands between the accounts and the hub.
  *   <li>{@code Sparsifying} samples the share, and {@code Pages} codes the sample.
- *   <li>{@code Refining} improves the hub's labels on raw edges, and sums each cluster.
- *   <li>{@code RingScoring} sums the hub's ring candidates.
+ *   <li>{@code Closing} does the rest. {@code Refining} improves the hub's labels on raw edges and
+ *       sums each cluster, and {@code RingScoring} sums the hub's ring candidates.
  * </ol>
  *
  * <p>After alignment, all that leaves the bank goes through {@code Post}. {@link

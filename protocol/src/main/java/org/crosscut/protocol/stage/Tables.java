@@ -27,13 +27,16 @@ public final class Tables {
   }
 
   /** Rank 0's table of small numbers for all the graph's vertices, by owned vertex. */
-  public static byte[] toOwnedBytes(Graph graph, int[] table) {
-    int[] owned = Collectives.scatter(graph.team(), graph.partition(), table);
-    byte[] bytes = new byte[owned.length];
-    for (int v = 0; v < bytes.length; v++) {
-      bytes[v] = (byte) owned[v];
+  public static byte[] toOwned(Graph graph, byte[] table) {
+    Team team = graph.team();
+    if (team.rank() > 0) {
+      return team.receive(0);
     }
-    return bytes;
+    Partition owners = graph.partition();
+    for (int rank = 1; rank < team.size(); rank++) {
+      team.send(rank, Arrays.copyOfRange(table, owners.first(rank), owners.first(rank + 1)));
+    }
+    return Arrays.copyOf(table, graph.owned());
   }
 
   /** At rank 0, the table of all the graph's vertices, from every rank's values by slot. */

@@ -22,7 +22,7 @@ import org.crosscut.graph.codec.FormatException;
  * @param labels by row
  * @param holds by row: a class of the weight that other banks pay it from within its cluster
  */
-public record Assignment(int limit, byte[] totals, int[] labels, int[] holds) {
+public record Assignment(int limit, byte[] totals, int[] labels, byte[] holds) {
   public static final String TOPIC = "assignment";
 
   /**
@@ -53,7 +53,7 @@ public record Assignment(int limit, byte[] totals, int[] labels, int[] holds) {
   public static Assignment decode(byte[] bytes, int[] blockStarts, int length) {
     ByteReader fields = Envelope.read(TOPIC, 2, bytes);
     Assignment read =
-        new Assignment(fields.readVarInt(), fields.readBytes(), new int[length], new int[length]);
+        new Assignment(fields.readVarInt(), fields.readBytes(), new int[length], new byte[length]);
     List<ByteReader> segments = Segments.read(fields).stream().map(ByteReader::new).toList();
     long[] starts = new long[segments.size() + 1];
     Arrays.setAll(starts, i -> i == 0 ? 0 : starts[i - 1] + segments.get(i - 1).readVarInt());
@@ -74,7 +74,7 @@ public record Assignment(int limit, byte[] totals, int[] labels, int[] holds) {
     for (int run = 0, history = 0; run + 1 < runs.length; run++) {
       LabelRuns.get(in, limit, labels, from + runs[run], from + runs[run + 1]);
       for (int row = from + runs[run]; row < from + runs[run + 1]; row++) {
-        holds[row] = in.get(holdContext(history));
+        holds[row] = (byte) in.get(holdContext(history));
         history = remember(history, holds[row]);
       }
     }

@@ -91,7 +91,7 @@ class FormatsTest {
       byte[] assignment = Assignment.seal(limit, new byte[] {7}, segments);
       Assignment assigned = Assignment.decode(assignment, blockStarts, rows);
       assertArrayEquals(labels, assigned.labels());
-      assertArrayEquals(IntStream.of(small).map(hold -> hold % 16).toArray(), assigned.holds());
+      assertArrayEquals(holds, assigned.holds());
       assertTruncationRefused(assignment, bytes -> Assignment.decode(bytes, blockStarts, rows));
       assertThrows(
           FormatException.class, () -> Assignment.decode(assignment, new int[] {0, 200}, 200));

@@ -1,0 +1,86 @@
+package org.crosscut.bank.round;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+import org.crosscut.graph.Aside;
+import org.crosscut.graph.Progress;
+import org.crosscut.ledger.LabelTable;
+import org.crosscut.ledger.LabelTableWriter;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.outcome.Lineage;
+import org.crosscut.protocol.wire.Watchlist;
+import org.jspecify.annotations.Nullable;
+
+/** A bank's attempt from its upload on: earlier labels, refinement, rings, sums and the result. */
+final class Closing {
+  private final RoundSpec spec;
+  private final BuiltShare built;
+  private final Post post;
+  private final @Nullable Grouping grouping;
+  private final LabelTableWriter draft;
+  private final byte @Nullable [] audit;
+
+  /** By row, the labels of the last clustering, if groups will need them again. */
+  private final int[] earlier;
+
+  /** As rank 0, does all that needs no word from the hub. */
+  Closing(
+      BuiltShare built,
+      Post post,
+      @Nullable Grouping grouping,
+      IntFunction<byte[]> nameOfRow,
+      @Nullable LabelTable previous) {
+    this.spec = post.spec();
+    this.built = built;
+    this.post = post;
+    this.grouping = grouping;
+    int rows = post.seating().rows();
+    draft = LabelTable.draft(rows, nameOfRow);
+    long since = previous == null ? Lineage.NO_ROUND : previous.round();
+    int[] labels = previous == null ? new int[0] : previous.clustersOf(draft);
+    if (grouping == null) {
+      post.sendEarlierLabels(since, labels);
+    } else {
+      grouping.sendEarlierLabels(since, labels);
+    }
+    earlier = grouping == null ? new int[0] : labels;
+    IntUnaryOperator sentAs = row -> grouping == null ? row : grouping.groupSeat()[row];
+    audit = spec.audit() ? AuditPseudonyms.encode(rows, sentAs, nameOfRow) : null;
+  }
+
+  /**
+   * As rank 0. The bank's own labels are final a trip before its sums can be, as those need the
+   * peers' changes. So the rings are scored, and the label table is made, during that trip.
+   * Collective with {@link #assist}.
+   */
+  BankResult lead(Progress progress) {
+    Refining refining = refine(progress);
+    Watchlist list = grouping == null ? post.receiveWatchlist() : grouping.receiveWatchlist();
+    RingScoring.Members members = RingScoring.lead(built.share(), post, list, built.payments());
+    Supplier<List<byte[]>> table =
+        () -> draft.encode(spec.round(), refining.labels(), members.groupOfRow(), members.pairs());
+    try (Aside<List<byte[]>> encoding = new Aside<>("label-table", table)) {
+      refining.sendSums(post);
+      progress.stage("score at hub");
+      return new BankResult(encoding.await(), audit);
+    }
+  }
+
+  private Refining refine(Progress progress) {
+    Post.Labels assigned = grouping == null ? post.receiveLabels() : grouping.receiveLabels();
+    progress.stage("refine");
+    Refining refining = Refining.lead(built.share(), post, assigned);
+    if (grouping != null) {
+      grouping.report(assigned, refining.labels(), earlier);
+    }
+    return refining;
+  }
+
+  static void assist(RoundSpec spec, BuiltShare built) {
+    Refining refining = Refining.assist(built.share(), spec);
+    RingScoring.assist(built.share(), built.payments());
+    refining.assistSums();
+  }
+}
