@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Counts;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
@@ -32,6 +33,36 @@ final class FarEntries {
   private record Batch(int firstStrip, int[] starts, long[] entries) {
     int start(int strip) {
       return starts[strip - firstStrip];
+    }
+  }
+
+  /** Edges between global ids. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Ends(int[] from, int[] to, int[] step) {
+    /** The edges whose target is in {@code [low, high)}, each taken for a row of their own bank. */
+    static Ends of(StripEdges edges, int low, int high) {
+      Strip strip = edges.strip();
+      int[] target = edges.page().target();
+      int count = 0;
+      for (int e = edges.start(0), end = edges.start(strip.rows()); e < end; e++) {
+        count += isWithin(target[e], low, high);
+      }
+      Ends ends = new Ends(new int[count], new int[count], new int[count]);
+      // Every edge is written and few are kept, as a branch would be a guess.
+      for (int e = edges.start(0), row = 0, next = 0; next < count; e++) {
+        while (edges.start(row + 1) <= e) {
+          row++;
+        }
+        ends.from[next] = strip.firstVertex() + row;
+        ends.to[next] = strip.firstVertex() - strip.firstRow() + target[e];
+        ends.step[next] = edges.page().step()[e];
+        next += isWithin(target[e], low, high);
+      }
+      return ends;
+    }
+
+    private static int isWithin(int value, int low, int high) {
+      return ((low - 1 - value) & (value - high)) >>> 31;
     }
   }
 
@@ -88,58 +119,29 @@ final class FarEntries {
 
   private static Batch batch(Tiling tiling, StripEdges edges) {
     Strip strip = edges.strip();
-    int own = tiling.stripOf(strip.firstVertex());
-    int bankVertex = strip.firstVertex() - strip.firstRow();
-    int[] leaving = leaving(edges);
-    int[] target = edges.page().target();
-    int[] stripOfEnd = new int[leaving.length / 2];
-    int[] next = new int[tiling.strips().size() + 2];
-    next[own + 2] = edges.payees().length;
-    for (int i = 0, ghost = 0; i < stripOfEnd.length; i++) {
-      int far = target[leaving[2 * i]];
-      stripOfEnd[i] =
-          tiling.stripOf(far < edges.bankRows() ? bankVertex + far : edges.payees()[ghost++]);
-      next[stripOfEnd[i] + 2]++;
-    }
-    for (int i = 1; i < next.length; i++) {
-      next[i] += next[i - 1];
-    }
-    long[] entries = new long[next[next.length - 1]];
-    for (int i = 0, ghost = 0; i < stripOfEnd.length; i++) {
-      int far = target[leaving[2 * i]];
-      int step = edges.page().step()[leaving[2 * i]];
-      int row = leaving[2 * i + 1];
-      int end = bankVertex + far;
-      long paid = 0;
-      if (far >= edges.bankRows()) {
-        end = edges.payees()[ghost++];
-        paid = PAID;
-        entries[next[own + 1]++] = entry(row, end, step);
+    Ends inner = Ends.of(edges, strip.firstRow() + strip.rows(), edges.bankRows());
+    Ends ghosts = Ends.of(edges, edges.bankRows(), Integer.MAX_VALUE);
+    int[] next = new int[tiling.strips().size() + 1];
+    for (int[] vertices : List.of(inner.to, edges.payees(), ghosts.from)) {
+      for (int vertex : vertices) {
+        next[tiling.stripOf(vertex)]++;
       }
-      int rowOfEnd = end - tiling.firstVertex(stripOfEnd[i]);
-      entries[next[stripOfEnd[i] + 1]++] = entry(rowOfEnd, strip.firstVertex() + row, step) | paid;
     }
-    return new Batch(0, next, entries);
+    long[] entries = new long[Counts.toStartsInPlace(next)];
+    int[] starts = next.clone();
+    put(tiling, new Ends(inner.to, inner.from, inner.step), 0, next, entries);
+    put(tiling, new Ends(edges.payees(), ghosts.from, ghosts.step), PAID, next, entries);
+    put(tiling, new Ends(ghosts.from, edges.payees(), ghosts.step), 0, next, entries);
+    return new Batch(0, starts, entries);
   }
 
-  /** For each edge whose other end is past the strip, its place in the page and then its row. */
-  private static int[] leaving(StripEdges edges) {
-    int[] target = edges.page().target();
-    int rows = edges.strip().rows();
-    int lastRow = edges.strip().firstRow() + rows - 1;
-    int count = 0;
-    for (int e = edges.start(0), end = edges.start(rows); e < end; e++) {
-      count += (lastRow - target[e]) >>> 31;
+  /** Makes an entry at the first end of each edge. */
+  private static void put(Tiling tiling, Ends edges, long flag, int[] next, long[] entries) {
+    for (int i = 0; i < edges.from.length; i++) {
+      int strip = tiling.stripOf(edges.from[i]);
+      int row = edges.from[i] - tiling.firstVertex(strip);
+      entries[next[strip]++] = entry(row, edges.to[i], edges.step[i]) | flag;
     }
-    int[] pairs = new int[2 * count];
-    for (int row = 0, next = 0; row < rows; row++) {
-      for (int e = edges.start(row), end = edges.start(row + 1); e < end && next < count; e++) {
-        pairs[2 * next] = e;
-        pairs[2 * next + 1] = row;
-        next += (lastRow - target[e]) >>> 31;
-      }
-    }
-    return pairs;
   }
 
   private static long entry(int row, int neighbour, int step) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.crosscut.graph.Aborted;
+import org.crosscut.graph.Background;
 import org.jspecify.annotations.Nullable;
 
 /** Waits on several sources at once, a thread each, and hands their items over as they come. */
@@ -32,7 +33,7 @@ final class Feed<T> implements AutoCloseable {
   static <T> void drain(List<Source<T>> sources, Consumer<List<T>> batches) {
     try (Feed<T> feed = new Feed<>(sources.size())) {
       for (Source<T> source : sources) {
-        feed.threads.add(Thread.ofPlatform().daemon().name("feed").start(() -> feed.run(source)));
+        feed.threads.add(Background.start("feed", () -> feed.run(source)));
       }
       for (List<T> batch = feed.take(); !batch.isEmpty(); batch = feed.take()) {
         batches.accept(batch);

@@ -59,8 +59,8 @@ final class StripRows {
    * @return the edges that other banks pay, each from its entry to its payee's slot, by payee
    */
   EdgeList write(int firstSlot, int firstEntry, int[] rowStart, int[] target, float[] weight) {
-    int[] next = new int[strip.rows()];
-    for (int row = 0; row < next.length; row++) {
+    int[] next = new int[strip.rows() + 1];
+    for (int row = 0; row < strip.rows(); row++) {
       next[row] = firstEntry + start[row];
       rowStart[firstSlot + row + 1] = firstEntry + start[row + 1];
     }
@@ -72,7 +72,7 @@ final class StripRows {
       }
       next[row] = writeFar(from, to, firstEntry, target, weight, firstSlot, paid);
     }
-    for (int row = 0; row < next.length; row++) {
+    for (int row = 0; row < strip.rows(); row++) {
       writeOwn(row, next, target, weight);
     }
     return paid;
@@ -120,13 +120,14 @@ final class StripRows {
     int end = edges.start(row + 1);
     for (int e = edges.start(row); e < end && laterRow[e] < edges.bankRows(); e++) {
       float amount = WeightCode.weight(step[e]);
+      // An edge whose other end is past the strip is mirrored onto its own entry, to spare a
+      // branch.
+      next[strip.rows()] = entry;
+      int mirror = next[Math.min(laterRow[e] - strip.firstRow(), strip.rows())]++;
+      target[mirror] = strip.firstVertex() + row;
+      weight[mirror] = amount;
       target[entry] = bankVertex + laterRow[e];
       weight[entry++] = amount;
-      int other = laterRow[e] - strip.firstRow();
-      if (other < next.length) {
-        target[next[other]] = strip.firstVertex() + row;
-        weight[next[other]++] = amount;
-      }
     }
   }
 
