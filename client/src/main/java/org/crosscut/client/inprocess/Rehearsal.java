@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.crosscut.client.Folders;
-import org.crosscut.graph.Background;
 import org.crosscut.graph.Method;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Progress;
@@ -52,7 +51,8 @@ public final class Rehearsal {
             LOG.warn("the rehearsal failed, so the first round will be slower", e);
           }
         };
-    Background.start("rehearsal", task);
+    // Not in the background: a load would then starve it, and leave the first round cold.
+    Thread.ofPlatform().daemon().name("rehearsal").start(task);
   }
 
   /** Rehearses the hub's part or a bank's. It replaces, and then deletes, the scratch folder. */
