@@ -156,6 +156,11 @@ public final class Graph {
     halo.plan().fetch(bySlot, width, bySlot, owned());
   }
 
+  /** Fills the halo slots with their owners' values, which fit in so many bytes. Collective. */
+  public void refresh(long[] bySlot, int bytes) {
+    halo.plan().fetch(bySlot, bytes, bySlot, owned());
+  }
+
   /**
    * Refreshes with half the bytes, for vectors that may be a little off. The owned rows are first
    * rounded in place to 8 significant bits, so all ranks still see one and the same vector. A team

@@ -153,6 +153,29 @@ public final class Remote {
         });
   }
 
+  /** Sends the lowest {@code bytes} bytes of each number, which has no others. */
+  void fetch(long[] owned, int bytes, long[] into, int offset) {
+    Move pack =
+        (indices, from, to, message) -> {
+          for (int i = from; i < to; i++) {
+            for (int j = 0; j < bytes; j++) {
+              message[i * bytes + j] = (byte) (owned[indices[i]] >>> Byte.SIZE * j);
+            }
+          }
+        };
+    unpack(
+        send(served, bytes, pack),
+        (indices, from, to, message) -> {
+          for (int i = from; i < to; i++) {
+            long number = 0;
+            for (int j = 0; j < bytes; j++) {
+              number |= (message[i * bytes + j] & 0xffL) << Byte.SIZE * j;
+            }
+            into[offset + indices[i]] = number;
+          }
+        });
+  }
+
   /** Sends the upper half of each number's bits. */
   void fetchUpperHalves(float[] owned, int width, float[] into, int offset) {
     Move pack =

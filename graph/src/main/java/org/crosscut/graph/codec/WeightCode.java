@@ -16,14 +16,14 @@ public final class WeightCode {
   private static final float[] WEIGHTS = new float[MAX_STEP - MIN_STEP + 1];
 
   /** The significands at which rounding moves on to the next step. */
-  private static final float[] MIDPOINTS = new float[STEPS_AN_OCTAVE];
+  private static final int[] MIDPOINTS = new int[STEPS_AN_OCTAVE];
 
   static {
     for (int step = MIN_STEP; step <= MAX_STEP; step++) {
       WEIGHTS[step - MIN_STEP] = (float) StrictMath.pow(2, (double) step / STEPS_AN_OCTAVE);
     }
     for (int i = 0; i < STEPS_AN_OCTAVE; i++) {
-      MIDPOINTS[i] = (float) StrictMath.pow(2, (i + 0.5) / STEPS_AN_OCTAVE);
+      MIDPOINTS[i] = significand((float) StrictMath.pow(2, (i + 0.5) / STEPS_AN_OCTAVE));
     }
   }
 
@@ -34,13 +34,16 @@ public final class WeightCode {
     if (!(weight > 0)) {
       throw new IllegalArgumentException("a weight must be positive, got " + weight);
     }
-    float significand =
-        Float.intBitsToFloat(Float.floatToRawIntBits(weight) & 0x007fffff | 0x3f800000);
     int step = Math.getExponent(weight) * STEPS_AN_OCTAVE;
-    for (float midpoint : MIDPOINTS) {
-      step += significand >= midpoint ? 1 : 0;
+    for (int midpoint : MIDPOINTS) {
+      // One if the midpoint is reached. A branch would be mispredicted half of the time.
+      step += (midpoint - 1 - significand(weight)) >>> 31;
     }
     return Math.clamp(step, MIN_STEP, MAX_STEP);
+  }
+
+  private static int significand(float weight) {
+    return Float.floatToRawIntBits(weight) & 0x007fffff;
   }
 
   /** The weight of a step from {@link #MIN_STEP} to {@link #MAX_STEP}. */

@@ -91,7 +91,7 @@ final class CrossBankBound {
       Resistances resistances, int payer, float vouched, Budget budget) {
     float atPayer =
         Math.max(
-            budget.single() * resistances.local()[payer],
+            budget.single() * resistances.local(payer),
             budget.slow() * resistances.toBulk()[payer]);
     return Math.max(atPayer, budget.ghost() * vouched);
   }

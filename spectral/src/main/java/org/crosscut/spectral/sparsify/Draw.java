@@ -24,8 +24,11 @@ final class Draw {
   /** A vertex is topped up to half of this shortfall, as a part of the limit on its error. */
   private static final double SHORTFALL_IN_LIMITS = 0.33;
 
-  /** An edge far above its quantum gets this part of its weight for one, so that none is zero. */
+  /** A whole edge's quantum has this part of its weight added to it, so that none is zero. */
   private static final float LEAST_QUANTUM = 0x1p-20f;
+
+  /** A walk's position is a fixed-point number with so many bits after the point. */
+  private static final int POSITION_BITS = 32;
 
   private final Graph share;
   private final Resistances resistances;
@@ -69,33 +72,44 @@ final class Draw {
 
   private EdgeList decide(int from, int to) {
     EdgeList raised = new EdgeList(to - from);
+    float[] rate = new float[Sweep.longestRow(share, from, to)];
+    int[] picks = new int[rate.length];
     long boundedHere = 0;
     for (int v = from; v < to; v++) {
-      decide(v, raised);
+      rates.ofRow(v, rate, picks);
+      for (int i = 0, count = walk(v, rate, picks); i < count; i++) {
+        raised.add(v, share.start()[v] + picks[i], 1 / rate[picks[i]]);
+      }
       boundedHere += rates.isVouchedFor(v) ? boundedPairs(v) : 0;
     }
     bounded.add(boundedHere);
     return raised;
   }
 
-  /** Both ends see for themselves which edges are kept whole, so only raised ones are listed. */
-  private void decide(int v, EdgeList raised) {
-    int[] target = share.target();
+  /**
+   * Keeps the edges that are heavy enough to stay whole, which their other ends do too. Lists the
+   * places in the row of the lighter ones that this end picks, and returns their number.
+   */
+  private int walk(int v, float[] rate, int[] picks) {
     float[] weight = share.weight();
-    double position = Hashing.unit(Hashing.mix(seed, share.globalId(v), 0));
-    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
-      int u = target[e];
-      float rate = rates.rate(v, u, e);
-      float probability = weight[e] * rate;
+    long position = Hashing.mix(seed, share.globalId(v)) >>> (Long.SIZE - POSITION_BITS);
+    for (int first = share.start()[v], end = share.start()[v + 1], e = first; e < end; e++) {
+      float size = Math.abs(rate[e - first]);
+      float probability = weight[e] * size;
       int light = Magnitudes.oneIfBelow(probability, 1);
-      float least = LEAST_QUANTUM * weight[e] + Float.MIN_VALUE;
-      quantum[e] = Magnitudes.times(1 - light, Magnitudes.max(1 / rate, least));
-      position += Magnitudes.times(light & rates.oneIfFrailer(v, u), probability);
-      if (position >= 1) {
-        position -= 1;
-        raised.add(v, e, 1 / rate);
-      }
+      quantum[e] =
+          Magnitudes.times(1 - light, 1 / size + LEAST_QUANTUM * weight[e] + Float.MIN_VALUE);
+      // The whole part of the position counts the picks, so a place is overwritten until it is one.
+      picks[(int) (position >>> POSITION_BITS)] = e - first;
+      position += fixedPoint(probability) & -(light & Magnitudes.oneIfPlus(rate[e - first]));
     }
+    return (int) (position >>> POSITION_BITS);
+  }
+
+  /** A probability below one, from the last bits of a double that has it as its fraction. */
+  private static long fixedPoint(float probability) {
+    return Double.doubleToRawLongBits(probability + (double) (1L << (52 - POSITION_BITS)))
+        & ((1L << POSITION_BITS) - 1);
   }
 
   private int boundedPairs(int ghost) {
@@ -108,37 +122,42 @@ final class Draw {
 
   private EdgeList topUp(int from, int to, double shortfall) {
     EdgeList added = new EdgeList();
+    float[] rate = new float[Sweep.longestRow(share, from, to)];
+    int[] scratch = new int[rate.length];
     for (int v = from; v < to; v++) {
-      double tolerated = shortfall / resistances.local()[v];
+      double tolerated = shortfall / resistances.local(v);
       if (!rates.isVouchedFor(v) && kept.missing(v) > tolerated) {
-        topUp(v, kept.missing(v) - tolerated / 2, added);
+        rates.ofRow(v, rate, scratch);
+        topUp(v, rate, kept.missing(v) - tolerated / 2, added);
       }
     }
     return added;
   }
 
   /** Keeps more of the edges that the neighbours dropped, so no two ends add the same one. */
-  private void topUp(int v, double wanted, EdgeList added) {
+  private void topUp(int v, float[] rate, double wanted, EdgeList added) {
+    int first = share.start()[v];
+    int length = share.start()[v + 1] - first;
     double available = 0;
-    for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
-      available += mayAdd(v, e) ? share.weight()[e] : 0;
+    for (int i = 0; i < length; i++) {
+      available += addable(first + i, rate[i]);
     }
     double part = Math.min(1, wanted / available);
     double position = Hashing.unit(Hashing.mix(seed, share.globalId(v), 1));
-    for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
-      if (mayAdd(v, e)) {
-        float rate = rates.rate(v, share.target()[e], e);
-        position += part * share.weight()[e] * rate;
-        if (position >= 1) {
-          position -= 1;
-          added.add(v, e, 1 / rate);
-        }
+    for (int i = 0; i < length; i++) {
+      float weight = addable(first + i, rate[i]);
+      position -= weight > 0 ? part * weight * rate[i] : 0;
+      if (position >= 1) {
+        position -= 1;
+        added.add(v, first + i, -1 / rate[i]);
       }
     }
   }
 
-  private boolean mayAdd(int v, int e) {
-    return quantum[e] == 0 && rates.oneIfFrailer(v, share.target()[e]) == 0;
+  /** The entry's weight if its far end decided and dropped it, and else zero. */
+  private float addable(int e, float rate) {
+    int settled = Magnitudes.oneIfPlus(rate) | Magnitudes.oneIfBelow(0, quantum[e]);
+    return Magnitudes.times(1 - settled, share.weight()[e]);
   }
 
   /** Restores the edges of the spanning forest between components that the sample has parted. */

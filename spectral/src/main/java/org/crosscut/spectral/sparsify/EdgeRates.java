@@ -14,37 +14,47 @@ import org.jspecify.annotations.Nullable;
  * &rho;<sub>u</sub>&rho;<sub>v</sub>), where the <em>price</em> &pi; is the Lagrange multiplier of
  * a vertex's row. A vertex whose weight lies in a few edges, which are kept whole, gets a low
  * price. One with many light edges gets a high one.
+ *
+ * <p>No rate need be exact, so long as both ends agree on it. All are worked out in {@linkplain
+ * Magnitudes briefs}, where a product is a sum and a root a shift.
  */
 final class EdgeRates {
   private static final int PRICING_SWEEPS = 2;
-  private static final float MAX_PRICE_MOVE = 4;
+  private static final int MAX_PRICE_MOVE = 4;
 
-  // All that a rate needs of one end is a single long, so that reading it is one cache miss. These
-  // are the places of its fields, which are briefs.
+  /** Prices are whole numbers, of which this is the first. */
+  private static final int FIRST_PRICE = 64;
 
-  /** The price, without its last bit. */
-  private static final int PRICE_BITS = 15;
+  private static final int PRICE_BITS = 11;
+  private static final int MAX_PRICE = FIRST_PRICE * MAX_PRICE_MOVE * MAX_PRICE_MOVE;
 
-  /** The rate for the slow resistance to the bulk. No edge needs more than its two ends' sum. */
-  private static final int REMOTENESS = PRICE_BITS;
+  // All that a rate needs of one end is a single long, so that reading it is one cache miss. Above
+  // the price lie a flag, three briefs and another flag.
 
-  /** The root of the resistance in the whole graph, which for a ghost with a class may be less. */
-  private static final int LIKELY_ROOT = REMOTENESS + Character.SIZE;
+  /** Set if a weak cut may raise the rate of one of the vertex's edges. */
+  private static final long BEHIND_CUT = 1L << PRICE_BITS;
 
-  /** The root of the local resistance, as a product of two resistances could overflow. */
-  private static final int ROOT = LIKELY_ROOT + Character.SIZE;
+  /**
+   * The rate that this end's part of the route through both bulks needs: for a payer to reach its
+   * bulk, and for a ghost that is vouched for, the crossing and its allowance.
+   */
+  private static final int LEG = 15;
 
-  private static final long GHOST = 1L << (ROOT + Character.SIZE);
+  /** The resistance in the whole graph, which for a ghost with a class may be less than here. */
+  private static final int LIKELY = LEG + Character.SIZE;
+
+  private static final int LOCAL = LIKELY + Character.SIZE;
+  private static final long GHOST = Long.MIN_VALUE;
 
   private final Graph share;
   private final Resistances resistances;
-  private final char[] variance;
+  private final Budget budget;
   private final long[] ends;
-  private final float rowVariance;
-  private final float firstPrice;
-  private final float singleRate;
-  private final float slowRate;
-  private final float ghostRate;
+
+  // The budget's factors, as steps of briefs.
+  private final int singleStep;
+  private final int varianceStep;
+  private final int[] stepOfPrices = new int[1 << (PRICE_BITS + 1)];
 
   /** By slot, a factor on the rates of its edges. There is none until the first repair. */
   private float @Nullable [] caution;
@@ -52,13 +62,13 @@ final class EdgeRates {
   private EdgeRates(Graph share, Resistances resistances, Budget budget) {
     this.share = share;
     this.resistances = resistances;
-    this.variance = resistances.variance();
+    this.budget = budget;
     this.ends = new long[share.slots()];
-    this.rowVariance = budget.rowVariance();
-    this.firstPrice = budget.firstPrice();
-    this.singleRate = budget.single();
-    this.slowRate = budget.slow();
-    this.ghostRate = budget.ghost();
+    this.singleStep = Magnitudes.step(budget.single());
+    this.varianceStep = Magnitudes.step(budget.slow() * WeakCuts.LEAST_SLOWNESS);
+    for (int prices = 1; prices <= 2 * MAX_PRICE; prices++) {
+      stepOfPrices[prices] = Magnitudes.step(budget.firstPrice() * prices / FIRST_PRICE) / 2;
+    }
   }
 
   /** Collective. */
@@ -68,10 +78,10 @@ final class EdgeRates {
         share,
         (from, to) -> {
           for (int slot = from; slot < to; slot++) {
-            rates.ends[slot] = rates.describe(slot, bound) | priceField(rates.firstPrice);
+            rates.ends[slot] = rates.describe(slot, bound);
           }
         });
-    float[] price = new float[share.slots()];
+    int[] price = new int[share.slots()];
     for (int sweep = 0; sweep < PRICING_SWEEPS; sweep++) {
       rates.reprice(price);
     }
@@ -79,60 +89,62 @@ final class EdgeRates {
   }
 
   private long describe(int slot, CrossBankBound bound) {
-    float local = resistances.local()[slot];
-    float likely = local;
-    if (bound.isGhost(slot)) {
-      // A narrow crossing to the ghost's bank counts as a worse class.
-      likely = Math.min(local, Math.max(bound.vouched(slot), bound.crossingRate(slot) / ghostRate));
+    float local = resistances.local(slot);
+    boolean behindCut =
+        resistances.cuts().isBehindCut(slot, local * budget.single() / budget.slow());
+    long end = (long) Magnitudes.brief(local) << LOCAL | (behindCut ? BEHIND_CUT : 0) | FIRST_PRICE;
+    if (!bound.isGhost(slot)) {
+      float toBulk = budget.slow() * resistances.toBulk()[slot];
+      return end
+          | (long) Magnitudes.brief(local) << LIKELY
+          | (long) Magnitudes.brief(toBulk) << LEG;
     }
-    return (bound.isGhost(slot) ? GHOST : 0)
-        | (long) Magnitudes.brief((float) Math.sqrt(local)) << ROOT
-        | (long) Magnitudes.brief((float) Math.sqrt(likely)) << LIKELY_ROOT
-        | (long) Magnitudes.brief(slowRate * resistances.toBulk()[slot]) << REMOTENESS;
+    float likely = Math.min(local, bound.vouched(slot));
+    float leg = Math.max(budget.ghost() * bound.vouched(slot), bound.crossingRate(slot));
+    return end
+        | GHOST
+        | (long) Magnitudes.brief(likely) << LIKELY
+        | (likely < local ? (long) Magnitudes.brief(leg) << LEG : 0);
   }
 
-  private void reprice(float[] price) {
+  private void reprice(int[] price) {
     Sweep.rows(
         share,
         (from, to) -> {
           for (int v = from; v < to; v++) {
-            price[v] = price(ends[v]) * priceMove(v);
+            // The edges of these go by their being bridges, or by the peer's word.
+            boolean moot = share.start()[v + 1] - share.start()[v] == 1 || isVouchedFor(v);
+            price[v] = moot ? FIRST_PRICE : Math.round(price(ends[v]) * priceMove(v));
           }
         });
-    share.roundAndRefresh(price, 1);
+    share.refresh(price);
     Sweep.slots(
         share,
         (from, to) -> {
           for (int slot = from; slot < to; slot++) {
-            ends[slot] = ends[slot] >>> PRICE_BITS << PRICE_BITS | priceField(price[slot]);
+            ends[slot] += price[slot] - price(ends[slot]);
           }
         });
   }
 
-  /** Weak cuts are left out, which can only make a price too high. */
+  /** Slow resistances are left out, which can only make a price too high. */
   private float priceMove(int v) {
     int[] target = share.target();
     float[] weight = share.weight();
-    int first = share.start()[v];
-    int end = share.start()[v + 1];
-    if (end - first == 1) {
-      return 1;
-    }
     long near = ends[v];
-    float added = 0;
-    for (int e = first; e < end; e++) {
+    float twiceAdded = 0;
+    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       long far = ends[target[e]];
-      float scale = field(near, LIKELY_ROOT) * field(far, LIKELY_ROOT);
-      float scaled = weight[e] * scale;
-      float rate = withoutCuts(near, far, e);
-      if (isVouchedFor(near) | isVouchedFor(far)) {
-        rate = Math.min(rate, across(near, far));
-      }
-      added += scaled * Magnitudes.max(0, scale / rate - scaled);
+      int scale = (field(near, LIKELY) + field(far, LIKELY)) >> 1;
+      int local = localRate(field(near, LIKELY), field(far, LIKELY), price(near) + price(far));
+      int rate = Math.max(local, field(far & far >> (Long.SIZE - 1), LEG));
+      float scaled = weight[e] * Magnitudes.value(scale);
+      float gap = Magnitudes.value(Math.max(0, Magnitudes.ONE + scale - rate)) - scaled;
+      twiceAdded += scaled * (gap + Math.abs(gap));
     }
     // Variance falls as the root of the price at least, and faster as edges come to be kept whole.
-    float excess = Float.isNaN(added) ? 1 : added / rowVariance;
-    return Math.clamp(excess * (float) Math.sqrt(excess), 1 / MAX_PRICE_MOVE, MAX_PRICE_MOVE);
+    float excess = Float.isNaN(twiceAdded) ? 1 : twiceAdded / 2 / budget.rowVariance();
+    return Math.clamp(excess * (float) Math.sqrt(excess), 1f / MAX_PRICE_MOVE, MAX_PRICE_MOVE);
   }
 
   /** Multiplies the rates at each owned vertex. Collective. */
@@ -145,21 +157,61 @@ final class EdgeRates {
     caution = raised;
   }
 
-  /** The rate of entry e, between v and u. It is the same from either end, and may be infinite. */
-  float rate(int v, int u, int e) {
+  /**
+   * Writes the rate of each entry of v's row, from place zero on. It is the same from either end,
+   * and may be infinite. It is negated where an error costs the far end more: a ghost most, and
+   * otherwise the end with the higher resistance. Both arrays are at least as long as the row.
+   */
+  void ofRow(int v, float[] rates, int[] scratch) {
+    int first = share.start()[v];
+    for (int i = 0, count = ofPlainEntries(v, rates, scratch); i < count; i++) {
+      rates[scratch[i] - first] = ofEntry(v, scratch[i]);
+    }
+    for (int e = first; caution != null && e < share.start()[v + 1]; e++) {
+      rates[e - first] *= Math.max(caution[v], caution[share.target()[e]]);
+    }
+  }
+
+  /**
+   * The common case, in a loop without branches. Lists the entries that need more care, for a
+   * ghost, a cut or a tie, and returns their number.
+   */
+  private int ofPlainEntries(int v, float[] rates, int[] others) {
+    int[] target = share.target();
+    char[] variance = resistances.variance();
+    long near = ends[v];
+    int count = 0;
+    for (int first = share.start()[v], end = share.start()[v + 1], e = first; e < end; e++) {
+      long far = ends[target[e]];
+      int lead = lead(near, far);
+      int rate = Math.min(withoutCuts(near, far, variance[e]), Magnitudes.INFINITE);
+      rates[e - first] = Magnitudes.withSignOf(lead, Magnitudes.value(rate));
+      others[count] = e;
+      count +=
+          Math.min(
+              1,
+              Long.bitCount((near | far) & (GHOST | BEHIND_CUT)) + ((Math.abs(lead) - 1) >>> 31));
+    }
+    return count;
+  }
+
+  private float ofEntry(int v, int e) {
+    int u = share.target()[e];
     long near = ends[v];
     long far = ends[u];
-    float rate = withoutCuts(near, far, e);
-    float ceiling = Float.POSITIVE_INFINITY;
-    if (isVouchedFor(near) | isVouchedFor(far)) {
-      ceiling = across(near, far);
+    int within = withoutCuts(near, far, resistances.variance()[e]);
+    int across = across(near, far);
+    float rate = Magnitudes.value(Math.min(within, across));
+    if (((near | far) & BEHIND_CUT) != 0 && within < across) {
+      rate = Math.clamp(slowRate(v, u, e), rate, Magnitudes.value(across));
     }
-    if (rate >= ceiling) {
-      rate = ceiling;
-    } else if (field(near, REMOTENESS) + field(far, REMOTENESS) > rate) {
-      rate = Math.min(ceiling, Math.max(rate, slowRate * resistances.slow(v, u, e)));
-    }
-    return caution == null ? rate : rate * Math.max(caution[v], caution[u]);
+    int lead = lead(near, far);
+    return Magnitudes.withSignOf(lead == 0 ? share.globalId(v) - share.globalId(u) : lead, rate);
+  }
+
+  /** Positive if an error costs the near end more. */
+  private static int lead(long near, long far) {
+    return (int) (near >>> LOCAL) - (int) (far >>> LOCAL);
   }
 
   /** Whether the rate of an entry of v's row rests on what v's bank has said of v. */
@@ -167,63 +219,52 @@ final class EdgeRates {
     if (!isVouchedFor(v)) {
       return false;
     }
-    float across = across(ends[v], ends[u]);
-    return across < withoutCuts(ends[v], ends[u], e)
-        || across < slowRate * resistances.slow(v, u, e);
+    int across = across(ends[v], ends[u]);
+    return across < withoutCuts(ends[v], ends[u], resistances.variance()[e])
+        || Magnitudes.value(across) < slowRate(v, u, e);
   }
 
   /**
    * Whether a slot is a ghost that its own bank knows to be better connected than it looks here.
    */
   boolean isVouchedFor(int slot) {
-    return isVouchedFor(ends[slot]);
+    return field(ends[slot], LIKELY) < field(ends[slot], LOCAL);
   }
 
-  private static boolean isVouchedFor(long end) {
-    return (char) (end >>> LIKELY_ROOT) != (char) (end >>> ROOT);
-  }
-
-  /**
-   * One if an error costs v more than its neighbour u, and else zero. It costs a ghost most, and
-   * otherwise the end with the higher resistance.
-   */
-  int oneIfFrailer(int v, int u) {
-    long lead = (ends[u] >>> ROOT) - (ends[v] >>> ROOT);
-    return lead == 0 ? (share.globalId(u) - share.globalId(v)) >>> 31 : (int) (lead >>> 63);
+  private float slowRate(int v, int u, int e) {
+    return budget.slow() * resistances.slow(v, u, e);
   }
 
   /** The rate that the share justifies by itself, if no weak cut lies between the ends. */
-  private float withoutCuts(long near, long far, int e) {
-    return Magnitudes.max(
-        localRate(field(near, ROOT), field(far, ROOT), price(near) + price(far)),
-        slowRate * WeakCuts.LEAST_SLOWNESS * Magnitudes.value(variance[e]));
+  private int withoutCuts(long near, long far, int variance) {
+    int local = localRate(field(near, LOCAL), field(far, LOCAL), price(near) + price(far));
+    return Math.max(local, variance + varianceStep);
   }
 
-  /** The rate that the route through both banks' bulks justifies. One end is a ghost. */
-  private float across(long near, long far) {
+  /** The rate that the route through both banks' bulks justifies; infinite if there is none. */
+  private int across(long near, long far) {
+    if ((near | far) >= 0) {
+      return Magnitudes.INFINITE;
+    }
     long ghost = near < 0 ? near : far;
     long payer = near < 0 ? far : near;
-    float likely = field(ghost, LIKELY_ROOT);
-    float local = localRate(field(payer, ROOT), likely, price(payer) + firstPrice);
-    float allowance = ghostRate * likely * likely;
-    return Magnitudes.max(Magnitudes.max(local, allowance), field(payer, REMOTENESS));
+    int likely = field(ghost, LIKELY);
+    int local = localRate(field(payer, LOCAL), likely, price(payer) + FIRST_PRICE);
+    int rate = Math.max(local, Math.max(field(ghost, LEG), field(payer, LEG)));
+    return likely < field(ghost, LOCAL) ? Math.min(rate, Magnitudes.INFINITE) : Magnitudes.INFINITE;
   }
 
-  private float localRate(float root, float otherRoot, float prices) {
-    float larger = Magnitudes.max(root, otherRoot);
-    return Magnitudes.max(
-        (float) Math.sqrt(prices) * (root * otherRoot), singleRate * larger * larger);
+  private int localRate(int resistance, int otherResistance, int prices) {
+    return Math.max(
+        ((resistance + otherResistance) >> 1) + stepOfPrices[prices],
+        Math.max(resistance, otherResistance) + singleStep);
   }
 
-  private static float field(long end, int place) {
-    return Magnitudes.value((char) (end >>> place));
+  private static int field(long end, int place) {
+    return (char) (end >>> place);
   }
 
-  private static float price(long end) {
-    return Magnitudes.value((char) (end << 1));
-  }
-
-  private static long priceField(float price) {
-    return (long) Magnitudes.brief(price) >>> 1;
+  private static int price(long end) {
+    return (int) end & ((1 << PRICE_BITS) - 1);
   }
 }

@@ -78,9 +78,18 @@ final class ErrorProbe {
     return Math.abs(sides[side].ratio());
   }
 
-  /** The best vectors so far, with a number for each side of each owned vertex. */
-  float[] witnesses() {
-    return best.x;
+  /**
+   * The best vectors after one more step of the power method, which takes no pass and reaches a hop
+   * farther. They have a number for each side of each owned vertex, and replace the next trial.
+   */
+  float[] ahead() {
+    for (int side = 0; side < SIDES; side++) {
+      float gain = sides[side].ratio() == 0 ? 0 : (float) (1 / sides[side].ratio());
+      for (int i = side; i < best.x.length; i += SIDES) {
+        trial.x[i] = best.x[i] + gain * trial.x[i];
+      }
+    }
+    return trial.x;
   }
 
   /** By owned vertex, its part of the witness's x'Gx, which is 1 in all. Collective. */

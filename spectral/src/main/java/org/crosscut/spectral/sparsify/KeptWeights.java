@@ -36,7 +36,7 @@ final class KeptWeights {
 
   private final Graph share;
   private final EdgeRates rates;
-  private final float[] local;
+  private final Resistances resistances;
   private final float lean;
   private final float[] byEntry;
 
@@ -50,7 +50,7 @@ final class KeptWeights {
   KeptWeights(Graph share, Resistances resistances, EdgeRates rates, Budget budget) {
     this.share = share;
     this.rates = rates;
-    this.local = resistances.local();
+    this.resistances = resistances;
     this.lean = (float) (LEAN_IN_LIMITS * budget.limit());
     this.byEntry = new float[share.entries()];
     this.missing = new float[share.owned()];
@@ -102,7 +102,7 @@ final class KeptWeights {
       raised += Magnitudes.max(0, byEntry[e] - weight[e]);
       movable += byEntry[e];
     }
-    missing[v] = dropped - raised - Math.min((dropped + raised) / 2, lean / local[v]);
+    missing[v] = dropped - raised - Math.min((dropped + raised) / 2, lean / resistances.local(v));
     // Fitting such a ghost would undo its raised edges, which stand for other ghosts' dropped ones.
     room[v] = rates.isVouchedFor(v) ? 0 : movable;
   }
@@ -146,7 +146,7 @@ final class KeptWeights {
   }
 
   private int apply(int from, int to, float[] pull) {
-    int[] kept = roomForRows(from, to);
+    int[] kept = new int[Sweep.longestRow(share, from, to)];
     int upward = 0;
     for (int v = from; v < to; v++) {
       upward += apply(v, kept, findKept(v, kept), pull);
@@ -179,14 +179,6 @@ final class KeptWeights {
     return count;
   }
 
-  private int[] roomForRows(int from, int to) {
-    int longest = 0;
-    for (int v = from; v < to; v++) {
-      longest = Math.max(longest, share.start()[v + 1] - share.start()[v]);
-    }
-    return new int[longest];
-  }
-
   /** After the fit, the kept edges whose lower end this rank owns: by slot, and in row order. */
   EdgeList edges() {
     int[] offset = new int[edgesOfRun.size() + 1];
@@ -198,7 +190,7 @@ final class KeptWeights {
     Sweep.rows(
         share,
         (from, to) -> {
-          int[] kept = roomForRows(from, to);
+          int[] kept = new int[Sweep.longestRow(share, from, to)];
           for (int v = from, next = offset[from / Sweep.GRAIN]; v < to; v++) {
             next = list(v, kept, findKept(v, kept), edges, next);
           }

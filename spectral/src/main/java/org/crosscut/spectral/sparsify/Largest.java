@@ -38,7 +38,7 @@ final class Largest {
           break;
         }
       }
-      least[list] = Magnitudes.value((char) ((TOP - depth) << DROPPED_BITS));
+      least[list] = Magnitudes.value((TOP - depth) << DROPPED_BITS);
     }
     return least;
   }

@@ -2,36 +2,74 @@ package org.crosscut.spectral.sparsify;
 
 import org.crosscut.graph.Graph;
 
-/**
- * What a vertex's own row and its neighbours' degrees tell of it. All arrays are by slot.
- *
- * @param meanWeight of the vertex's edges
- * @param local the resistance from the vertex to everything two steps away
- */
-record Locality(double[] degree, float[] meanWeight, float[] local) {
+/** What a vertex's own row and its neighbours' degrees tell of it. */
+final class Locality {
+  private final Graph share;
+  private final double[] degree;
+
+  /**
+   * By slot, the briefs of the heaviest edge and of all the others. With the degree in these two
+   * parts, no precision is lost in taking one edge from it.
+   */
+  private final int[] parts;
+
+  /** By slot, the briefs of the local resistance and of the mean weight. */
+  private final int[] figures;
+
   /** Collective. */
-  static Locality of(Graph share) {
-    double[] degree = share.degrees();
-    share.refresh(degree);
-    float[] meanWeight = new float[share.slots()];
-    float[] local = new float[share.slots()];
-    int[] start = share.start();
+  Locality(Graph share) {
+    this.share = share;
+    this.degree = new double[share.owned()];
+    this.parts = new int[share.slots()];
+    this.figures = new int[share.slots()];
     Sweep.rows(
         share,
         (from, to) -> {
           for (int v = from; v < to; v++) {
-            meanWeight[v] = (float) (degree[v] / Math.max(1, start[v + 1] - start[v]));
-            local[v] = localResistance(share, degree, v);
+            sumRow(v);
           }
         });
-    share.roundAndRefresh(meanWeight, 1);
-    share.roundAndRefresh(local, 1);
-    return new Locality(degree, meanWeight, local);
+    share.refresh(parts);
+    Sweep.rows(
+        share,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            int edges = Math.max(1, share.start()[v + 1] - share.start()[v]);
+            figures[v] = pair(1 / conductance(v), (float) (degree[v] / edges));
+          }
+        });
+    share.refresh(figures);
   }
 
-  /** With a second edge the mean would be half of the degree at most. */
+  /** Of an owned vertex. */
+  double degree(int v) {
+    return degree[v];
+  }
+
+  /** The resistance from a vertex to everything two steps away. */
+  float local(int slot) {
+    return first(figures[slot]);
+  }
+
+  float meanWeight(int slot) {
+    return second(figures[slot]);
+  }
+
   boolean isLeaf(int slot) {
-    return meanWeight[slot] > 0.75 * degree[slot];
+    return (char) parts[slot] == 0 && parts[slot] != 0;
+  }
+
+  private void sumRow(int v) {
+    float[] weight = share.weight();
+    int heaviest = 0;
+    double rest = 0;
+    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
+      int bits = Float.floatToRawIntBits(weight[e]);
+      rest += Float.intBitsToFloat(Math.min(heaviest, bits));
+      heaviest = Math.max(heaviest, bits);
+    }
+    degree[v] = rest + Float.intBitsToFloat(heaviest);
+    parts[v] = pair(Float.intBitsToFloat(heaviest), (float) rest);
   }
 
   /**
@@ -39,14 +77,27 @@ record Locality(double[] degree, float[] meanWeight, float[] local) {
    * the degree, this gives no credit for an edge to a leaf or within a heavy pair. The centre of a
    * lone star has no such route, and gets an infinite resistance.
    */
-  private static float localResistance(Graph share, double[] degree, int v) {
+  private float conductance(int v) {
     int[] target = share.target();
     float[] weight = share.weight();
-    double conductance = 0;
+    float conductance = 0;
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
-      double far = degree[target[e]];
-      conductance += weight[e] * (far - weight[e]) / far;
+      int far = parts[target[e]];
+      float onward = second(far) + (first(far) - Magnitudes.value(Magnitudes.brief(weight[e])));
+      conductance += weight[e] * (onward / (onward + weight[e]));
     }
-    return (float) (1 / conductance);
+    return conductance;
+  }
+
+  private static int pair(float first, float second) {
+    return Magnitudes.brief(first) << Character.SIZE | Magnitudes.brief(second);
+  }
+
+  private static float first(int pair) {
+    return Magnitudes.value(pair >>> Character.SIZE);
+  }
+
+  private static float second(int pair) {
+    return Magnitudes.value((char) pair);
   }
 }

@@ -5,25 +5,34 @@ package org.crosscut.spectral.sparsify;
  *
  * <p>A loop over edges cannot predict a comparison of weights, and {@link Math#max(float, float)}
  * pays for a care with signs that magnitudes do not need. A <em>brief</em> is a magnitude in 16
- * bits, right to 0.2%: tables of them stay in the cache.
+ * bits, right to 0.2%: tables of them stay in the cache. It is also the magnitude's logarithm, to
+ * within 6% of the magnitude, so adding briefs multiplies roughly.
  */
 final class Magnitudes {
+  static final int INFINITE = 0xff00;
+  static final int ONE = 0x7f00;
+  static final int AN_OCTAVE = 0x100;
+
   private static final int DROPPED_BITS = 15;
-  private static final int INFINITE_BRIEF = 0xff00;
 
   private Magnitudes() {}
 
   /** What is not a number becomes infinite. */
   static char brief(float magnitude) {
     int rounded = (bits(magnitude) & Integer.MAX_VALUE) + (1 << (DROPPED_BITS - 1));
-    return (char) Math.min(rounded >>> DROPPED_BITS, INFINITE_BRIEF);
+    return (char) Math.min(rounded >>> DROPPED_BITS, INFINITE);
   }
 
-  static float value(char brief) {
+  static float value(int brief) {
     return Float.intBitsToFloat(brief << DROPPED_BITS);
   }
 
-  /** Nearly the logarithm, on the scale of briefs. */
+  /** What to add to a brief to multiply it by a factor. */
+  static int step(double factor) {
+    return (int) Math.round(AN_OCTAVE * StrictMath.log(factor) / StrictMath.log(2));
+  }
+
+  /** The brief, rounded down. */
   static int level(float magnitude) {
     return bits(magnitude) >>> DROPPED_BITS;
   }
@@ -40,6 +49,15 @@ final class Magnitudes {
   /** The number if the flag is one, and zero if it is zero. */
   static float times(int flag, float number) {
     return Float.intBitsToFloat(bits(number) & -flag);
+  }
+
+  static float withSignOf(int number, float magnitude) {
+    return Float.intBitsToFloat(bits(magnitude) | (number & Integer.MIN_VALUE));
+  }
+
+  /** One if the number's sign is plus, and else zero. */
+  static int oneIfPlus(float number) {
+    return ~bits(number) >>> 31;
   }
 
   private static int bits(float magnitude) {

@@ -14,13 +14,16 @@ import org.crosscut.graph.Graph;
  */
 final class Measurement {
   /** Enough for the vectors to reach a suspect's neighbours' neighbours' neighbours. */
-  private static final int MIN_WIDE_STEPS = 4;
+  private static final int MIN_WIDE_STEPS = 3;
 
   /**
    * Where the typical row errs by more than this, in limits, many rows together may pass the limit
    * though no star stands out. No region holds such a vector, so the whole share is searched.
    */
   private static final double BROAD_ERROR = 0.25;
+
+  /** Nor does a star show a fault in a small community. This part of a share is many of them. */
+  private static final double BROAD_REMOTE_PART = 0.15;
 
   private static final int BROAD_WIDE_STEPS = 24;
 
@@ -30,7 +33,7 @@ final class Measurement {
   private static final double CHEAP_VISITS = 3e7;
 
   private static final int MAX_WIDE_STEPS = 64;
-  private static final int NARROW_STEPS = 48;
+  private static final int NARROW_STEPS = 40;
 
   /** The typical row's error that leaves room for the worst one, in limits. */
   private static final double TYPICAL_AIM = 0.27;
@@ -62,17 +65,18 @@ final class Measurement {
   /** By side, what the probe of the region found. */
   private final double[] narrowErrors;
 
-  /** Collective. */
-  Measurement(Comparison comparison, double limit, long seed) {
+  /** {@code remotePart} is that of {@link Resistances#remotePart}. Collective. */
+  Measurement(Comparison comparison, double limit, double remotePart, long seed) {
     this.share = comparison.exact();
     this.limit = limit;
     Suspects suspects = new Suspects(comparison, limit);
     this.typicalError = suspects.typicalError();
     this.wide = new ErrorProbe(comparison, suspects.start(seed));
     long entries = Collectives.sum(share.team(), (long) share.entries());
-    int least = typicalError > BROAD_ERROR * limit ? BROAD_WIDE_STEPS : MIN_WIDE_STEPS;
+    boolean broad = typicalError > BROAD_ERROR * limit || remotePart > BROAD_REMOTE_PART;
+    int least = broad ? BROAD_WIDE_STEPS : MIN_WIDE_STEPS;
     wide.run((int) Math.clamp(CHEAP_VISITS / entries, least, MAX_WIDE_STEPS));
-    this.region = Region.around(comparison, wide.witnesses());
+    this.region = Region.around(comparison, wide.ahead());
     this.narrow = new ErrorProbe(region.comparison(), region.start());
     narrow.run(NARROW_STEPS);
     this.narrowErrors =

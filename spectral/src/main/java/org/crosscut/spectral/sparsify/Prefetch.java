@@ -29,6 +29,20 @@ final class Prefetch {
     keep(seen);
   }
 
+  /** For a search in the owned rows that some of a list of entries lead to. */
+  static void farRows(Graph graph, int[] entries, int from, int to) {
+    int[] start = graph.start();
+    int[] target = graph.target();
+    int seen = 0;
+    for (int i = from; i < to; i++) {
+      int u = Math.min(target[entries[i]], graph.owned() - 1);
+      int last = Math.max(0, start[u + 1] - 1);
+      int first = Math.min(start[u], last);
+      seen += target[first] + target[(first + last) >>> 1] + target[last];
+    }
+    keep(seen);
+  }
+
   /** Almost never writes, as all threads share the field's cache line. */
   private static void keep(int seen) {
     if ((seen & 0xff) == 1) {

@@ -33,7 +33,7 @@ public final class Prepared {
         (from, to) -> {
           for (int v = from; v < to; v++) {
             classes[v] =
-                CrossBankBound.classOf(resistances.local()[v], resistances.toBulk()[v], budget);
+                CrossBankBound.classOf(resistances.local(v), resistances.toBulk()[v], budget);
           }
         });
     return classes;
@@ -57,12 +57,13 @@ public final class Prepared {
     EdgeRates rates = EdgeRates.of(share, resistances, bound, budget);
     KeptWeights kept = new KeptWeights(share, resistances, rates, budget);
     Draw draw = new Draw(share, resistances, rates, kept, seed);
+    double remotePart = resistances.remotePart(share, budget);
     for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
       long boundedEdges = draw.sample(budget.limit());
       kept.fitAndRoundInPlace();
       Comparison comparison = Comparison.of(share, kept.byEntry(), ground);
       Measurement measurement =
-          new Measurement(comparison, budget.limit(), Hashing.mix(seed, -1, repairs));
+          new Measurement(comparison, budget.limit(), remotePart, Hashing.mix(seed, -1, repairs));
       if (measurement.passed()) {
         return new Sample(kept.edges(), measurement.error(), boundedEdges, repairs);
       }

@@ -1,27 +1,26 @@
 package org.crosscut.spectral.sparsify;
 
+import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Parallel;
 
 /**
  * A share's effective resistances, split into a local part that belongs to a vertex and a slow part
  * that many vertices have in common. They are estimates made to err upward, not proven bounds.
  *
- * @param degree by slot
- * @param local by slot: the resistance from a vertex to everything two steps away
  * @param toBulk by slot: what slow modes and weak cuts add between a vertex and the share's
  *     <em>bulk</em>, the component with most of its edges; infinite outside it
  * @param variance by entry: the brief of its ends' variance in the slow modes
  */
 record Resistances(
-    double[] degree, float[] local, float[] toBulk, char[] variance, WeakCuts cuts, Forest forest) {
+    Locality locality, float[] toBulk, char[] variance, WeakCuts cuts, Forest forest) {
   /** Collective. */
   static Resistances estimate(Graph share, long seed) {
-    Locality locality = Locality.of(share);
-    float[] local = locality.local();
+    Locality locality = new Locality(share);
     SlowModes modes = SlowModes.find(share, locality, seed);
     char[] variance = modes.acrossEdges();
-    Boruvka boruvka = new Boruvka(share, locality, variance);
-    WeakCuts cuts = boruvka.run();
+    Boruvka boruvka = new Boruvka(share, variance);
+    WeakCuts cuts = new WeakCuts(share, locality, boruvka.run());
 
     float[] toBulk = new float[share.slots()];
     float[] conductance = new float[share.owned()];
@@ -30,7 +29,7 @@ record Resistances(
         (from, to) -> {
           for (int v = from; v < to; v++) {
             toBulk[v] = cuts.toBulk(v);
-            conductance[v] = 1 / (local[v] + toBulk[v]);
+            conductance[v] = 1 / (locality.local(v) + toBulk[v]);
           }
         });
     float[] offCentre = modes.fromMean(conductance);
@@ -42,7 +41,31 @@ record Resistances(
           }
         });
     share.roundAndRefresh(toBulk, 1);
-    return new Resistances(locality.degree(), local, toBulk, variance, cuts, boruvka.forest());
+    return new Resistances(locality, toBulk, variance, cuts, boruvka.forest());
+  }
+
+  float local(int slot) {
+    return locality.local(slot);
+  }
+
+  /**
+   * The part of the entries that are in rows of which slow modes and weak cuts ask clearly more
+   * than the local resistance does. Collective.
+   */
+  double remotePart(Graph share, Budget budget) {
+    Parallel.RangeSum remote =
+        (from, to) -> {
+          double entries = 0;
+          for (int v = from; v < to; v++) {
+            if (budget.slow() * toBulk[v] > 2 * budget.single() * local(v)) {
+              entries += share.start()[v + 1] - share.start()[v];
+            }
+          }
+          return entries;
+        };
+    double[] here = {Parallel.sum(share.owned(), Sweep.GRAIN, remote), share.entries()};
+    double[] sums = Collectives.sum(share.team(), here);
+    return sums[0] / Math.max(1, sums[1]);
   }
 
   /** What slow modes and weak cuts add between the ends of entry e. */

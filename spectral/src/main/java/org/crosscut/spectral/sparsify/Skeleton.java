@@ -35,7 +35,7 @@ final class Skeleton {
         share,
         (from, to) -> {
           for (int slot = from; slot < to; slot++) {
-            char quantum = Magnitudes.brief(1 / (QUANTA_A_VERTEX * locality.local()[slot]));
+            char quantum = Magnitudes.brief(1 / (QUANTA_A_VERTEX * locality.local(slot)));
             char random = (char) (Hashing.mix(seed, share.globalId(slot)) | 1);
             mark[slot] = locality.isLeaf(slot) ? LEAF : quantum << Character.SIZE | random;
           }
@@ -91,8 +91,7 @@ final class Skeleton {
     int size = run.size;
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       int far = mark[target[e]];
-      float quantum =
-          Magnitudes.value((char) Math.min(near >>> Character.SIZE, far >>> Character.SIZE));
+      float quantum = Magnitudes.value(Math.min(near >>> Character.SIZE, far >>> Character.SIZE));
       float coin = (near * far >>> Byte.SIZE) * 0x1p-24f;
       keptTarget[size] = target[e];
       keptWeight[size] = Magnitudes.max(weight[e], quantum);

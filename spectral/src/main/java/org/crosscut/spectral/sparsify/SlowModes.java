@@ -18,11 +18,20 @@ import org.crosscut.spectral.kernel.Kernel;
 final class SlowModes {
   private static final int WIDTH = Kernel.WIDTH;
 
-  /** Enough to leave about 1% of the amplitude of a damped mode. */
-  static final int STEPS = 12;
+  /** Enough to leave about 0.4% of the amplitude of a damped mode. */
+  private static final int STEPS = 9;
 
-  /** The filter damps eigenvalues of the normalized Laplacian from here to 2. */
-  private static final double CUTOFF = 0.1;
+  /**
+   * The filter damps eigenvalues of the normalized Laplacian from here to 2. It is high enough to
+   * let small communities through, which the hierarchy often misses and whose cuts have few edges.
+   */
+  private static final double CUTOFF = 0.2;
+
+  /** The precision of a neighbour on another rank. The later steps damp the noise that it adds. */
+  private static final int STEP_BITS = 4;
+
+  /** Nothing damps this noise, which is about 1% of a vertex's distance from the mean. */
+  private static final int RESULT_BITS = 7;
 
   private final Graph share;
   private final Locality locality;
@@ -40,8 +49,11 @@ final class SlowModes {
   static SlowModes find(Graph share, Locality locality, long seed) {
     Graph skeleton = Skeleton.of(share, locality, Hashing.mix(seed, 0));
     // The skeleton's halo is a part of the share's, so one block has room for either.
-    float[] block = filter(skeleton, share.slots(), Hashing.mix(seed, 1));
-    share.roundAndRefresh(block, WIDTH);
+    float[] block = new float[Math.multiplyExact(share.slots(), WIDTH)];
+    long[] codes = new long[share.team().size() == 1 ? 0 : share.slots()];
+    int[] rows = occupiedRows(skeleton);
+    filter(skeleton, rows, locality, block, codes, Hashing.mix(seed, 1));
+    CoarseRows.roundAndRefresh(share, rows, block, codes, RESULT_BITS);
     Sweep.slots(
         share,
         (from, to) -> {
@@ -52,12 +64,13 @@ final class SlowModes {
     return new SlowModes(share, locality, block);
   }
 
-  private static float[] filter(Graph graph, int slots, long seed) {
-    int[] rows = occupiedRows(graph);
+  private static void filter(
+      Graph graph, int[] rows, Locality locality, float[] result, long[] codes, long seed) {
     float[] inverseDegree = new float[graph.owned()];
-    float[] current = new float[Math.multiplyExact(slots, WIDTH)];
-    float[] previous = new float[current.length];
-    fillWithNoise(graph, rows, current, inverseDegree, seed);
+    float[] spare = new float[graph.slots() * WIDTH];
+    float[] current = STEPS % 2 == 0 ? result : spare;
+    float[] previous = STEPS % 2 == 0 ? spare : result;
+    fillWithNoise(graph, locality, rows, current, inverseDegree, seed);
     double centre = -CUTOFF / 2;
     double radius = 1 - CUTOFF / 2;
     double top = (1 - centre) / radius;
@@ -69,14 +82,13 @@ final class SlowModes {
       double gain = twice * next / radius;
       Kernel.Step term =
           new Kernel.Step((float) gain, (float) (-gain * centre), (float) (-next * ratio));
-      graph.roundAndRefresh(current, WIDTH);
+      CoarseRows.refresh(graph, rows, current, codes, STEP_BITS);
       Kernel.FASTEST.stepInPlace(graph, rows, inverseDegree, term, current, previous);
       float[] stepped = previous;
       previous = current;
       current = stepped;
       ratio = next;
     }
-    return current;
   }
 
   private static int[] occupiedRows(Graph graph) {
@@ -89,9 +101,13 @@ final class SlowModes {
     return Arrays.copyOf(rows, count);
   }
 
-  /** Variance 1/degree at each vertex gives every mode the same expected amplitude. */
+  /**
+   * Variance 1/degree at each vertex would give every mode the same expected amplitude. A heavy
+   * pair gets less, by the part of its degree that leads anywhere: its local resistance already
+   * counts it.
+   */
   private static void fillWithNoise(
-      Graph graph, int[] rows, float[] block, float[] inverseDegree, long seed) {
+      Graph graph, Locality locality, int[] rows, float[] block, float[] inverseDegree, long seed) {
     double[] degree = graph.degrees();
     Parallel.forRange(
         rows.length,
@@ -100,7 +116,8 @@ final class SlowModes {
           for (int i = from; i < to; i++) {
             int v = rows[i];
             inverseDegree[v] = (float) (1 / degree[v]);
-            float scale = (float) Math.sqrt(3.0 * inverseDegree[v]) / 128;
+            double free = Math.min(1, inverseDegree[v] / locality.local(v));
+            float scale = (float) Math.sqrt(3 * free * inverseDegree[v]) / 128;
             long bits = Hashing.mix(seed, graph.globalId(v));
             for (int column = 0; column < WIDTH; column++) {
               block[v * WIDTH + column] = ((byte) (bits >> Byte.SIZE * column) + 0.5f) * scale;

@@ -29,6 +29,11 @@ final class Suspects {
    */
   private static final float LEAST_STIFFNESS = 0.1f;
 
+  /**
+   * Keeps what is left of a rounded degree, once a heavy edge is taken from it, above the noise.
+   */
+  private static final float ROUNDING_SLACK = 0.01f;
+
   private final Comparison comparison;
   private final Graph share;
   private final float limit;
@@ -47,10 +52,10 @@ final class Suspects {
     this.diagonals = new float[share.slots() * 2];
     this.error = new float[SIDES][share.owned()];
     for (int v = 0; v < share.owned(); v++) {
-      diagonals[2 * v] = comparison.diagonal()[v];
+      diagonals[2 * v] = comparison.diagonal()[v] * (1 + ROUNDING_SLACK);
       diagonals[2 * v + 1] = comparison.diagonalChange()[v];
     }
-    share.refresh(diagonals, 2);
+    share.roundAndRefresh(diagonals, 2);
     Sweep.rows(
         share,
         (from, to) -> {

@@ -35,4 +35,13 @@ final class Sweep {
         Math.ceilDiv(graph.owned(), GRAIN),
         run -> body.of(run * GRAIN, Math.min(graph.owned(), (run + 1) * GRAIN)));
   }
+
+  /** The size of a buffer that can hold any of these rows. */
+  static int longestRow(Graph graph, int from, int to) {
+    int longest = 0;
+    for (int v = from; v < to; v++) {
+      longest = Math.max(longest, graph.start()[v + 1] - graph.start()[v]);
+    }
+    return longest;
+  }
 }

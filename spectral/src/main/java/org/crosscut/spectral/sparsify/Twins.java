@@ -43,6 +43,9 @@ final class Twins {
 
   private static void writeHere(Graph graph, float[] byEntry, EdgeList edges, IntConsumer touched) {
     for (int i = 0; i < edges.size(); i++) {
+      if (i % Prefetch.ROWS == 0) {
+        Prefetch.farRows(graph, edges.to(), i, Math.min(edges.size(), i + Prefetch.ROWS));
+      }
       int v = edges.from()[i];
       int u = graph.target()[edges.to()[i]];
       byEntry[edges.to()[i]] = edges.weight()[i];

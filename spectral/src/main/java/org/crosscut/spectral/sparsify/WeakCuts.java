@@ -2,20 +2,22 @@ package org.crosscut.spectral.sparsify;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Graph;
 
 /**
- * A hierarchy of sets of vertices, and the resistance that those which hang on by little add.
+ * The resistance that the sets of a {@link Hierarchy} add, where they hang on by little.
  *
- * <p>Two vertices that a cut of weight W separates have a resistance of at least 1/W. The sets come
- * from {@link Boruvka}. Nothing is stored for an edge: most need no look at the hierarchy, and the
- * others climb it from both ends until they meet.
+ * <p>Two vertices that a cut of weight W separates have a resistance of at least 1/W. Nothing is
+ * stored for an edge: most need no look at the hierarchy, and the others climb it from both ends
+ * until they meet.
  */
 final class WeakCuts {
   /**
    * The least factor from the variance that the filter leaves to a resistance. It covers weak sets
    * that the forest missed, down to a conductance of about its inverse.
    */
-  static final float LEAST_SLOWNESS = 300;
+  static final float LEAST_SLOWNESS = 180;
 
   /** Above this conductance, a set adds nothing to its members' local resistances. */
   private static final double WEAK_CONDUCTANCE = 0.5;
@@ -25,9 +27,9 @@ final class WeakCuts {
 
   /**
    * Smooth modes add up. A chain of L hops, however thick, has a cut of conductance 1/L, and a
-   * resistance of about L times the filter's steps times the variance that the filter leaves.
+   * resistance of about L times this times the variance that the filter leaves.
    */
-  private static final double SLOWNESS_A_HOP = SlowModes.STEPS;
+  private static final double SLOWNESS_A_HOP = 12;
 
   /** How much heavier than a vertex's own edges those of its set may typically be. */
   private static final double TYPICAL_WEIGHT_SLACK = 4;
@@ -44,28 +46,62 @@ final class WeakCuts {
    */
   private record Level(
       int[] parent, float[] resistance, float[] toBulk, float[] slowness, float[] slownessAWeight) {
+    Level(int[] parent) {
+      this(
+          parent,
+          new float[parent.length],
+          new float[parent.length],
+          new float[parent.length],
+          new float[parent.length]);
+    }
+
     float slowness(int set, float meanWeight) {
       return Math.min(slowness[set], slownessAWeight[set] * meanWeight);
     }
+
+    /** The larger of each figure of a set and of its parent. */
+    Level under(Level above) {
+      Level most = new Level(parent);
+      for (int set = 0; set < parent.length; set++) {
+        most.resistance[set] = Math.max(resistance[set], above.resistance[parent[set]]);
+        most.toBulk[set] = Math.max(toBulk[set], above.toBulk[parent[set]]);
+        most.slowness[set] = Math.max(slowness[set], above.slowness[parent[set]]);
+        most.slownessAWeight[set] =
+            Math.max(slownessAWeight[set], above.slownessAWeight[parent[set]]);
+      }
+      return most;
+    }
   }
 
-  private final float[] meanWeight;
+  private final Locality locality;
   private final int[] firstSet;
-  private final double allEntries;
+  private final long allEntries;
   private final List<Level> levels = new ArrayList<>();
 
-  /** Both arrays are by slot. */
-  WeakCuts(float[] meanWeight, int[] firstSet, double allEntries) {
-    this.meanWeight = meanWeight;
-    this.firstSet = firstSet;
-    this.allEntries = allEntries;
+  /** By set of the first round, the most that it or any set above it has. */
+  private final Level worst;
+
+  /** Collective. */
+  WeakCuts(Graph share, Locality locality, Hierarchy hierarchy) {
+    this.locality = locality;
+    this.firstSet = hierarchy.firstSet();
+    this.allEntries = Collectives.sum(share.team(), (long) share.entries());
+    hierarchy.weigh(share, locality);
+    double[] ofBulk = hierarchy.rounds().stream().mapToDouble(this::resistanceOfBulk).toArray();
+    ofBulk = Collectives.reduce(share.team(), ofBulk, Math::max);
+    for (int round = 0; round < ofBulk.length; round++) {
+      Sets sets = hierarchy.rounds().get(round);
+      levels.add(level(sets, hierarchy.parents().get(round), (float) ofBulk[round]));
+    }
+    this.worst =
+        levels.reversed().stream().reduce((above, level) -> level.under(above)).orElseThrow();
   }
 
   /**
    * That of the set with most of the entries, or zero if this rank sees none. What lies outside it
    * may never become one set, as its pieces can join the bulk in the round in which they meet.
    */
-  float resistanceOfBulk(Sets sets) {
+  private float resistanceOfBulk(Sets sets) {
     for (int set = 0; set < sets.count(); set++) {
       if (isBulk(sets, set)) {
         return resistance(sets.cut(set), sets.volume(set));
@@ -74,12 +110,9 @@ final class WeakCuts {
     return 0;
   }
 
-  /** {@code beyondBulk} is the largest {@link #resistanceOfBulk} on any rank. */
-  void addLevel(Sets sets, int[] parent, float beyondBulk) {
-    int count = sets.count();
-    Level level =
-        new Level(parent, new float[count], new float[count], new float[count], new float[count]);
-    for (int set = 0; set < count; set++) {
+  private Level level(Sets sets, int[] parent, float beyondBulk) {
+    Level level = new Level(parent);
+    for (int set = 0; set < sets.count(); set++) {
       double cut = sets.cut(set);
       level.resistance[set] = resistance(cut, sets.volume(set));
       if (!isBulk(sets, set)) {
@@ -90,7 +123,7 @@ final class WeakCuts {
         }
       }
     }
-    levels.add(level);
+    return level;
   }
 
   private static float slownessOf(double hops) {
@@ -119,8 +152,8 @@ final class WeakCuts {
     for (int round = 0, a = firstSet[v], b = firstSet[u]; a != b; round++) {
       Level level = levels.get(round);
       weakest = Math.max(weakest, Math.max(level.resistance[a], level.resistance[b]));
-      slowness = Math.max(slowness, level.slowness(a, meanWeight[v]));
-      slowness = Math.max(slowness, level.slowness(b, meanWeight[u]));
+      slowness = Math.max(slowness, level.slowness(a, locality.meanWeight(v)));
+      slowness = Math.max(slowness, level.slowness(b, locality.meanWeight(u)));
       a = level.parent[a];
       b = level.parent[b];
     }
@@ -132,23 +165,27 @@ final class WeakCuts {
    * is one, that holds most of the entries.
    */
   float toBulk(int slot) {
-    float weakest = 0;
-    int set = firstSet[slot];
-    for (Level level : levels) {
-      weakest = Math.max(weakest, level.toBulk[set]);
-      set = level.parent[set];
-    }
-    return weakest;
+    return worst.toBulk[firstSet[slot]];
   }
 
   /** The factor from a vertex's variance about the mean to a resistance. */
   float slowness(int slot) {
     float slowness = LEAST_SLOWNESS;
     int set = firstSet[slot];
-    for (Level level : levels) {
-      slowness = Math.max(slowness, level.slowness(set, meanWeight[slot]));
-      set = level.parent[set];
+    if (worst.slowness(set, locality.meanWeight(slot)) > slowness) {
+      for (Level level : levels) {
+        slowness = Math.max(slowness, level.slowness(set, locality.meanWeight(slot)));
+        set = level.parent[set];
+      }
     }
     return slowness;
+  }
+
+  /**
+   * Whether {@link #between} can give an edge of this vertex more than both a harmless resistance
+   * and the least slowness do, on account of a set that holds it.
+   */
+  boolean isBehindCut(int slot, float harmless) {
+    return toBulk(slot) > harmless || slowness(slot) > LEAST_SLOWNESS;
   }
 }

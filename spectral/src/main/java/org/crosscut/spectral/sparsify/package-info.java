@@ -3,8 +3,9 @@
  *
  * <p>{@link org.crosscut.spectral.sparsify.Sparsifier} is the way in. It builds {@code Resistances}
  * from three sources: each vertex's {@code Locality}; the {@code SlowModes} of a {@code Skeleton}
- * of the share; and the {@code WeakCuts} among the {@code Sets} that {@code Boruvka} joins (through
- * {@code Pointers}) as it grows a spanning {@code Forest}.
+ * of the share, whose halo travels as {@code CoarseRows}; and the {@code WeakCuts} in a {@code
+ * Hierarchy} of {@code Sets}, which {@code Boruvka} joins (through {@code Pointers}) as it grows a
+ * spanning {@code Forest}.
  *
  * <p>{@link org.crosscut.spectral.sparsify.Prepared} then loops. {@code Draw} samples edges at the
  * {@code EdgeRates} that the {@code Budget} allows, thinning boundary edges by the {@code

@@ -45,7 +45,7 @@ class ErrorProbeTest {
             graph,
             (low, high) ->
                 low == bad || high == bad ? 50 : Hashing.mix(1, low, high) > 0 ? 80 : 120);
-    Measurement measurement = new Measurement(compare(graph, noisy), 0.44, 1);
+    Measurement measurement = new Measurement(compare(graph, noisy), 0.44, 0, 1);
     assertFalse(measurement.passed());
     float[] raises = measurement.raises(0);
     assertTrue(raises[bad] > 1);
