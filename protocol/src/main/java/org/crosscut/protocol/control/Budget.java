@@ -17,8 +17,11 @@ record Budget(List<String> banks, Tally tally) {
   /** For manifests, reports and heartbeats, if a silent bank is waited for as long as it may be. */
   private static final long COMMIT_BYTES_A_BANK = 24 << 10;
 
-  /** For the handshakes of one hub voter that restarts, or of two at banks. */
-  private static final long RESTART_BYTES_A_BANK = 24 << 10;
+  /** For the handshakes of a bank's voter that restarts. One of the hub's has twice the lanes. */
+  private static final long RESTART_BYTES_A_BANK = 12 << 10;
+
+  /** Room for these is left even if no voter is down. */
+  private static final int FEWEST_RESTARTS = 2;
 
   /** News of a round takes this long at most to cross a working link, so counts begin so early. */
   private static final long HEAD_START_MILLIS = 250;
@@ -34,7 +37,7 @@ record Budget(List<String> banks, Tally tally) {
 
   /** Why the round cannot be published, if so, with {@code dueBytes} yet to be sent. */
   Optional<String> excess(RoundSpec spec, long vertices, long dueBytes) {
-    long reserve = (COMMIT_BYTES_A_BANK + RESTART_BYTES_A_BANK) * banks.size();
+    long reserve = COMMIT_BYTES_A_BANK * banks.size();
     long needed = tally.traffic().total() + dueBytes + reserve;
     long bound = spec.boundBytes(vertices);
     return needed < bound
@@ -42,9 +45,10 @@ record Budget(List<String> banks, Tally tally) {
         : Optional.of("the round needs %d bytes, and the bound is %d".formatted(needed, bound));
   }
 
-  /** For one bank to fetch the outcome again, which goes as text. */
-  static long refetchBytes(long outcomeBytes) {
-    return outcomeBytes * 3 / 2;
+  /** For one bank to fetch the outcome again, as text, and for the absent voters to come back. */
+  long recoveryBytes(long outcomeBytes, int absentAtBanks, int absentAtHub) {
+    int restarts = Math.max(FEWEST_RESTARTS, absentAtBanks + 2 * absentAtHub);
+    return outcomeBytes * 3 / 2 + restarts * RESTART_BYTES_A_BANK * banks.size();
   }
 
   Manifest.Bytes bytes(long bound) {

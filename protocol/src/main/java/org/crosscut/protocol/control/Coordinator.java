@@ -217,7 +217,10 @@ public final class Coordinator implements Decider<HubState> {
       }
       cuts.put(name, cut);
     }
-    long dueBytes = effects.unsentBytes() + Budget.refetchBytes(result.outcomeBytes());
+    int absent = prepared.values().stream().mapToInt(Report::absentVoters).sum();
+    long dueBytes =
+        effects.unsentBytes()
+            + budget.recoveryBytes(result.outcomeBytes(), absent, effects.absentVoters());
     Optional<String> over = budget.excess(spec, result.vertices(), dueBytes);
     if (over.isPresent()) {
       return refuse(attempt, over.get());

@@ -40,6 +40,9 @@ public interface Effects<E, R> {
   /** This node's count of the round's bytes, which it began before it led. */
   Tally tally();
 
+  /** How many of the site's voters do not answer, and so may restart at any moment. */
+  int absentVoters();
+
   /** The bytes that the computation has queued for other sites, and that have yet to leave. */
   long unsentBytes();
 }

@@ -201,6 +201,7 @@ public final class Participant implements Decider<BankState> {
             shared.latestAttempt(),
             shared.latest().map(Clustering::finished).orElse(false),
             silent,
+            effects.absentVoters(),
             countToTell(state, nowMillis)));
   }
 

@@ -200,6 +200,11 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     }
 
     @Override
+    public int absentVoters() {
+      return leaders.size() - 1;
+    }
+
+    @Override
     public long unsentBytes() {
       return 0;
     }

@@ -169,6 +169,13 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   }
 
   @Override
+  public int absentVoters() {
+    List<String> down = crew.down();
+    return (int)
+        voter.node().config().voters().stream().filter(v -> down.contains(v.name())).count();
+  }
+
+  @Override
   public long unsentBytes() {
     return voter.gateway().unsentBytes();
   }

@@ -1,0 +1,43 @@
+package org.crosscut.protocol.control;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Instant;
+import java.util.List;
+import org.crosscut.graph.Method;
+import org.crosscut.protocol.RoundSpec;
+import org.junit.jupiter.api.Test;
+
+class BudgetTest {
+  private static final List<String> BANKS = List.of("a", "b");
+  private static final Instant START = Instant.EPOCH.plusSeconds(100);
+
+  @Test
+  void eachAbsentVoterKeepsRoomForItsHandshakes() {
+    long vertices = 1000;
+    long used = spec(1).boundBytes(vertices) - BANKS.size() * 55L * 1024;
+    Tally tally = new Tally(_ -> new Traffic(List.of(new Traffic.Flow(1, 0, 2, used, 0))));
+    tally.learn(new Tally.Count(1, 0, Traffic.NONE), 0);
+    Budget budget = new Budget(BANKS, tally);
+    assertTrue(budget.excess(spec(1), vertices, budget.recoveryBytes(0, 2, 0)).isEmpty());
+    assertTrue(budget.excess(spec(1), vertices, budget.recoveryBytes(0, 1, 1)).isPresent());
+  }
+
+  @Test
+  void aCountBeginsBeforeItsRequestButNotBeforeTheLastRoundEnded() {
+    HubState first = HubState.EMPTY.apply(new HubEvent.Requested(spec(1), START, "test", 1));
+    assertEquals(250, Budget.ageMillis(first, first.open().orElseThrow(), START));
+
+    Instant soon = START.plusMillis(40);
+    HubState second =
+        first
+            .apply(new HubEvent.Refused(1, "test", START))
+            .apply(new HubEvent.Requested(spec(2), soon, "test", 1));
+    assertEquals(40, Budget.ageMillis(second, second.open().orElseThrow(), soon));
+  }
+
+  private static RoundSpec spec(long round) {
+    return new RoundSpec(round, 2, 0.5, 1, Method.MULTILEVEL, 1, BANKS, false);
+  }
+}
