@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** A bank's log, which orders transfers and cuts together, and its leader's computation. */
 final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   /** With fewer accounts to a worker, supersteps cost more than the work that they share. */
-  private static final int ACCOUNTS_A_WORKER = 60_000;
+  private static final int ACCOUNTS_A_WORKER = 120_000;
 
   private static final int HEAP_BYTES_AN_ACCOUNT = 950;
   private static final int HEAP_BYTES_A_TRANSFER = 150;
