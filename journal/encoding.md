@@ -89,3 +89,10 @@ With banks assigned by hash, the dearest graph, a vertex costs 37 bytes with mir
 From 16× to 64× the bytes grew 1.17 times here, against a target of 1.15. Kept edges grew 1.24 times, so the
 remedy lay in the sparsifier. With its change, at 172b1e6, the four densities cost 13.77, 18.65, 23.51 and 25.24: 1.71 times
 from 1× to 16×, and 1.07 from there to 64×.
+
+## The coder's speed
+
+One stand-in bank's 1.9 million edges took 88 ms to encode and 76 to decode, the best of 25 runs on one thread. I expected
+mispredicted branches and divisions to be half of that. Without them (67d105e) it takes 82 and 65, to the same bytes.
+Each symbol still waits for the one before. Two interleaved coders would help with that, but audits on disk hold this format, and the
+hub decodes while pages are still arriving.

@@ -60,3 +60,30 @@ refinement, which would cost a slow round trip each turn.
 Most accounts have most of their weight in their own cluster. One branch-free pass over their edges
 shows that, and those above three quarters are not looked at again. That changed no figure beyond the
 third digit at the usual mixing. All nine banks of the stand-in take about 2 CPU-s together.
+
+On 500,000 accounts the hub's four sweeps then moved 6,791, 643, 205 and 97 accounts, and each judged 60,000. A bank's three
+moved about 180, 7 and none. So sweeps now end with one that moves a twentieth of what the first did, and an account that stays is
+not judged again unless another cluster has half of its own's weight or evidence. φ and ARI of rounds on 100,000 accounts, k = 100,
+as means of two seeds:
+
+| Graph | Before | **Both rules** | Also firm from 0.6 | Paid accounts pinned |
+|---|---|---|---|---|
+| Payments | .1659, .984 | .1659, .984 | .1660, .984 | .1662, .982 |
+| 40% mixing | .3141, .923 | .3141, .923 | .3144, .921 | .3131, .892 |
+| Banks by hash | .1658, .982 | .1659, .983 | .1659, .983 | .1685, .992 |
+| Leaves | .1205, .977 | .1205, .977 | .1206, .976 | .1205, .975 |
+| Nested | .2342, .956 | .2342, .956 | .2344, .955 | .2342, .942 |
+| Processors | .2283, .941 | .2283, .941 | .2284, .941 | .2281, .923 |
+| Geography | .0674 | .0674 | .0681 | .0677 |
+
+The hub's refinement of the stand-in went from about 1.9 CPU-seconds to 1.4.
+
+## The trip between banks stays
+
+A bank can sum its clusters only once it knows where its ghosts have moved, which costs up to 125 ms. It could send sums under the
+old labels, but to correct them the hub needs each moved ghost's weight to each cluster. The payer does not know which ghosts move,
+so it would send that for all, and most such sums are one pair's amount.
+
+The exact way to drop the trip is for banks to move no account that another bank pays. That is the last column above, measured
+without the two rules (PINHASH). It loses up
+to 0.03 of ARI, or 1.6% of φ where most payments cross banks, for 2 to 3% of a round's time.

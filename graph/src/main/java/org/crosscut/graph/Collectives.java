@@ -13,9 +13,8 @@ import org.crosscut.graph.codec.Packed;
  * Operations that all ranks of a {@link Team} call together. Reductions combine in an order that
  * the team's size fixes, and every rank gets the same bits. A result may be the argument itself.
  *
- * <p>Short reductions and all broadcasts follow a tree, so no rank handles more than a dozen
- * messages in a team of 256. Only an exchange or an all-gather makes every rank wait for all
- * others.
+ * <p>Short reductions and all broadcasts follow a tree, so no rank talks to more than a dozen
+ * others in a team of 256. Only an exchange or an all-gather makes every rank wait for all others.
  */
 public final class Collectives {
   /** Each level of the tree joins this many neighbouring subtrees. */

@@ -20,7 +20,6 @@ public final class Remote {
   private static final VarHandle FLOATS = view(float[].class);
   private static final VarHandle DOUBLES = view(double[].class);
   private static final int GRAIN = 1 << 14;
-  private static final int MOST_STRIPES = 12;
 
   private final Team team;
   private final int count;
@@ -211,33 +210,6 @@ public final class Remote {
     for (int rank = 0; rank < messages.length; rank++) {
       for (int i = 0; i < served[rank].length; i++) {
         owned[served[rank][i]] += (double) DOUBLES.get(messages[rank], i * Double.BYTES);
-      }
-    }
-  }
-
-  /** Adds one row for each listed id to its owner's row, in a fixed order. */
-  public void addTo(float[] owned, int width, float[] rows) {
-    byte[][] messages = send(places, width * Float.BYTES, packRows(rows, width, 0));
-    // Each stripe reads all messages but writes only its own rows, which then stay in cache.
-    int ids = owned.length / width;
-    int stripe = Math.max(GRAIN, Math.ceilDiv(ids, Math.min(MOST_STRIPES, Parallel.threads())));
-    Parallel.forRange(
-        ids,
-        stripe,
-        (from, to) -> {
-          for (int rank = 0; rank < messages.length; rank++) {
-            addRows(served[rank], messages[rank], from, to, width, owned);
-          }
-        });
-  }
-
-  private static void addRows(
-      int[] ids, byte[] message, int from, int to, int width, float[] owned) {
-    for (int i = 0; i < ids.length; i++) {
-      if (Integer.compareUnsigned(ids[i] - from, to - from) < 0) {
-        for (int j = 0; j < width; j++) {
-          owned[ids[i] * width + j] += (float) FLOATS.get(message, (i * width + j) * Float.BYTES);
-        }
       }
     }
   }

@@ -48,7 +48,8 @@ public interface Team {
 
   /**
    * Gives one other rank a message, without waiting for it to be read. All that one rank sends to
-   * another, here or in an exchange, arrives in order.
+   * another, here or in an exchange, arrives in order. Several threads may send at once, each to a
+   * different rank.
    *
    * @throws Aborted as {@link #exchange} does
    */

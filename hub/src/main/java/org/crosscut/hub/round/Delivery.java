@@ -3,7 +3,10 @@ package org.crosscut.hub.round;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -106,24 +109,30 @@ final class Delivery {
     }
   }
 
-  /** Returns the parts that rank 0 reads itself. */
+  /** Writes to several ranks at once, to use all of the gateway's cores. Returns rank 0's own. */
   private List<Part> passOn(List<Part> parts, boolean[][] hasIndex) {
-    List<Part> own = new ArrayList<>();
+    SortedMap<Integer, List<Part>> byRank = new TreeMap<>();
     for (Part part : parts) {
-      int bank = part.bank();
-      for (int rank : tiling.readers(bank, part.number)) {
-        if (rank == 0) {
-          own.add(part);
-        } else {
-          ByteWriter label = new ByteWriter().writeVarInt(bank).writeVarInt(part.number);
-          team.send(
-              rank, label.writeBytes(hasIndex[rank][bank] ? NOTHING : indexes[bank]).toArray());
-          team.send(rank, part.bytes);
-          hasIndex[rank][bank] = true;
-        }
+      for (int rank : tiling.readers(part.bank(), part.number)) {
+        byRank.computeIfAbsent(rank, _ -> new ArrayList<>()).add(part);
       }
     }
-    return own;
+    List<Map.Entry<Integer, List<Part>>> others = List.copyOf(byRank.tailMap(1).entrySet());
+    Parallel.forEach(
+        others.size(),
+        i -> {
+          int rank = others.get(i).getKey();
+          others.get(i).getValue().forEach(part -> send(rank, part, hasIndex[rank]));
+        });
+    return byRank.getOrDefault(0, List.of());
+  }
+
+  private void send(int rank, Part part, boolean[] hasIndex) {
+    int bank = part.bank();
+    ByteWriter label = new ByteWriter().writeVarInt(bank).writeVarInt(part.number);
+    team.send(rank, label.writeBytes(hasIndex[bank] ? NOTHING : indexes[bank]).toArray());
+    team.send(rank, part.bytes);
+    hasIndex[bank] = true;
   }
 
   private void receiveFromRankZero(Consumer<Part> sink) {

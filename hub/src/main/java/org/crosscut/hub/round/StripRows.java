@@ -120,8 +120,7 @@ final class StripRows {
     int end = edges.start(row + 1);
     for (int e = edges.start(row); e < end && laterRow[e] < edges.bankRows(); e++) {
       float amount = WeightCode.weight(step[e]);
-      // An edge whose other end is past the strip is mirrored onto its own entry, to spare a
-      // branch.
+      // Past the strip, the mirror lands on the edge's own entry and is overwritten: no branch.
       next[strip.rows()] = entry;
       int mirror = next[Math.min(laterRow[e] - strip.firstRow(), strip.rows())]++;
       target[mirror] = strip.firstVertex() + row;

@@ -26,15 +26,13 @@ public final class Kept<T> {
    */
   public T get(Team team, @Nullable Object inputs, Supplier<T> compute) {
     long held = heldTag(team, inputs);
-    long[] tags =
-        Collectives.allGather(team, new long[] {held, ThreadLocalRandom.current().nextLong() | 1});
-    boolean whole = held != 0;
-    for (int rank = 0; rank < team.size(); rank++) {
-      whole &= tags[2 * rank] == held;
-    }
+    long drawn = team.rank() == 0 ? ThreadLocalRandom.current().nextLong() | 1 : Long.MIN_VALUE;
+    // The greatest tag held, the complement of the least, and rank 0's new one.
+    long[] tags = Collectives.reduce(team, new long[] {held, ~held, drawn}, Math::max);
+    boolean whole = held != 0 && tags[0] == ~tags[1];
     if (!whole || part == null) {
       part = null; // Frees the old result's memory before the new one needs it.
-      part = new Part<>(compute.get(), tags[1], team.rank(), team.size(), inputs);
+      part = new Part<>(compute.get(), tags[2], team.rank(), team.size(), inputs);
     }
     return part.value;
   }

@@ -2,9 +2,7 @@ package org.crosscut.protocol.stage;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import org.crosscut.graph.Collectives;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
@@ -89,28 +87,6 @@ public final class Tables {
     for (int[] list : lists) {
       System.arraycopy(values, next, list, 0, list.length);
       next += list.length;
-    }
-  }
-
-  /** Replaces one end of every edge with the table's entry for it. */
-  public static void lookUpInPlace(
-      Team team,
-      Partition partition,
-      int[] owned,
-      List<EdgeList> lists,
-      Function<EdgeList, int[]> end) {
-    if (team.size() == 1) {
-      Parallel.forEach(
-          lists.size(), i -> lookUpHere(owned, end.apply(lists.get(i)), lists.get(i).size()));
-      return;
-    }
-    int[] ids =
-        join(lists.stream().map(list -> Arrays.copyOf(end.apply(list), list.size())).toList());
-    int[] values = new Remote(team, partition, ids).fetch(owned);
-    int next = 0;
-    for (EdgeList list : lists) {
-      System.arraycopy(values, next, end.apply(list), 0, list.size());
-      next += list.size();
     }
   }
 

@@ -7,6 +7,7 @@ import org.crosscut.graph.Indices;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
+import org.crosscut.graph.codec.Packed;
 
 /**
  * The components that are published whole: those with fewer than n / (10 k) accounts, and those not
@@ -73,8 +74,10 @@ public record Islands(int[] number, int count, long clusteredVertices, int clust
             .filter(v -> size[v] >= least)
             .mapToLong(v -> (long) -size[v] << 32 | graph.globalId(v))
             .toArray();
-    long[] all = Collectives.allGather(graph.team(), bigEnough);
-    return Arrays.stream(all).sorted().limit(k).mapToInt(key -> (int) key).sorted().toArray();
+    long[] all = Packed.longs(Packed.join(Collectives.gather(graph.team(), Packed.of(bigEnough))));
+    return Collectives.broadcast(
+        graph.team(),
+        Arrays.stream(all).sorted().limit(k).mapToInt(key -> (int) key).sorted().toArray());
   }
 
   /** Numbers the roots that are not clustered, in id order; returns how many all ranks have. */

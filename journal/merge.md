@@ -1,0 +1,85 @@
+# The hub's merge, and bytes between its ranks
+
+**Problem.** On separate machines, merging 33 million accounts took 26 s with 11 ranks and 23 s with 44. On one machine, the
+stand-in's merge took 0.35 to 1.7 s and its labels 0.2 s, with most cores idle.
+
+I had blamed the gateway's one core. A profile with 47 ranks and a four-core gateway showed 16 s in 58 lock-step waves of 18 parts,
+during which a worker was busy for 3 s. And nothing began until the slowest bank's index had come.
+
+Unless stated, figures are from the stand-in's recorded uploads, replayed into the hub alone on a busy 32-core machine. Bytes and
+messages are exact. Times are medians of three or four warm runs, and good to about a third.
+
+## Passing parts on
+
+To send a page to its rank, the gateway must know every bank's size.
+
+| Option | Verdict |
+|---|---|
+| Wait for all indexes | What we had |
+| Park pages on any rank, and move them once all sizes are known | Not built. Decoding would still wait for the slowest bank. |
+| **Each bank announces its rows before it samples** | 18 bytes a bank. No bank can upload before all have sent their classes, so the counts are always there in time. |
+
+A superstep cannot express "as it arrives", so teams gained ordered messages from one rank to another. A page that straddles two
+ranks goes to both. That costs one page a rank and leaves the partition free.
+
+A kept graph can no longer be judged before merging, since the stamps come last. So an attempt that holds one waits for the
+indexes, and any other merges at once.
+
+With 47 ranks and 33 million accounts, the merge then ended 7 s after the last upload, against about 21 s. About 2 s of those are that
+bank's link and 2.7 s the building of rows.
+
+## Building rows
+
+The general builder sorts all 34 million entries. But pages are sorted, and most edges have both ends on one page. Only the
+rest are sent or sorted now, as 8 bytes and not 12. The graph is the same to the bit, and so were the labels.
+
+Those entries also say who pays whom across banks. The classes that hold accounts in their clusters now need no exchange, where they
+had needed two plans over all boundary edges.
+
+| | 68dc676 | Now |
+|---|--:|--:|
+| One rank: merge after the last part of 200 Mbit/s links, ms | 131 | 84 |
+| Allocated in it, MB | 1,526 | 1,060 |
+| One rank: components, ms | 121 | 28 |
+| Labels, ms | 134 | 34 |
+| Ring search until the watchlists leave, ms | 180 | 53 |
+| 32 ranks: merge, MB between ranks | 201 | 134 |
+| Components | 129 | 1 |
+| Labels | 99 | 18 |
+| Ring search and the banks' changes | 99 | 6 |
+
+The old merge also overlapped decoding with arrival once all indexes were in, so on one machine it gained less than I expected.
+
+**A first round took 396 ms.** The rehearsal's banks fit on one page, so the compiler had dropped every branch for an edge that leaves
+its page, and all threads fell back to profiling code together. Since 2e5d8f8 both cases take one path, and it takes 80.
+
+## Labels
+
+One keeper coded all of a bank's labels. Now each rank codes its own rows, and keepers hand the lists of ghosts out in stretches
+of 131,072. Each segment has its own tables, which costs 17 kB of the stand-in's 50.6 MB, or 35 kB in a later round. I did not win that back.
+
+## Components
+
+Hooking sent a root for every halo vertex, three times, to learn that nearly all are in one component. Now one bit a halo vertex
+shows which ranks' giants touch, and only the vertices outside them are hooked or sent.
+
+On one rank the union-find was never the cost. Streams over all vertices were: `IntStream.filter` and `sum` took 5 ns an element on one
+thread, 200 ms in all between here and the ring search.
+
+## Collectives
+
+Every sum and broadcast was an exchange of all ranks with all, which took 15 ms on 47 machines even when empty. They now follow a
+tree of fan 4, in which no rank of 256 has more than 12 children. Long sums still go in slices. The fan and that threshold come from
+arithmetic on the measured prices, and were not raced.
+
+A byte between machines costs about 20 ns of a core, far more than packing it. So ints go in the bits that their range needs, or as
+gaps if they ascend. That, varints in sums, and sending changed labels as gaps took the solver's votes on 32 ranks from 478 MB to 122.
+
+## Not done
+
+- **Every upload still passes through the gateway**, in and out. It holds only the parts that it has not yet passed on, and a
+  bounded store for retries, but its time does not shrink with workers. Links that end at workers would need their own meter.
+- **Ranks are balanced by rows.** Those with a bank's first rows have halos up to 1.5 times the others', though the same number of
+  entries. The hub learns that only from the pages, after it has dealt them out.
+- **The roster could leave before sampling.** It is an eighth of an upload, or 23 ms of the stand-in's.
+- **An audit** is still one array of at most 2 GiB.
