@@ -13,7 +13,7 @@ Two things about them decide most of what follows, and I measured both too late:
 - **Their network is a tunnel that runs on the same core.** Three idle pairs moved 63, 148 and 189 MB/s
   over plain TCP.
 
-## Every run
+## The runs of the first release
 
 k = 2,000 throughout. "4 + 11" is machines a bank, and at the hub. "Cold" is a process's first round.
 
@@ -81,17 +81,69 @@ edges, and a ghost's few edges all end on other ranks.
 0.9 GiB, and the banks took 80 s with every process cold, where they had taken 96 s with warm voters. The whole round
 gained only 4 s, as the hub lost 9 s in one stage while other nodes were starting on its machines.
 
-The projection to 400 million accounts misses or barely meets 15 minutes, and the design has not been changed for
-that. What would change it is below.
+At this point the projection to 400 million accounts was 14 to 29 minutes.
 
-Not tried, for lack of time:
+## A profile of every exchange
 
-- **Shares in proportion to each machine's speed.** It is probably the largest gain here, but labels depend
-  on the partition, and would then depend on timing.
-- **Uploads that go straight to the hub's workers.** Today all pass through the gateway, in and out. It would
-  take a second kind of link between sites, with its own meter.
-- **Sparse sums of regions' sizes.** They cost a rank the same at any size of graph, so they matter only on
-  small ones.
+So far I had guessed at causes from totals. On 68dc676 I wrapped `MeshTeam` in a scratch probe that recorded, at
+each exchange on each rank, the call site, the bytes, and the processor time of the thread, the JVM and the machine.
+The graph had 33 million accounts. The voters had four cores, three banks had 19 ranks and six had 7, and the hub
+had 47. Only the hub's links were shaped. Seconds of a second round, for the mean one-core worker:
+
+| | Bank, 7 ranks | Bank, 19 ranks | Hub, 47 ranks |
+|---|---|---|---|
+| Wall time, without waits for other sites | 87 | 50 | 70 |
+| Its own arithmetic | 29 | 10 | 10 |
+| The rest of its JVM: TLS, collector, compiler | 9 | 7 | 6 |
+| The kernel and the tunnel | 22 | 12 | 10 |
+| Idle, waiting for other ranks | 27 | 21 | 44 |
+| MB sent | 1,540 | 690 | 270 |
+
+Arithmetic was a fifth of the time, and the only part that shrank in proportion. A byte sent and received cost 20 ns,
+an empty superstep 9 ms on 19 ranks, and 16 s of the hub's time went on 58 lock-step deliveries of uploads, in which
+few workers had anything to decode. The rank that held a bank's block 0 exchanged 1.55 times the bytes of the others.
+
+That set the order of the work, which the pages on the sparsifier, the solver and the round describe: fewer bytes,
+then fewer supersteps, then less on rank 0. The same machines, as it landed:
+
+| Commit | First round, s | Second, s | MB sent by a worker of 19, of 47 | Change |
+|---|---|---|---|---|
+| 68dc676 | 185 | 165 | 690, 270 | |
+| 740fdb5 | 165 | 118 | 620, not read | Heaps keep their pages; sums go over a tree; ints are packed |
+| 3c0811d | 330 | | 625, 164 | Uploads stream through rank 0. I spoiled this run; see below. |
+| 37f1f7a | about 142 | 84 | 300, 134 | The sparsifier sends less; a bank's numbering is shared |
+
+## What did not help
+
+To compare JVM options I gave them to every second or fourth worker of the same teams, so that all shared one round.
+
+- **Cheaper bytes.** I expected TLS and copies to matter. The network threads used 2 ms for each MB, in or out, and
+  most of the cost was outside the JVM. Plain TCP between four pairs of idle machines cost 6 to 14 ms for an MB each
+  way, the same with writes of 16 KB, 64 KB, 256 KB and 1 MB. So the transport is unchanged.
+- **The serial collector.** It needs no barriers and no second thread, but workers used the same processor time as
+  with G1 (14.0 s against 13.4), and with a nearly full heap their first round collected for 8.3 s against 2.0.
+- **A rehearsal on one-core workers.** It took about 25 s, and saved 4 to 12% of a first round's processor time. In the
+  second round the same groups differed by as much. With the compiler's priority also at its lowest, it was still running when the round
+  began, and the round took 330 s.
+- **The JVM's usual thresholds for compiling.** No difference.
+- **Shares in proportion to speed**, which I had expected to be the largest gain. A fixed loop's time varied 2.9-fold
+  among the workers, but did not predict their processor time in a round five minutes later (correlations of -0.39,
+  -0.03, 0.35 and -0.19 in four teams). Even one round predicted the next only weakly (0.22 to 0.62). These machines
+  are slow by turns, so I did not build it. Leaving out the slowest tenth, chosen with hindsight, would have gained
+  about 6% at the hub.
+
+## What helped a little
+
+- **The compiler at ordinary priority on one core** (b7556e8). A first round costs a worker about twice a later one,
+  and the second still compiles. With the compiler no longer giving way, workers' processor time fell by 3 to 18% in
+  the first round and 9 to 13% in the second, in three groups of 12 to 24 workers.
+- **Fewer bulletins** (fad1840). While it waited for uploads, the hub's leader used 15% of a core, part of it on
+  receiving them. It was calling 46 nodes four times a second, and would call 189. Workers of a large site now hear
+  once a second. I did not measure this change alone.
+- **Smaller teams at banks** (b7556e8). On the stand-in, banks with 3, 5, 7, 9, 13 and 15 ranks all reached their
+  sample in 2.1 to 3.4 s once warm, and the smallest was the quickest when cold (8.8 s against 10.5 to 16.5). A bank
+  now takes a worker for each 120,000 accounts that it knows, not 60,000. The hub's stages took 9.6 s on 9 ranks and
+  7.9 on 20, so its rule stays.
 
 ## Power cuts and partitions
 
