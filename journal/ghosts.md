@@ -58,7 +58,7 @@ has failed, so it pays for a filter, two tables and the ids.
 |---|---|---|
 | HMAC-SHA-256, JDK | 600–745 ms | 555–673 ms |
 | SipHash-2-4, Guava | 278–430 ms | 197–231 ms |
-| SipHash-2-4, Bouncy Castle (kept; already needed for certificates) | 97–100 ms | 80–91 ms |
+| SipHash-2-4, Bouncy Castle (since replaced; see [a bank's work](bank-round.md)) | 97–100 ms | 80–91 ms |
 
 | All nine banks of the stand-in, warm, CPU-seconds | Whole mirrors | 1% late | None |
 |---|---|---|---|

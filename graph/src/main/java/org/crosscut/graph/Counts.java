@@ -14,4 +14,18 @@ public final class Counts {
     }
     return sum;
   }
+
+  /**
+   * The same for one column of counts that were made chunk by chunk, so that the chunks can then
+   * deal their items at once. The sums begin at {@code first}, and the last is returned.
+   */
+  public static int toStartsInPlace(int[][] byChunk, int column, int first) {
+    int sum = first;
+    for (int[] counts : byChunk) {
+      int count = counts[column];
+      counts[column] = sum;
+      sum = Math.addExact(sum, count);
+    }
+    return sum;
+  }
 }

@@ -59,22 +59,17 @@ final class Rows {
   }
 
   private void fill(List<EdgeSlice> slices, int vertices) {
-    List<int[]> cursors = Parallel.map(slices.size(), i -> countByBucket(slices.get(i)));
+    int[][] cursors =
+        Parallel.map(slices.size(), i -> countByBucket(slices.get(i))).toArray(int[][]::new);
     int[] bucketStart = new int[buckets + 1];
     for (int bucket = 0; bucket < buckets; bucket++) {
-      int end = bucketStart[bucket];
-      for (int[] cursor : cursors) {
-        int count = cursor[bucket];
-        cursor[bucket] = end;
-        end = Math.addExact(end, count);
-      }
-      bucketStart[bucket + 1] = end;
+      bucketStart[bucket + 1] = Counts.toStartsInPlace(cursors, bucket, bucketStart[bucket]);
     }
     int entries = bucketStart[buckets];
     target = new int[entries];
     weight = new float[entries];
     char[] rowInBucket = new char[entries];
-    Parallel.forEach(slices.size(), i -> deal(slices.get(i), cursors.get(i), rowInBucket));
+    Parallel.forEach(slices.size(), i -> deal(slices.get(i), cursors[i], rowInBucket));
     int[] kept = new int[buckets + 1];
     Parallel.forRange(
         buckets,

@@ -1,7 +1,9 @@
 package org.crosscut.bank.round;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.List;
+import java.util.function.IntConsumer;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
 
@@ -19,8 +21,8 @@ final class Neighbourhoods {
 
   private static final int SWEEPS = 3;
 
-  /** A sweep moves a quarter of the accounts at a time, so that news travels within it. */
-  private static final int PHASES = 4;
+  /** A sweep moves a third of the accounts at a time, so that news travels within it. */
+  private static final int PHASES = 3;
 
   private static final int TAG_BITS_IN_LABEL = 24;
   private static final int GRAIN = 1 << 14;
@@ -31,7 +33,6 @@ final class Neighbourhoods {
   private final byte[] phase;
 
   private final int[] label;
-  private final int[] next;
   private final boolean[] voted;
 
   private Neighbourhoods(Graph rows, long[] badge, int[] degree) {
@@ -49,7 +50,6 @@ final class Neighbourhoods {
           }
         });
     rows.refresh(label);
-    this.next = label.clone();
     this.voted = new boolean[rows.owned()];
   }
 
@@ -61,9 +61,11 @@ final class Neighbourhoods {
   static int[] find(Graph rows, long[] badge, int[] degree) {
     Neighbourhoods search = new Neighbourhoods(rows, badge, degree);
     for (int step = 0; step < SWEEPS * PHASES; step++) {
-      int phase = step % PHASES;
-      Parallel.forRange(rows.owned(), GRAIN, (from, to) -> search.vote(phase, from, to));
-      search.adoptVotes();
+      List<int[]> moves = search.move(step % PHASES);
+      // No vote follows the last moves, so no other rank needs them.
+      if (step + 1 < SWEEPS * PHASES) {
+        rows.refreshChanged(search.label, mark -> moves.forEach(pairs -> movers(pairs, mark)));
+      }
     }
     search.joinPayers();
     return search.label;
@@ -78,13 +80,34 @@ final class Neighbourhoods {
     return (Byte.MAX_VALUE - 1 - quarterOctaves) << TAG_BITS_IN_LABEL | tag >>> 7;
   }
 
-  private void vote(int now, int from, int to) {
+  /** Lets one phase's accounts vote, and then moves them. Returns lists of slots and new labels. */
+  private List<int[]> move(int now) {
+    List<int[]> moves =
+        Parallel.map(
+            Math.ceilDiv(rows.owned(), GRAIN),
+            chunk -> vote(now, chunk * GRAIN, Math.min(rows.owned(), (chunk + 1) * GRAIN)));
+    for (int[] pairs : moves) {
+      for (int i = 0; i < pairs.length; i += 2) {
+        label[pairs[i]] = pairs[i + 1];
+      }
+    }
+    return moves;
+  }
+
+  private static void movers(int[] pairs, IntConsumer action) {
+    for (int i = 0; i < pairs.length; i += 2) {
+      action.accept(pairs[i]);
+    }
+  }
+
+  private int[] vote(int now, int from, int to) {
     int[] voters = new int[to - from];
     int count = 0;
     for (int v = from; v < to; v++) {
       voters[count] = v;
       count += ((phase[v] ^ now) - 1) >>> 31;
     }
+    IntArrayList moves = new IntArrayList(2 * count);
     Ballots ballots = new Ballots(rows, label);
     for (int first = 0; first < count; first += Ballots.MOST_VOTERS) {
       int end = Math.min(count, first + Ballots.MOST_VOTERS);
@@ -93,15 +116,13 @@ final class Neighbourhoods {
         int v = voters[i];
         int winner = ballots.winner(i - first, label[v]);
         voted[v] = winner != NONE;
-        next[v] = voted[v] ? winner : label[v];
+        if (voted[v] && winner != label[v]) {
+          moves.add(v);
+          moves.add(winner);
+        }
       }
     }
-  }
-
-  private void adoptVotes() {
-    rows.refreshChanged(
-        next, IntStream.range(0, rows.owned()).filter(v -> next[v] != label[v])::forEach);
-    System.arraycopy(next, 0, label, 0, label.length);
+    return moves.toIntArray();
   }
 
   private void joinPayers() {

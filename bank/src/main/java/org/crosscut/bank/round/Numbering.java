@@ -2,10 +2,9 @@ package org.crosscut.bank.round;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.function.IntToLongFunction;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Counts;
-import org.crosscut.graph.HashOrder;
+import org.crosscut.graph.Indices;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
@@ -13,9 +12,6 @@ import org.crosscut.graph.Team;
 /**
  * The vertices of a bank's share. Within each of its {@link Runs} they stand in the order of their
  * {@link Badges}.
- *
- * <p>The team sorts them together. Runs' sizes are added up first, and a badge is random, so each
- * account knows about where it will stand, and goes to the rank that sorts that stretch.
  *
  * @param vertex for each of this rank's places, its vertex, or -1 if it has no edge
  */
@@ -32,13 +28,7 @@ record Numbering(int[] vertex, Runs runs) {
 
   /** The arrays are by place. Collective. */
   static Numbering of(Team team, int banks, long[] badge, int[] degree, int[] neighbourhood) {
-    Int2IntOpenHashMap sizes = new Int2IntOpenHashMap();
-    for (int place = 0; place < badge.length; place++) {
-      if (degree[place] > 0 && Badges.side(badge[place]) == 0) {
-        sizes.addTo(neighbourhood[place], 1);
-      }
-    }
-    Blocks blocks = new Blocks(team, sizes);
+    Blocks blocks = new Blocks(team, sizes(badge, degree, neighbourhood));
     int[] run = new int[badge.length];
     Parallel.forRange(
         run.length,
@@ -50,9 +40,19 @@ record Numbering(int[] vertex, Runs runs) {
                 degree[place] > 0 ? Runs.number(banks, block, Badges.side(badge[place])) : -1;
           }
         });
-    int[] runStarts = starts(team, run, Math.multiplyExact(banks + 1, blocks.count()));
-    return new Numbering(
-        sort(team, badge, run, runStarts), new Runs(banks, new Partition(runStarts)));
+    Partition runs =
+        new Partition(starts(team, run, Math.multiplyExact(banks + 1, blocks.count())));
+    return new Numbering(RunSort.vertices(team, badge, run, runs), new Runs(banks, runs));
+  }
+
+  /** This rank's own accounts in each neighbourhood. */
+  private static Int2IntOpenHashMap sizes(long[] badge, int[] degree, int[] neighbourhood) {
+    Int2IntOpenHashMap sizes = new Int2IntOpenHashMap();
+    for (int place :
+        Indices.where(badge.length, p -> degree[p] > 0 && Badges.side(badge[p]) == 0)) {
+      sizes.addTo(neighbourhood[place], 1);
+    }
+    return sizes;
   }
 
   private static int[] starts(Team team, int[] run, int runs) {
@@ -67,73 +67,12 @@ record Numbering(int[] vertex, Runs runs) {
     return starts;
   }
 
-  private static int[] sort(Team team, long[] badge, int[] run, int[] runStarts) {
-    Partition sorters = Workers.deal(runStarts[runStarts.length - 1], team);
-    IntToLongFunction guess = place -> guess(badge[place], run[place], runStarts);
-    int[] sorter = new int[run.length];
-    int[] counts = new int[team.size()];
-    for (int place = 0; place < run.length; place++) {
-      if (run[place] >= 0) {
-        sorter[place] = sorters.owner((int) (guess.applyAsLong(place) >>> Integer.SIZE));
-        counts[sorter[place]]++;
-      }
-    }
-    long[][] asked = new long[team.size()][];
-    Arrays.setAll(asked, rank -> new long[2 * counts[rank]]);
-    Arrays.fill(counts, 0);
-    int[] vertex = new int[run.length];
-    for (int place = 0; place < run.length; place++) {
-      if (run[place] >= 0) {
-        vertex[place] = counts[sorter[place]]++;
-        asked[sorter[place]][2 * vertex[place]] = guess.applyAsLong(place);
-        asked[sorter[place]][2 * vertex[place] + 1] = badge[place];
-      }
-    }
-    int[][] answers =
-        Collectives.exchange(team, answer(team, sorters, Collectives.exchange(team, asked)));
-    for (int place = 0; place < run.length; place++) {
-      vertex[place] = run[place] < 0 ? -1 : answers[sorter[place]][vertex[place]];
-    }
-    return vertex;
-  }
-
-  /** About where the account will stand, with 32 bits of fraction. It rises with the vertex. */
-  private static long guess(long badge, int run, int[] runStarts) {
-    long size = (long) runStarts[run + 1] - runStarts[run];
-    return ((long) runStarts[run] << Integer.SIZE)
-        + Math.unsignedMultiplyHigh(badge, size << Integer.SIZE);
-  }
-
-  /** The vertex for each guess and badge that each rank has sent here. Collective. */
-  private static int[][] answer(Team team, Partition sorters, long[][] asked) {
-    int count = Arrays.stream(asked).mapToInt(pairs -> pairs.length / 2).sum();
-    long lowest = (long) sorters.first(team.rank()) << Integer.SIZE;
-    long stretch = (1L << Integer.SIZE) / Math.max(1, sorters.count(team.rank()));
-    long[] keys = new long[count];
-    long[] badges = new long[count];
-    int next = 0;
-    for (long[] pairs : asked) {
-      for (int i = 0; i < pairs.length; i += 2) {
-        keys[next] = (pairs[i] - lowest) * stretch;
-        badges[next++] = pairs[i + 1];
-      }
-    }
-    int[] order = HashOrder.sort(keys, (a, b) -> Long.compareUnsigned(badges[a], badges[b]));
-    int first = Partition.ofCounts(team, count).first(team.rank());
-    int[] vertex = new int[count];
-    for (int i = 0; i < count; i++) {
-      vertex[order[i]] = first + i;
-    }
-    int[][] answers = new int[asked.length][];
-    for (int rank = 0, from = 0; rank < asked.length; from += answers[rank++].length) {
-      answers[rank] = Arrays.copyOfRange(vertex, from, from + asked[rank].length / 2);
-    }
-    return answers;
-  }
-
   /** Ranges of vertices of about equal cost. {@code degree} is by place. Collective. */
   Partition balance(Team team, int[] degree) {
     int vertices = runs.vertices();
+    if (team.size() == 1) {
+      return Partition.even(vertices, 1);
+    }
     int binWidth = vertices / (BINS_A_RANK * team.size()) + 1;
     long[] costHere = new long[Math.ceilDiv(vertices, binWidth)];
     for (int place = 0; place < vertex.length; place++) {

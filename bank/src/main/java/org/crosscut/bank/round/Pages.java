@@ -93,11 +93,7 @@ final class Pages {
     int end = starts.length;
     for (int i = 0; i < pages; i++) {
       starts[i] = end;
-      for (int[] slice : bySlice) {
-        int count = slice[firstPage + i];
-        slice[firstPage + i] = end;
-        end += count;
-      }
+      end = Counts.toStartsInPlace(bySlice, firstPage + i, end);
     }
     starts[pages] = end;
     return Arrays.copyOf(starts, end);
