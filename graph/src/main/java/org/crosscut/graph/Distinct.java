@@ -34,12 +34,19 @@ public final class Distinct {
         (from, to) -> {
           for (int i = from; i < to; i++) {
             int id = ids[i];
-            if ((id < first || id >= end) && (marks.getPlain(id >> 6) & 1L << id) == 0) {
-              marks.accumulateAndGet(id >> 6, 1L << id, (a, b) -> a | b);
+            if (id < first || id >= end) {
+              mark(marks, id);
             }
           }
         });
     return new Distinct(marks);
+  }
+
+  /** Looks again rather than test the swap, whose rare failure would discard the compiled code. */
+  private static void mark(AtomicLongArray marks, int id) {
+    for (long word = marks.get(id >> 6); (word & 1L << id) == 0; word = marks.get(id >> 6)) {
+      marks.compareAndExchange(id >> 6, word, word | 1L << id);
+    }
   }
 
   /** A new array of the ids, ascending. */

@@ -33,7 +33,9 @@ public final class DisjointSets {
   public void union(int first, int second) {
     int left = find(first);
     int right = find(second);
-    while (left != right && !drop.compareAndSet(Math.max(left, right), 0, Math.abs(left - right))) {
+    while (left != right) {
+      // The swap is not tested, as its rare failure would discard the compiled code.
+      drop.compareAndExchange(Math.max(left, right), 0, Math.abs(left - right));
       left = find(left);
       right = find(right);
     }

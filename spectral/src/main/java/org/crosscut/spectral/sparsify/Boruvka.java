@@ -128,7 +128,10 @@ final class Boruvka {
       if (best[v] >>> Integer.SIZE >= Math.max(1, toBeat >>> Integer.SIZE)) {
         best[v] = bestLeaving(v);
         if (best[v] >= Math.max(1, toBeat)) {
-          choices.accumulateAndGet(set[v], best[v], Math::max);
+          // Looks again rather than test the swap, whose rare failure would discard compiled code.
+          for (; toBeat < best[v]; toBeat = choices.get(set[v])) {
+            choices.compareAndExchange(set[v], toBeat, best[v]);
+          }
           leaders.add(v);
         }
       }

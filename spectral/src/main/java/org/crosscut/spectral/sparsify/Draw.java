@@ -1,11 +1,11 @@
 package org.crosscut.spectral.sparsify;
 
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
+import org.crosscut.graph.Parallel;
 import org.crosscut.spectral.components.Components;
 
 /**
@@ -36,7 +36,6 @@ final class Draw {
   private final KeptWeights kept;
   private final float[] quantum;
   private final long seed;
-  private final LongAdder bounded = new LongAdder();
 
   Draw(Graph share, Resistances resistances, EdgeRates rates, KeptWeights kept, long seed) {
     this.share = share;
@@ -55,34 +54,30 @@ final class Draw {
    * @return the number of pairs that were sampled by the cross-bank bound
    */
   long sample(double limit) {
-    bounded.reset();
-    Twins.copyInPlace(share, quantum, Sweep.map(share, this::decide), _ -> {});
+    List<EdgeList> raised = Sweep.map(share, this::decide);
+    double bounded = Parallel.sum(share.owned(), Sweep.GRAIN, this::boundedPairs);
+    Twins.copyInPlace(share, quantum, raised);
     kept.tallyAll();
     add(Sweep.map(share, (from, to) -> topUp(from, to, SHORTFALL_IN_LIMITS * limit)));
     int[] component = Components.of(share.withWeights(quantum));
     add(Sweep.map(share, (from, to) -> reconnect(from, to, component)));
-    return Collectives.sum(share.team(), bounded.sum());
+    return Collectives.sum(share.team(), (long) bounded);
   }
 
   private void add(List<EdgeList> chosen) {
-    boolean[] touched = new boolean[share.owned()];
-    Twins.copyInPlace(share, quantum, chosen, v -> touched[v] = true);
-    kept.tally(touched);
+    kept.tally(Twins.copyInPlace(share, quantum, chosen));
   }
 
   private EdgeList decide(int from, int to) {
     EdgeList raised = new EdgeList(to - from);
     float[] rate = new float[Sweep.longestRow(share, from, to)];
     int[] picks = new int[rate.length];
-    long boundedHere = 0;
     for (int v = from; v < to; v++) {
       rates.ofRow(v, rate, picks);
       for (int i = 0, count = walk(v, rate, picks); i < count; i++) {
         raised.add(v, share.start()[v] + picks[i], 1 / rate[picks[i]]);
       }
-      boundedHere += rates.isVouchedFor(v) ? boundedPairs(v) : 0;
     }
-    bounded.add(boundedHere);
     return raised;
   }
 
@@ -110,6 +105,15 @@ final class Draw {
   private static long fixedPoint(float probability) {
     return Double.doubleToRawLongBits(probability + (double) (1L << (52 - POSITION_BITS)))
         & ((1L << POSITION_BITS) - 1);
+  }
+
+  /** To be called while only the edges that stay whole are kept. */
+  private double boundedPairs(int from, int to) {
+    long pairs = 0;
+    for (int v = from; v < to; v++) {
+      pairs += rates.isVouchedFor(v) ? boundedPairs(v) : 0;
+    }
+    return (double) pairs;
   }
 
   private int boundedPairs(int ghost) {

@@ -139,7 +139,7 @@ final class EdgeRates {
       int local = localRate(field(near, LIKELY), field(far, LIKELY), price(near) + price(far));
       int rate = Math.max(local, field(far & far >> (Long.SIZE - 1), LEG));
       float scaled = weight[e] * Magnitudes.value(scale);
-      float gap = Magnitudes.value(Math.max(0, Magnitudes.ONE + scale - rate)) - scaled;
+      float gap = Magnitudes.ratio(scale, rate) - scaled;
       twiceAdded += scaled * (gap + Math.abs(gap));
     }
     // Variance falls as the root of the price at least, and faster as edges come to be kept whole.

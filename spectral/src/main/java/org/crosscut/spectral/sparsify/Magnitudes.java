@@ -10,10 +10,13 @@ package org.crosscut.spectral.sparsify;
  */
 final class Magnitudes {
   static final int INFINITE = 0xff00;
-  static final int ONE = 0x7f00;
   static final int AN_OCTAVE = 0x100;
 
   private static final int DROPPED_BITS = 15;
+  private static final int ONE = 0x7f00;
+
+  /** By how much a brief is below the true logarithm, on average. */
+  private static final int MEAN_SHORTFALL = 15;
 
   private Magnitudes() {}
 
@@ -25,6 +28,11 @@ final class Magnitudes {
 
   static float value(int brief) {
     return Float.intBitsToFloat(brief << DROPPED_BITS);
+  }
+
+  /** One magnitude over another, from their briefs. Its errors average out. */
+  static float ratio(int brief, int divisor) {
+    return value(Math.max(0, ONE - MEAN_SHORTFALL + brief - divisor));
   }
 
   /** What to add to a brief to multiply it by a factor. */

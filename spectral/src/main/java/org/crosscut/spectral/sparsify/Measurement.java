@@ -11,29 +11,27 @@ import org.crosscut.graph.Graph;
  * Measures a sample, and says how to repair a failure. An {@link ErrorProbe} starts from the {@link
  * Suspects} and takes a few steps on the whole share. It then takes many on the {@link Region}
  * where its vectors have gathered, which cost little and no superstep.
+ *
+ * <p>No star shows a fault that is spread over many vertices. Where such a fault is likely, the probe
+ * stays on the whole share for long enough to find it from noise.
  */
 final class Measurement {
-  /** Enough for the vectors to reach a suspect's neighbours' neighbours' neighbours. */
-  private static final int MIN_WIDE_STEPS = 3;
+  /** Enough for the vectors to spread three hops from each suspect. */
+  private static final int SPREADING_STEPS = 3;
 
-  /**
-   * Where the typical row errs by more than this, in limits, many rows together may pass the limit
-   * though no star stands out. No region holds such a vector, so the whole share is searched.
-   */
-  private static final double BROAD_ERROR = 0.25;
+  /** Enough to lift a fault of any shape out of the noise of a million vertices. */
+  private static final int SEARCHING_STEPS = 24;
 
-  /** Nor does a star show a fault in a small community. This part of a share is many of them. */
-  private static final double BROAD_REMOTE_PART = 0.15;
-
-  private static final int BROAD_WIDE_STEPS = 24;
-
-  /**
-   * A small share gets more steps, which cost little: up to this many visits of an entry in all.
-   */
-  private static final double CHEAP_VISITS = 3e7;
-
-  private static final int MAX_WIDE_STEPS = 64;
   private static final int NARROW_STEPS = 40;
+
+  /** Searching a share with at most this many entries costs too little to skip. */
+  private static final long SMALL_ENTRIES = 1_500_000;
+
+  /** Where the typical row errs by more, in limits, many rows together may pass the limit. */
+  private static final double NOISY_ERROR = 0.25;
+
+  /** A share with more of its entries in remote rows has many small communities, or is smooth. */
+  private static final double MOST_REMOTE_PART = 0.15;
 
   /** The typical row's error that leaves room for the worst one, in limits. */
   private static final double TYPICAL_AIM = 0.27;
@@ -73,9 +71,8 @@ final class Measurement {
     this.typicalError = suspects.typicalError();
     this.wide = new ErrorProbe(comparison, suspects.start(seed));
     long entries = Collectives.sum(share.team(), (long) share.entries());
-    boolean broad = typicalError > BROAD_ERROR * limit || remotePart > BROAD_REMOTE_PART;
-    int least = broad ? BROAD_WIDE_STEPS : MIN_WIDE_STEPS;
-    wide.run((int) Math.clamp(CHEAP_VISITS / entries, least, MAX_WIDE_STEPS));
+    boolean starsSuffice = typicalError <= NOISY_ERROR * limit && remotePart <= MOST_REMOTE_PART;
+    wide.run(starsSuffice && entries > SMALL_ENTRIES ? SPREADING_STEPS : SEARCHING_STEPS);
     this.region = Region.around(comparison, wide.ahead());
     this.narrow = new ErrorProbe(region.comparison(), region.start());
     narrow.run(NARROW_STEPS);

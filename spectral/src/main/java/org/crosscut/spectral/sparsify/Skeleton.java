@@ -66,7 +66,7 @@ final class Skeleton {
   }
 
   private Run sample(int from, int to) {
-    Run run = new Run((share.start()[to] - share.start()[from]) / 2);
+    Run run = new Run((share.start()[to] - share.start()[from]) / 3);
     for (int v = from; v < to; v++) {
       if (mark[v] != LEAF) {
         int before = run.size;

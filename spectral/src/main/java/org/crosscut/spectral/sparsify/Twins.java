@@ -3,7 +3,6 @@ package org.crosscut.spectral.sparsify;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
@@ -20,13 +19,13 @@ final class Twins {
    * Collective.
    *
    * @param decided owned rows, each with one of its entries in place of a second end, and a value
-   * @param touched hears of every owned row that is written, from several threads
+   * @return by owned vertex, whether its row was written
    */
-  static void copyInPlace(
-      Graph graph, float[] byEntry, List<EdgeList> decided, IntConsumer touched) {
+  static boolean[] copyInPlace(Graph graph, float[] byEntry, List<EdgeList> decided) {
+    boolean[] touched = new boolean[graph.owned()];
     Parallel.forEach(decided.size(), i -> writeHere(graph, byEntry, decided.get(i), touched));
     if (graph.team().size() == 1) {
-      return;
+      return touched;
     }
     int[][] arrived = Collectives.exchange(graph.team(), messages(graph, decided));
     Parallel.forEach(
@@ -36,12 +35,13 @@ final class Twins {
           for (int at = 0; at < message.length; at += FIELDS) {
             int v = message[at] - graph.first();
             byEntry[find(graph, v, message[at + 1])] = Float.intBitsToFloat(message[at + 2]);
-            touched.accept(v);
+            touched[v] = true;
           }
         });
+    return touched;
   }
 
-  private static void writeHere(Graph graph, float[] byEntry, EdgeList edges, IntConsumer touched) {
+  private static void writeHere(Graph graph, float[] byEntry, EdgeList edges, boolean[] touched) {
     for (int i = 0; i < edges.size(); i++) {
       if (i % Prefetch.ROWS == 0) {
         Prefetch.farRows(graph, edges.to(), i, Math.min(edges.size(), i + Prefetch.ROWS));
@@ -49,10 +49,10 @@ final class Twins {
       int v = edges.from()[i];
       int u = graph.target()[edges.to()[i]];
       byEntry[edges.to()[i]] = edges.weight()[i];
-      touched.accept(v);
+      touched[v] = true;
       if (u < graph.owned()) {
         byEntry[find(graph, u, graph.globalId(v))] = edges.weight()[i];
-        touched.accept(u);
+        touched[u] = true;
       }
     }
   }
