@@ -113,12 +113,8 @@ final class ErrorProbe {
   }
 
   private void multiply(int from, int to) {
-    for (int first = from; first < to; first += Prefetch.ROWS) {
-      int end = Math.min(to, first + Prefetch.ROWS);
-      Prefetch.neighbours(share, first, end, trial.x, SIDES);
-      for (int v = first; v < end; v++) {
-        multiply(v);
-      }
+    for (int v = from; v < to; v++) {
+      multiply(v);
     }
   }
 

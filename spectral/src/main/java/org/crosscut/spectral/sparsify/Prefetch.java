@@ -3,10 +3,9 @@ package org.crosscut.spectral.sparsify;
 import org.crosscut.graph.Graph;
 
 /**
- * Brings the neighbours' values for a run of rows into the cache.
+ * Brings rows that are about to be searched into the cache.
  *
- * <p>A loop over rows mispredicts the end of nearly every row, so it waits for its cache misses a
- * few at a time. Java has no prefetch instruction, but a flat loop that only loads keeps dozens of
+ * <p>A search waits for its cache misses one at a time. Java has no prefetch instruction, but a flat loop that only loads keeps dozens of
  * misses in flight, and the real loop then finds its values near.
  */
 final class Prefetch {
@@ -18,16 +17,6 @@ final class Prefetch {
   private static int sink;
 
   private Prefetch() {}
-
-  /** For a block with {@code width} floats a slot. */
-  static void neighbours(Graph graph, int from, int to, float[] block, int width) {
-    int[] target = graph.target();
-    int seen = 0;
-    for (int e = graph.start()[from], end = graph.start()[to]; e < end; e++) {
-      seen += Float.floatToRawIntBits(block[target[e] * width]);
-    }
-    keep(seen);
-  }
 
   /** For a search in the owned rows that some of a list of entries lead to. */
   static void farRows(Graph graph, int[] entries, int from, int to) {

@@ -135,12 +135,8 @@ final class SlowModes {
     Sweep.rows(
         share,
         (from, to) -> {
-          for (int first = from; first < to; first += Prefetch.ROWS) {
-            int end = Math.min(to, first + Prefetch.ROWS);
-            Prefetch.neighbours(share, first, end, block, WIDTH);
-            for (int v = first; v < end; v++) {
-              acrossRow(v, variance);
-            }
+          for (int v = from; v < to; v++) {
+            acrossRow(v, variance);
           }
         });
     return variance;

@@ -59,12 +59,8 @@ final class Suspects {
     Sweep.rows(
         share,
         (from, to) -> {
-          for (int first = from; first < to; first += Prefetch.ROWS) {
-            int end = Math.min(to, first + Prefetch.ROWS);
-            Prefetch.neighbours(share, first, end, diagonals, 2);
-            for (int v = first; v < end; v++) {
-              judge(v);
-            }
+          for (int v = from; v < to; v++) {
+            judge(v);
           }
         });
   }
