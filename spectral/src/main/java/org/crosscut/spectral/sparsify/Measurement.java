@@ -12,8 +12,8 @@ import org.crosscut.graph.Graph;
  * Suspects} and takes a few steps on the whole share. It then takes many on the {@link Region}
  * where its vectors have gathered, which cost little and no superstep.
  *
- * <p>No star shows a fault that is spread over many vertices. Where such a fault is likely, the probe
- * stays on the whole share for long enough to find it from noise.
+ * <p>No star shows a fault that is spread over many vertices. Where such a fault is likely, the
+ * probe stays on the whole share for long enough to find it from noise.
  */
 final class Measurement {
   /** Enough for the vectors to spread three hops from each suspect. */

@@ -5,8 +5,9 @@ import org.crosscut.graph.Graph;
 /**
  * Brings rows that are about to be searched into the cache.
  *
- * <p>A search waits for its cache misses one at a time. Java has no prefetch instruction, but a flat loop that only loads keeps dozens of
- * misses in flight, and the real loop then finds its values near.
+ * <p>A search waits for its cache misses one at a time. Java has no prefetch instruction, but a
+ * flat loop that only loads keeps dozens of misses in flight, and the real loop then finds its
+ * values near.
  */
 final class Prefetch {
   /** Few enough rows that what they touch stays in the second-level cache. */
