@@ -25,7 +25,6 @@ import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.protocol.wire.Watchlist;
-import org.crosscut.spectral.refine.Holds;
 import org.crosscut.spectral.sparsify.Sparsifier;
 
 /**
@@ -100,9 +99,6 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
     forEachPeer(peer ->
         GhostLabels.decode(
             arrived[peer], own.limit(), own.labels(), starts[peer], starts[peer + 1]));
-    for (int[] rows : seating.paidRows()) {
-      Arrays.stream(rows).forEach(row -> own.holds()[row] = Holds.PINNED);
-    }
     return new Labels(own.limit(), own.totals(), own.labels(), own.holds());
   }
 
