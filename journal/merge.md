@@ -56,7 +56,8 @@ its page, and all threads fell back to profiling code together. Since 2e5d8f8 bo
 ## Labels
 
 One keeper coded all of a bank's labels. Now each rank codes its own rows, and keepers hand the lists of ghosts out in stretches
-of 131,072. Each segment has its own tables, which costs 17 kB of the stand-in's 50.6 MB, or 35 kB in a later round. I did not win that back.
+of 131,072. Each segment has its own tables, which costs 17 kB of the stand-in's 50.6 MB, or 35 kB in a later round.
+Entropy-coding the clusters' totals, which had gone as plain bytes, won 42 kB back.
 
 ## Components
 

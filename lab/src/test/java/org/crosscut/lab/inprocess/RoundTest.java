@@ -52,6 +52,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The data path of a round, held against the transfers themselves. */
@@ -147,6 +148,28 @@ class RoundTest {
             "y>\"receives, only\"",
             WeightCode.round(3)),
         edges);
+  }
+
+  /** In so large a team, rank 0 owns no vertex. */
+  @ParameterizedTest
+  @CsvSource({"MULTILEVEL, 1", "MULTILEVEL, 2", "TEXTBOOK, 1"})
+  void aHubOfSeventeenRanksRunsAFirstAndALaterRound(Method method, int groupSize) {
+    List<Snapshot> snapshots = snapshots(PAYMENTS, true);
+    List<Result> results = new ArrayList<>();
+    for (int number = 1; number <= 2; number++) {
+      RoundSpec spec =
+          new RoundSpec(number, K, 0.5, 1, method, groupSize, PAYMENTS.bankNames(), false);
+      InProcessRound round = new InProcessRound(spec, snapshots, _ -> Progress.NONE);
+      results.forEach(round::after);
+      results.add(round.attempt(new Switchboard(), site -> site == HUB ? 17 : 1));
+      assertTableIsTrue(PAYMENTS, results.getLast());
+    }
+    int[] first = labels(PAYMENTS, results.getFirst());
+    int[] later = labels(PAYMENTS, results.getLast());
+    long kept = IntStream.range(0, first.length).filter(i -> first[i] == later[i]).count();
+    // The textbook method only matches ids, and each round draws another sample.
+    double least = method == Method.TEXTBOOK ? 0.7 : 0.9;
+    assertTrue(kept > least * first.length, kept + " of " + first.length + " kept their cluster");
   }
 
   @Test

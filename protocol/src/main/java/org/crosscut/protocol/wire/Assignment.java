@@ -12,7 +12,8 @@ import org.crosscut.graph.codec.FormatException;
  * From the hub to a bank: its accounts' clusters, and what it needs to refine them.
  *
  * <pre>
- * Assignment = Envelope("assignment", 2, limit:varint totals:bytes {@link Segments})
+ * Assignment = Envelope("assignment", 2, limit:varint Totals {@link Segments})
+ * Totals     = Symbols(length (high low)*)               the halves of each byte
  * Segment    = rows:varint Symbols(Block*)               segments follow each other by row
  * Block      = labels:{@link LabelRuns Run} hold*        for each block with rows in the segment
  * </pre>
@@ -24,6 +25,9 @@ import org.crosscut.graph.codec.FormatException;
  */
 public record Assignment(int limit, byte[] totals, int[] labels, byte[] holds) {
   public static final String TOPIC = "assignment";
+
+  /** Totals take this many bytes a cluster, and the halves in one place are much alike. */
+  private static final int TOTALS_PERIOD = 6;
 
   /**
    * Codes consecutive rows, whose labels and holds begin at {@code offset}.
@@ -45,7 +49,7 @@ public record Assignment(int limit, byte[] totals, int[] labels, byte[] holds) {
   }
 
   public static byte[] seal(int limit, byte[] totals, List<byte[]> segments) {
-    ByteWriter fields = new ByteWriter().writeVarInt(limit).writeBytes(totals);
+    ByteWriter fields = writeTotals(totals, new ByteWriter().writeVarInt(limit));
     return Envelope.seal(TOPIC, 2, Segments.write(fields, segments).toArray());
   }
 
@@ -53,7 +57,7 @@ public record Assignment(int limit, byte[] totals, int[] labels, byte[] holds) {
   public static Assignment decode(byte[] bytes, int[] blockStarts, int length) {
     ByteReader fields = Envelope.read(TOPIC, 2, bytes);
     Assignment read =
-        new Assignment(fields.readVarInt(), fields.readBytes(), new int[length], new byte[length]);
+        new Assignment(fields.readVarInt(), readTotals(fields), new int[length], new byte[length]);
     List<ByteReader> segments = Segments.read(fields).stream().map(ByteReader::new).toList();
     long[] starts = new long[segments.size() + 1];
     Arrays.setAll(starts, i -> i == 0 ? 0 : starts[i - 1] + segments.get(i - 1).readVarInt());
@@ -66,6 +70,27 @@ public record Assignment(int limit, byte[] totals, int[] labels, byte[] holds) {
         segments.size(),
         i -> read.fill(segments.get(i), blockStarts, (int) starts[i], (int) starts[i + 1]));
     return read;
+  }
+
+  private static ByteWriter writeTotals(byte[] totals, ByteWriter fields) {
+    SymbolWriter out = new SymbolWriter(2 * totals.length);
+    out.put(2 * TOTALS_PERIOD, totals.length);
+    for (int i = 0; i < totals.length; i++) {
+      out.put(2 * (i % TOTALS_PERIOD), totals[i] >> 4 & 0xf);
+      out.put(2 * (i % TOTALS_PERIOD) + 1, totals[i] & 0xf);
+    }
+    return out.writeTo(fields);
+  }
+
+  private static byte[] readTotals(ByteReader fields) {
+    SymbolReader in = new SymbolReader(fields);
+    byte[] totals = new byte[in.getCount(2 * TOTALS_PERIOD)];
+    for (int i = 0; i < totals.length; i++) {
+      int high = in.get(2 * (i % TOTALS_PERIOD));
+      totals[i] = (byte) (high << 4 | in.get(2 * (i % TOTALS_PERIOD) + 1));
+    }
+    in.expectEnd();
+    return totals;
   }
 
   private void fill(ByteReader segment, int[] blockStarts, int from, int to) {

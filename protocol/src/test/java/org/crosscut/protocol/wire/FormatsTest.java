@@ -88,8 +88,11 @@ class FormatsTest {
                       holds,
                       cuts[i]))
               .toList();
-      byte[] assignment = Assignment.seal(limit, new byte[] {7}, segments);
+      byte[] totals = new byte[random.nextInt(40)];
+      random.nextBytes(totals);
+      byte[] assignment = Assignment.seal(limit, totals, segments);
       Assignment assigned = Assignment.decode(assignment, blockStarts, rows);
+      assertArrayEquals(totals, assigned.totals());
       assertArrayEquals(labels, assigned.labels());
       assertArrayEquals(holds, assigned.holds());
       assertTruncationRefused(assignment, bytes -> Assignment.decode(bytes, blockStarts, rows));
