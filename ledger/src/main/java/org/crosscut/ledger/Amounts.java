@@ -1,5 +1,7 @@
 package org.crosscut.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.math.BigDecimal;
 import java.util.regex.Pattern;
 import org.crosscut.ledger.store.Decimal;
@@ -16,16 +18,16 @@ final class Amounts {
   private Amounts() {}
 
   /** The usual case, such as -1234.50, without allocating. False for any other. */
-  static boolean readPlain(char[] chars, int from, int to, Decimal into) {
-    boolean negative = from < to && chars[from] == '-';
+  static boolean readPlain(byte[] text, int from, int to, Decimal into) {
+    boolean negative = from < to && text[from] == '-';
     long units = 0;
     int digits = 0;
     int point = -1;
     for (int at = negative ? from + 1 : from; at < to; at++) {
-      if (chars[at] >= '0' && chars[at] <= '9') {
-        units = 10 * units + (chars[at] - '0');
+      if (text[at] >= '0' && text[at] <= '9') {
+        units = 10 * units + (text[at] - '0');
         digits++;
-      } else if (chars[at] == '.' && point < 0) {
+      } else if (text[at] == '.' && point < 0) {
         point = at;
       } else {
         return false;
@@ -41,7 +43,8 @@ final class Amounts {
     if (text.length() > MAX_CHARS) {
       return "is longer than " + MAX_CHARS + " characters";
     }
-    if (readPlain(text.toCharArray(), 0, text.length(), into)) {
+    byte[] bytes = text.getBytes(UTF_8);
+    if (readPlain(bytes, 0, bytes.length, into)) {
       return null;
     }
     if (!NUMBER.matcher(text).matches()) {

@@ -33,8 +33,10 @@ record Batch(byte[] keyDigest, long bodyDigest, List<PeerTotals> totals, byte[] 
     return out.writeBytes(rows).toArray();
   }
 
-  static void writeAccount(ByteWriter rows, int bank, byte[] name, int nameLength) {
-    rows.writeByte(nameLength + 1).writeByte(bank).writeRaw(name, 0, nameLength);
+  static void writeAccount(ByteWriter rows, int bank, byte[] text, int nameStart, int nameLength) {
+    rows.writeByte(nameLength + 1)
+        .writeByte(bank)
+        .writeRaw(text, nameStart, nameStart + nameLength);
   }
 
   int ownedRows() {

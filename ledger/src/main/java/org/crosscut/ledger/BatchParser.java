@@ -2,17 +2,8 @@ package org.crosscut.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import java.io.CharArrayReader;
-import java.io.Reader;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -32,7 +23,6 @@ final class BatchParser {
   private static final int TO_BANK = 2;
   private static final int TO_ACCOUNT = 3;
   private static final int AMOUNT = 4;
-  private static final char BYTE_ORDER_MARK = '\uFEFF';
 
   private static final class Tally {
     final Decimal sum = new Decimal();
@@ -40,29 +30,28 @@ final class BatchParser {
   }
 
   private final Members members;
-  private final char[][] bankNames;
+  private final byte[][] bankNames;
   private final Tally[] ownedToward;
   private final Tally[] mirroredFrom;
   private final ByteWriter rows;
-  private final CsvRow row = new CsvRow();
+  private final CsvScanner row;
   private final Decimal amount = new Decimal();
-  private final byte[] payer = new byte[Intake.MAX_ACCOUNT_BYTES];
-  private final byte[] payee = new byte[Intake.MAX_ACCOUNT_BYTES];
   private final int[] fieldOf = new int[COLUMNS.size()];
   private int headerFields;
   private int neededFields;
 
-  private BatchParser(Members members, int csvBytes) {
+  private BatchParser(Members members, byte[] csv) {
+    row = new CsvScanner(csv);
     this.members = members;
-    bankNames = members.names().stream().map(String::toCharArray).toArray(char[][]::new);
+    bankNames = members.names().stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
     ownedToward = Stream.generate(Tally::new).limit(bankNames.length).toArray(Tally[]::new);
     mirroredFrom = Stream.generate(Tally::new).limit(bankNames.length).toArray(Tally[]::new);
-    rows = new ByteWriter(csvBytes);
+    rows = new ByteWriter(csv.length);
   }
 
   static Batch parse(Members members, String key, byte[] csv) {
-    BatchParser parser = new BatchParser(members, csv.length);
-    parser.readAll(decode(csv));
+    BatchParser parser = new BatchParser(members, csv);
+    parser.readAll();
     return new Batch(
         Arrays.copyOf(sha256(key.getBytes(UTF_8)), Batch.KEY_DIGEST_BYTES),
         new ByteReader(sha256(csv)).readLong(),
@@ -70,40 +59,17 @@ final class BatchParser {
         parser.rows.toArray());
   }
 
-  private static Reader decode(byte[] csv) {
-    ByteBuffer bytes = ByteBuffer.wrap(csv);
-    try {
-      CharBuffer text = UTF_8.newDecoder().decode(bytes);
-      int skip = text.hasRemaining() && text.get(0) == BYTE_ORDER_MARK ? 1 : 0;
-      return new CharArrayReader(text.array(), skip, text.limit() - skip);
-    } catch (CharacterCodingException e) {
-      long newlines = IntStream.range(0, bytes.position()).filter(at -> csv[at] == '\n').count();
-      throw new BadBatch(newlines + 1, "the text is not UTF-8");
-    }
-  }
-
-  private void readAll(Reader text) {
-    Iterator<CsvRow> reader =
-        CsvReader.builder()
-            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .allowUnclosedQuote(false)
-            .build(row, text)
-            .iterator();
-    try {
-      while (reader.hasNext()) {
-        if (reader.next().length() > Intake.MAX_LINE_CHARS) {
-          throw row.bad("the row is longer than " + Intake.MAX_LINE_CHARS + " characters");
-        } else if (row.blankFrom(0)) {
-          continue;
-        } else if (headerFields == 0) {
-          readHeader();
-        } else {
-          readTransfer();
-        }
+  private void readAll() {
+    while (row.next()) {
+      if (row.longerThan(Intake.MAX_LINE_CHARS)) {
+        throw row.bad("the row is longer than " + Intake.MAX_LINE_CHARS + " characters");
+      } else if (row.blankFrom(0)) {
+        continue;
+      } else if (headerFields == 0) {
+        readHeader();
+      } else {
+        readTransfer();
       }
-    } catch (CsvParseException e) {
-      throw row.bad("a quoted field is not closed, or text follows its closing quote");
     }
     if (headerFields == 0) {
       throw new BadBatch(1, "the batch is empty; it needs the header " + String.join(",", COLUMNS));
@@ -111,7 +77,7 @@ final class BatchParser {
   }
 
   private void readHeader() {
-    headerFields = row.getFieldCount();
+    headerFields = row.fields();
     List<String> names =
         IntStream.range(0, headerFields)
             .mapToObj(field -> row.text(field).strip().toLowerCase(Locale.ROOT))
@@ -137,25 +103,25 @@ final class BatchParser {
     if (!owned && payeeBank != members.self()) {
       throw row.bad("neither end of the transfer is at " + members.names().get(members.self()));
     }
-    int payerLength = readAccount(FROM_ACCOUNT, payer);
-    int payeeLength = readAccount(TO_ACCOUNT, payee);
+    int payer = checkAccount(FROM_ACCOUNT);
+    int payee = checkAccount(TO_ACCOUNT);
     readAmount();
 
     Tally tally = owned ? ownedToward[payeeBank] : mirroredFrom[payerBank];
     tally.rows++;
     tally.sum.add(amount);
-    boolean toSelf =
-        payerBank == payeeBank && Arrays.equals(payer, 0, payerLength, payee, 0, payeeLength);
+    boolean toSelf = payerBank == payeeBank && row.areEqual(payer, payee);
     if (!toSelf && amount.signum() != 0) {
-      Batch.writeAccount(rows, payerBank, payer, owned ? payerLength : 0);
-      Batch.writeAccount(rows, payeeBank, payee, payeeLength);
+      Batch.writeAccount(
+          rows, payerBank, row.bytes(), row.start(payer), owned ? row.length(payer) : 0);
+      Batch.writeAccount(rows, payeeBank, row.bytes(), row.start(payee), row.length(payee));
       amount.write(rows, false);
     }
   }
 
   /** A field beyond the header's is refused, or an unquoted 1,234.50 would be read as 1. */
   private void checkFieldCount() {
-    int fields = row.getFieldCount();
+    int fields = row.fields();
     if (fields < neededFields || (fields > headerFields && !row.blankFrom(headerFields))) {
       throw row.bad("the row has " + fields + " fields, and the header " + headerFields);
     }
@@ -176,13 +142,13 @@ final class BatchParser {
             .formatted(COLUMNS.get(column), row.quote(field), members.names()));
   }
 
-  private int readAccount(int column, byte[] into) {
-    int length = row.copyUtf8(fieldOf[column], into);
-    String problem = accountProblem(length);
+  /** Returns the account's field. */
+  private int checkAccount(int column) {
+    String problem = accountProblem(row.length(fieldOf[column]));
     if (problem != null) {
       throw row.bad(COLUMNS.get(column) + " " + problem);
     }
-    return length;
+    return fieldOf[column];
   }
 
   static @Nullable String accountProblem(int lengthBytes) {
@@ -194,7 +160,7 @@ final class BatchParser {
 
   private void readAmount() {
     int field = fieldOf[AMOUNT];
-    if (!Amounts.readPlain(row.chars(), row.start(field), row.end(field), amount)) {
+    if (!Amounts.readPlain(row.bytes(), row.start(field), row.end(field), amount)) {
       String problem = Amounts.read(row.text(field), amount);
       if (problem != null) {
         throw row.bad("amount " + row.quote(field) + " " + problem);

@@ -5,7 +5,6 @@ import java.util.List;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.graph.codec.Envelope;
-import org.crosscut.graph.codec.Packed;
 
 /**
  * One entry of a bank's log, version 1. Its first byte is the length of the format's name, which is
@@ -23,7 +22,7 @@ record Entry(long timeMillis, List<Batch> batches) {
   static byte[] encode(long timeMillis, List<byte[]> encodedBatches) {
     List<byte[]> parts = new ArrayList<>(encodedBatches);
     parts.addFirst(new ByteWriter().writeSignedVarLong(timeMillis).toArray());
-    return Envelope.seal(FORMAT, VERSION, Packed.join(parts.toArray(byte[][]::new)));
+    return Envelope.seal(FORMAT, VERSION, parts.toArray(byte[][]::new));
   }
 
   static Entry decode(byte[] bytes) {

@@ -48,7 +48,9 @@ public final class Intake {
 
   /** Why an account id would be refused, as the end of a sentence about it; empty if it is fine. */
   public static Optional<String> accountProblem(String id) {
-    return Optional.ofNullable(BatchParser.accountProblem(id.getBytes(UTF_8).length));
+    // A character is at most three bytes, so a short id need not be encoded to tell.
+    int bytes = 3 * id.length() <= MAX_ACCOUNT_BYTES ? id.length() : id.getBytes(UTF_8).length;
+    return Optional.ofNullable(BatchParser.accountProblem(bytes));
   }
 
   /** Why an amount would be refused, as the end of a sentence about it; empty if it is fine. */

@@ -11,7 +11,7 @@ import org.crosscut.ledger.store.PairStore;
  * amounts to the store. It works in blocks because the dictionary is much faster that way.
  */
 final class RowLoader {
-  private static final int BLOCK_ROWS = 256;
+  private static final int BLOCK_ROWS = 1 << 15;
 
   private final int self;
   private final Dictionary accounts;

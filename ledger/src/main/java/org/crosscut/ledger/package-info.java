@@ -2,8 +2,8 @@
  * A bank's transfers, from a client's CSV to a round's edges, and its published labels.
  *
  * <p><b>In request threads.</b> {@link org.crosscut.ledger.Intake} has {@code BatchParser} turn
- * {@code CsvRow}s into a {@code Batch}, and {@code GroupCommit} pack waiting batches into one
- * {@code Entry} for the replicated log.
+ * {@code CsvScanner}'s rows into a {@code Batch}, and {@code GroupCommit} pack waiting batches into
+ * one {@code Entry} for the replicated log.
  *
  * <p><b>In the log's apply thread.</b> {@link org.crosscut.ledger.Ledger} is the deterministic
  * state machine. Its {@code LedgerState} is the accounts, the summed pairs, the {@code KeyTable}

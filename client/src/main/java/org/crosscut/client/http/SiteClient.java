@@ -65,8 +65,6 @@ public final class SiteClient implements AutoCloseable {
     http =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
-            // Handing each step of an exchange to a pool costs more than the steps do.
-            .executor(Runnable::run)
             .proxy(HttpClient.Builder.NO_PROXY)
             .connectTimeout(CONNECT_TIMEOUT)
             .sslContext(trusting(folder.resolve(entry.ca())))

@@ -1,5 +1,7 @@
 package org.crosscut.client.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.ByteArrayOutputStream;
@@ -7,10 +9,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.crosscut.client.input.PlainLines;
 import org.crosscut.client.input.Transfer;
 
 /**
- * Cuts the rows for one bank into batches of plain CSV.
+ * Cuts the rows for one bank into batches of plain CSV. It takes transfers or lines, not both.
  *
  * <p>Idempotency keys name these batches. Changing their text or where they end would make a load
  * that an earlier version began look new, and so double it.
@@ -36,9 +39,7 @@ final class Batcher {
   }
 
   void add(Transfer transfer) {
-    if (rows == 0) {
-      csv.writeRecord("from_bank", "from_account", "to_bank", "to_account", "amount");
-    }
+    startRow();
     String[] fields = {
       banks.get(transfer.fromBank()),
       transfer.fromAccount(),
@@ -47,10 +48,29 @@ final class Batcher {
       transfer.amount()
     };
     csv.writeRecord(fields);
-    rows++;
     for (String field : fields) {
       chars += field.length() + 1;
     }
+    endRow();
+  }
+
+  /** Adds one of {@link PlainLines}, which is the text that {@link #add} would write for it. */
+  void addLine(byte[] text, int from, int to) {
+    startRow();
+    bytes.write(text, from, to - from);
+    bytes.write('\n');
+    chars += to - from + 1;
+    endRow();
+  }
+
+  private void startRow() {
+    if (rows == 0) {
+      bytes.writeBytes((PlainLines.HEADER + "\n").getBytes(UTF_8));
+    }
+  }
+
+  private void endRow() {
+    rows++;
     if (chars >= BATCH_CHARS) {
       flush();
     }

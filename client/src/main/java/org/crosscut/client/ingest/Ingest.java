@@ -1,6 +1,7 @@
 package org.crosscut.client.ingest;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.crosscut.client.Failure;
@@ -76,40 +77,76 @@ public final class Ingest implements AutoCloseable {
     return ingest;
   }
 
-  /** Files are read at once, but those of a folder each fill only their own bank's spool. */
   private InputFile.Summary spool(InputFile file, String loadId) {
-    Sha256 content = new Sha256().add(loadId);
-    List<Batcher> batchers =
-        spools.stream()
-            .map(spool -> new Batcher(banks, batch -> keep(batch, spool, content)))
-            .toList();
-    try (Relay<Transfer> relay = new Relay<>(transfer -> route(transfer, file, batchers))) {
+    Filling quick = new Filling(file, loadId);
+    Optional<InputFile.Summary> plain = file.readIfPlain(quick::addLine);
+    if (plain.isPresent()) {
+      return quick.finish(plain.get());
+    }
+    quick.discard();
+    Filling filling = new Filling(file, loadId);
+    try (Relay<Transfer> relay = new Relay<>(filling::add)) {
       InputFile.Summary summary = file.read(relay);
       relay.finish();
+      return filling.finish(summary);
+    }
+  }
+
+  /** One reading of a file. Those of a folder run at once, but each fills only its bank's spool. */
+  private final class Filling {
+    private final InputFile file;
+    private final Sha256 content;
+    private final List<Batcher> batchers;
+    private long keptRows;
+
+    Filling(InputFile file, String loadId) {
+      this.file = file;
+      content = new Sha256().add(loadId);
+      batchers =
+          spools.stream().map(spool -> new Batcher(banks, batch -> keep(batch, spool))).toList();
+    }
+
+    void add(Transfer transfer) {
+      if (file.owns(transfer)) {
+        batchers.get(transfer.fromBank()).add(transfer);
+      }
+      if (file.mirrors(transfer)) {
+        batchers.get(transfer.toBank()).add(transfer);
+      }
+    }
+
+    void addLine(int fromBank, int toBank, byte[] text, int from, int to) {
+      if (file.owns(fromBank)) {
+        batchers.get(fromBank).addLine(text, from, to);
+      }
+      if (file.mirrors(fromBank, toBank)) {
+        batchers.get(toBank).addLine(text, from, to);
+      }
+    }
+
+    InputFile.Summary finish(InputFile.Summary summary) {
       batchers.forEach(Batcher::flush);
       String prefix = content.add(summary.otherColumns()).hex().substring(0, KEY_DIGITS);
-      file.holder()
-          .ifPresentOrElse(
-              bank -> spoolOf(bank).seal(prefix),
-              () -> spools.forEach(spool -> spool.seal(prefix)));
+      filled().forEach(spool -> spool.seal(prefix));
       summary.noteSkipped(file.path(), reporter);
       return summary;
     }
-  }
 
-  private static void route(Transfer transfer, InputFile file, List<Batcher> batchers) {
-    if (file.owns(transfer)) {
-      batchers.get(transfer.fromBank()).add(transfer);
+    void discard() {
+      filled().forEach(Spool::clear);
+      rows.addAndGet(-keptRows);
     }
-    if (file.mirrors(transfer)) {
-      batchers.get(transfer.toBank()).add(transfer);
-    }
-  }
 
-  private void keep(Batch batch, Spool spool, Sha256 content) {
-    content.add(batch.csv());
-    spool.add(batch);
-    reporter.progress("Checked %,d rows".formatted(rows.addAndGet(batch.rows())));
+    private List<Spool> filled() {
+      return file.holder().isPresent() ? List.of(spoolOf(file.holder().getAsInt())) : spools;
+    }
+
+    private void keep(Batch batch, Spool spool) {
+      content.add(batch.csv());
+      spool.add(batch);
+      keptRows += batch.rows();
+      reporter.progress("Checked %,d rows".formatted(rows.addAndGet(batch.rows())));
+    }
   }
 
   Spool spoolOf(int bank) {

@@ -20,7 +20,7 @@ import tools.jackson.databind.JsonNode;
  */
 record Sender(SiteClient bank, Spool spool, IntConsumer onSaved) {
   /** Enough for one batch each to be crossing, parsed, replicated and applied, and some spare. */
-  private static final int BATCHES_IN_FLIGHT = 6;
+  private static final int BATCHES_IN_FLIGHT = 12;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final Duration PATIENCE = Duration.ofSeconds(60);

@@ -50,6 +50,15 @@ final class Spool implements AutoCloseable {
     }
   }
 
+  void clear() {
+    try {
+      places.clear();
+      file.truncate(0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   void seal(String keyPrefix) {
     prefix = keyPrefix;
   }

@@ -2,6 +2,7 @@ package org.crosscut.client.input;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
@@ -10,12 +11,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.input.InputOptions.Skip;
+import org.crosscut.graph.codec.Sha256;
 import org.jspecify.annotations.Nullable;
 
 /** One file of an INPUT. It can be read any number of times, from any thread. */
@@ -24,6 +27,7 @@ public final class InputFile {
   private final InputOptions options;
   private final @Nullable String holderName;
   private final Map<String, Integer> members = new HashMap<>();
+  private final List<String> banks;
   private final int holder;
 
   /**
@@ -49,6 +53,7 @@ public final class InputFile {
     this.path = path;
     this.options = options;
     this.holderName = holderName;
+    this.banks = banks;
     banks.forEach(bank -> members.put(bank, members.size()));
     holder = holderName == null ? -1 : banks.indexOf(holderName);
   }
@@ -64,12 +69,42 @@ public final class InputFile {
 
   /** Whether a row of this file adds weight, as opposed to being a payee's mirror. */
   public boolean owns(Transfer transfer) {
-    return holderName == null || transfer.fromBank() == holder;
+    return owns(transfer.fromBank());
+  }
+
+  /** The same, for a row whose payer is at this bank. */
+  public boolean owns(int fromBank) {
+    return holderName == null || fromBank == holder;
   }
 
   /** Whether a row of this file goes to its payee's bank as a mirror. */
   public boolean mirrors(Transfer transfer) {
-    return transfer.toBank() != transfer.fromBank() && (holderName == null || !owns(transfer));
+    return mirrors(transfer.fromBank(), transfer.toBank());
+  }
+
+  /** The same, for a row between these banks. */
+  public boolean mirrors(int fromBank, int toBank) {
+    return toBank != fromBank && (holderName == null || !owns(fromBank));
+  }
+
+  /**
+   * Gives the lines of a {@linkplain PlainLines plain} file to {@code sink}, several times faster
+   * than {@link #read} would give their transfers.
+   *
+   * @return empty if the file is not plain, and then what the sink has had must be discarded
+   */
+  public Optional<Summary> readIfPlain(PlainLines.Sink sink) {
+    if (!options.equals(InputOptions.DEFAULT)) {
+      return Optional.empty();
+    }
+    try (InputStream bytes = TextTable.bytesOf(path)) {
+      long transfers = new PlainLines(banks, holder, sink).read(bytes);
+      return transfers == PlainLines.NOT_PLAIN
+          ? Optional.empty()
+          : Optional.of(new Summary(transfers, Map.of(), "", new Sha256().hex()));
+    } catch (IOException failure) {
+      throw unreadable(failure);
+    }
   }
 
   /**

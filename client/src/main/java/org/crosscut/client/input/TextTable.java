@@ -94,20 +94,28 @@ final class TextTable implements Table {
 
   private static CsvReader<String[]> reader(
       Path file, InputOptions options, char separator, Fields fields) throws IOException {
-    InputStream bytes = Files.newInputStream(file);
+    InputStream bytes = bytesOf(file);
     try {
-      boolean gzipped = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
       return CsvReader.builder()
           .fieldSeparator(separator)
           .detectBomHeader(true)
           .allowUnclosedQuote(false)
           .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
           .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-          .build(
-              fields,
-              gzipped ? new GZIPInputStream(bytes, GZIP_BUFFER_BYTES) : bytes,
-              options.encoding());
-    } catch (IOException | RuntimeException failure) {
+          .build(fields, bytes, options.encoding());
+    } catch (RuntimeException failure) {
+      bytes.close();
+      throw failure;
+    }
+  }
+
+  /** The file's bytes, uncompressed. */
+  static InputStream bytesOf(Path file) throws IOException {
+    InputStream bytes = Files.newInputStream(file);
+    try {
+      boolean gzipped = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
+      return gzipped ? new GZIPInputStream(bytes, GZIP_BUFFER_BYTES) : bytes;
+    } catch (IOException failure) {
       bytes.close();
       throw failure;
     }

@@ -9,11 +9,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.ingest.Batcher.Batch;
 import org.crosscut.client.input.InputOptions;
+import org.crosscut.client.input.PlainLines;
 import org.crosscut.client.input.Transfer;
 import org.crosscut.client.input.TransferInput;
+import org.crosscut.graph.codec.Sha256;
 import org.crosscut.ledger.Intake;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +25,23 @@ import org.junit.jupiter.api.io.TempDir;
 class IngestTest {
   private static final String HEADER = "from_bank,from_account,to_bank,to_account,amount,date\n";
   private static final String NIGHT = HEADER + "a,1,b,2,9.5,Jan\n";
+
+  private static final List<String> ODD =
+      List.of(
+          "",
+          " ",
+          ",",
+          ".",
+          "-",
+          "\"",
+          "\n",
+          "\r",
+          "=",
+          "é",
+          "E+5",
+          "c",
+          "x".repeat(127),
+          "9".repeat(31));
 
   @TempDir Path folder;
 
@@ -56,6 +77,47 @@ class IngestTest {
     assertEquals(
         "4c32652017169d43ca33ee2ee0ed2425-1-2",
         keyAtFirstBank(HEADER + "a,\"x,y\",a,z,1.50,Jan\n".repeat(2), ""));
+  }
+
+  /** A title line keeps a file from the short cut, and changes nothing else. */
+  @Test
+  void aPlainFileGivesTheKeysOrTheRefusalOfAFullReading() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int trial = 0; trial < 600; trial++) {
+      StringBuilder text = plainText(trial % 100 == 0 ? 90_000 : 3, random);
+      if (trial % 3 > 0 || trial == 300) {
+        int place = text.length() - random.nextInt(40);
+        text.replace(place, place + random.nextInt(2), ODD.get(random.nextInt(ODD.size())));
+      }
+      assertEquals(keysOrRefusal("Title\n" + text), keysOrRefusal(text.toString()), "" + trial);
+    }
+  }
+
+  private static StringBuilder plainText(int rows, SplittableRandom random) {
+    String end = random.nextBoolean() ? "\n" : "\r\n";
+    StringBuilder text = new StringBuilder(PlainLines.HEADER);
+    for (int row = 0; row < rows; row++) {
+      text.append(end).append(random.nextBoolean() ? "a,0" : "b,AC").append(random.nextInt(9999));
+      text.append(random.nextBoolean() ? ",a," : ",b,").append(random.nextInt(9999));
+      text.append(',').append(random.nextInt(-9, 99)).append('.').append(random.nextInt(2000));
+    }
+    return text.append(random.nextBoolean() ? end : "");
+  }
+
+  private List<String> keysOrRefusal(String text) throws IOException {
+    Path file = Files.writeString(folder.resolve("all.csv"), text);
+    TransferInput input = TransferInput.open(file, InputOptions.DEFAULT, List.of("a", "b"));
+    try (Ingest ingest = Ingest.check(input, "", Reporter.SILENT)) {
+      List<String> keys = new ArrayList<>(List.of(ingest.rows() + " rows"));
+      for (Spool spool : List.of(ingest.spoolOf(0), ingest.spoolOf(1))) {
+        for (int batch = 0; batch < spool.batches(); batch++) {
+          keys.add(spool.key(spool.batch(batch)) + " " + Sha256.hexOf(spool.batch(batch).csv()));
+        }
+      }
+      return keys;
+    } catch (Failure refused) {
+      return List.of(String.valueOf(refused.getMessage()).replaceAll("line \\d+", "line"));
+    }
   }
 
   private String keyAtFirstBank(String text, String loadId) throws IOException {

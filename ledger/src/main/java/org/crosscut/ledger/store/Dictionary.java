@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.crosscut.graph.Parallel;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
 
@@ -22,6 +23,12 @@ import org.crosscut.graph.codec.ByteWriter;
 public final class Dictionary {
   private static final int STRIPE_BITS = 8;
   private static final int FIRST_STRIPE_SLOTS = 8;
+
+  /** Few enough that what one step fetches is still in the nearest cache for the next. */
+  private static final int RECORDS_A_STAGE = 256;
+
+  /** So many that a live batch never waits for a helper, which a round may be starving. */
+  private static final int RECORDS_A_TASK = 8192;
 
   private final int keyBytes;
 
@@ -53,45 +60,85 @@ public final class Dictionary {
 
   /** The number of the record with the same key, which is this record if there was none. */
   public int intern(byte[] source, int from, int to) {
-    return intern(ByteHash.of(seed, source, from, keyEnd(from, to)), source, from, to);
+    int keyEnd = keyEnd(from, to);
+    long hash = ByteHash.of(seed, source, from, keyEnd);
+    int id = find(hash, source, from, keyEnd, size);
+    if (id >= 0) {
+      return id;
+    }
+    if (size % Page.RECORDS == 0) {
+      addPage(new Page());
+    }
+    pageOf(size).add(source, from, to);
+    return index(hash);
   }
 
   /**
    * Interns records in order. Record i is the range of {@code source} from {@code ranges[2 * i]} to
-   * {@code ranges[2 * i + 1]}. A few hundred at a time are best.
+   * {@code ranges[2 * i + 1]}. Most are known already, and those are looked up first, on several
+   * threads if there are many.
+   */
+  public int[] internAll(byte[] source, int[] ranges, int count) {
+    int[] ids = new int[count];
+    Parallel.forRange(
+        count,
+        RECORDS_A_TASK,
+        (from, to) -> {
+          for (int first = from; first < to; first += RECORDS_A_STAGE) {
+            findAll(source, ranges, first, Math.min(RECORDS_A_STAGE, to - first), ids);
+          }
+        });
+    for (int i = 0; i < count; i++) {
+      if (ids[i] < 0) {
+        ids[i] = intern(source, ranges[2 * i], ranges[2 * i + 1]);
+      }
+    }
+    return ids;
+  }
+
+  /**
+   * Gives each of some records its number, or -1 if it is new or shares its hash with another.
    *
    * <p>A look-up is three cache misses, each waiting for the one before: slot, offset, bytes.
    * Taking each step for all records before the next lets the processor overlap their misses.
    */
-  public int[] internAll(byte[] source, int[] ranges, int count) {
+  private void findAll(byte[] source, int[] ranges, int first, int count, int[] ids) {
+    if (size == 0) {
+      Arrays.fill(ids, first, first + count, -1);
+      return;
+    }
+    Page[] known = pages;
     long[] hashes = new long[count];
-    int[] ids = new int[count];
     int[] starts = new int[count];
-    for (int i = 0; i < count; i++) {
-      hashes[i] =
-          ByteHash.of(seed, source, ranges[2 * i], keyEnd(ranges[2 * i], ranges[2 * i + 1]));
+    for (int i = 0, at = 2 * first; i < count; i++, at += 2) {
+      hashes[i] = ByteHash.of(seed, source, ranges[at], keyEnd(ranges[at], ranges[at + 1]));
     }
     int touched = 0;
-    for (int i = 0; i < count; i++) {
-      long[] slots = stripes.get(stripeOf(hashes[i]));
-      touched += (int) slots[(int) hashes[i] & (slots.length - 1)];
+    for (long hash : hashes) {
+      long[] slots = stripes.getPlain(stripeOf(hash));
+      touched += (int) slots[(int) hash & (slots.length - 1)];
     }
     for (int i = 0; i < count; i++) {
-      ids[i] = likelyId(hashes[i]);
+      ids[first + i] = likelyId(hashes[i]);
     }
-    if (size > 0) {
-      for (int i = 0; i < count; i++) {
-        starts[i] = pageOf(ids[i]).start(ids[i]);
-      }
-      for (int i = 0; i < count; i++) {
-        touched += pageOf(ids[i]).bytes()[starts[i]];
-      }
+    for (int i = 0; i < count; i++) {
+      starts[i] = known[ids[first + i] >>> Page.RECORD_BITS].start(ids[first + i]);
+    }
+    for (int i = 0; i < count; i++) {
+      touched += known[ids[first + i] >>> Page.RECORD_BITS].bytes()[starts[i]];
     }
     prefetched = touched;
-    for (int i = 0; i < count; i++) {
-      ids[i] = intern(hashes[i], source, ranges[2 * i], ranges[2 * i + 1]);
+    for (int i = first; i < first + count; i++) {
+      if (!hasKey(ids[i], source, ranges[2 * i], keyEnd(ranges[2 * i], ranges[2 * i + 1]))) {
+        ids[i] = -1;
+      }
     }
-    return ids;
+  }
+
+  private boolean hasKey(int id, byte[] key, int from, int to) {
+    Page page = pageOf(id);
+    int start = page.start(id);
+    return Arrays.equals(page.bytes(), start, keyEnd(start, page.end(id)), key, from, to);
   }
 
   /** The first record with this hash, or else record 0. */
@@ -104,19 +151,6 @@ public final class Dictionary {
       }
     }
     return 0;
-  }
-
-  private int intern(long hash, byte[] source, int from, int to) {
-    int keyEnd = keyEnd(from, to);
-    int id = find(hash, source, from, keyEnd, size);
-    if (id >= 0) {
-      return id;
-    }
-    if (size % Page.RECORDS == 0) {
-      addPage(new Page());
-    }
-    pageOf(size).add(source, from, to);
-    return index(hash);
   }
 
   /** The number of the record with this key among the first {@code limit}, or -1. */
@@ -173,12 +207,8 @@ public final class Dictionary {
     for (int at = (int) hash & mask; slots[at] != 0; at = (at + 1) & mask) {
       long slot = slots[at];
       int id = (int) slot - 1;
-      if ((int) (slot >>> Integer.SIZE) == (int) hash && id < limit) {
-        Page page = pageOf(id);
-        int start = page.start(id);
-        if (Arrays.equals(page.bytes(), start, keyEnd(start, page.end(id)), key, from, to)) {
-          return id;
-        }
+      if ((int) (slot >>> Integer.SIZE) == (int) hash && id < limit && hasKey(id, key, from, to)) {
+        return id;
       }
     }
     return -1;

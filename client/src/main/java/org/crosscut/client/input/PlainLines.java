@@ -1,0 +1,148 @@
+package org.crosscut.client.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.List;
+import org.crosscut.ledger.Intake;
+
+/**
+ * A short cut through a file that is already in the form that banks take: the five columns in their
+ * usual order, with nothing to unquote, trim, convert or refuse. Its lines need never become
+ * strings, which is most of what reading costs. It gives up at the first line that {@link
+ * RowReader} might treat in any other way, so it needs none of that class's rules or messages.
+ *
+ * <pre>
+ * File = Header (bank "," id "," bank "," id "," "-"? digits ("." digits)? "\r"? "\n")*
+ * id   = ASCII above the comma, so no space, quote or plus sign
+ * </pre>
+ */
+public final class PlainLines {
+  /** The first line of a plain file, and of every batch. */
+  public static final String HEADER = "from_bank,from_account,to_bank,to_account,amount";
+
+  static final long NOT_PLAIN = -1;
+
+  private static final int BUFFER_BYTES = 1 << 18;
+
+  /** Far inside the limits of an amount. */
+  private static final int MAX_AMOUNT_CHARS = 24;
+
+  /** Takes a line, without its end, as a range of an array that will be used again. */
+  public interface Sink {
+    void accept(int fromBank, int toBank, byte[] text, int from, int to);
+  }
+
+  private final byte[][] banks;
+  private final int holder;
+  private final Sink sink;
+
+  /** One byte is spare, for the line feed that a last line may lack. */
+  private final byte[] text = new byte[BUFFER_BYTES + 1];
+
+  private int at;
+
+  /** {@code holder} is the bank that must be at one end of each transfer, or -1. */
+  PlainLines(List<String> banks, int holder, Sink sink) {
+    this.banks = banks.stream().map(bank -> bank.getBytes(UTF_8)).toArray(byte[][]::new);
+    this.holder = holder;
+    this.sink = sink;
+  }
+
+  /** The number of transfers, or {@link #NOT_PLAIN}, perhaps after the sink has had some. */
+  long read(InputStream in) throws IOException {
+    long lines = 0;
+    for (int held = 0; ; ) {
+      int end = held + in.readNBytes(text, held, BUFFER_BYTES - held);
+      if (end == 0) {
+        return lines == 0 ? NOT_PLAIN : lines - 1;
+      }
+      if (end < BUFFER_BYTES && text[end - 1] != '\n') {
+        text[end++] = '\n';
+      }
+      int whole = end;
+      while (whole > 0 && text[whole - 1] != '\n') {
+        whole--;
+      }
+      if (whole == 0) {
+        return NOT_PLAIN;
+      }
+      for (at = 0; at < whole; lines++) {
+        if (!(lines == 0 ? readHeader() : readTransfer())) {
+          return NOT_PLAIN;
+        }
+      }
+      held = end - whole;
+      System.arraycopy(text, whole, text, 0, held);
+    }
+  }
+
+  private boolean readHeader() {
+    at = HEADER.length();
+    return new String(text, 0, at, UTF_8).equals(HEADER) && skipLineEnd();
+  }
+
+  private boolean readTransfer() {
+    int start = at;
+    int fromBank = readBank();
+    int toBank = fromBank >= 0 && skipId() ? readBank() : -1;
+    if (toBank < 0 || !skipId() || !skipAmount()) {
+      return false;
+    }
+    int end = at;
+    if (!skipLineEnd() || (holder >= 0 && fromBank != holder && toBank != holder)) {
+      return false;
+    }
+    sink.accept(fromBank, toBank, text, start, end);
+    return true;
+  }
+
+  private int readBank() {
+    int start = at;
+    if (skipId()) {
+      for (int bank = 0; bank < banks.length; bank++) {
+        if (Arrays.equals(text, start, at - 1, banks[bank], 0, banks[bank].length)) {
+          return bank;
+        }
+      }
+    }
+    return -1;
+  }
+
+  /** Skips the comma after it too. */
+  private boolean skipId() {
+    int length = skipBetween(',' + 1, '~');
+    return length > 0 && length <= Intake.MAX_ACCOUNT_BYTES && skip(',');
+  }
+
+  private boolean skipAmount() {
+    int start = at;
+    skip('-');
+    return skipBetween('0', '9') > 0
+        && (!skip('.') || skipBetween('0', '9') > 0)
+        && at - start <= MAX_AMOUNT_CHARS;
+  }
+
+  private boolean skipLineEnd() {
+    skip('\r');
+    return skip('\n');
+  }
+
+  private int skipBetween(int lowest, int highest) {
+    int start = at;
+    int end = start;
+    while (text[end] >= lowest && text[end] <= highest) {
+      end++;
+    }
+    at = end;
+    return end - start;
+  }
+
+  private boolean skip(char expected) {
+    boolean found = text[at] == expected;
+    at += found ? 1 : 0;
+    return found;
+  }
+}

@@ -1,0 +1,203 @@
+package org.crosscut.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * Walks the rows of UTF-8 CSV (RFC 4180, with any line ends). A field is a range of the text's own
+ * bytes, so nothing is decoded or copied.
+ */
+final class CsvScanner {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long EACH_BYTE = 0x0101010101010101L;
+  private static final long HIGH_BITS = EACH_BYTE << 7;
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
+  private static final int QUOTED_CHARS = 40;
+
+  private byte[] bytes;
+  private boolean copied;
+  private int at;
+  private long nextLine = 1;
+  private long line = 1;
+
+  /** The start and end of each of the row's fields. */
+  private int[] ranges = new int[16];
+
+  private int fields;
+
+  /**
+   * @throws BadBatch if the text is not UTF-8
+   */
+  CsvScanner(byte[] csv) {
+    requireUtf8(csv);
+    bytes = csv;
+    int mark = BYTE_ORDER_MARK.length;
+    at = csv.length >= mark && Arrays.equals(csv, 0, mark, BYTE_ORDER_MARK, 0, mark) ? mark : 0;
+  }
+
+  private static void requireUtf8(byte[] csv) {
+    int allBits = 0;
+    for (byte each : csv) {
+      allBits |= each;
+    }
+    if (allBits >= 0) {
+      return;
+    }
+    ByteBuffer text = ByteBuffer.wrap(csv);
+    try {
+      UTF_8.newDecoder().decode(text);
+    } catch (CharacterCodingException e) {
+      long newlines = IntStream.range(0, text.position()).filter(i -> csv[i] == '\n').count();
+      throw new BadBatch(newlines + 1, "the text is not UTF-8");
+    }
+  }
+
+  /**
+   * Moves to the next row, if there is one. An empty line is a row of one empty field.
+   *
+   * @throws BadBatch if its quotes are malformed
+   */
+  boolean next() {
+    if (at >= bytes.length) {
+      return false;
+    }
+    line = nextLine++;
+    fields = 0;
+    do {
+      if (byteAt(at) == '"') {
+        readQuoted();
+      } else {
+        addField(at, endOfUnquoted(at));
+        at = end(fields - 1);
+      }
+    } while (byteAt(at++) == ',');
+    if (byteAt(at - 1) == '\r' && byteAt(at) == '\n') {
+      at++;
+    }
+    return true;
+  }
+
+  /** All that ends a field is at most a comma, so eight bytes above that can be passed at once. */
+  private int endOfUnquoted(int from) {
+    for (int end = from; ; end++) {
+      for (; end <= bytes.length - Long.BYTES; end += Long.BYTES) {
+        long word = (long) WORDS.get(bytes, end);
+        long low = (word - (',' + 1) * EACH_BYTE) & ~word & HIGH_BITS;
+        if (low != 0) {
+          end += Long.numberOfTrailingZeros(low) / Byte.SIZE;
+          break;
+        }
+      }
+      if (endsField(byteAt(end))) {
+        return end;
+      }
+    }
+  }
+
+  /** Doubled quotes are undone in place, in a copy of the text that is made for the first. */
+  private void readQuoted() {
+    int start = ++at;
+    int end = start;
+    for (; at < bytes.length && (bytes[at] != '"' || byteAt(at + 1) == '"'); at++, end++) {
+      if (bytes[at] == '"') {
+        bytes = copied ? bytes : bytes.clone();
+        copied = true;
+        at++;
+      } else if (bytes[at] == '\n' || (bytes[at] == '\r' && byteAt(at + 1) != '\n')) {
+        nextLine++;
+      }
+      if (end != at) {
+        bytes[end] = bytes[at];
+      }
+    }
+    if (at == bytes.length || !endsField(byteAt(++at))) {
+      throw bad("a quoted field is not closed, or text follows its closing quote");
+    }
+    addField(start, end);
+  }
+
+  /** The text ends as if with a line feed. */
+  private int byteAt(int position) {
+    return position < bytes.length ? bytes[position] : '\n';
+  }
+
+  private static boolean endsField(int next) {
+    return next == ',' || next == '\n' || next == '\r';
+  }
+
+  private void addField(int start, int end) {
+    if (2 * fields == ranges.length) {
+      ranges = Arrays.copyOf(ranges, 2 * ranges.length);
+    }
+    ranges[2 * fields] = start;
+    ranges[2 * fields++ + 1] = end;
+  }
+
+  int fields() {
+    return fields;
+  }
+
+  /** Counts the row's commas, and not its quotes. */
+  boolean longerThan(int chars) {
+    return end(fields - 1) - start(0) > chars
+        && IntStream.range(0, fields).map(field -> text(field).length() + 1).sum() - 1 > chars;
+  }
+
+  /** Whether this field and all after it are white space. */
+  boolean blankFrom(int first) {
+    for (int field = first; field < fields; field++) {
+      if ((length(field) > 0 && bytes[start(field)] > ' ') || !text(field).isBlank()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The array in which the row's fields lie. */
+  byte[] bytes() {
+    return bytes;
+  }
+
+  int start(int field) {
+    return ranges[2 * field];
+  }
+
+  int end(int field) {
+    return ranges[2 * field + 1];
+  }
+
+  int length(int field) {
+    return end(field) - start(field);
+  }
+
+  String text(int field) {
+    return new String(bytes, start(field), length(field), UTF_8);
+  }
+
+  boolean is(int field, byte[] expected) {
+    return Arrays.equals(bytes, start(field), end(field), expected, 0, expected.length);
+  }
+
+  boolean areEqual(int field, int other) {
+    return Arrays.equals(bytes, start(field), end(field), bytes, start(other), end(other));
+  }
+
+  /** The start of the field, for a message. */
+  String quote(int field) {
+    String text = text(field);
+    boolean whole = text.length() <= QUOTED_CHARS;
+    return "\"" + (whole ? text : text.substring(0, QUOTED_CHARS) + "...") + "\"";
+  }
+
+  BadBatch bad(String cause) {
+    return new BadBatch(line, cause);
+  }
+}
