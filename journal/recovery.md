@@ -30,6 +30,17 @@ The price: with one of three down, restarting a second stops the site until the 
 replaced by an empty node. Plain Raft would go on. We chose the wait, because no voter can tell
 that case from the one that loses data.
 
+### Is the wait needed for an intact disk?
+
+Yes. Say A leads and C is down, and B restarts. A cannot tell that from this: it was cut off, B and C elected C and
+committed, C died, and B came back on a copy of its disk from A's term. What A and B hold is the same in both cases, and in
+the second, going on loses acknowledged transfers. Only C knows.
+
+So B needs a witness outside its disk. A counter in memory that outlives the process, such as a file in `/run`, would do
+for a restart without a reboot. It would not help after a power cut, and it fails silently where a container's snapshot
+includes it. Five voters remove the wait with no such assumption. What did change is the cost: the waiting voter now
+passes reads to the one that is left.
+
 ## Things that I nearly got wrong
 
 - **Three damaged disks look like a new site** once each has deleted its damage. So checking a disk changes
@@ -50,7 +61,11 @@ that case from the one that loses data.
 
 A failed write stops Ratis for good, so data is refused below a floor and all writes below an eighth of
 it. If a write fails anyway, Ratis is restarted inside the process. Exiting would need something to start
-the node again. On a 60 MB file system, mostly filled by another file, with 1 MB entries:
+the node again. A leader below the floor refused its whole bank's ingest, so it now steps down once
+another voter says that it has room. It names no successor: Ratis's transfer skips the wait that the
+[lease](serving.md#the-stale-mark-as-a-lease) relies on.
+
+On a 60 MB file system, mostly filled by another file, with 1 MB entries:
 
 | Voters | Floor | What happened | After the file was deleted |
 |---|---|---|---|
@@ -60,6 +75,8 @@ the node again. On a 60 MB file system, mostly filled by another file, with 1 MB
 
 ## Other evidence
 
+- The control could pass without proving anything, since a new leader that has applied nothing lacks every entry. It now
+  waits for a commit, and demands that exactly the forgotten hundred are missing.
 - `RandomFaultsTest` with `-Draft.faults=36` and seeds 2 and 3: 72 crashes, old disks, empty disks,
   partitions, failing machines and whole-site stops under load, with nothing lost or doubled. Its voters
   share one process, so a stop is not a power cut; torn tails are planted by other tests.

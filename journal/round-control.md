@@ -59,6 +59,20 @@ after each election. At first a new bank leader also told the hub of the peers t
 heard, and one election made the hub refuse rounds over seven healthy banks. It now tells only of
 a full six seconds' silence.
 
+## One round trip less
+
+After the last sums there were five one-way trips: sums up, outcome down, "stored" up, commit down, "served" up.
+A bank's labels do not depend on the outcome, so it now stores them and says so right behind its sums. That leaves three.
+
+The outcome still goes as the computation's last message, and the commit names it by its hash. I had meant to put
+it inside the commit. But the hub repeats that until it is answered, it is text, and it would leave only after the
+hub's own storing and log entry. This way a bank stores the outcome while the hub does the same. A bank that missed it
+asks for it in pieces, which happened once in 32 rounds under 120 leader kills.
+
+The old order had hidden a guarantee: a bank that held the outcome knew that its own messages had arrived. Now a leader
+can die prepared, with its sums unsent, and the hub would wait for them for good. So a new leader reports that state as
+orphaned, and the hub tries again unless it is ready to commit. Without that rule the simulation hangs on seed 10.
+
 ## Counting bytes across deaths
 
 A gateway that dies takes its counters with it, yet retries count against the bound. Both ends of
@@ -75,3 +89,26 @@ That was still not exact. A later run published a round 0.9% over its bound, whi
 restarts go on after the commit. Rather than chase each, the hub now adds a fifth to its count before it
 compares. An undisturbed round uses under 60% of the bound on every test graph, so this refuses only
 rounds that have already been tried several times.
+
+### Session by session
+
+That margin was a guess, and cost a fifth of the bound at any size. Reading the code gave four causes of error:
+
+| Cause | Error | Now |
+|---|---|---|
+| The larger of two sites' sums misses bytes when nodes die at both ends, even a minute apart | Under | The larger count is taken for each session. |
+| A standby told each byte once, to a leader that could die with it | Under | Counts are running totals, and voters pass on all that they know. |
+| A leader counted from when it heard of the round, or was elected | Under | A meter remembers when the last 30 s of bytes passed, and the hub tells a round's age. |
+| What a standby had not told was charged to whichever round came next | Over | The same |
+
+Logging bytes before sending them would also cover the loss of both ends at once. It would put a log entry before each
+of a round's five bursts of messages, or else reserve ahead and overcount at each death, so I did not build it. I also
+dropped a plan to count from the last idle heartbeat: the first round of a new cluster would have paid for its start.
+
+The simulation now keeps its own record of messages, and demands that a manifest count them all. It failed 5 of 4,000
+schedules at first. In those that I read, a leader that was cut off from its own site had sent to one that then died,
+which is the loss of both ends again. The invariant excepts that case, and no other.
+
+With 120 leaders killed (seed 105), 29 of 32 manifests were from 0 to 6.3% over the link's count, most by 0.2%. Three were
+under, by 0.4, 2.1 and 3.8%. In each a voter was restarting as the round ended, so its handshakes came after the last
+reports, and no count can have those. But such a voter is known to be down at the commit, so the hub now keeps room for each.

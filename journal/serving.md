@@ -1,0 +1,50 @@
+# What a voter serves
+
+Three failures had one root: a voter decided what to serve from its log alone.
+
+| Failure | How it showed |
+|---|---|
+| It knew of a clustering whose files it lacked | Seed 438952: hub-3 came back on an old disk and counted as serving. Its peers were killed, and it answered three reads with 503. |
+| It refused reads while it caught up | On one-core hosts, for 48 to 84 s |
+| It missed a publication and served the older clustering unmarked | Known from the code. The checker allowed 10 s, so no run failed on it. |
+
+`ReadsTest` sets up each on real processes. All four of its cases fail on 68dc676.
+
+## Files
+
+| Option | Verdict |
+|---|---|
+| Store on all voters before the log names a file | One dead voter would stop publication, and a restarted one would still lack files. |
+| Fetch the files while applying the entry | Ingest's entries would wait behind a copy, or for good behind a lost file. |
+| **Serve a state of its own, which follows the log's once the files are here** | Chosen, by argument. Files normally arrive before their entry, so a healthy round waits for nothing. |
+
+A file that every voter says it lacks counts as settled. Otherwise one lost file would keep a site unready,
+and so without rounds, for good. My first version had a peer hash its copy before it answered. That broke a
+test in which two damaged copies and half a good one make a whole, so a peer now says "lacked" only once a
+copy from it has failed.
+
+The served state also outlives a reload of the disk inside the process. Before, a voter that copied a
+checkpoint stopped serving, although what it had in memory was as true as ever.
+
+## Reads while catching up
+
+A voter with no state of its own yet passes the read to a peer over HTTPS, with the caller's token. A redirect
+would be less code, but clients drop `Authorization` when they follow one to another host. A call inside the site
+would need a second copy of every route.
+
+## The stale mark as a lease
+
+A leader waited 1 s for a silent follower, and the follower trusted its last bulletin for 2.5 s. Worse, it counted
+from the bulletin's arrival, so one that had lain in a paused process's socket was as good as new.
+
+| Option | Verdict |
+|---|---|
+| Ask the leader at every read | A trip for each look-up, against a target of 5 ms |
+| Mark reads stale from the moment a bank is prepared | Every healthy round would show the mark, and a follower can miss that news too. |
+| **A lease from the follower's own clock, which the leader waits out** | Chosen. A round that ends within 2.5 s of a voter's death waits for the rest of that time. |
+
+A deposed leader could go on renewing leases for a second after its successor's election. So a leader renews only
+while a majority has answered it within the shortest election timeout. The hub had not waited for its own
+followers at all; it does so now, while the commit is on its way to the banks.
+
+The checker's 10 s are gone: a read that is sent after a round was seen published must name that round or be marked.
