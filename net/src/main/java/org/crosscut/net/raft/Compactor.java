@@ -11,6 +11,8 @@ final class Compactor {
   /** So little log is not worth a checkpoint until it has been idle several times as long. */
   private static final long SMALL_BACKLOG_BYTES = 16 << 10;
 
+  private static final int LOG_BYTES_A_STATE_BYTE = 4;
+
   /** A failed checkpoint restarts the voter, which must then get some work done. */
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(30);
 
@@ -56,8 +58,18 @@ final class Compactor {
     long patienceNanos =
         config.checkpointIdle().toNanos() * (backlogBytes < SMALL_BACKLOG_BYTES ? 6 : 1);
     boolean idle = applier.idleNanos() > patienceNanos && !machine.busy();
-    return (idle || requested.get() || backlogBytes >= config.checkpointBytes())
-        && config.hasRoomForControl(0);
+    return (idle || requested.get() || backlogBytes >= dueBytes()) && config.hasRoomForControl(0);
+  }
+
+  /**
+   * A restart reads the log after the checkpoint twice, and replays it in code that is not yet
+   * compiled. So a small state, which is cheap to save and to copy, is saved sooner.
+   */
+  private long dueBytes() {
+    Checkpoint latest = checkpoints.latest();
+    long mostBytes = config.checkpointBytes();
+    return Math.clamp(
+        latest == null ? 0 : LOG_BYTES_A_STATE_BYTE * latest.bytes(), mostBytes / 4, mostBytes);
   }
 
   /**

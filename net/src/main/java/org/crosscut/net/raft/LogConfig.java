@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * @param folder holds the log and its checkpoints; on the same file system as the machine's files
  * @param voters the names of all voters, as the site's {@code Rpc} knows them; fixed for good
  * @param electionTimeout the longest that a follower waits in silence before it stands
- * @param checkpointBytes how much log forces a checkpoint
+ * @param checkpointBytes how much log forces a checkpoint; a quarter of it does for a small state
  * @param checkpointIdle how long the log must be idle before a checkpoint empties it
  * @param floorBytes the free space below which only control entries are accepted
  * @param freeBytes measures the free space under {@code folder}

@@ -109,6 +109,17 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void aSmallStateIsSavedLongBeforeTheLogIsAtItsLimit() throws IOException {
+    try (TestSite site =
+        new TestSite(folder, 1, config -> config.withCheckpoints(4 << 20, Duration.ofDays(1)))
+            .startAll()) {
+      Node node = site.nodes.getFirst();
+      site.append(node, 3, 400 << 10);
+      await("it has a checkpoint", () -> !node.checkpoints().isEmpty());
+    }
+  }
+
+  @Test
   void aFolderServesOneVoterOnly() throws IOException {
     try (TestSite site = new TestSite(folder, 3, config -> config)) {
       Node first = site.nodes.get(0);
