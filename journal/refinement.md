@@ -85,5 +85,5 @@ old labels, but to correct them the hub needs each moved ghost's weight to each 
 so it would send that for all, and most such sums are one pair's amount.
 
 The exact way to drop the trip is for banks to move no account that another bank pays. That is the last column above, measured
-without the two rules (PINHASH). It loses up
+without the two rules (d215eda). It loses up
 to 0.03 of ARI, or 1.6% of φ where most payments cross banks, for 2 to 3% of a round's time.

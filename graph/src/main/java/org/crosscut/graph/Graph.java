@@ -182,11 +182,6 @@ public final class Graph {
     halo.plan().fetchUpperHalves(bySlot, width, bySlot, owned());
   }
 
-  /** Adds the values in halo slots to their owners' entries. Collective. */
-  public void addHaloToOwners(double[] bySlot) {
-    halo.plan().addTo(bySlot, bySlot, owned());
-  }
-
   /** Folds the values in halo slots into their owners' entries. Collective. */
   public void combineHaloIntoOwners(int[] bySlot, IntBinaryOperator combine) {
     halo.plan().combineInto(bySlot, bySlot, owned(), combine);

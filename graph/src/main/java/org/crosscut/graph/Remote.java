@@ -10,7 +10,7 @@ import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
 
 /**
- * A standing plan for reading, or adding to, the values of a fixed list of global ids, wherever
+ * A standing plan for reading, or folding into, the values of a fixed list of global ids, wherever
  * they are owned. Making it and each use of it are collective, and cost one superstep.
  *
  * <p>Arrays called {@code owned} are indexed by global id minus this rank's first id.
@@ -66,20 +66,6 @@ public final class Remote {
     return values;
   }
 
-  /** The owners' values, in the order of the id list. */
-  public double[] fetch(double[] owned) {
-    double[] values = new double[count];
-    fetch(owned, 1, values, 0);
-    return values;
-  }
-
-  /** The owners' rows of {@code width} numbers, in the order of the id list. */
-  public float[] fetch(float[] owned, int width) {
-    float[] rows = new float[Math.multiplyExact(count, width)];
-    fetch(owned, width, rows, 0);
-    return rows;
-  }
-
   void fetch(int[] owned, int[] into, int offset) {
     int[][] arrived = sendInts(served, owned, 0);
     Parallel.forEach(arrived.length, rank -> place(arrived[rank], places[rank], into, offset));
@@ -128,7 +114,7 @@ public final class Remote {
 
   void fetch(double[] owned, int width, double[] into, int offset) {
     unpack(
-        send(served, width * Double.BYTES, packDoubles(owned, width, 0)),
+        send(served, width * Double.BYTES, packDoubles(owned, width)),
         (indices, from, to, message) -> {
           for (int i = from; i < to; i++) {
             int row = (offset + indices[i]) * width;
@@ -141,7 +127,7 @@ public final class Remote {
 
   void fetch(float[] owned, int width, float[] into, int offset) {
     unpack(
-        send(served, width * Float.BYTES, packRows(owned, width, 0)),
+        send(served, width * Float.BYTES, packRows(owned, width)),
         (indices, from, to, message) -> {
           for (int i = from; i < to; i++) {
             int row = (offset + indices[i]) * width;
@@ -200,20 +186,6 @@ public final class Remote {
         });
   }
 
-  /** Adds one value for each listed id to its owner's entry, in a fixed order. */
-  public void addTo(double[] owned, double[] values) {
-    addTo(owned, values, 0);
-  }
-
-  void addTo(double[] owned, double[] values, int offset) {
-    byte[][] messages = send(places, Double.BYTES, packDoubles(values, 1, offset));
-    for (int rank = 0; rank < messages.length; rank++) {
-      for (int i = 0; i < served[rank].length; i++) {
-        owned[served[rank][i]] += (double) DOUBLES.get(messages[rank], i * Double.BYTES);
-      }
-    }
-  }
-
   /** Folds one value for each listed id into its owner's entry, in a fixed order. */
   public void combineInto(int[] owned, int[] values, IntBinaryOperator combine) {
     combineInto(owned, values, 0, combine);
@@ -247,10 +219,10 @@ public final class Remote {
     return picked;
   }
 
-  private static Move packDoubles(double[] rows, int width, int offset) {
+  private static Move packDoubles(double[] rows, int width) {
     return (indices, from, to, message) -> {
       for (int i = from; i < to; i++) {
-        int row = (offset + indices[i]) * width;
+        int row = indices[i] * width;
         for (int j = 0; j < width; j++) {
           DOUBLES.set(message, (i * width + j) * Double.BYTES, rows[row + j]);
         }
@@ -258,10 +230,10 @@ public final class Remote {
     };
   }
 
-  private static Move packRows(float[] rows, int width, int offset) {
+  private static Move packRows(float[] rows, int width) {
     return (indices, from, to, message) -> {
       for (int i = from; i < to; i++) {
-        int row = (offset + indices[i]) * width;
+        int row = indices[i] * width;
         for (int j = 0; j < width; j++) {
           FLOATS.set(message, (i * width + j) * Float.BYTES, rows[row + j]);
         }

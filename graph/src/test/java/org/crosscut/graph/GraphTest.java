@@ -106,18 +106,18 @@ class GraphTest {
           }
           graph.refresh(ids);
           graph.refresh(rows, 3);
-          double[] received = new double[graph.slots()];
+          int[] received = new int[graph.slots()];
           for (int slot = 0; slot < graph.slots(); slot++) {
             assertEquals(graph.globalId(slot), ids[slot]);
             assertEquals(graph.globalId(slot), rows[3 * slot + 2]);
           }
           for (int e = 0; e < graph.entries(); e++) {
-            received[graph.target()[e]] += graph.weight()[e];
+            received[graph.target()[e]]++;
           }
-          graph.addHaloToOwners(received);
-          assertArrayEquals(
-              Arrays.copyOf(graph.degrees(), graph.owned()),
-              Arrays.copyOf(received, graph.owned()));
+          graph.combineHaloIntoOwners(received, Integer::sum);
+          for (int v = 0; v < graph.owned(); v++) {
+            assertEquals(graph.start()[v + 1] - graph.start()[v], received[v]);
+          }
           return 0;
         });
   }
