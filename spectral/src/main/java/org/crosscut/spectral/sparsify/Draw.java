@@ -9,13 +9,12 @@ import org.crosscut.graph.Parallel;
 import org.crosscut.spectral.components.Components;
 
 /**
- * One systematic sample of a share's edges.
+ * One sample of a share's edges.
  *
  * <p>An edge lighter than its <em>quantum</em>, the inverse of its rate, is either dropped or
- * raised to the quantum, so that its expected weight is right. One end decides, walking its row
- * from a random offset and keeping an edge each time that the probabilities pass a whole number.
- * That end's count is therefore right to within one. It is the end that can least afford an error:
- * the ghost, or else the one with the higher resistance.
+ * raised to the quantum, so that its expected weight is right. One end decides, by a {@link Walk}
+ * along its row, so that end's count is right to within one. It is the end that can least afford an
+ * error: the ghost, or else the one with the higher resistance.
  *
  * <p>The other end is left to chance, and among millions some lose most of their edges. A second
  * walk tops those up, and reconnects what has come apart.
@@ -26,9 +25,6 @@ final class Draw {
 
   /** A whole edge's quantum has this part of its weight added to it, so that none is zero. */
   private static final float LEAST_QUANTUM = 0x1p-20f;
-
-  /** A walk's position is a fixed-point number with so many bits after the point. */
-  private static final int POSITION_BITS = 32;
 
   private final Graph share;
   private final Resistances resistances;
@@ -47,7 +43,7 @@ final class Draw {
   }
 
   /**
-   * Samples at the present rates into the kept weights. The offsets are the same each time, so
+   * Samples at the present rates into the kept weights. The random draws are the same each time, so
    * raising some rates changes little elsewhere. Collective.
    *
    * @param limit the error that the sample is meant to stay within
@@ -71,40 +67,41 @@ final class Draw {
   private EdgeList decide(int from, int to) {
     EdgeList raised = new EdgeList(to - from);
     float[] rate = new float[Sweep.longestRow(share, from, to)];
-    int[] picks = new int[rate.length];
+    int[] places = new int[rate.length];
+    Walk walk = new Walk();
     for (int v = from; v < to; v++) {
-      rates.ofRow(v, rate, picks);
-      for (int i = 0, count = walk(v, rate, picks); i < count; i++) {
-        raised.add(v, share.start()[v] + picks[i], 1 / rate[picks[i]]);
-      }
+      rates.ofRow(v, rate, places);
+      walk.restart(Hashing.mix(seed, share.globalId(v)));
+      pick(v, rate, places, keepHeavy(v, rate, places), walk, raised);
     }
     return raised;
   }
 
   /**
    * Keeps the edges that are heavy enough to stay whole, which their other ends do too. Lists the
-   * places in the row of the lighter ones that this end picks, and returns their number.
+   * places in the row of the lighter ones that this end decides, and returns their number.
    */
-  private int walk(int v, float[] rate, int[] picks) {
+  private int keepHeavy(int v, float[] rate, int[] places) {
     float[] weight = share.weight();
-    long position = Hashing.mix(seed, share.globalId(v)) >>> (Long.SIZE - POSITION_BITS);
+    int count = 0;
     for (int first = share.start()[v], end = share.start()[v + 1], e = first; e < end; e++) {
       float size = Math.abs(rate[e - first]);
-      float probability = weight[e] * size;
-      int light = Magnitudes.oneIfBelow(probability, 1);
+      int light = Magnitudes.oneIfBelow(weight[e] * size, 1);
       quantum[e] =
           Magnitudes.times(1 - light, 1 / size + LEAST_QUANTUM * weight[e] + Float.MIN_VALUE);
-      // The whole part of the position counts the picks, so a place is overwritten until it is one.
-      picks[(int) (position >>> POSITION_BITS)] = e - first;
-      position += fixedPoint(probability) & -(light & Magnitudes.oneIfPlus(rate[e - first]));
+      places[count] = e - first;
+      count += light & Magnitudes.oneIfPlus(rate[e - first]);
     }
-    return (int) (position >>> POSITION_BITS);
+    return count;
   }
 
-  /** A probability below one, from the last bits of a double that has it as its fraction. */
-  private static long fixedPoint(float probability) {
-    return Double.doubleToRawLongBits(probability + (double) (1L << (52 - POSITION_BITS)))
-        & ((1L << POSITION_BITS) - 1);
+  private void pick(int v, float[] rate, int[] places, int count, Walk walk, EdgeList raised) {
+    for (int i = 0; i < count; i++) {
+      int e = share.start()[v] + places[i];
+      if (walk.picks(share.weight()[e] * rate[places[i]])) {
+        raised.add(v, e, 1 / rate[places[i]]);
+      }
+    }
   }
 
   /** To be called while only the edges that stay whole are kept. */
@@ -128,18 +125,19 @@ final class Draw {
     EdgeList added = new EdgeList();
     float[] rate = new float[Sweep.longestRow(share, from, to)];
     int[] scratch = new int[rate.length];
+    Walk walk = new Walk();
     for (int v = from; v < to; v++) {
       double tolerated = shortfall / resistances.local(v);
       if (!rates.isVouchedFor(v) && kept.missing(v) > tolerated) {
         rates.ofRow(v, rate, scratch);
-        topUp(v, rate, kept.missing(v) - tolerated / 2, added);
+        topUp(v, rate, kept.missing(v) - tolerated / 2, walk, added);
       }
     }
     return added;
   }
 
   /** Keeps more of the edges that the neighbours dropped, so no two ends add the same one. */
-  private void topUp(int v, float[] rate, double wanted, EdgeList added) {
+  private void topUp(int v, float[] rate, double wanted, Walk walk, EdgeList added) {
     int first = share.start()[v];
     int length = share.start()[v + 1] - first;
     double available = 0;
@@ -147,12 +145,10 @@ final class Draw {
       available += addable(first + i, rate[i]);
     }
     double part = Math.min(1, wanted / available);
-    double position = Hashing.unit(Hashing.mix(seed, share.globalId(v), 1));
+    walk.restart(Hashing.mix(seed, share.globalId(v), 1));
     for (int i = 0; i < length; i++) {
       float weight = addable(first + i, rate[i]);
-      position -= weight > 0 ? part * weight * rate[i] : 0;
-      if (position >= 1) {
-        position -= 1;
+      if (weight > 0 && walk.picks(part * weight * -rate[i])) {
         added.add(v, first + i, -1 / rate[i]);
       }
     }

@@ -93,10 +93,10 @@ final class ErrorProbe {
   }
 
   /** By owned vertex, its part of the witness's x'Gx, which is 1 in all. Collective. */
-  float[] energy(int side) {
+  double[] energy(int side) {
     float[] x = Arrays.copyOf(best.x, share.slots() * SIDES);
     share.refresh(x, SIDES);
-    float[] energy = new float[share.owned()];
+    double[] energy = new double[share.owned()];
     Sweep.rows(
         share,
         (from, to) -> {

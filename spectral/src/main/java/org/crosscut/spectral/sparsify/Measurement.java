@@ -3,7 +3,6 @@ package org.crosscut.spectral.sparsify;
 import static org.crosscut.spectral.sparsify.ErrorProbe.SIDES;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 
@@ -41,6 +40,9 @@ final class Measurement {
 
   /** A vertex is blamed if it has this many times the mean of a witness's energy. */
   private static final double BLAME = 20;
+
+  /** A witness is spread out if the blamed vertices have less of its energy than this. */
+  private static final double LOCAL_ENERGY = 0.3;
 
   private static final float LOCAL_RAISE = 1.6f;
 
@@ -96,47 +98,45 @@ final class Measurement {
 
   /**
    * By owned vertex, the factor on its rates for the next sample: more where the witnesses are, and
-   * more everywhere if the typical row is too noisy. Collective.
+   * more everywhere if one is spread out or the typical row is too noisy. Collective.
    *
    * @param repairs how many came before
    */
   float[] raises(int repairs) {
     float[] factor = new float[share.owned()];
-    Arrays.fill(factor, raiseEverywhere(repairs));
+    Arrays.fill(factor, 1);
+    // A fault at one place mostly errs to one side, so the milder side shows the typical row.
+    double excess = Math.min(typicalError / TYPICAL_AIM, Math.min(error(0), error(1)) / FINAL_AIM);
     for (int side = 0; side < SIDES; side++) {
-      if (error(side) > limit) {
-        for (int v : blamed(side)) {
-          factor[v] *= LOCAL_RAISE;
-        }
+      if (error(side) > limit && blameInPlace(side, factor) < LOCAL_ENERGY) {
+        excess = Math.max(excess, error(side) / FINAL_AIM);
       }
+    }
+    float everywhere = raiseEverywhere(excess / limit, repairs);
+    for (int v = 0; v < factor.length; v++) {
+      factor[v] *= everywhere;
     }
     return factor;
   }
 
-  /** The owned vertices that carry a witness beyond the limit. Collective. */
-  private int[] blamed(int side) {
-    if (wide.error(side) > limit) {
-      return carriers(wide.energy(side)).toArray();
+  /** Raises the vertices that carry a witness, and returns their part of its energy. Collective. */
+  private double blameInPlace(int side, float[] factor) {
+    double[] energy =
+        wide.error(side) > limit ? wide.energy(side) : region.spread(narrow.energy(side), share);
+    double blamed = 0;
+    for (int v = 0; v < energy.length; v++) {
+      if (energy[v] > BLAME / share.partition().total()) {
+        factor[v] *= LOCAL_RAISE;
+        blamed += energy[v];
+      }
     }
-    int[] ids = carriers(narrow.energy(side)).map(v -> region.ids()[v]).toArray();
-    return Arrays.stream(Collectives.broadcast(share.team(), ids))
-        .map(id -> id - share.first())
-        .filter(v -> v >= 0 && v < share.owned())
-        .toArray();
+    return Collectives.sum(share.team(), blamed);
   }
 
-  private IntStream carriers(float[] energy) {
-    double threshold = BLAME / share.partition().total();
-    return IntStream.range(0, energy.length).filter(v -> energy[v] > threshold);
-  }
-
-  private float raiseEverywhere(int repairs) {
+  private float raiseEverywhere(double excess, int repairs) {
     if (repairs >= PATIENT_REPAIRS || Double.isNaN(error())) {
       return 2;
     }
-    // A fault at one place mostly errs to one side, so the milder side shows the typical row.
-    double milder = Math.min(error(0), error(1));
-    double excess = Math.min(typicalError / TYPICAL_AIM, milder / FINAL_AIM) / limit;
     // Errors fall as the root of the rates.
     return (float)
         Math.clamp(excess * excess, repairs < LOCAL_REPAIRS ? 1 : STUBBORN_RAISE, MAX_RAISE);

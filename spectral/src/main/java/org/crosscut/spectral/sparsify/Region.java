@@ -7,6 +7,7 @@ import java.util.Arrays;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Partition;
+import org.crosscut.graph.Remote;
 import org.crosscut.graph.Team;
 
 /**
@@ -40,6 +41,13 @@ record Region(Comparison comparison, int[] ids, float[] start) {
     int count = (int) Collectives.sum(share.team(), (long) vertices.length);
     return read(
         Collectives.gather(share.team(), rows.toIntArray()), share.team().rank() == 0 ? count : 0);
+  }
+
+  /** Rank 0's values for the region's vertices, by owned vertex of the share. Collective. */
+  double[] spread(double[] values, Graph share) {
+    double[] byVertex = new double[share.owned()];
+    new Remote(share.team(), share.partition(), ids).addTo(byVertex, values);
+    return byVertex;
   }
 
   private static int[] select(Comparison whole, float[] witnesses) {
