@@ -7,7 +7,6 @@ import java.util.Arrays;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Partition;
-import org.crosscut.graph.Remote;
 import org.crosscut.graph.Team;
 
 /**
@@ -45,8 +44,14 @@ record Region(Comparison comparison, int[] ids, float[] start) {
 
   /** Rank 0's values for the region's vertices, by owned vertex of the share. Collective. */
   double[] spread(double[] values, Graph share) {
+    int[] everyId = Collectives.broadcast(share.team(), ids);
+    double[] everyValue = Collectives.broadcast(share.team(), values);
     double[] byVertex = new double[share.owned()];
-    new Remote(share.team(), share.partition(), ids).addTo(byVertex, values);
+    for (int i = 0; i < everyId.length; i++) {
+      if (share.partition().owner(everyId[i]) == share.team().rank()) {
+        byVertex[everyId[i] - share.first()] = everyValue[i];
+      }
+    }
     return byVertex;
   }
 
