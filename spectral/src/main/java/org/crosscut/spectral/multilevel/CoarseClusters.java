@@ -13,8 +13,14 @@ import org.crosscut.spectral.eigen.SpectralClustering;
  * its aggregates and the other clusters are also merged down to k under a cap on size. That result
  * is taken if the giant held most accounts, or if its conductances are about as good. A looser rule
  * would cut through a large true community at the hub and not in the centralized run.
+ *
+ * @param clusters by node; all k are used
+ * @param capped whether they are the result under the cap
  */
-final class CoarseClusters {
+record CoarseClusters(Numbering clusters, boolean capped) {
+  /** What the other ranks have. */
+  static final CoarseClusters NONE = new CoarseClusters(new Numbering(new int[0], 0), false);
+
   private static final double OVERSIZED_SHARE = 0.19;
 
   /** With fewer clusters than this, that share is no unusual size. */
@@ -31,10 +37,8 @@ final class CoarseClusters {
   /** At this share, any node gets half. */
   private static final double DOUBTED_SHARE = 0.01;
 
-  private CoarseClusters() {}
-
-  /** Each node's cluster; all k are used. The first {@code closed} nodes are heavy groups. */
-  static Numbering of(Aggregates nodes, int closed, int k) {
+  /** The first {@code closed} nodes are heavy groups. */
+  static CoarseClusters of(Aggregates nodes, int closed, int k) {
     double inChains =
         IntStream.range(0, nodes.count())
             .filter(nodes::isChain)
@@ -42,18 +46,19 @@ final class CoarseClusters {
             .sum();
     // Where chains hold most accounts, there is nothing better to cluster.
     if (inChains == 0 || 2 * inChains > nodes.allAccounts()) {
-      return cluster(withLessCreditForScraps(nodes, closed, k), closed, k);
+      return spectralOrCapped(withLessCreditForScraps(nodes, closed, k), closed, k);
     }
     Numbering unchained = Merging.withoutChains(nodes, closed, k);
     Aggregates rest = withLessCreditForScraps(nodes.merged(unchained), closed, k);
-    return unchained.then(cluster(rest, closed, k));
+    CoarseClusters found = spectralOrCapped(rest, closed, k);
+    return new CoarseClusters(unchained.then(found.clusters), found.capped);
   }
 
-  private static Numbering cluster(Aggregates nodes, int closed, int k) {
-    return new Numbering(spectralOrCapped(nodes, closed, k).labels(), k);
+  private static CoarseClusters of(Assignment assignment, boolean capped) {
+    return new CoarseClusters(new Numbering(assignment.labels(), assignment.count()), capped);
   }
 
-  private static Assignment spectralOrCapped(Aggregates nodes, int closed, int k) {
+  private static CoarseClusters spectralOrCapped(Aggregates nodes, int closed, int k) {
     double cap = OVERSIZED_SHARE * nodes.allAccounts();
     int[] label = SpectralClustering.coarse(nodes.graph(), nodes.cuts(), nodes.volume(), k);
     Assignment spectral = new Assignment(nodes, label, k);
@@ -61,19 +66,19 @@ final class CoarseClusters {
     spectral.polish(closed, balancing ? Math.max(cap, spectral.largest()) : nodes.allAccounts());
     boolean oversized = spectral.largest() > cap;
     // If rings take most eigenvectors, k-means deals the communities out among the rings at random.
-    boolean crowded = 2 * closed > k;
+    boolean crowded = 2 * closed >= k;
     if (!balancing || !(oversized || crowded)) {
-      return spectral;
+      return of(spectral, false);
     }
     Numbering kept = clustersUpTo(crowded ? 0 : cap, spectral, closed);
     Numbering merged = Merging.toExactly(nodes.merged(kept), closed, k, cap);
     if (merged == null) {
-      return spectral;
+      return of(spectral, false);
     }
     Assignment capped = new Assignment(nodes, kept.then(merged).number(), k);
     capped.polish(closed, cap);
     boolean useless = 2 * spectral.largest() > nodes.allAccounts() || (crowded && oversized);
-    return useless || isAboutAsGood(capped, spectral) ? capped : spectral;
+    return useless || isAboutAsGood(capped, spectral) ? of(capped, true) : of(spectral, false);
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.refine.Tally;
@@ -21,6 +22,9 @@ final class Communities {
 
   /** With fewer accounts than this in crisp communities, the graph has none to go by. */
   private static final double LEAST_CRISP_SHARE = 0.6;
+
+  private static final double MANY_SPARE_SHARE = 0.05;
+  private static final double LEAST_SHARE_OF_USUAL = 0.8;
 
   private Communities() {}
 
@@ -50,12 +54,32 @@ final class Communities {
     if (inCrisp < LEAST_CRISP_SHARE * communities.allAccounts()) {
       return clusters.number();
     }
-    boolean[] lasting = reunited.any(standsAlone);
-    double[] votesCut = communities.cuts();
+    boolean[] lasting = strong(communities, clusters.count());
+    boolean[] undoubted = reunited.any(standsAlone);
     for (int c = 0; c < lasting.length; c++) {
-      lasting[c] |= votesCut[c] < Aggregates.WEAK_CONDUCTANCE * communities.volume()[c];
+      lasting[c] |= undoubted[c];
     }
     return dissolved(nodes.graph(), clusters.then(reunited).number(), lasting);
+  }
+
+  /**
+   * By community, whether it keeps enough of its votes. Once many labels have proved spare, k-means
+   * has had room for every true one, and a small one must also be nearly as good as the usual.
+   */
+  private static boolean[] strong(Aggregates communities, int k) {
+    double[] cut = communities.cuts();
+    double[] volume = communities.volume();
+    double usualKept = 1 - Arrays.stream(cut).sum() / Arrays.stream(volume).sum();
+    boolean manySpare = k - communities.count() >= MANY_SPARE_SHARE * k;
+    double small = communities.allAccounts() / communities.count() / 2;
+    boolean[] strong = new boolean[communities.count()];
+    for (int c = 0; c < strong.length; c++) {
+      boolean doubted = manySpare && communities.accounts()[c] < small;
+      double most =
+          Math.min(Aggregates.WEAK_CONDUCTANCE, doubted ? 1 - LEAST_SHARE_OF_USUAL * usualKept : 1);
+      strong[c] = cut[c] < most * volume[c];
+    }
+    return strong;
   }
 
   /**

@@ -20,6 +20,12 @@ import org.crosscut.spectral.components.DisjointSets;
 final class Reunion {
   private static final double LEAST_COHESION = 0.5;
 
+  /** A scrap is the best of very many small sets, and so looks more apart than a half does. */
+  private static final double LEAST_COHESION_OF_SCRAPS = 0.42;
+
+  /** Pieces are scraps of the largest if less than this share would fall between them at random. */
+  private static final double SCRAPS_SHARE = 0.1;
+
   /** Two of many pieces are less cohesive than all of them together, so a link asks for less. */
   private static final double LEAST_COHESION_TO_LINK = 0.2;
 
@@ -147,15 +153,20 @@ final class Reunion {
     Arrays.fill(first, -1);
     for (int cluster = 0; cluster < groupOf.length; cluster++) {
       int group = groupOf[cluster];
-      double volume = groups.volume()[group];
-      double atRandom = inside(group) * (1 - squares[group] / (volume * volume));
       if (first[group] >= 0) {
         communities.union(first[group], cluster);
-      } else if (crisp[group] && between[group] >= LEAST_COHESION * atRandom) {
+      } else if (crisp[group] && isCohesive(group)) {
         first[group] = cluster;
         between[group] = 0;
-        squares[group] = volume * volume;
+        squares[group] = groups.volume()[group] * groups.volume()[group];
       }
     }
+  }
+
+  private boolean isCohesive(int group) {
+    double volume = groups.volume()[group];
+    double shareAtRandom = 1 - squares[group] / (volume * volume);
+    double least = shareAtRandom < SCRAPS_SHARE ? LEAST_COHESION_OF_SCRAPS : LEAST_COHESION;
+    return between[group] >= least * shareAtRandom * inside(group);
   }
 }

@@ -6,14 +6,15 @@
  *
  * <ol>
  *   <li>{@code DanglingTrees} peels trees, which follow the vertex that they hang on.
- *   <li>{@code HeavyGroups} and {@code HeavyLinkage} find rings; each is one aggregate.
+ *   <li>{@code HeavyGroups} and {@code HeavyLinkage} find rings; each is one aggregate. The {@code
+ *       Core} is what is left.
  *   <li>{@code Votes} are weights in which one-off large payments count for little.
  *   <li>{@code Regions} and {@code Ballot} cover the rest with regions, by plurality vote.
  *   <li>{@code Merging} joins regions into about 3k {@code Aggregates}, with more votes on the way.
  *   <li>{@code CoarseClusters} clusters those by their eigenvectors, and {@code Assignment} moves
  *       whole aggregates.
  *   <li>{@code Communities} and {@code Reunion} free the labels that hold only pieces or leftovers.
- *       If they free many, steps 4 to 7 run once more.
+ *       {@code Drafts} runs steps 4 to 7, and decides whether to run them again.
  *   <li>{@code TightPairs} finds a use for those labels.
  *   <li>{@link org.crosscut.spectral.refine.Refinement} moves single vertices.
  * </ol>
