@@ -16,10 +16,11 @@ import java.util.Objects;
  *
  * @param quick whether to start cheaply instead of computing fast. The optimizing compiler is most
  *     of the cost of a start, and without it scalar kernels beat the Vector API's.
+ * @param small whether the cluster is meant for small graphs
  * @param processes how many share this machine
  * @param options override the usual ones, as {@code CROSSCUT_NODE_OPTS} does in turn
  */
-record Jvm(boolean quick, int processes, List<String> options) {
+record Jvm(boolean quick, boolean small, int processes, List<String> options) {
   private static final int MOST_GC_THREADS = 8;
 
   /** A process with this many to itself can afford work that may turn out not to be needed. */
@@ -44,7 +45,7 @@ record Jvm(boolean quick, int processes, List<String> options) {
         "-XX:ParallelGCThreads="
             + Math.min(MOST_GC_THREADS, Runtime.getRuntime().availableProcessors()));
     command.add("-Xms" + leastHeapMib() + "m");
-    if (quick || Runtime.getRuntime().availableProcessors() < AMPLE_CORES * processes) {
+    if (small || Runtime.getRuntime().availableProcessors() < AMPLE_CORES * processes) {
       command.add("-D" + ProcessMain.CROWDED_PROPERTY + "=true");
     }
     if (quick) {

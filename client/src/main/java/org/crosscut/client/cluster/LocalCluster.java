@@ -269,10 +269,10 @@ public final class LocalCluster implements AutoCloseable {
       return false;
     }
     // The link only copies bytes. The hub's dense algebra can be heavy even on a small graph.
+    boolean small = settings().spec().small();
     boolean quick =
-        name.equals(Link.NAME)
-            || (settings().spec().small() && !file().siteOf(name).equals(NodeConfig.HUB));
-    long pid = processes.start(name, new Jvm(quick, file().nodes().size(), jvmOptions));
+        name.equals(Link.NAME) || (small && !file().siteOf(name).equals(NodeConfig.HUB));
+    long pid = processes.start(name, new Jvm(quick, small, file().nodes().size(), jvmOptions));
     file().withPids(Map.of(name, pid)).write(folder.path());
     return true;
   }

@@ -32,7 +32,7 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   /** With fewer accounts to a worker, supersteps cost more than the work that they share. */
   private static final int ACCOUNTS_A_WORKER = 400_000;
 
-  private static final int HEAP_BYTES_AN_ACCOUNT = 200;
+  private static final int HEAP_BYTES_AN_ACCOUNT = 150;
 
   private final NodeConfig config;
   private final Worker<HubRound> worker;
