@@ -80,6 +80,7 @@ class ReadsTest {
     assertEquals(before.text(), after.text());
     assertTrue(isStale(after));
     assertEquals(round - 1, clustering(bank.ask(follower, CLUSTERS).orFail()));
+    assertEquals(503, bank.ask(follower, Request.get("/v1/clusterings/" + (round + 1))).status());
   }
 
   @Test

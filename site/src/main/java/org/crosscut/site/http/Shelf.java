@@ -47,7 +47,7 @@ public final class Shelf {
               voter.tryToCatchUp();
               return find(id);
             })
-            .orElseThrow(() -> voter.isOvertaken(served()) ? new CatchingUp() : missing(id));
+            .orElseThrow(() -> mayBeNewer(id) ? new CatchingUp() : missing(id));
     Call.of(request).aboutRound(picked.id());
     request.header(CLUSTERING_HEADER, Long.toString(picked.id()));
     request.header(STALE_HEADER, Boolean.toString(picked.stale));
@@ -64,6 +64,17 @@ public final class Shelf {
                 .findFirst();
     return found.map(
         c -> new Picked(c, voter.stale(state) || !c.attempt().equals(state.latestAttempt())));
+  }
+
+  /** Whether a peer may have the clustering that this voter lacks. */
+  private boolean mayBeNewer(String id) {
+    SiteState state = served();
+    if (id.equals("latest")) {
+      return voter.isOvertaken(state);
+    }
+    return !voter.ready()
+        && id.matches("\\d{1,18}")
+        && Long.parseLong(id) > state.latestAttempt().round();
   }
 
   private SiteState served() {
