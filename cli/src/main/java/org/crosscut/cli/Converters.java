@@ -8,6 +8,7 @@ import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.function.Function;
+import org.crosscut.graph.Weighting;
 import picocli.CommandLine;
 import picocli.CommandLine.TypeConversionException;
 
@@ -20,6 +21,7 @@ final class Converters {
     add(command, Duration.class, "a time such as 30s, 10m, 2h or 7d", Converters::duration);
     add(command, LocalTime.class, "a time such as 02:30", text -> LocalTime.parse(text, clock));
     add(command, ZoneId.class, "a time zone such as Europe/Amsterdam", ZoneId::of);
+    add(command, Weighting.class, "amount, count or log", Weighting::parse);
     add(command, Charset.class, "an encoding such as windows-1252", Charset::forName);
     return command;
   }

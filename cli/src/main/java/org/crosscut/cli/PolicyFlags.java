@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneId;
-import java.util.List;
 import org.crosscut.client.Failure;
+import org.crosscut.graph.Weighting;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.site.NodeConfig.Policy;
 import org.crosscut.site.NodeConfig.Schedule;
@@ -15,14 +15,13 @@ import picocli.CommandLine.Option;
 
 /** What operators choose for a cluster. An option that is left out keeps its earlier value. */
 final class PolicyFlags {
-  private static final List<String> WEIGHTS = List.of("amount", "count", "log");
   private static final Duration RETRY = Duration.ofMinutes(10);
 
   @Option(
       names = "--weights",
       paramLabel = "KIND",
       description = "An edge's weight: by amount (the default), count or log (of the amount).")
-  private @Nullable String weights;
+  private @Nullable Weighting weights;
 
   @Option(
       names = "--window-days",
@@ -61,9 +60,6 @@ final class PolicyFlags {
   private boolean noSchedule;
 
   Policy applyTo(Policy old) {
-    if (weights != null && !WEIGHTS.contains(weights)) {
-      throw new Failure("--weights must be amount, count or log, got " + weights + ".");
-    }
     if (keep != null && keep < 1) {
       throw new Failure("--keep must be at least 1, got " + keep + ".");
     }

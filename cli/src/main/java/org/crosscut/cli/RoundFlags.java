@@ -3,6 +3,7 @@ package org.crosscut.cli;
 import java.util.List;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.graph.Method;
+import org.crosscut.graph.Weighting;
 import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -35,7 +36,8 @@ final class RoundFlags {
 
   /** The request, checked by the hub's own rules so that a mistake shows before any work. */
   RoundRequest request() {
-    RoundSpec checked = new RoundSpec(0, k, epsilon, 0, method, groupSize, List.of(), false);
+    RoundSpec checked =
+        new RoundSpec(0, k, epsilon, 0, method, groupSize, List.of(), false, Weighting.AMOUNT);
     return new RoundRequest(checked.k(), epsilon, seed, method.toString(), groupSize);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.graph.Method;
+import org.crosscut.graph.Weighting;
 import org.crosscut.lab.generate.HardGraph;
 import org.crosscut.lab.table.Row;
 import org.crosscut.lab.table.TableRun;
@@ -68,7 +69,8 @@ final class TableCommand extends Action {
   void run(Terminal terminal) throws IOException {
     int clusters = k == null ? HardGraph.k(accounts) : k;
     RoundSpec checked =
-        new RoundSpec(0, clusters, epsilon, seed, method, groupSize, List.of(), true);
+        new RoundSpec(
+            0, clusters, epsilon, seed, method, groupSize, List.of(), true, Weighting.AMOUNT);
     RoundRequest round = new RoundRequest(checked.k(), epsilon, seed, method.toString(), groupSize);
     TableRun table = new TableRun(accounts, seed, round, nodesPerSite, keep, terminal);
     Row.heading().forEach(line -> terminal.print("%s", line));

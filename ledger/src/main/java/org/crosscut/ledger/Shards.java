@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Parallel;
+import org.crosscut.graph.Weighting;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.graph.codec.Envelope;
@@ -47,7 +48,8 @@ public final class Shards {
     while (sums.next()) {
       if (sums.amount().signum() > 0) {
         int payer = Run.major(sums.key()) * COUNT + shard;
-        edges.add(payer, Run.minor(sums.key()), weighting.of(sums.amount(), sums.count()));
+        edges.add(
+            payer, Run.minor(sums.key()), weighting.of(sums.amount().doubleValue(), sums.count()));
       }
     }
     return edges;

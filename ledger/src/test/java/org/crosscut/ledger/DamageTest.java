@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Weighting;
 import org.crosscut.graph.codec.FormatException;
 import org.crosscut.net.files.Disk;
 import org.junit.jupiter.api.Test;

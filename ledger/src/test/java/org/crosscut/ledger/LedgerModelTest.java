@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import org.crosscut.graph.Weighting;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -168,7 +169,7 @@ class LedgerModelTest {
               switch (weighting) {
                 case AMOUNT -> sum;
                 case COUNT -> Math.max(1, rows.stream().mapToInt(row -> row.amount.signum()).sum());
-                case LOG_AMOUNT -> StrictMath.log1p(sum);
+                case LOG -> StrictMath.log1p(sum);
               };
           if (sum > 0) {
             weights.put(pair, (float) weight);

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Aborted;
+import org.crosscut.graph.Weighting;
 import org.crosscut.ledger.store.ByteHash;
 import org.crosscut.ledger.store.Hasher;
 import org.crosscut.net.files.Disk;

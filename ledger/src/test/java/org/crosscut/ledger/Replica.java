@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Weighting;
 import org.crosscut.net.files.Disk;
 
 /** Bank "a" of three, with a hand-driven log and clock. */

@@ -2,6 +2,7 @@ package org.crosscut.protocol;
 
 import java.util.List;
 import org.crosscut.graph.Method;
+import org.crosscut.graph.Weighting;
 
 /**
  * What a round was asked to do. The same for all its attempts, at every site.
@@ -9,7 +10,7 @@ import org.crosscut.graph.Method;
  * @param groupSize the least size that banks aim at for the groups of accounts that the hub sees
  * @param banks the members; a bank's site number is its place here, and the hub's is their count
  * @param audit whether sites keep what is needed to name the merged graph again
- * @param weights one of {@link #WEIGHTS}: what a pair's transfers add up to
+ * @param weights what a pair's transfers add up to
  */
 public record RoundSpec(
     long round,
@@ -20,9 +21,8 @@ public record RoundSpec(
     int groupSize,
     List<String> banks,
     boolean audit,
-    String weights) {
+    Weighting weights) {
   public static final double DEFAULT_EPSILON = 0.5;
-  public static final List<String> WEIGHTS = List.of("amount", "count", "log");
   public static final int MOST_CLUSTERS = 1 << 16;
 
   /** Larger groups break the Quality promise on some of the hard graphs. */
@@ -42,23 +42,7 @@ public record RoundSpec(
       throw new IllegalArgumentException(
           "the group size must be from 1 to " + LARGEST_GROUP_SIZE + ", got " + groupSize);
     }
-    if (!WEIGHTS.contains(weights)) {
-      throw new IllegalArgumentException("weights must be one of " + WEIGHTS + ", got " + weights);
-    }
     banks = List.copyOf(banks);
-  }
-
-  /** A round weighted by amount. */
-  public RoundSpec(
-      long round,
-      int k,
-      double epsilon,
-      long seed,
-      Method method,
-      int groupSize,
-      List<String> banks,
-      boolean audit) {
-    this(round, k, epsilon, seed, method, groupSize, banks, audit, "amount");
   }
 
   /** The hub's site number. */

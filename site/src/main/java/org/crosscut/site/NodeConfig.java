@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.crosscut.graph.Weighting;
 import org.crosscut.protocol.Json;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -68,8 +69,11 @@ public record NodeConfig(
    * @param schedule at the hub, the nightly round
    */
   public record Policy(
-      int keptClusterings, String weights, @Nullable String window, @Nullable Schedule schedule) {
-    public static final Policy DEFAULT = new Policy(7, "amount", null, null);
+      int keptClusterings,
+      Weighting weights,
+      @Nullable String window,
+      @Nullable Schedule schedule) {
+    public static final Policy DEFAULT = new Policy(7, Weighting.AMOUNT, null, null);
 
     /** The window in days, or 0 for none. */
     public int windowDays() {

@@ -2,7 +2,6 @@ package org.crosscut.bank.node;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -13,7 +12,6 @@ import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.graph.codec.FormatException;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Shards;
-import org.crosscut.ledger.Weighting;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.node.Node;
@@ -61,13 +59,7 @@ final class ShardSource {
         here != null && here.ledger.heldRounds().contains(spec.round())
             ? read(here, spec.round(), shard)
             : fetch(spec.round(), shard);
-    return Shards.decode(bytes, weighting(spec.weights()));
-  }
-
-  private static Weighting weighting(String weights) {
-    return weights.equals("log")
-        ? Weighting.LOG_AMOUNT
-        : Weighting.valueOf(weights.toUpperCase(Locale.ROOT));
+    return Shards.decode(bytes, spec.weights());
   }
 
   private static byte[] read(Local here, long round, int shard) {

@@ -21,7 +21,6 @@ import org.crosscut.hub.round.HubRound;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Shards;
 import org.crosscut.ledger.Snapshot;
-import org.crosscut.ledger.Weighting;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Outcome;
@@ -136,7 +135,7 @@ public final class InProcessRound {
     BankRound node =
         bankNodes.computeIfAbsent(new Node(bank, team.rank()), _ -> new BankRound(spec, bank));
     Snapshot snapshot = snapshots.get(bank);
-    IntFunction<EdgeList> shards = shard -> Shards.decode(snapshot.shard(shard), Weighting.AMOUNT);
+    IntFunction<EdgeList> shards = shard -> Shards.decode(snapshot.shard(shard), spec.weights());
     if (team.rank() == 0) {
       // Nothing here is private, and a fixed secret lets a failing round be run again.
       byte[] secret = spec.banks().get(bank).getBytes(UTF_8);

@@ -9,6 +9,7 @@ import org.crosscut.client.Folders;
 import org.crosscut.graph.Method;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Progress;
+import org.crosscut.graph.Weighting;
 import org.crosscut.ledger.LocalLedger;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.RoundSpec;
@@ -90,7 +91,15 @@ public final class Rehearsal {
   private static InProcessRound round(long round, int k, List<Snapshot> snapshots) {
     RoundSpec spec =
         new RoundSpec(
-            round, k, RoundSpec.DEFAULT_EPSILON, round, Method.MULTILEVEL, 1, BANKS, false);
+            round,
+            k,
+            RoundSpec.DEFAULT_EPSILON,
+            round,
+            Method.MULTILEVEL,
+            1,
+            BANKS,
+            false,
+            Weighting.AMOUNT);
     return new InProcessRound(spec, snapshots, _ -> Progress.NONE);
   }
 }

@@ -3,6 +3,7 @@ package org.crosscut.hub.node;
 import static java.util.Objects.requireNonNullElse;
 
 import org.crosscut.graph.Method;
+import org.crosscut.graph.Weighting;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.site.NodeConfig;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,6 @@ record RoundRequest(
         requireNonNullElse(groupSize, 1),
         config.banks(),
         config.audit(),
-        requireNonNullElse(weights, config.policy().weights()));
+        weights == null ? config.policy().weights() : Weighting.parse(weights));
   }
 }

@@ -22,6 +22,7 @@ import org.crosscut.graph.LocalTeams;
 import org.crosscut.graph.Method;
 import org.crosscut.graph.Refusal;
 import org.crosscut.graph.Team;
+import org.crosscut.graph.Weighting;
 import org.crosscut.graph.codec.FormatException;
 import org.crosscut.graph.codec.WeightCode;
 import org.crosscut.protocol.Courier;
@@ -41,7 +42,8 @@ class MergedTest {
   private static final int[] ROWS = {2 * EdgePage.ROWS + 9, 0, 40, EdgePage.ROWS};
   private static final int BANKS = ROWS.length;
   private static final RoundSpec SPEC =
-      new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, 1, List.of("a", "b", "c", "d"), false);
+      new RoundSpec(
+          1, 2, 0.5, 1, Method.MULTILEVEL, 1, List.of("a", "b", "c", "d"), false, Weighting.AMOUNT);
 
   /** So few that many pairs pay each other, and that each has a long row. */
   private static final int BUSY_ROWS = 20;

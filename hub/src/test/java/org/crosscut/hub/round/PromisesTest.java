@@ -14,6 +14,7 @@ import org.crosscut.graph.Method;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Refusal;
 import org.crosscut.graph.Team;
+import org.crosscut.graph.Weighting;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.ClusterTable;
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.function.Executable;
 
 class PromisesTest {
   private static final RoundSpec SPEC =
-      new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, 1, List.of("a"), false);
+      new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, 1, List.of("a"), false, Weighting.AMOUNT);
 
   @Test
   void uploadsPastTheBoundOrWithTooLargeAnErrorAreRefused() {

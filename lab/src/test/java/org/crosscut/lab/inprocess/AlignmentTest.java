@@ -28,6 +28,7 @@ import org.crosscut.client.inprocess.Switchboard;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.LocalTeams;
 import org.crosscut.graph.Method;
+import org.crosscut.graph.Weighting;
 import org.crosscut.graph.codec.FormatException;
 import org.crosscut.ledger.Accounts;
 import org.crosscut.ledger.LocalLedger;
@@ -151,7 +152,8 @@ class AlignmentTest {
   }
 
   private List<Named> align(World world, long round, Switchboard board) throws IOException {
-    RoundSpec spec = new RoundSpec(round, 1, 0.5, 1, Method.MULTILEVEL, 1, BANKS, false);
+    RoundSpec spec =
+        new RoundSpec(round, 1, 0.5, 1, Method.MULTILEVEL, 1, BANKS, false, Weighting.AMOUNT);
     Path root = Files.createTempDirectory(folder, "ledgers");
     Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
     try {

@@ -18,6 +18,7 @@ import org.crosscut.client.inprocess.InProcessRound.Result;
 import org.crosscut.client.inprocess.Switchboard;
 import org.crosscut.graph.Method;
 import org.crosscut.graph.Progress;
+import org.crosscut.graph.Weighting;
 import org.crosscut.graph.codec.WeightCode;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.DatasetFiles;
@@ -223,7 +224,8 @@ class AnalysisTest {
 
   /** Each round has a seed of its own, so that nothing lasts by being computed the same way. */
   private InProcessRound round(long id, int k) {
-    RoundSpec spec = new RoundSpec(id, k, 0.5, id, Method.MULTILEVEL, 1, banks, false);
+    RoundSpec spec =
+        new RoundSpec(id, k, 0.5, id, Method.MULTILEVEL, 1, banks, false, Weighting.AMOUNT);
     return new InProcessRound(
         spec, ledgers.stream().map(LocalLedger::cut).toList(), _ -> Progress.NONE);
   }

@@ -34,6 +34,7 @@ import org.crosscut.client.inprocess.Switchboard.Message;
 import org.crosscut.graph.Aborted;
 import org.crosscut.graph.Method;
 import org.crosscut.graph.Progress;
+import org.crosscut.graph.Weighting;
 import org.crosscut.graph.codec.FormatException;
 import org.crosscut.graph.codec.WeightCode;
 import org.crosscut.hub.round.AuditGraph;
@@ -127,7 +128,8 @@ class RoundTest {
       ledger.add("b", "y", "a", "receives, only", "3");
       snapshots.add(ledger.cut());
     }
-    RoundSpec spec = new RoundSpec(1, 1, 0.5, 1, Method.MULTILEVEL, 1, banks, true);
+    RoundSpec spec =
+        new RoundSpec(1, 1, 0.5, 1, Method.MULTILEVEL, 1, banks, true, Weighting.AMOUNT);
     Result result =
         new InProcessRound(spec, snapshots, _ -> Progress.NONE).attempt(new Switchboard(), _ -> 2);
     ByteArrayOutputStream csv = new ByteArrayOutputStream();
@@ -158,7 +160,8 @@ class RoundTest {
     List<Result> results = new ArrayList<>();
     for (int number = 1; number <= 2; number++) {
       RoundSpec spec =
-          new RoundSpec(number, K, 0.5, 1, method, groupSize, PAYMENTS.bankNames(), false);
+          new RoundSpec(
+              number, K, 0.5, 1, method, groupSize, PAYMENTS.bankNames(), false, Weighting.AMOUNT);
       InProcessRound round = new InProcessRound(spec, snapshots, _ -> Progress.NONE);
       results.forEach(round::after);
       results.add(round.attempt(new Switchboard(), site -> site == HUB ? 17 : 1));
@@ -318,7 +321,8 @@ class RoundTest {
   }
 
   private static RoundSpec spec(Dataset data, long round, long seed) {
-    return new RoundSpec(round, K, 0.5, seed, Method.MULTILEVEL, 1, data.bankNames(), true);
+    return new RoundSpec(
+        round, K, 0.5, seed, Method.MULTILEVEL, 1, data.bankNames(), true, Weighting.AMOUNT);
   }
 
   private List<Snapshot> snapshots(Dataset data, boolean mirrors) {

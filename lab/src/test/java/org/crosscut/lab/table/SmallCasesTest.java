@@ -16,6 +16,7 @@ import org.crosscut.client.inprocess.Switchboard;
 import org.crosscut.graph.Method;
 import org.crosscut.graph.Progress;
 import org.crosscut.graph.Refusal;
+import org.crosscut.graph.Weighting;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.LocalLedger;
 import org.crosscut.ledger.Snapshot;
@@ -160,7 +161,7 @@ class SmallCasesTest {
 
   /** Each account's label, having checked that all k are used. */
   private int[] cluster(int k) {
-    RoundSpec spec = new RoundSpec(1, k, 0.5, 1, method, 1, BANKS, false);
+    RoundSpec spec = new RoundSpec(1, k, 0.5, 1, method, 1, BANKS, false, Weighting.AMOUNT);
     List<Snapshot> snapshots = ledgers().stream().map(LocalLedger::cut).toList();
     List<LabelTable> tables =
         new InProcessRound(spec, snapshots, _ -> Progress.NONE)

@@ -16,6 +16,7 @@ import org.crosscut.graph.Method;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Progress;
 import org.crosscut.graph.Team;
+import org.crosscut.graph.Weighting;
 import org.crosscut.lab.central.Central;
 import org.crosscut.lab.central.ClusterScores;
 import org.crosscut.lab.generate.Dataset;
@@ -63,7 +64,16 @@ final class Rounds implements AutoCloseable {
   /** An audited round, whose number is also its seed. */
   InProcessRound round(List<Snapshot> cuts, long number, int k, Method method, int groupSize) {
     RoundSpec spec =
-        new RoundSpec(number, k, EPSILON, number, method, groupSize, data.bankNames(), true);
+        new RoundSpec(
+            number,
+            k,
+            EPSILON,
+            number,
+            method,
+            groupSize,
+            data.bankNames(),
+            true,
+            Weighting.AMOUNT);
     return new InProcessRound(spec, cuts, _ -> Progress.NONE);
   }
 

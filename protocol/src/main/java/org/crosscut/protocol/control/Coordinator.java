@@ -233,7 +233,7 @@ public final class Coordinator implements Decider<HubState> {
             spec.seed(),
             spec.method().toString(),
             spec.groupSize(),
-            spec.weights(),
+            spec.weights().toString(),
             result.vertices(),
             false,
             cuts,

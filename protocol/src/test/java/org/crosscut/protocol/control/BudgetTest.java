@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Instant;
 import java.util.List;
 import org.crosscut.graph.Method;
+import org.crosscut.graph.Weighting;
 import org.crosscut.protocol.RoundSpec;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,6 @@ class BudgetTest {
   }
 
   private static RoundSpec spec(long round) {
-    return new RoundSpec(round, 2, 0.5, 1, Method.MULTILEVEL, 1, BANKS, false);
+    return new RoundSpec(round, 2, 0.5, 1, Method.MULTILEVEL, 1, BANKS, false, Weighting.AMOUNT);
   }
 }

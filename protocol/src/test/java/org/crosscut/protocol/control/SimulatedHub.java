@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.crosscut.graph.Method;
+import org.crosscut.graph.Weighting;
 import org.crosscut.protocol.RoundSpec;
 
 /** A hub whose result is the list of the uploads that it merged. */
@@ -19,7 +20,9 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
         && state.current() == null
         && leader.decider().health(state, time.now()).unreachable().isEmpty()) {
       long round = state.attempt().round() + 1;
-      RoundSpec spec = new RoundSpec(round, 2, 0.5, 1, Method.MULTILEVEL, 1, world.names, false);
+      RoundSpec spec =
+          new RoundSpec(
+              round, 2, 0.5, 1, Method.MULTILEVEL, 1, world.names, false, Weighting.AMOUNT);
       world.invariants.requested(round);
       leader.propose(
           new HubEvent.Requested(spec, Instant.ofEpochMilli(time.now()), "test", leader.tenure));
