@@ -15,9 +15,12 @@ import org.crosscut.graph.Parallel;
  */
 final class Skeleton {
   /** A vertex's quantum is its local conductance over this, so it keeps at most about so many. */
-  private static final float QUANTA_A_VERTEX = 8;
+  private static final float QUANTA_A_VERTEX = 6;
 
   private static final int LEAF = 0;
+
+  /** Spreads the low bits of a product, which are its random ones, over the high ones. */
+  private static final int GOLDEN = 0x9e3779b9;
 
   private final Graph share;
 
@@ -92,7 +95,7 @@ final class Skeleton {
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       int far = mark[target[e]];
       float quantum = Magnitudes.value(Math.min(near >>> Character.SIZE, far >>> Character.SIZE));
-      float coin = (near * far >>> Byte.SIZE) * 0x1p-24f;
+      float coin = (near * GOLDEN * far >>> Byte.SIZE) * 0x1p-24f;
       keptTarget[size] = target[e];
       keptWeight[size] = Magnitudes.max(weight[e], quantum);
       size += Magnitudes.oneIfBelow(coin * quantum, weight[e]) & far;
