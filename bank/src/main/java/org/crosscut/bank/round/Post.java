@@ -43,8 +43,12 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
     courier.send(spec.hub(), RowCount.TOPIC, RowCount.encode(seating.rows()));
   }
 
-  /** Tells each peer the classes of the accounts that it pays, and learns those of the ghosts. */
-  Answers swapClasses(byte[] classOfVertex) {
+  /**
+   * Tells each peer the classes of the accounts that it pays, and learns those of the ghosts.
+   *
+   * @param meanwhile runs while the messages travel
+   */
+  Answers swapClasses(byte[] classOfVertex, Runnable meanwhile) {
     int[] seatOf = seating.seatOfVertex();
     byte[] bySeat = new byte[seating.seats()];
     Arrays.fill(bySeat, Sparsifier.NO_CLASS);
@@ -54,6 +58,7 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
     sendToPeers(
         GhostClasses.TOPIC,
         peer -> new GhostClasses(cut, Tables.select(bySeat, seating.paidRows()[peer])).encode());
+    meanwhile.run();
     Long[] cuts = new Long[spec.hub()];
     cuts[bank] = cut;
     byte[][] arrived = receiveFromPeers(peer -> courier.receive(peer, GhostClasses.TOPIC));

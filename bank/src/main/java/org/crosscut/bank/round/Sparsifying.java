@@ -15,6 +15,7 @@ import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.sparsify.Prepared;
 import org.crosscut.spectral.sparsify.Sample;
+import org.crosscut.spectral.sparsify.Sampling;
 import org.crosscut.spectral.sparsify.Sparsifier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,14 @@ final class Sparsifying {
   private final Kept<byte[]> keptClasses = new Kept<>();
   private final Kept<Upload.Sealed> keptUpload = new Kept<>();
 
+  /**
+   * Whether this attempt made the classes, and so has no upload to reuse. The same on all ranks.
+   */
+  private boolean classesAreNew;
+
+  /** What this attempt did while the classes travelled. */
+  private @Nullable Sampling begun;
+
   Sparsifying(RoundSpec spec, int bank) {
     this.spec = spec;
     this.seed = Hashing.mix(spec.seed(), bank);
@@ -42,13 +51,22 @@ final class Sparsifying {
   /** At rank 0, each vertex's class. This needs no peer. {@code cut} is null at other ranks. */
   byte[] classes(Share share, @Nullable Long cut) {
     Team team = share.graph().team();
+    classesAreNew = false;
+    begun = null;
     return keptClasses.getAtRankZero(
-        team, cut, NOTHING, () -> Packed.join(Collectives.gather(team, prepared(share).classes())));
+        team,
+        cut,
+        NOTHING,
+        () -> {
+          classesAreNew = true;
+          return Packed.join(Collectives.gather(team, prepared(share).classes()));
+        });
   }
 
   /** Frees the resistances, which refer to the share and are the bulk of this stage's memory. */
   void dropResistances() {
     keptPrepared.drop();
+    begun = null;
   }
 
   /** As rank 0. Collective with {@link #assistUpload}. */
@@ -58,6 +76,7 @@ final class Sparsifying {
   }
 
   void assistUpload(Share share) {
+    beginEarly(share);
     keptUpload.getAtRankZero(
         share.graph().team(),
         null,
@@ -71,7 +90,7 @@ final class Sparsifying {
 
   private Upload.Sealed sealed(Share share, Post post, byte[] classes) {
     Seating seating = post.seating();
-    Post.Answers answers = post.swapClasses(classes);
+    Post.Answers answers = post.swapClasses(classes, () -> beginEarly(share));
     byte[] roster = seating.roster();
     List<Object> inputs =
         List.of(
@@ -106,7 +125,13 @@ final class Sparsifying {
             Sparsifier.prepare(share.graph(), share.ghostBank(), spec.hub(), spec.epsilon(), seed));
   }
 
+  private void beginEarly(Share share) {
+    begun = classesAreNew ? prepared(share).begin() : null;
+  }
+
   private Sample sample(Share share, byte[] classes) {
-    return prepared(share).sample(Tables.toOwned(share.graph(), classes));
+    Sampling sampling = begun == null ? prepared(share).begin() : begun;
+    begun = null;
+    return sampling.finish(Tables.toOwned(share.graph(), classes));
   }
 }

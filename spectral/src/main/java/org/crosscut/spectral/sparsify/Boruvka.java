@@ -38,7 +38,7 @@ final class Boruvka {
   Boruvka(Graph share, char[] variance) {
     this.share = share;
     this.variance = variance;
-    this.pointers = new Pointers(share);
+    this.pointers = new Pointers(share.team(), share.partition());
     this.forest = new Forest(share);
     this.set = new int[share.slots()];
     this.best = new long[share.owned()];

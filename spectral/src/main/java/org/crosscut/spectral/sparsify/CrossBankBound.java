@@ -111,10 +111,6 @@ final class CrossBankBound {
     return (float) cheapest;
   }
 
-  boolean isGhost(int slot) {
-    return ghostBank[slot] != Sparsifier.OWN;
-  }
-
   /** What the peer vouched for; infinite for an own account or a ghost without a class. */
   float vouched(int slot) {
     return vouched[slot];

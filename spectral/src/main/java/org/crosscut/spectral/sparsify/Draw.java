@@ -43,16 +43,24 @@ final class Draw {
   }
 
   /**
-   * Samples at the present rates into the kept weights. The random draws are the same each time, so
-   * raising some rates changes little elsewhere. Collective.
+   * Begins a sample at the present rates with the inner edges, which need no word from a peer. The
+   * random draws are the same each time, so raising some rates changes little elsewhere.
+   * Collective.
+   */
+  void begin() {
+    Twins.copyInPlace(share, quantum, Sweep.map(share, this::decideInner));
+  }
+
+  /**
+   * Samples the boundary edges, and mends what chance has done. Collective.
    *
    * @param limit the error that the sample is meant to stay within
    * @return the number of pairs that were sampled by the cross-bank bound
    */
-  long sample(double limit) {
-    List<EdgeList> raised = Sweep.map(share, this::decide);
+  long finish(double limit) {
+    List<EdgeList> boundary = Sweep.map(share, this::decideBoundary);
     double bounded = Parallel.sum(share.owned(), Sweep.GRAIN, this::boundedPairs);
-    Twins.copyInPlace(share, quantum, raised);
+    Twins.copyInPlace(share, quantum, boundary);
     kept.tallyAll();
     add(Sweep.map(share, (from, to) -> topUp(from, to, SHORTFALL_IN_LIMITS * limit)));
     int[] component = Components.of(share.withWeights(quantum));
@@ -64,22 +72,44 @@ final class Draw {
     kept.tally(Twins.copyInPlace(share, quantum, chosen));
   }
 
-  private EdgeList decide(int from, int to) {
-    EdgeList raised = new EdgeList(to - from);
+  /** Both ends see for themselves which edges stay whole, so only raised ones are listed. */
+  private EdgeList decideInner(int from, int to) {
+    EdgeList raised = new EdgeList((to - from) / 2);
     float[] rate = new float[Sweep.longestRow(share, from, to)];
     int[] places = new int[rate.length];
     Walk walk = new Walk();
     for (int v = from; v < to; v++) {
-      rates.ofRow(v, rate, places);
-      walk.restart(Hashing.mix(seed, share.globalId(v)));
-      pick(v, rate, places, keepHeavy(v, rate, places), walk, raised);
+      if (!rates.isGhost(v)) {
+        rates.ofInnerEdges(v, rate, places);
+        decide(v, rate, places, walk, raised);
+      }
     }
     return raised;
   }
 
+  /** Lists every kept edge, as the payers have dropped them all. */
+  private EdgeList decideBoundary(int from, int to) {
+    EdgeList chosen = new EdgeList((to - from) / 2);
+    float[] rate = new float[Sweep.longestRow(share, from, to)];
+    int[] places = new int[rate.length];
+    Walk walk = new Walk();
+    for (int v = from; v < to; v++) {
+      if (rates.isGhost(v)) {
+        rates.ofRow(v, rate, places);
+        decide(v, rate, places, walk, chosen);
+        for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
+          if (quantum[e] > 0) {
+            chosen.add(v, e, quantum[e]);
+          }
+        }
+      }
+    }
+    return chosen;
+  }
+
   /**
-   * Keeps the edges that are heavy enough to stay whole, which their other ends do too. Lists the
-   * places in the row of the lighter ones that this end decides, and returns their number.
+   * Keeps the edges that are heavy enough to stay whole, and drops the others. Lists the places in
+   * the row of the lighter ones that this end decides, and returns their number.
    */
   private int keepHeavy(int v, float[] rate, int[] places) {
     float[] weight = share.weight();
@@ -95,8 +125,9 @@ final class Draw {
     return count;
   }
 
-  private void pick(int v, float[] rate, int[] places, int count, Walk walk, EdgeList raised) {
-    for (int i = 0; i < count; i++) {
+  private void decide(int v, float[] rate, int[] places, Walk walk, EdgeList raised) {
+    walk.restart(Hashing.mix(seed, share.globalId(v)));
+    for (int i = 0, count = keepHeavy(v, rate, places); i < count; i++) {
       int e = share.start()[v] + places[i];
       if (walk.picks(share.weight()[e] * rate[places[i]])) {
         raised.add(v, e, 1 / rate[places[i]]);

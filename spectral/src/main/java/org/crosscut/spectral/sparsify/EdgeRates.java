@@ -54,6 +54,7 @@ final class EdgeRates {
   // The budget's factors, as steps of briefs.
   private final int singleStep;
   private final int varianceStep;
+  private final int classStep;
   private final int[] stepOfPrices = new int[1 << (PRICE_BITS + 1)];
 
   /** By slot, a factor on the rates of its edges. There is none until the first repair. */
@@ -66,19 +67,21 @@ final class EdgeRates {
     this.ends = new long[share.slots()];
     this.singleStep = Magnitudes.step(budget.single());
     this.varianceStep = Magnitudes.step(budget.slow() * WeakCuts.LEAST_SLOWNESS);
+    // A class is rounded up to a power of two, by half an octave on average.
+    this.classStep = Magnitudes.step(budget.ghost()) + Magnitudes.AN_OCTAVE / 2;
     for (int prices = 1; prices <= 2 * MAX_PRICE; prices++) {
       stepOfPrices[prices] = Magnitudes.step(budget.firstPrice() * prices / FIRST_PRICE) / 2;
     }
   }
 
-  /** Collective. */
-  static EdgeRates of(Graph share, Resistances resistances, CrossBankBound bound, Budget budget) {
+  /** The rates as they are before any peer has vouched for a ghost. Collective. */
+  static EdgeRates of(Graph share, Resistances resistances, byte[] ghostBank, Budget budget) {
     EdgeRates rates = new EdgeRates(share, resistances, budget);
     Sweep.slots(
         share,
         (from, to) -> {
           for (int slot = from; slot < to; slot++) {
-            rates.ends[slot] = rates.describe(slot, bound);
+            rates.ends[slot] = rates.describe(slot, ghostBank[slot] != Sparsifier.OWN);
           }
         });
     int[] price = new int[share.slots()];
@@ -88,23 +91,31 @@ final class EdgeRates {
     return rates;
   }
 
-  private long describe(int slot, CrossBankBound bound) {
+  private long describe(int slot, boolean isGhost) {
     float local = resistances.local(slot);
-    boolean behindCut =
-        resistances.cuts().isBehindCut(slot, local * budget.single() / budget.slow());
-    long end = (long) Magnitudes.brief(local) << LOCAL | (behindCut ? BEHIND_CUT : 0) | FIRST_PRICE;
-    if (!bound.isGhost(slot)) {
-      float toBulk = budget.slow() * resistances.toBulk()[slot];
-      return end
-          | (long) Magnitudes.brief(local) << LIKELY
-          | (long) Magnitudes.brief(toBulk) << LEG;
-    }
-    float likely = Math.min(local, bound.vouched(slot));
-    float leg = Math.max(budget.ghost() * bound.vouched(slot), bound.crossingRate(slot));
-    return end
-        | GHOST
-        | (long) Magnitudes.brief(likely) << LIKELY
-        | (likely < local ? (long) Magnitudes.brief(leg) << LEG : 0);
+    float harmless = local * budget.single() / budget.slow();
+    long toBulk = Magnitudes.brief(budget.slow() * resistances.toBulk()[slot]);
+    return (isGhost ? GHOST : toBulk << LEG)
+        | (long) Magnitudes.brief(local) << LOCAL
+        | (long) Magnitudes.brief(local) << LIKELY
+        | (resistances.cuts().isBehindCut(slot, harmless) ? BEHIND_CUT : 0)
+        | FIRST_PRICE;
+  }
+
+  /** Lowers the rates of boundary edges by what the peers have said. No other rate changes. */
+  void vouchInPlace(CrossBankBound bound) {
+    Sweep.slots(
+        share,
+        (from, to) -> {
+          for (int slot = from; slot < to; slot++) {
+            long likely = Magnitudes.brief(bound.vouched(slot));
+            if (likely < field(ends[slot], LOCAL)) {
+              float leg = Math.max(budget.ghost() * bound.vouched(slot), bound.crossingRate(slot));
+              ends[slot] += (likely - field(ends[slot], LIKELY)) << LIKELY;
+              ends[slot] |= (long) Magnitudes.brief(leg) << LEG;
+            }
+          }
+        });
   }
 
   private void reprice(int[] price) {
@@ -112,9 +123,9 @@ final class EdgeRates {
         share,
         (from, to) -> {
           for (int v = from; v < to; v++) {
-            // The edges of these go by their being bridges, or by the peer's word.
-            boolean moot = share.start()[v + 1] - share.start()[v] == 1 || isVouchedFor(v);
-            price[v] = moot ? FIRST_PRICE : Math.round(price(ends[v]) * priceMove(v));
+            // A leaf's price decides nothing, as its edge is a bridge in the share.
+            boolean isLeaf = share.start()[v + 1] - share.start()[v] == 1;
+            price[v] = isLeaf ? FIRST_PRICE : Math.round(price(ends[v]) * priceMove(v));
           }
         });
     share.refresh(price);
@@ -127,17 +138,23 @@ final class EdgeRates {
         });
   }
 
-  /** Slow resistances are left out, which can only make a price too high. */
+  /**
+   * Slow resistances are left out, which can only make a price too high. So that nothing here waits
+   * for the peers, a ghost is taken to be at least as well connected as its payer, and to get the
+   * allowance for that unless the share asks less.
+   */
   private float priceMove(int v) {
     int[] target = share.target();
     float[] weight = share.weight();
     long near = ends[v];
+    int here = field(near, LOCAL);
     float twiceAdded = 0;
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       long far = ends[target[e]];
-      int scale = (field(near, LIKELY) + field(far, LIKELY)) >> 1;
-      int local = localRate(field(near, LIKELY), field(far, LIKELY), price(near) + price(far));
-      int rate = Math.max(local, field(far & far >> (Long.SIZE - 1), LEG));
+      int beyond = Math.min(field(far, LOCAL), here | (char) (~far >> (Long.SIZE - 1)));
+      int scale = (here + beyond) >> 1;
+      int allowance = Math.min(field(far, LOCAL) + singleStep, beyond + classStep);
+      int rate = Math.max(localRate(here, beyond, price(near) + price(far)), allowance);
       float scaled = weight[e] * Magnitudes.value(scale);
       float gap = Magnitudes.ratio(scale, rate) - scaled;
       twiceAdded += scaled * (gap + Math.abs(gap));
@@ -163,9 +180,19 @@ final class EdgeRates {
    * otherwise the end with the higher resistance. Both arrays are at least as long as the row.
    */
   void ofRow(int v, float[] rates, int[] scratch) {
+    ofRow(v, rates, scratch, 0);
+  }
+
+  /** The same for an own account, but its boundary edges get minus zero. */
+  void ofInnerEdges(int v, float[] rates, int[] scratch) {
+    ofRow(v, rates, scratch, GHOST);
+  }
+
+  private void ofRow(int v, float[] rates, int[] scratch, long skipped) {
     int first = share.start()[v];
     for (int i = 0, count = ofPlainEntries(v, rates, scratch); i < count; i++) {
-      rates[scratch[i] - first] = ofEntry(v, scratch[i]);
+      int e = scratch[i];
+      rates[e - first] = (ends[share.target()[e]] & skipped) != 0 ? -0f : ofEntry(v, e);
     }
     for (int e = first; caution != null && e < share.start()[v + 1]; e++) {
       rates[e - first] *= Math.max(caution[v], caution[share.target()[e]]);
@@ -202,7 +229,9 @@ final class EdgeRates {
     int within = withoutCuts(near, far, resistances.variance()[e]);
     int across = across(near, far);
     float rate = Magnitudes.value(Math.min(within, across));
-    if (((near | far) & BEHIND_CUT) != 0 && within < across) {
+    // No cut between two own accounts matters more than the way to the bulk from one of them.
+    boolean remote = (near | far) < 0 || Math.max(field(near, LEG), field(far, LEG)) > within;
+    if (((near | far) & BEHIND_CUT) != 0 && remote && within < across) {
       rate = Math.clamp(slowRate(v, u, e), rate, Magnitudes.value(across));
     }
     int lead = lead(near, far);
@@ -222,6 +251,10 @@ final class EdgeRates {
     int across = across(ends[v], ends[u]);
     return across < withoutCuts(ends[v], ends[u], resistances.variance()[e])
         || Magnitudes.value(across) < slowRate(v, u, e);
+  }
+
+  boolean isGhost(int slot) {
+    return ends[slot] < 0;
   }
 
   /**

@@ -1,45 +1,75 @@
 package org.crosscut.spectral.sparsify;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
-import org.crosscut.graph.Graph;
+import org.crosscut.graph.Distinct;
 import org.crosscut.graph.Partition;
+import org.crosscut.graph.Team;
 
 /**
  * Finds the roots of trees in which vertices point to vertices on any rank. A rank follows pointers
  * as far as it can by itself, and ranks then double them, so a long chain takes few supersteps.
  */
 final class Pointers {
-  private final Graph graph;
+  /** So few pointers are cheaper to send to every rank than to follow in several supersteps. */
+  private static final int FEW = 1 << 17;
+
+  private final Team team;
+  private final Partition partition;
+  private final int first;
 
   /** By owned vertex: the global id of an ancestor, or the complement of the root's once known. */
   private final int[] pointer;
 
-  Pointers(Graph graph) {
-    this.graph = graph;
-    this.pointer = new int[graph.owned()];
+  Pointers(Team team, Partition partition) {
+    this.team = team;
+    this.partition = partition;
+    this.first = partition.first(team.rank());
+    this.pointer = new int[partition.count(team.rank())];
   }
 
   /**
    * The root of each member's tree. A member may point to itself, and two may point to each other,
    * of which the lower is the root; there is no longer cycle. Collective.
    *
-   * @param members the global ids of this rank's vertices that take part
+   * @param members the global ids of this rank's vertices that take part, ascending
    * @param partners the member that each points to
    */
   int[] roots(int[] members, int[] partners) {
-    int first = graph.first();
+    boolean few = team.size() > 1 && Collectives.sum(team, (long) members.length) <= FEW;
+    return few ? rootsOfAll(members, partners) : follow(members, partners);
+  }
+
+  /** Every rank finds all roots by itself. */
+  private int[] rootsOfAll(int[] members, int[] partners) {
+    int[] pairs = new int[2 * members.length];
+    Arrays.setAll(pairs, i -> i % 2 == 0 ? members[i / 2] : partners[i / 2]);
+    int[] allPairs = Collectives.allGather(team, pairs);
+    int[] all = new int[allPairs.length / 2];
+    Arrays.setAll(all, i -> allPairs[2 * i]);
+    Distinct distinct = Distinct.of(all, partition.total());
+    int[] places = IntStream.range(0, all.length).toArray();
+    int[] placeOfPartner =
+        Arrays.stream(places).map(i -> distinct.numberOf(allPairs[2 * i + 1])).toArray();
+    int[] root =
+        new Pointers(Team.SOLO, Partition.even(all.length, 1)).follow(places, placeOfPartner);
+    return Arrays.stream(members).map(member -> all[root[distinct.numberOf(member)]]).toArray();
+  }
+
+  /** The same as {@link #roots}, for any number of members. */
+  int[] follow(int[] members, int[] partners) {
     for (int i = 0; i < members.length; i++) {
       pointer[members[i] - first] = partners[i];
     }
-    int[] beyond = lookUp(partners, Questions.ask(graph, partners));
+    int[] beyond = lookUp(partners, ask(partners));
     for (int i = 0; i < members.length; i++) {
       boolean mutual = beyond[i] == members[i];
       pointer[members[i] - first] = mutual ? ~Math.min(members[i], partners[i]) : beyond[i];
     }
     for (int[] pending = followHere(members); ; pending = followHere(pending)) {
       int[] ancestors = select(pending, 0);
-      Questions questions = Questions.ask(graph, ancestors);
+      Questions questions = ask(ancestors);
       if (!questions.anywhere) {
         return select(members, -1);
       }
@@ -53,19 +83,18 @@ final class Pointers {
   private int[] select(int[] members, int flip) {
     int[] selected = new int[members.length];
     for (int i = 0; i < members.length; i++) {
-      selected[i] = pointer[members[i] - graph.first()] ^ flip;
+      selected[i] = pointer[members[i] - first] ^ flip;
     }
     return selected;
   }
 
   /** Shortens the paths within this rank, and returns the members whose paths leave it. */
   private int[] followHere(int[] members) {
-    int first = graph.first();
     int[] pending = new int[members.length];
     int count = 0;
     for (int member : members) {
       int end = member;
-      while (isHere(graph, end)) {
+      while (isHere(end)) {
         end = pointer[end - first];
       }
       for (int at = member; at != end; ) {
@@ -86,51 +115,50 @@ final class Pointers {
       int[] asked = questions.byRank[rank];
       answers[rank] = select(Arrays.copyOf(asked, asked.length - 1), 0);
     }
-    answers = Collectives.exchange(graph.team(), answers);
+    answers = Collectives.exchange(team, answers);
     int[] next = new int[answers.length];
     int[] found = new int[ids.length];
     for (int i = 0; i < ids.length; i++) {
-      if (isHere(graph, ids[i])) {
-        found[i] = pointer[ids[i] - graph.first()];
+      if (isHere(ids[i])) {
+        found[i] = pointer[ids[i] - first];
       } else {
-        int rank = graph.partition().owner(ids[i]);
+        int rank = partition.owner(ids[i]);
         found[i] = answers[rank][next[rank]++];
       }
     }
     return found;
   }
 
-  private static boolean isHere(Graph graph, int id) {
-    return id >= graph.first() && id < graph.first() + graph.owned();
+  private boolean isHere(int id) {
+    return id >= first && id < first + pointer.length;
   }
 
   /**
    * What the other ranks ask of this one. A message ends with the number of its sender's questions
    * to all ranks, so that knowing when to stop takes no superstep of its own.
    */
-  private record Questions(int[][] byRank, boolean anywhere) {
-    static Questions ask(Graph graph, int[] ids) {
-      Partition partition = graph.partition();
-      int[] count = new int[partition.ranks()];
-      for (int id : ids) {
-        if (!isHere(graph, id)) {
-          count[partition.owner(id)]++;
-        }
+  private record Questions(int[][] byRank, boolean anywhere) {}
+
+  private Questions ask(int[] ids) {
+    int[] count = new int[partition.ranks()];
+    for (int id : ids) {
+      if (!isHere(id)) {
+        count[partition.owner(id)]++;
       }
-      int[][] messages = new int[count.length][];
-      for (int rank = 0; rank < count.length; rank++) {
-        messages[rank] = new int[count[rank] + 1];
-        messages[rank][count[rank]] = ids.length;
-        count[rank] = 0;
-      }
-      for (int id : ids) {
-        if (!isHere(graph, id)) {
-          int rank = partition.owner(id);
-          messages[rank][count[rank]++] = id;
-        }
-      }
-      int[][] arrived = Collectives.exchange(graph.team(), messages);
-      return new Questions(arrived, Arrays.stream(arrived).anyMatch(m -> m[m.length - 1] > 0));
     }
+    int[][] messages = new int[count.length][];
+    for (int rank = 0; rank < count.length; rank++) {
+      messages[rank] = new int[count[rank] + 1];
+      messages[rank][count[rank]] = ids.length;
+      count[rank] = 0;
+    }
+    for (int id : ids) {
+      if (!isHere(id)) {
+        int rank = partition.owner(id);
+        messages[rank][count[rank]++] = id;
+      }
+    }
+    int[][] arrived = Collectives.exchange(team, messages);
+    return new Questions(arrived, Arrays.stream(arrived).anyMatch(m -> m[m.length - 1] > 0));
   }
 }

@@ -8,8 +8,9 @@ import org.crosscut.graph.Refusal;
  * Thins one bank's <em>share</em>, the pairs that it owns, so that the kept edges of all banks
  * together have the whole graph's Laplacian form to within 1 &plusmn; epsilon.
  *
- * <p>It takes two calls, because banks exchange resistance classes in between: {@link #prepare},
- * then {@link Prepared#classes} for the peers, then {@link Prepared#sample} with the peers' own.
+ * <p>Banks exchange resistance classes on the way: {@link #prepare}, then {@link Prepared#classes}
+ * for the peers, {@link Prepared#begin} while those travel, and {@link Sampling#finish} with the
+ * peers' own.
  */
 public final class Sparsifier {
   /** The class of an account whose bank can vouch for no route from it to the bank's bulk. */

@@ -7,11 +7,12 @@
  * Hierarchy} of {@code Sets}, which {@code Boruvka} joins (through {@code Pointers}) as it grows a
  * spanning {@code Forest}.
  *
- * <p>{@link org.crosscut.spectral.sparsify.Prepared} then loops. {@code Draw} samples edges, by a
- * {@code Walk} along each row, at the {@code EdgeRates} that the {@code Budget} allows, thinning
- * boundary edges by the {@code CrossBankBound}, and {@code Twins} tells each edge's other end.
- * {@code KeptWeights} fits and rounds the weights. Where a {@code Measurement} finds them too far
- * off, the rates go up and the loop runs again. The result is a {@link
+ * <p>From the {@link org.crosscut.spectral.sparsify.Prepared} share, a {@link
+ * org.crosscut.spectral.sparsify.Sampling} then loops. {@code Draw} samples edges, by a {@code
+ * Walk} along each row, at the {@code EdgeRates} that the {@code Budget} allows, thinning boundary
+ * edges by the {@code CrossBankBound}, and {@code Twins} tells each edge's other end. {@code
+ * KeptWeights} fits and rounds the weights. Where a {@code Measurement} finds them too far off, the
+ * rates go up and the loop runs again. The result is a {@link
  * org.crosscut.spectral.sparsify.Sample}.
  *
  * <p>A measurement is of a {@code Comparison}. It starts from the {@code Suspects}, and runs an

@@ -116,11 +116,10 @@ final class Banks {
       List<Sample> byRank =
           LocalTeams.run(
               ranks,
-              team ->
-                  parts
-                      .get(team.rank())
-                      .prepared
-                      .sample(share.owned(renewed.apply(team), classes)));
+              team -> {
+                byte[] ghostClasses = share.owned(renewed.apply(team), classes);
+                return parts.get(team.rank()).prepared.begin().finish(ghostClasses);
+              });
       samples.add(byRank.getFirst());
       for (int rank = 0; rank < ranks; rank++) {
         EdgeList edges = byRank.get(rank).kept();

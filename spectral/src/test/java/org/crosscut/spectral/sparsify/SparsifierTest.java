@@ -117,7 +117,8 @@ class SparsifierTest {
     byte[] noGhosts = new byte[graph.slots()];
     Arrays.fill(noGhosts, Sparsifier.OWN);
     return new Prepared(graph, noGhosts, 1, Resistances.estimate(graph, 1), budget, 1)
-        .sample(new byte[graph.owned()]);
+        .begin()
+        .finish(new byte[graph.owned()]);
   }
 
   private static void assertWithin(double epsilon, Banks banks, Banks.Merged merged) {

@@ -1,0 +1,71 @@
+package org.crosscut.spectral.sparsify;
+
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Hashing;
+import org.crosscut.graph.Refusal;
+
+/**
+ * A sample whose inner edges are drawn, and which waits for the peers' classes. It is used once.
+ */
+public final class Sampling {
+  private static final int MAX_REPAIRS = 30;
+
+  private final Graph share;
+  private final byte[] ghostBank;
+  private final int banks;
+  private final Resistances resistances;
+  private final Budget budget;
+  private final long seed;
+  private final double remotePart;
+  private final EdgeRates rates;
+  private final KeptWeights kept;
+  private final Draw draw;
+
+  /** Collective. */
+  Sampling(
+      Graph share, byte[] ghostBank, int banks, Resistances resistances, Budget budget, long seed) {
+    this.share = share;
+    this.ghostBank = ghostBank;
+    this.banks = banks;
+    this.resistances = resistances;
+    this.budget = budget;
+    this.seed = seed;
+    this.remotePart = resistances.remotePart(share, budget);
+    this.rates = EdgeRates.of(share, resistances, ghostBank, budget);
+    this.kept = new KeptWeights(share, resistances, rates, budget);
+    this.draw = new Draw(share, resistances, rates, kept, seed);
+    draw.begin();
+  }
+
+  /**
+   * Finishes the sample, measures it, and repairs until the measured error is within the limit.
+   * Collective.
+   *
+   * @param ghostClasses by owned vertex, the class that a ghost's bank sent, or {@link
+   *     Sparsifier#NO_CLASS}; the entries of own accounts are ignored
+   * @throws Refusal on every rank, if no repair brings the error within the limit
+   */
+  public Sample finish(byte[] ghostClasses) {
+    CrossBankBound bound =
+        CrossBankBound.of(share, ghostBank, banks, resistances, ghostClasses, budget);
+    rates.vouchInPlace(bound);
+    // For the measurement, a ghost's class stands for the rest of its edges, at its own bank.
+    float[] ground = new float[share.owned()];
+    for (int v = 0; v < ground.length; v++) {
+      ground[v] = 1 / bound.vouched(v);
+    }
+    for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
+      long boundedEdges = draw.finish(budget.limit());
+      kept.fitAndRoundInPlace();
+      Comparison comparison = Comparison.of(share, kept.byEntry(), ground);
+      Measurement measurement =
+          new Measurement(comparison, budget.limit(), remotePart, Hashing.mix(seed, -1, repairs));
+      if (measurement.passed()) {
+        return new Sample(kept.edges(), measurement.error(), boundedEdges, repairs);
+      }
+      rates.raiseInPlace(measurement.raises(repairs));
+      draw.begin();
+    }
+    throw new Refusal("a bank could not bring its sparsifier's measured error within epsilon");
+  }
+}
