@@ -37,7 +37,8 @@ final class CrossBankBound {
 
   static byte classOf(float local, float toBulk, Budget budget) {
     int octave = octaveAbove(local + PAYMENTS_INTO_A_WEAK_SET / budget.payers() * toBulk);
-    return octave < CLASSES - 1 ? (byte) octave : Sparsifier.NO_CLASS;
+    // The infinite class becomes none without a branch, whose rare use would discard compiled code.
+    return (byte) (octave % (CLASSES - 1));
   }
 
   private static int octaveAbove(float resistance) {

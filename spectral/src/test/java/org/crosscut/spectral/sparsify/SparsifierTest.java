@@ -88,6 +88,30 @@ class SparsifierTest {
     }
   }
 
+  /** Each has few edges in its cut, and among a thousand some would be unlucky. */
+  @Test
+  void smallCommunitiesAreSampledWellEnoughAtOnce() {
+    Random random = new Random(1);
+    EdgeList edges = new EdgeList();
+    for (int i = 0; i < 14 * 12_000; i++) {
+      int from = i % 12_000;
+      int to =
+          random.nextInt(10) == 0 ? random.nextInt(12_000) : from / 12 * 12 + random.nextInt(12);
+      edges.add(from, to, (float) Math.exp(0.5 * random.nextGaussian()));
+    }
+    assertEquals(0, new Banks(12_000, edges, v -> 0).sparsify(0.5, 1, 2).repairs());
+  }
+
+  @Test
+  void aCliqueOfEqualWeightsNeedsNoRepairAndFewEdges() {
+    for (int seed = 0; seed < 8; seed++) {
+      Banks.Merged merged =
+          new Banks(80, clique(new EdgeList(), 0, 80, 1), v -> 0).sparsify(0.5, seed, 1);
+      assertEquals(0, merged.repairs());
+      assertTrue(merged.graph().entries() / 2 < 12 * 80);
+    }
+  }
+
   @Test
   void emptySharesAndIdleRanksAreHarmless() {
     EdgeList edges = new EdgeList();
