@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A bank leader's side of the round: it brings the bank into line with the newest directive. */
 public final class Participant implements Decider<BankState> {
+  private static final long NEWSWORTHY_BYTES = 4096;
+
   /** What a bank's computation yields. The cut's amount is exact. */
   public record Result(Manifest.Cut cut, Stored files) {}
 
@@ -183,7 +185,15 @@ public final class Participant implements Decider<BankState> {
     Map<Integer, Long> silent = silentBanks(nowMillis);
     // A new leader has heard nobody yet, which is no news about them.
     silent.values().removeIf(millis -> millis <= Timing.UNREACHABLE_MILLIS);
-    Object gist = List.of(state.version(), shared.version(), standing.phase, silent.keySet());
+    // The hub is about to close its count, so a restarted voter's handshakes cannot wait.
+    long lateBytes = state.open() ? 0 : effects.tally().traffic().total();
+    Object gist =
+        List.of(
+            state.version(),
+            shared.version(),
+            standing.phase,
+            silent.keySet(),
+            lateBytes / NEWSWORTHY_BYTES);
     if (!reports.due(gist, nowMillis)) {
       return;
     }
