@@ -46,7 +46,7 @@ half to one bank.
 | 104, `--sweep`, three banks | 57dfd58 | 42 | 8.5 M | 138 (34) | 0 | Nothing |
 | 105, four banks, only leaders killed, after fix 4 | 9080fec | 120 | 5.0 M | 20 (11) | 7 | Rounds survive, twice: see "Fixed after those runs" |
 | 438952, the defaults | 4c79f93 | 219 | 32.3 M | 52 (44) | 8 | Traffic, once: see below |
-| 438952 again, with a fifth of the bytes kept in hand | 221b010 | 219 | 31.7 M | 49 (40) | 13 | Stale, never partial, on three reads: see "Still open" |
+| 438952 again, with a fifth of the bytes kept in hand | 221b010 | 219 | 31.7 M | 49 (40) | 13 | Stale, never partial, on three reads: see "Runs after the first release" |
 
 Each of the first three killed all of a site's nodes at once nine times. No run lost or doubled a transfer,
 served a mixed or unpublished clustering, or broke Sparsifier or Quality. The worst ε was 0.415. In the
@@ -126,16 +126,30 @@ kills landed in every stage of a bank. At the hub they landed in `cutting`, `spa
   reach the leader's position and then aimed at a newer one, so at 30,000 transfers a second it kept
   missing. It now keeps its first aim. That cause was read from the code; the hosts' logs do not show it.
 
-## Still open
+## Runs after the first release
 
-- **Under faults the meter is not exact.** In the third run 42 of 51 rounds were within 2% of the link's
-  count, and the rest from 5.5% under to 35% over. On 4c79f93, 35 of 52 were, and the rest from 8.7%
-  under to 5.8% over, and one round was published above its bound. With a fifth kept in hand, the same seed
-  published none above it, and refused eight rounds for their bytes in place of three.
-- **A voter can know of a clustering whose files it lacks.** On 221b010 one hub voter answered three reads of
-  the cluster table with 503 within a second, because no voter that it could reach had the file. The other
-  81,068 checks of that promise held, and so did every other promise. Files are stored on a majority and
-  fetched by the rest in the background, while a voter counts as caught up on its log alone. It should fetch
-  a clustering's files before it serves that clustering. This is not fixed.
-- `SIGKILL` loses no unsynced write, and the link process cuts only whole sites. Power cuts and partitions
-  inside a site need real hosts, and `--against`.
+The first release had two known faults. Its meter was from 8.7% under to 35% over the link's count, which a margin of a fifth
+covered. And on 221b010 a hub voter answered three reads with 503, because no voter that it could reach had a clustering's file.
+[Round control](round-control.md#session-by-session) and [what a voter serves](serving.md) have the fixes.
+
+The checker became stricter with them. From d9278b8 a read must name the newest published round or be marked stale at once,
+where it had 10 s. Each run below was made once. The local ones had eight shared cores.
+
+| Seed | Commit | Faults | Transfers | Published (retried) | Refused | Broken |
+|---|---|--:|--:|--:|--:|---|
+| 105, four banks, `--only KILL_LEADER`, 10,000 a second | 0b940b5 with the new meter | 120 | 3.2 M | 32 (29) | 1 | Nothing |
+| 209503, three banks, `--group-size 4` | b7556e8 | 34 | 0.7 M | 13 (9) | 1 | Nothing. With groups, Sparsifier is not checked. |
+| 790642, three banks, `--steady` | c307e38 | 66 | 0.8 M | 11 (3) | 3 | Nothing |
+| 455399, three banks, `--sweep` | 74be308 | 24 | | 67 (17) | 0 | Nothing |
+| 550331, 30 real hosts | b7556e8 | 15 | 29.7 M | 37 (7) | 7 | Nothing |
+| 550331 again, after a change to checkpoints | Just before 74be308 | 15 | 31.1 M | 39 (4) | 7 | Nothing |
+
+After 96 deaths of a bank's leader, ingest was back in 1.14 s at the median and 2.12 s at worst. In the sweep a round that lost
+one node took at most 6.8 s, against a limit of 8.4. In the first run on real hosts one took 12.5 s, against a limit of 12.3; in
+the second the worst was 8.4 s, against 11.8.
+
+On real hosts the rule for times was fixed before the runs, and is the local one. A fault is healed when all three voters say that
+they are ready, and their leader lists none as down. Only nodes that lost power are excused from serving until then.
+
+`SIGKILL` loses no unsynced write, and the link process cuts only whole sites. So power cuts and partitions inside a site need
+real hosts, and `--against`.

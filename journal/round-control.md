@@ -112,3 +112,5 @@ which is the loss of both ends again. The invariant excepts that case, and no ot
 With 120 leaders killed (seed 105), 29 of 32 manifests were from 0 to 6.3% over the link's count, most by 0.2%. Three were
 under, by 0.4, 2.1 and 3.8%. In each a voter was restarting as the round ended, so its handshakes came after the last
 reports, and no count can have those. But such a voter is known to be down at the commit, so the hub now keeps room for each.
+Later runs had up to 7.6% under, from the same cause; that was 17 KiB a bank, against at least 48 kept. A bank now also
+reports such bytes at once while the round is being published.

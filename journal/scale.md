@@ -169,3 +169,6 @@ A second run, after 8e03cee and with seed 203057, repeated only the busiest bank
 transfers in 188 s, 14 rounds published and one refused. Every check held, with healing recorded as before. That is
 weak evidence for the fix. The same slow voter served again after 48 s and its peers after 16, and the rule that
 failed applies only while some fault is in force, which this time none was. The other 14 faults were not repeated.
+
+[What a voter serves](serving.md#why-catching-up-took-so-long) has what was found and changed later, and
+[the fault test](fault-test.md#runs-after-the-first-release) the two runs that then passed.

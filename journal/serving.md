@@ -32,6 +32,32 @@ A voter with no state of its own yet passes the read to a peer over HTTPS, with 
 would be less code, but clients drop `Authorization` when they follow one to another host. A call inside the site
 would need a second copy of every route.
 
+On real hosts a voter that was cut off answered 404 for a clustering that its peers served, and a client asks no other node
+after a 404. Such a read is now passed on too.
+
+## Why catching up took so long
+
+I expected slow replay, and that was wrong: 11 MB of log replays in about 0.5 CPU-seconds. The voters were pinned to one core
+each, killed under 30,000 transfers a second, and started again:
+
+| Set-up | Ready after | Note |
+|---|--:|---|
+| 68dc676, 45 MB of log | 21 s | In the first minute the compiler took 15 of 31 CPU-seconds, and the log's threads 3 |
+| 68dc676, one voter stopped for 25 ms in every 35 | 46 s | Its peers 11 s. It opened its HTTP port only at the end. |
+| The same, with catching-up voters left out of teams | 38 s | One run each, so the gain is not certain |
+| A busy loop on the same core, compiler at normal and at lower priority | 9 s, 13 s | One run, on two voters side by side |
+
+So the cause is a cold JVM on a slow core. Replay is one thread, beside the compiler, the gateway's handshakes, clients that resend
+their backlog and, before, a share of a round. I did not reproduce the 84 s itself. Three things changed:
+
+- A voter that is behind is given no rank in a round.
+- A small state is saved after 16 MiB of log, not 64. On real hosts the busy bank had 52 MB of log behind a checkpoint of 1 MB, and
+  spent 14 of its 27 s reading and replaying it. It then took 17 s. A large state gains nothing from this.
+- On a one-core host the compiler has normal priority. That was done for rounds.
+
+A quiet bank took 23 s before the second change and 28 s after it, 12 of them between its election and the end of its replay. Its machines
+were not slow, and I do not know where that time went. Refusing ingest at a voter that is behind might help, and was not tried.
+
 ## The stale mark as a lease
 
 A leader waited 1 s for a silent follower, and the follower trusted its last bulletin for 2.5 s. Worse, it counted
