@@ -13,6 +13,8 @@ public final class WeightCode {
   /** The most that rounding changes a weight by, as a fraction of it. */
   public static final double MAX_ERROR = StrictMath.pow(2, 0.5 / STEPS_AN_OCTAVE) - 1;
 
+  private static final int QUARTER_SHIFT = 21;
+
   private static final float[] WEIGHTS = new float[MAX_STEP - MIN_STEP + 1];
 
   /** The significands at which rounding moves on to the next step. */
@@ -34,11 +36,10 @@ public final class WeightCode {
     if (!(weight > 0)) {
       throw new IllegalArgumentException("a weight must be positive, got " + weight);
     }
-    int step = Math.getExponent(weight) * STEPS_AN_OCTAVE;
-    for (int midpoint : MIDPOINTS) {
-      // One if the midpoint is reached. A branch would be mispredicted half of the time.
-      step += (midpoint - 1 - significand(weight)) >>> 31;
-    }
+    // Each quarter of an octave's significands holds one midpoint.
+    int quarter = significand(weight) >>> QUARTER_SHIFT;
+    int reached = (MIDPOINTS[quarter] - 1 - significand(weight)) >>> 31;
+    int step = Math.getExponent(weight) * STEPS_AN_OCTAVE + quarter + reached;
     return Math.clamp(step, MIN_STEP, MAX_STEP);
   }
 

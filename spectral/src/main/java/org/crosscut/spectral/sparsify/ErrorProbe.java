@@ -1,6 +1,7 @@
 package org.crosscut.spectral.sparsify;
 
 import java.util.Arrays;
+import java.util.List;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
@@ -20,18 +21,12 @@ final class ErrorProbe {
   private final float[] kept;
   private final float[] ground;
   private final float[] groundChange;
-  private final float[] diagonal;
-  private final Image best;
-  private final Image momentum;
-  private final Image trial;
-  private final RitzStep[] sides = {new RitzStep(false), new RitzStep(true)};
+  private final Climb down;
+  private final Climb up;
+  private final List<Climb> sides;
 
-  /** A pair of vectors with their products with G and with the error H - G. */
-  private record Image(float[] x, float[] exact, float[] error) {
-    static Image of(float[] x, Graph share) {
-      return new Image(x, new float[share.owned() * SIDES], new float[share.owned() * SIDES]);
-    }
-  }
+  /** The trials, with a number for each side of each slot. */
+  private final float[] trials;
 
   /** Takes over {@code start}, which has a number for each side of each slot. */
   ErrorProbe(Comparison comparison, float[] start) {
@@ -39,10 +34,10 @@ final class ErrorProbe {
     this.kept = comparison.kept();
     this.ground = comparison.ground();
     this.groundChange = comparison.groundChange();
-    this.diagonal = comparison.diagonal();
-    this.best = Image.of(new float[share.owned() * SIDES], share);
-    this.momentum = Image.of(new float[share.owned() * SIDES], share);
-    this.trial = Image.of(start, share);
+    this.down = new Climb(false, comparison.diagonal());
+    this.up = new Climb(true, comparison.diagonal());
+    this.sides = List.of(down, up);
+    this.trials = start;
   }
 
   /** Takes so many steps on both sides, each in two supersteps. Collective. */
@@ -54,7 +49,7 @@ final class ErrorProbe {
 
   private void step() {
     // Any trial will do, as long as its products are taken of the same numbers everywhere.
-    share.roundAndRefresh(trial.x, SIDES);
+    share.roundAndRefresh(trials, SIDES);
     double[] products =
         Parallel.sums(
             share.owned(),
@@ -62,20 +57,19 @@ final class ErrorProbe {
             SIDES * RitzStep.PRODUCTS,
             (from, to, into) -> {
               multiply(from, to);
-              addProducts(from, to, best, into, 0);
-              addProducts(from, to, momentum, into, 2);
-              addProducts(from, to, trial, into, 4);
+              down.products(from, to, into, 0);
+              up.products(from, to, into, RitzStep.PRODUCTS);
             });
     products = Collectives.sum(share.team(), products);
     for (int side = 0; side < SIDES; side++) {
-      sides[side].solve(products, side * RitzStep.PRODUCTS);
+      sides.get(side).ritz().solve(products, side * RitzStep.PRODUCTS);
     }
     Parallel.forRange(share.owned(), Sweep.GRAIN, this::advance);
   }
 
   /** The size of the error found so far: side 0 is downward, side 1 upward. */
   double error(int side) {
-    return Math.abs(sides[side].ratio());
+    return Math.abs(sides.get(side).ritz().ratio());
   }
 
   /**
@@ -84,27 +78,29 @@ final class ErrorProbe {
    */
   float[] ahead() {
     for (int side = 0; side < SIDES; side++) {
-      float gain = sides[side].ratio() == 0 ? 0 : (float) (1 / sides[side].ratio());
-      for (int i = side; i < best.x.length; i += SIDES) {
-        trial.x[i] = best.x[i] + gain * trial.x[i];
+      double ratio = sides.get(side).ritz().ratio();
+      float gain = ratio == 0 ? 0 : (float) (1 / ratio);
+      float[] best = sides.get(side).best();
+      for (int v = 0; v < best.length; v++) {
+        trials[v * SIDES + side] = best[v] + gain * trials[v * SIDES + side];
       }
     }
-    return trial.x;
+    return trials;
   }
 
   /** By owned vertex, its part of the witness's x'Gx, which is 1 in all. Collective. */
   double[] energy(int side) {
-    float[] x = Arrays.copyOf(best.x, share.slots() * SIDES);
-    share.refresh(x, SIDES);
+    float[] x = Arrays.copyOf(sides.get(side).best(), share.slots());
+    share.refresh(x, 1);
     double[] energy = new double[share.owned()];
     Sweep.rows(
         share,
         (from, to) -> {
           for (int v = from; v < to; v++) {
-            float here = x[v * SIDES + side];
+            float here = x[v];
             energy[v] = ground[v] * here * here;
             for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
-              float difference = here - x[share.target()[e] * SIDES + side];
+              float difference = here - x[share.target()[e]];
               energy[v] += share.weight()[e] * difference * difference / 2;
             }
           }
@@ -122,7 +118,7 @@ final class ErrorProbe {
   private void multiply(int v) {
     int[] target = share.target();
     float[] weight = share.weight();
-    float[] x = trial.x;
+    float[] x = trials;
     float low = x[v * SIDES];
     float high = x[v * SIDES + 1];
     float exactLow = ground[v] * low;
@@ -139,56 +135,18 @@ final class ErrorProbe {
       errorLow += change * lowDrop;
       errorHigh += change * highDrop;
     }
-    trial.exact[v * SIDES] = exactLow;
-    trial.exact[v * SIDES + 1] = exactHigh;
-    trial.error[v * SIDES] = errorLow;
-    trial.error[v * SIDES + 1] = errorHigh;
+    down.trial().set(v, low, exactLow, errorLow);
+    up.trial().set(v, high, exactHigh, errorHigh);
   }
 
-  /** The trial's products with another pair, in the order that {@link RitzStep#solve} reads. */
-  private void addProducts(int from, int to, Image other, double[] into, int offset) {
-    double exactLow = 0;
-    double errorLow = 0;
-    double exactHigh = 0;
-    double errorHigh = 0;
-    for (int i = from * SIDES; i < to * SIDES; i += SIDES) {
-      exactLow += other.x[i] * trial.exact[i];
-      errorLow += other.x[i] * trial.error[i];
-      exactHigh += other.x[i + 1] * trial.exact[i + 1];
-      errorHigh += other.x[i + 1] * trial.error[i + 1];
-    }
-    into[offset] = exactLow;
-    into[offset + 1] = errorLow;
-    into[offset + RitzStep.PRODUCTS] = exactHigh;
-    into[offset + RitzStep.PRODUCTS + 1] = errorHigh;
-  }
-
-  /** Moves to the best mix, and makes the preconditioned residual the next trial. */
   private void advance(int from, int to) {
-    for (int side = 0; side < SIDES; side++) {
-      float ofBest = sides[side].coefficient(0);
-      float ofMomentum = sides[side].coefficient(1);
-      float ofTrial = sides[side].coefficient(2);
-      float ratio = (float) sides[side].ratio();
-      for (int v = from; v < to; v++) {
-        int i = v * SIDES + side;
-        mix(best.x, momentum.x, trial.x, i, ofBest, ofMomentum, ofTrial);
-        mix(best.exact, momentum.exact, trial.exact, i, ofBest, ofMomentum, ofTrial);
-        mix(best.error, momentum.error, trial.error, i, ofBest, ofMomentum, ofTrial);
-        trial.x[i] = (best.error[i] - ratio * best.exact[i]) / diagonal[v];
-      }
+    down.advance(from, to);
+    up.advance(from, to);
+    float[] low = down.trial().x();
+    float[] high = up.trial().x();
+    for (int v = from; v < to; v++) {
+      trials[v * SIDES] = low[v];
+      trials[v * SIDES + 1] = high[v];
     }
-  }
-
-  private static void mix(
-      float[] best,
-      float[] momentum,
-      float[] trial,
-      int i,
-      float ofBest,
-      float ofMomentum,
-      float ofTrial) {
-    momentum[i] = ofMomentum * momentum[i] + ofTrial * trial[i];
-    best[i] = ofBest * best[i] + momentum[i];
   }
 }

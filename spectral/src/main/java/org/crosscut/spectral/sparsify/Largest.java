@@ -9,16 +9,16 @@ final class Largest {
   /** Leaves 64 bins an octave. */
   private static final int DROPPED_BITS = 2;
 
-  /** Values are told apart over 32 octaves up to this one. */
-  private static final int TOP = Magnitudes.level(2) >>> DROPPED_BITS;
+  /** Values are told apart over 64 octaves up to this one. */
+  private static final int TOP = Magnitudes.level(0x1p24f) >>> DROPPED_BITS;
 
-  private static final int BINS = 2048;
+  private static final int BINS = 4096;
 
   private Largest() {}
 
   /**
    * For each list of values by owned vertex, the least value whose vertices and those above it fit
-   * the budget. It is never beyond 2, so values that large are always selected. Collective.
+   * the budget. Collective.
    */
   static float[] thresholds(Graph graph, float[][] values, IntUnaryOperator cost, long budget) {
     long[] costOfBin = new long[values.length * BINS];

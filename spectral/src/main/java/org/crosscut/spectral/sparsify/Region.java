@@ -18,10 +18,10 @@ import org.crosscut.graph.Team;
  */
 record Region(Comparison comparison, int[] ids, float[] start) {
   /** The entries in the rows of either side's part. It holds the suspects and a few hops more. */
-  private static final int ENTRIES_A_SIDE = 400000;
+  private static final int ENTRIES_A_SIDE = 400_000;
 
-  /** A longer row counts as this long, as most of its entries will lead outside. */
-  private static final int LONGEST_ROW = 32;
+  /** A longer row counts as this long, so that one vast row does not shut out all below it. */
+  private static final int LONGEST_ROW = ENTRIES_A_SIDE / 16;
 
   /** Empty except at rank 0. Collective. */
   static Region around(Comparison whole, float[] witnesses) {

@@ -16,8 +16,8 @@
  * org.crosscut.spectral.sparsify.Sample}.
  *
  * <p>A measurement is of a {@code Comparison}. It starts from the {@code Suspects}, and runs an
- * {@code ErrorProbe} (with its {@code RitzStep}) on the share and on a {@code Region} of it; {@code
- * Largest} selects both.
+ * {@code ErrorProbe} (a {@code Climb} for each side, with its {@code RitzStep}) on the share and on
+ * a {@code Region} of it; {@code Largest} selects both.
  *
  * <p>{@code Sweep}, {@code Prefetch} and {@code Magnitudes} are how all of these loop over rows.
  */
