@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Magnitudes briefs}, where a product is a sum and a root a shift.
  */
 final class EdgeRates {
+  private static final int PRICING_SWEEPS = 2;
   private static final int MAX_PRICE_MOVE = 4;
 
   /** Prices are whole numbers, of which this is the first. */
@@ -84,8 +85,9 @@ final class EdgeRates {
           }
         });
     int[] price = new int[share.slots()];
-    rates.reprice(price, true);
-    rates.reprice(price, false);
+    for (int sweep = 0; sweep < PRICING_SWEEPS; sweep++) {
+      rates.reprice(price);
+    }
     return rates;
   }
 
@@ -116,14 +118,14 @@ final class EdgeRates {
         });
   }
 
-  private void reprice(int[] price, boolean first) {
+  private void reprice(int[] price) {
     Sweep.rows(
         share,
         (from, to) -> {
           for (int v = from; v < to; v++) {
             // A leaf's price decides nothing, as its edge is a bridge in the share.
             boolean isLeaf = share.start()[v + 1] - share.start()[v] == 1;
-            price[v] = isLeaf ? FIRST_PRICE : moved(v, first ? guessVariance(v) : variance(v));
+            price[v] = isLeaf ? FIRST_PRICE : Math.round(price(ends[v]) * priceMove(v));
           }
         });
     share.refresh(price);
@@ -137,53 +139,29 @@ final class EdgeRates {
   }
 
   /**
-   * Variance falls as the root of the price at least, and faster as edges come to be kept whole.
+   * Slow resistances are left out, which can only make a price too high. So that nothing here waits
+   * for the peers, a ghost is taken to be at least as well connected as its payer, and to get the
+   * allowance for that unless the share asks less.
    */
-  private int moved(int v, float variance) {
-    float excess = Float.isNaN(variance) ? 1 : variance / budget.rowVariance();
-    float move = excess * (float) Math.sqrt(excess);
-    return Math.round(price(ends[v]) * Math.clamp(move, 1f / MAX_PRICE_MOVE, MAX_PRICE_MOVE));
-  }
-
-  /** A first guess that reads no neighbour, as it takes them all to be like the vertex itself. */
-  private float guessVariance(int v) {
-    float[] weight = share.weight();
-    int here = field(ends[v], LOCAL);
-    float scale = Magnitudes.value(here);
-    float quantum = Magnitudes.ratio(here, localRate(here, here, 2 * FIRST_PRICE));
-    float variance = 0;
-    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
-      variance += varianceOf(weight[e] * scale, quantum);
-    }
-    return variance;
-  }
-
-  /** Of an edge's weight once it is sampled. It is zero for one that stays whole. */
-  private static float varianceOf(float weight, float quantum) {
-    return weight / 2 * (quantum - weight + Math.abs(quantum - weight));
-  }
-
-  /**
-   * What sampling adds to a row at the present prices. Slow resistances are left out, which can
-   * only make a price too high. So that nothing here waits for the peers, a ghost is taken to be at
-   * least as well connected as its payer, and to get the allowance for that unless the share asks
-   * less.
-   */
-  private float variance(int v) {
+  private float priceMove(int v) {
     int[] target = share.target();
     float[] weight = share.weight();
     long near = ends[v];
     int here = field(near, LOCAL);
-    float variance = 0;
+    float twiceAdded = 0;
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       long far = ends[target[e]];
       int beyond = Math.min(field(far, LOCAL), here | (char) (~far >> (Long.SIZE - 1)));
       int scale = (here + beyond) >> 1;
       int allowance = Math.min(field(far, LOCAL) + singleStep, beyond + classStep);
       int rate = Math.max(localRate(here, beyond, price(near) + price(far)), allowance);
-      variance += varianceOf(weight[e] * Magnitudes.value(scale), Magnitudes.ratio(scale, rate));
+      float scaled = weight[e] * Magnitudes.value(scale);
+      float gap = Magnitudes.ratio(scale, rate) - scaled;
+      twiceAdded += scaled * (gap + Math.abs(gap));
     }
-    return variance;
+    // Variance falls as the root of the price at least, and faster as edges come to be kept whole.
+    float excess = Float.isNaN(twiceAdded) ? 1 : twiceAdded / 2 / budget.rowVariance();
+    return Math.clamp(excess * (float) Math.sqrt(excess), 1f / MAX_PRICE_MOVE, MAX_PRICE_MOVE);
   }
 
   /** Multiplies the rates at each owned vertex. Collective. */
