@@ -9,6 +9,8 @@ independent checker to within 0.01, except on chains (see below). "100k" and "50
 graphs with that many accounts and 15 transfers each; "16×" and "64×" have that many times the
 transfers. Most cells are one seed. The machine was heavily shared, so times are ±30%.
 
+This page is the first design. [The second](sparsifier-cost.md) changed the filter, the hierarchy, the walk and the measurement.
+
 ## Resistances without a solver
 
 **Problem.** A prototype estimated resistances from 16 to 32 projections solved by conjugate

@@ -10,15 +10,15 @@
  * <p>From the {@link org.crosscut.spectral.sparsify.Prepared} share, a {@link
  * org.crosscut.spectral.sparsify.Sampling} then loops. {@code Draw} samples edges, by a {@code
  * Walk} along each row, at the {@code EdgeRates} that the {@code Budget} allows, thinning boundary
- * edges by the {@code CrossBankBound}, and {@code Twins} tells each edge's other end. {@code
- * KeptWeights} fits and rounds the weights. Where a {@code Measurement} finds them too far off, the
- * rates go up and the loop runs again. The result is a {@link
+ * edges by the {@code CrossBankBound}, and {@code Twins} (with {@code Prefetch}) tells each edge's
+ * other end. {@code KeptWeights} fits and rounds the weights. Where a {@code Measurement} finds
+ * them too far off, the rates go up and the loop runs again. The result is a {@link
  * org.crosscut.spectral.sparsify.Sample}.
  *
  * <p>A measurement is of a {@code Comparison}. It starts from the {@code Suspects}, and runs an
  * {@code ErrorProbe} (a {@code Climb} for each side, with its {@code RitzStep}) on the share and on
  * a {@code Region} of it; {@code Largest} selects both.
  *
- * <p>{@code Sweep}, {@code Prefetch} and {@code Magnitudes} are how all of these loop over rows.
+ * <p>{@code Sweep} and {@code Magnitudes} are how all of these loop over rows.
  */
 package org.crosscut.spectral.sparsify;
