@@ -10,7 +10,7 @@ import org.crosscut.client.cluster.Link;
 import org.crosscut.client.cluster.LocalCluster;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.ClusterFile;
-import org.crosscut.client.http.NodeStatus;
+import org.crosscut.site.http.NodeStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -1,7 +1,7 @@
 package org.crosscut.bank.node;
 
-import java.math.BigDecimal;
 import java.util.List;
+import org.crosscut.bank.node.Dealings.Peer;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.PeerTotals;
 import org.crosscut.site.NodeConfig;
@@ -10,16 +10,6 @@ import org.crosscut.site.node.Voter;
 
 /** {@code GET /v1/reconciliation}: this bank's side of its dealings with each bank, as of now. */
 final class ReconciliationRoutes {
-  /** Owned rows are paid to the peer; mirrored rows are paid by it. */
-  private record Peer(
-      String bank,
-      long ownedRows,
-      BigDecimal ownedAmount,
-      long mirroredRows,
-      BigDecimal mirroredAmount) {}
-
-  private record Reply(String bank, List<Peer> peers) {}
-
   private ReconciliationRoutes() {}
 
   static void add(Api api, Voter<?, ?, ?> voter, Ledger ledger) {
@@ -30,7 +20,7 @@ final class ReconciliationRoutes {
         request -> {
           voter.log().awaitCurrent();
           List<Peer> peers = ledger.totals().stream().map(t -> peer(config, t)).toList();
-          Api.json(request, new Reply(config.site(), peers));
+          Api.json(request, new Dealings(config.site(), peers));
         });
   }
 

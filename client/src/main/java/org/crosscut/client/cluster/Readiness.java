@@ -8,8 +8,8 @@ import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.ClusterFile;
-import org.crosscut.client.http.NodeStatus;
 import org.crosscut.client.http.SiteClient;
+import org.crosscut.site.http.NodeStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Waits for local nodes, and gives up at once if one of them ends. */

@@ -8,9 +8,9 @@ import java.util.List;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.http.ClusterFile;
-import org.crosscut.client.http.NodeStatus;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.net.raft.ReplicatedLog;
+import org.crosscut.site.http.NodeStatus;
 
 /** What an operator does when a node's disk, or most of a site's disks, are lost for good. */
 public final class Repairs {

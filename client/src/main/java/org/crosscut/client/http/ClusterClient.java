@@ -12,6 +12,7 @@ import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.http.NodeStatus;
 import tools.jackson.databind.JsonNode;
 
 /** Talks to all sites of a cluster, local or not. Thread-safe. */

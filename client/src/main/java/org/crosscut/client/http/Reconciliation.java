@@ -3,6 +3,8 @@ package org.crosscut.client.http;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import org.crosscut.bank.node.Dealings;
+import org.crosscut.bank.node.Dealings.Peer;
 import org.crosscut.client.Tasks;
 
 /**
@@ -17,28 +19,12 @@ public record Reconciliation(
     long mirroredRows,
     BigDecimal mirroredAmount) {
 
-  private record Peer(
-      String bank,
-      long ownedRows,
-      BigDecimal ownedAmount,
-      long mirroredRows,
-      BigDecimal mirroredAmount) {}
-
-  private record Report(List<Peer> peers) {
-    Peer with(String bank) {
-      return peers.stream()
-          .filter(peer -> peer.bank.equals(bank))
-          .findFirst()
-          .orElse(new Peer(bank, 0, BigDecimal.ZERO, 0, BigDecimal.ZERO));
-    }
-  }
-
   /** Every ordered pair of different banks. */
   public static List<Reconciliation> fetch(ClusterClient cluster) {
     List<String> banks = cluster.banks();
     Request request = Request.get("/v1/reconciliation");
-    List<Report> reports =
-        Tasks.map(banks, bank -> cluster.site(bank).send(request).orFail().as(Report.class));
+    List<Dealings> reports =
+        Tasks.map(banks, bank -> cluster.site(bank).send(request).orFail().as(Dealings.class));
     List<Reconciliation> pairs = new ArrayList<>();
     for (int payer = 0; payer < banks.size(); payer++) {
       for (int payee = 0; payee < banks.size(); payee++) {
@@ -49,10 +35,10 @@ public record Reconciliation(
               new Reconciliation(
                   banks.get(payer),
                   banks.get(payee),
-                  owned.ownedRows,
-                  owned.ownedAmount,
-                  mirrored.mirroredRows,
-                  mirrored.mirroredAmount));
+                  owned.ownedRows(),
+                  owned.ownedAmount(),
+                  mirrored.mirroredRows(),
+                  mirrored.mirroredAmount()));
         }
       }
     }

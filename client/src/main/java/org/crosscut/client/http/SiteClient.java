@@ -30,6 +30,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Tasks;
+import org.crosscut.site.http.NodeStatus;
 import org.jspecify.annotations.Nullable;
 
 /**

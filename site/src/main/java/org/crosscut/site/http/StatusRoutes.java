@@ -13,28 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's health, as JSON and as metrics, and what the caller's token allows. */
 public final class StatusRoutes {
-  /**
-   * The reply to {@code GET /v1/status}.
-   *
-   * @param ready whether this node has caught up, holds the latest clustering and hears a leader
-   * @param leader that node's name
-   * @param unreachable other sites
-   * @param down this site's nodes that do not answer its leader
-   * @param log what this voter's log is doing, or waiting for
-   * @param stage of the running round at this site, or empty
-   */
-  public record Status(
-      String site,
-      String node,
-      boolean ready,
-      @Nullable String leader,
-      boolean stale,
-      List<String> unreachable,
-      List<String> down,
-      String log,
-      String stage,
-      @Nullable Long latest) {}
-
   /** The reply to {@code GET /v1/token}. */
   private record Token(String name, List<String> roles, @Nullable Instant expiresAt) {}
 
@@ -51,11 +29,11 @@ public final class StatusRoutes {
     return new Token(grant.name(), Access.names(grant.roles()), grant.expiresAt());
   }
 
-  public static Status status(Voter<?, ?, ?> voter) {
+  public static NodeStatus status(Voter<?, ?, ?> voter) {
     NodeConfig config = voter.node().config();
 
     Optional<Bulletin> told = voter.bulletin();
-    return new Status(
+    return new NodeStatus(
         config.site(),
         config.name(),
         voter.ready(),

@@ -13,12 +13,12 @@ import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.cluster.LocalCluster;
-import org.crosscut.client.http.NodeStatus;
 import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.HistoryWriter;
+import org.crosscut.site.http.NodeStatus;
 
 /** Causes faults in a local cluster, and logs them. Different sites may be struck at once. */
 public record Nemesis(LocalCluster cluster, HistoryWriter history, Reporter reporter) {

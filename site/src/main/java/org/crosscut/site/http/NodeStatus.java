@@ -1,15 +1,17 @@
-package org.crosscut.client.http;
+package org.crosscut.site.http;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's answer to {@code GET /v1/status}.
+ * The reply to {@code GET /v1/status}.
  *
- * @param ready whether it has caught up with its site's log, and hears a leader
- * @param unreachable the sites that its own cannot hear
- * @param down the nodes of its site that do not answer the leader
- * @param log what its log is doing or waiting for
+ * @param ready whether this node has caught up, holds the latest clustering and hears a leader
+ * @param leader that node's name
+ * @param unreachable other sites
+ * @param down this site's nodes that do not answer its leader
+ * @param log what this voter's log is doing, or waiting for
+ * @param stage of the running round at this site, or empty
  */
 public record NodeStatus(
     String site,
@@ -19,7 +21,9 @@ public record NodeStatus(
     boolean stale,
     List<String> unreachable,
     List<String> down,
-    String log) {
+    String log,
+    String stage,
+    @Nullable Long latest) {
   public boolean healthy() {
     return ready && unreachable.isEmpty();
   }
