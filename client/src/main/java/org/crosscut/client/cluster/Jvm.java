@@ -14,13 +14,18 @@ import java.util.Objects;
 /**
  * How a local cluster's process is run, with this JVM's own JDK and class path.
  *
- * @param quick whether to start cheaply instead of computing fast. The optimizing compiler is most
- *     of the cost of a start, and without it scalar kernels beat the Vector API's.
  * @param small whether the cluster is meant for small graphs
  * @param processes how many share this machine
  * @param options override the usual ones, as {@code CROSSCUT_NODE_OPTS} does in turn
  */
-record Jvm(boolean quick, boolean small, int processes, List<String> options) {
+record Jvm(Kind kind, boolean small, int processes, List<String> options) {
+  enum Kind {
+    BANK,
+    HUB,
+    LINK
+  }
+
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final int MOST_GC_THREADS = 8;
 
   /** A process with this many to itself can afford work that may turn out not to be needed. */
@@ -41,14 +46,18 @@ record Jvm(boolean quick, boolean small, int processes, List<String> options) {
     command.addAll(nodeOptions());
     // These nodes share one machine. Asking for short pointers also keeps each heap below 32 GiB.
     command.add("-XX:+UseCompressedOops");
-    command.add(
-        "-XX:ParallelGCThreads="
-            + Math.min(MOST_GC_THREADS, Runtime.getRuntime().availableProcessors()));
+    command.add("-XX:ParallelGCThreads=" + Math.min(MOST_GC_THREADS, CORES));
     command.add("-Xms" + leastHeapMib() + "m");
-    if (small || Runtime.getRuntime().availableProcessors() < AMPLE_CORES * processes) {
+    boolean crowded = CORES < AMPLE_CORES * processes;
+    if (small || crowded) {
       command.add("-D" + ProcessMain.CROWDED_PROPERTY + "=true");
     }
-    if (quick) {
+    if (crowded && kind == Kind.BANK) {
+      // A pause begins only when every running thread has had a core, and clients wait meanwhile.
+      // The hub has no such clients, and computes while the banks wait.
+      command.add("-Dcrosscut.threads=" + Math.ceilDiv(AMPLE_CORES * CORES, processes));
+    }
+    if (quick()) {
       command.remove("--add-modules=jdk.incubator.vector");
       command.add("-XX:TieredStopAtLevel=1");
     }
@@ -63,11 +72,21 @@ record Jvm(boolean quick, boolean small, int processes, List<String> options) {
     return command;
   }
 
+  /**
+   * Whether to start cheaply instead of computing fast. The optimizing compiler is most of the cost
+   * of a start, and without it scalar kernels beat the Vector API's. The link only copies bytes,
+   * but the hub's dense algebra can be heavy even on a small graph.
+   */
+  private boolean quick() {
+    return kind == Kind.LINK || (small && kind == Kind.BANK);
+  }
+
   /** Together, at most a sixth of the machine's memory. */
   private long leastHeapMib() {
     long machineMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    return Math.clamp(quick ? 0 : machineMib / 6 / processes, LEAST_QUICK_HEAP_MIB, LEAST_HEAP_MIB);
+    return Math.clamp(
+        quick() ? 0 : machineMib / 6 / processes, LEAST_QUICK_HEAP_MIB, LEAST_HEAP_MIB);
   }
 
   private static List<String> nodeOptions() {

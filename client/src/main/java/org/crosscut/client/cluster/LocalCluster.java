@@ -268,11 +268,12 @@ public final class LocalCluster implements AutoCloseable {
     if (isRunning(name)) {
       return false;
     }
-    // The link only copies bytes. The hub's dense algebra can be heavy even on a small graph.
-    boolean small = settings().spec().small();
-    boolean quick =
-        name.equals(Link.NAME) || (small && !file().siteOf(name).equals(NodeConfig.HUB));
-    long pid = processes.start(name, new Jvm(quick, small, file().nodes().size(), jvmOptions));
+    Jvm.Kind kind =
+        name.equals(Link.NAME)
+            ? Jvm.Kind.LINK
+            : file().siteOf(name).equals(NodeConfig.HUB) ? Jvm.Kind.HUB : Jvm.Kind.BANK;
+    Jvm jvm = new Jvm(kind, settings().spec().small(), file().nodes().size(), jvmOptions);
+    long pid = processes.start(name, jvm);
     file().withPids(Map.of(name, pid)).write(folder.path());
     return true;
   }

@@ -28,7 +28,7 @@ public final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
 
   /** Fewer threads hardly fight, and have no core to spare. */
-  private static final int FEWEST_THREADS = 8;
+  private static final int FEWEST_CORES = 8;
 
   private static final Duration POLL = Duration.ofMillis(500);
   private static final List<String> BANKS = List.of("a", "b", "c");
@@ -37,7 +37,7 @@ public final class Rehearsal {
 
   /** Rehearses in the background once it is worthwhile, unless this machine has few cores. */
   public static void schedule(boolean hub, Path scratch, BooleanSupplier worthwhile) {
-    if (Parallel.threads() < FEWEST_THREADS) {
+    if (Runtime.getRuntime().availableProcessors() < FEWEST_CORES) {
       return;
     }
     Runnable task =

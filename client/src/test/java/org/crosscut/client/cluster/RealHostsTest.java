@@ -52,7 +52,12 @@ class RealHostsTest {
       for (ClusterFile.Node node : ClusterFile.read(laptop).nodes()) {
         long pid =
             processes.start(
-                node.name(), new Jvm(node.name().startsWith("a"), true, LIST.size(), List.of()));
+                node.name(),
+                new Jvm(
+                    node.name().startsWith("a") ? Jvm.Kind.BANK : Jvm.Kind.HUB,
+                    true,
+                    LIST.size(),
+                    List.of()));
         started.add(new ClusterFile.Node(node.name(), null, pid, node.data()));
       }
       Manifest manifest = clusterASquare(laptop);

@@ -7,12 +7,15 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.cluster.ClusterSpec;
 import org.crosscut.client.http.ClusterClient;
+import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.http.SiteClient;
@@ -27,6 +30,7 @@ import org.crosscut.protocol.Manifest;
 public final class StreamBench {
   private static final int ROWS_A_BATCH = 100;
   private static final int LOOK_UPS_A_SECOND = 200;
+  private static final int CONNECTIONS_A_BANK = 16;
   private static final int TRANSFERS_AN_ACCOUNT = 15;
 
   private final Rig rig;
@@ -37,6 +41,8 @@ public final class StreamBench {
   private final SkewedTraffic traffic;
   private final SplittableRandom random;
   private final AtomicLong acknowledged = new AtomicLong();
+  private final Clients payers;
+  private final Clients analysts;
   private long batches;
 
   public StreamBench(
@@ -48,6 +54,8 @@ public final class StreamBench {
     this.phase = phase;
     this.traffic = new SkewedTraffic(dataset);
     this.random = new SplittableRandom(seed);
+    this.payers = new Clients(dataset.banks());
+    this.analysts = new Clients(dataset.banks());
   }
 
   public void run() throws IOException {
@@ -65,6 +73,28 @@ public final class StreamBench {
       throw new Failure(acknowledged + " transfers were acknowledged and " + clustered + " cut.");
     }
     rig.print("the last round holds each of the %,d acknowledged transfers once", clustered);
+  }
+
+  /**
+   * Callers with a pool of connections to each bank. Without a limit, a stall opens a connection
+   * for every call, and their handshakes prolong it. The wait for a connection counts as latency.
+   */
+  private final class Clients {
+    private final List<Semaphore> connections;
+
+    Clients(int banks) {
+      connections =
+          Stream.generate(() -> new Semaphore(CONNECTIONS_A_BANK, true)).limit(banks).toList();
+    }
+
+    Reply send(int bank, Request request) {
+      connections.get(bank).acquireUninterruptibly();
+      try {
+        return site(bank).send(request);
+      } finally {
+        connections.get(bank).release();
+      }
+    }
   }
 
   private interface Meanwhile {
@@ -92,7 +122,7 @@ public final class StreamBench {
     Request request =
         Request.transfers("live-" + batches++, traffic.batch(bank, ROWS_A_BATCH, random));
     return () -> {
-      site(bank).send(request).orFail();
+      payers.send(bank, request).orFail();
       acknowledged.addAndGet(ROWS_A_BATCH);
     };
   }
@@ -103,7 +133,7 @@ public final class StreamBench {
     Request request =
         Request.get("/v1/clusterings/latest/accounts/" + traffic.account(bank, chance));
     return () -> {
-      int status = site(bank).send(request).status();
+      int status = analysts.send(bank, request).status();
       if (!List.of(200, 404).contains(status)) {
         throw new Failure("a look-up was answered with " + status);
       }
