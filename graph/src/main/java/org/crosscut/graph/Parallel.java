@@ -54,7 +54,7 @@ public final class Parallel {
         new ForkJoinWorkerThread(pool) {
           @Override
           protected void onStart() {
-            Scheduler.runOnlyWhenIdle();
+            Background.enter();
           }
         };
     thread.setPriority(Thread.MIN_PRIORITY);

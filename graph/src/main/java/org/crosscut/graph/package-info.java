@@ -7,8 +7,7 @@
  * <ul>
  *   <li>{@link org.crosscut.graph.Parallel}: loops over one machine's cores, with results that do
  *       not depend on their number. {@link org.crosscut.graph.Indices} has the commonest.
- *   <li>{@link org.crosscut.graph.Background} and {@link org.crosscut.graph.Scheduler}: threads
- *       that give way to clients.
+ *   <li>{@link org.crosscut.graph.Background}: threads that give way to clients.
  *   <li>{@link org.crosscut.graph.Team} and {@link org.crosscut.graph.Collectives}: supersteps
  *       between machines.
  *   <li>{@link org.crosscut.graph.Partition}, {@link org.crosscut.graph.Graph} and {@link

@@ -5,7 +5,6 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import org.crosscut.bank.node.BankNode;
 import org.crosscut.client.inprocess.Rehearsal;
-import org.crosscut.graph.Scheduler;
 import org.crosscut.hub.node.HubNode;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.node.Heap;
@@ -49,7 +48,6 @@ public final class ProcessMain {
   }
 
   private static AutoCloseable startNode(Path configFile) throws IOException {
-    Scheduler.favourWakingThreads();
     NodeConfig config = NodeConfig.read(configFile);
     boolean hub = config.site().equals(NodeConfig.HUB);
     Node node = hub ? HubNode.start(config) : BankNode.start(config);

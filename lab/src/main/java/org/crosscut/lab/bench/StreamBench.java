@@ -19,7 +19,6 @@ import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.http.SiteClient;
-import org.crosscut.graph.Scheduler;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.Payments;
 import org.crosscut.protocol.Manifest;
@@ -62,8 +61,6 @@ public final class StreamBench {
   public void run() throws IOException {
     rig.up(ClusterSpec.of(dataset.bankNames(), 3).withWan(ClusterSpec.DEFAULT_WAN_MBPS));
     acknowledged.set(rig.ingest(rig.generate("input", dataset)).owned());
-    // Real clients would not wait for the nodes' cores.
-    Scheduler.favourWakingThreads();
     ClusterClient client = rig.client();
     client.round(round, rig.reporter());
     measure("warming up", _ -> {});
