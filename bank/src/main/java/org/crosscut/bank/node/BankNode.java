@@ -33,7 +33,10 @@ public final class BankNode {
       var voter = Voter.start(node, worker, new BankRole(config, ledger, worker));
       shards.serve(ledger, voter.log()::reportDamage);
       node.expectLargeRoundsOnce(() -> ledger.ownedRows() >= LARGE_ROWS);
-      node.repeat("heap-watch", HEAP_WATCH, () -> Heap.reserve(voter.heapBytes(ledger.accounts())));
+      node.repeat(
+          "heap-watch",
+          HEAP_WATCH,
+          () -> Heap.reserve(voter.heapBytes(ledger.accounts()) + servingBytes(node)));
       Api api = new Api(voter);
       Shelf shelf = new Shelf(voter);
       StatusRoutes.add(api, voter);
@@ -44,5 +47,13 @@ public final class BankNode {
       api.start();
     }
     return node;
+  }
+
+  /**
+   * Room beside a round's for the log's cache and the young space, where clients are served
+   * throughout. A tight heap pauses often, and a pause that touches new pages is twice as long.
+   */
+  private static long servingBytes(Node node) {
+    return node.config().voters().size() > 1 && node.expectsLargeRounds() ? Heap.initialBytes() : 0;
   }
 }

@@ -1,5 +1,6 @@
 package org.crosscut.site.node;
 
+import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -37,6 +38,11 @@ public final class Heap {
       reservedBytes = wanted;
       Background.start("heap", () -> fill(wanted));
     }
+  }
+
+  /** The size with which the heap began. */
+  public static long initialBytes() {
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getInit();
   }
 
   private static void fill(long bytes) {
