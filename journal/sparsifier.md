@@ -53,6 +53,30 @@ A weak cut gets a much larger factor than a vertex (160 against 7.5), because no
 it well. That is by arithmetic: 160 expected edges put an error of 0.45 at 5.7 standard deviations. A
 factor of 30 also passed our graphs with 900 to 3,000 weak groups.
 
+### Cuts lost under amounts of many decades
+
+Random rounds with amounts from 1e-34 to 1e29 were now and then refused, for a cluster whose cut the
+sample had lost. Dense algebra and the bank's own probe are both blind below a conductance of about
+1e-6, so no test had seen it. Summing the cut of every single-linkage set is exact at any scale.
+
+The hierarchy ranked edges by weight over variance. The ends of a very light edge between two heavy
+accounts hardly vary, so it outranked edges a million times heavier, and the weak set never formed.
+The table counts graphs with a cut off by more than ε = 0.5. They have 2,500 accounts and log-uniform
+amounts, and a third each are grids and random graphs of degree 4 and 16.
+
+| Ranking | Graphs | 12 decades | 18 | 27 | 60 |
+|---|--:|--:|--:|--:|--:|
+| Release 0.1.0 | 300 | 0 | 11 | 69 | 197 |
+| Weight over the skeleton's variance | 300 | 4 | 68 | 169 | 205 |
+| Weight alone | 150 | 0 | 0 | 0 | 0 |
+| Weight times variance at least 2⁻²⁶ | 150 | 0 | 1 | 0 | 1 |
+| At least 2⁻¹⁷ over the mean row, softly (kept) | 300 | 0 | 0 | 0 | 0 |
+
+Weight alone cannot order equal amounts, which is what the variance is for. The floor follows the mean
+row because the filter's noise does: a fixed one would hide the cut between two large cliques. A cap on
+the variance made no difference. On nine families of planted communities, the floor moved the edges
+kept by under 0.5%.
+
 ## Sampling and fitting
 
 Each row removes one part from the design, with no repair. These were one-line switches and

@@ -23,8 +23,18 @@ final class Boruvka {
   /** Makes every key positive. */
   private static final int KEY_BIAS = 1 << Character.SIZE;
 
+  /** The filter leaves an edge about this much weight times variance, over the edges of a row. */
+  private static final double NOISE_IN_A_ROW = 0x1p-17;
+
+  /** A variance's octaves below the noise count 32 times less: enough to order equal weights. */
+  private static final int BELOW_NOISE_SHIFT = 5;
+
   private final Graph share;
   private final char[] variance;
+
+  /** That noise in a mean row, as a sum of two briefs. */
+  private final int noise;
+
   private final Pointers pointers;
   private final Forest forest;
 
@@ -34,10 +44,13 @@ final class Boruvka {
   /** By owned vertex, its row's choice when it was last read; see {@link Sets}. */
   private final long[] best;
 
-  /** {@code variance} is that of {@link SlowModes#acrossEdges}. */
+  /** {@code variance} is that of {@link SlowModes#acrossEdges}. Collective. */
   Boruvka(Graph share, char[] variance) {
     this.share = share;
     this.variance = variance;
+    double entries = Collectives.sum(share.team(), (long) share.entries());
+    double meanRow = (entries + 1) / (share.partition().total() + 1);
+    this.noise = 2 * Magnitudes.brief(1) + Magnitudes.step(NOISE_IN_A_ROW / meanRow);
     this.pointers = new Pointers(share.team(), share.partition());
     this.forest = new Forest(share);
     this.set = new int[share.slots()];
@@ -151,9 +164,16 @@ final class Boruvka {
     return top;
   }
 
-  /** Ranks by weight over variance, through their logarithms so as not to overflow. */
-  private static long ranked(float weight, char variance, int tieBreak) {
-    return (long) (KEY_BIAS + Magnitudes.level(weight) - variance) << Integer.SIZE | tieBreak;
+  /**
+   * Ranks by weight over variance, through their logarithms so as not to overflow. The ends of a
+   * light edge between heavy vertices hardly vary, whatever cut lies between them. So a variance
+   * below the noise earns little, or that edge would be taken before far heavier ones.
+   */
+  private long ranked(float weight, char variance, int tieBreak) {
+    int level = Magnitudes.level(weight);
+    int belowNoise = Math.max(0, noise - level - variance);
+    int credited = variance + belowNoise - (belowNoise >> BELOW_NOISE_SHIFT);
+    return (long) (KEY_BIAS + level - credited) << Integer.SIZE | tieBreak;
   }
 
   /** Without a branch, which the first few entries of every row would mispredict. */
