@@ -141,6 +141,7 @@ where it had 10 s. Each run below was made once. The local ones had eight shared
 | 209503, three banks, `--group-size 4` | b7556e8 | 34 | 0.7 M | 13 (9) | 1 | Nothing. With groups, Sparsifier is not checked. |
 | 790642, three banks, `--steady` | c307e38 | 66 | 0.8 M | 11 (3) | 3 | Nothing |
 | 455399, three banks, `--sweep` | 74be308 | 24 | | 67 (17) | 0 | Nothing |
+| 536197, two banks, only old and empty disks, lost majorities and sites, and paused followers | 3dae80f | 46 | 0.8 M | 18 (9) | 0 | Nothing |
 | 550331, 30 real hosts | b7556e8 | 15 | 29.7 M | 37 (7) | 7 | Nothing |
 | 550331 again, after a change to checkpoints | Just before 74be308 | 15 | 31.1 M | 39 (4) | 7 | Nothing |
 

@@ -63,6 +63,10 @@ a full six seconds' silence.
 
 After the last sums there were five one-way trips: sums up, outcome down, "stored" up, commit down, "served" up.
 A bank's labels do not depend on the outcome, so it now stores them and says so right behind its sums. That leaves three.
+On a tiny graph, with three banks of three voters and slow links, 37f1f7a and 0b2363a ran alternately. The last nine of eleven rounds
+took a median of 1.64 s before (1.60 to 2.16) and 1.40 s after (1.34 to 1.57). In the last of them the farthest bank began 144 ms after
+the request, and the round ended 386 ms after that bank's sums. The trips account for 125 and 375 ms, so little else is left to remove.
+One other wait went: a leader whose news came during a call to a follower had waited for its next tick of 100 ms.
 
 The outcome still goes as the computation's last message, and the commit names it by its hash. I had meant to put
 it inside the commit. But the hub repeats that until it is answered, it is text, and it would leave only after the
