@@ -46,8 +46,8 @@ meets.
   `88c3420`, none of 12 did.
 - **k far above the planted number.** With ten crisp clusters and k = 40, the hub split communities
   that the centralized run kept whole. At `5b441af`, 6 of 15 rounds broke the factor of 2, by up to
-  2.75. At 100,000 accounts, with k up to four times the planted number, the worst was 1.56. This is
-  not fixed; `table --k` varies k.
+  2.75. At 100,000 accounts, with k up to four times the planted number, the worst was 1.56. See
+  [spare labels](spare-labels.md) for the fix; `table --k` varies k.
 
 ## What only the independent checker sees
 

@@ -118,14 +118,9 @@ On 20 hard graphs with a seed that we had not tuned on, the round's φ was at mo
 central's, and no rank was over 1.01 times. At 20,000 accounts, wide amounts reached 1.12 and
 many rings 1.23 in three seeds.
 
-Two misses remain.
-
-- With k far above the number of crisp communities, the factor of 2 still breaks in about one small
-  round in sixty. See the next section.
-- The textbook's median, without its clusters of under five accounts, is 2.5 times lower than ours at
-  40% mixing and 3.7 times with nested communities, when amounts are not capped. At 40% mixing it
-  returns 80 pairs or triples, ten rings and the nine banks. The planted partition itself would fail
-  that comparison, so we did not chase it. With amounts capped at 300 the ratio is 1.08.
+Two misses remained: the factor of 2 with k far above the number of crisp communities, and the
+textbook's median. [Spare labels](spare-labels.md) takes up both, and replaces the design in the next
+section. [The solver's cost](solver-cost.md) continues the section above.
 
 ## Spare clusters
 

@@ -15,15 +15,14 @@ import org.crosscut.spectral.refine.Tally;
  */
 final class Communities {
   /** A cluster with a conductance this low on the true weights is one, whatever the votes say. */
-  private static final double UNDOUBTED_CONDUCTANCE = 0.03;
-
-  /** So is one of this conductance that no few accounts dominate, such as an unrecognized ring. */
-  private static final double UNDOUBTED_IF_EVEN = 0.15;
+  private static final double UNDOUBTED_CONDUCTANCE = 0.2;
 
   /** With fewer accounts than this in crisp communities, the graph has none to go by. */
   private static final double LEAST_CRISP_SHARE = 0.6;
 
+  /** See {@link #strong}. */
   private static final double MANY_SPARE_SHARE = 0.05;
+
   private static final double LEAST_SHARE_OF_USUAL = 0.8;
 
   private Communities() {}
@@ -39,8 +38,7 @@ final class Communities {
     double[] cut = weights.cuts();
     boolean[] standsAlone = new boolean[clusters.count()];
     for (int cluster = 0; cluster < standsAlone.length; cluster++) {
-      double limit = weights.isDominated(cluster) ? UNDOUBTED_CONDUCTANCE : UNDOUBTED_IF_EVEN;
-      standsAlone[cluster] = cut[cluster] < limit * weights.volume()[cluster];
+      standsAlone[cluster] = cut[cluster] < UNDOUBTED_CONDUCTANCE * weights.volume()[cluster];
     }
     IntStream.range(0, closed).forEach(group -> standsAlone[clusters.number()[group]] = true);
 

@@ -20,6 +20,13 @@ import org.crosscut.spectral.components.DisjointSets;
 final class Reunion {
   private static final double LEAST_COHESION = 0.5;
 
+  /**
+   * Once this share of the clusters have proved pieces, a doubtful one is more likely a piece too.
+   */
+  private static final double SHATTERED_SHARE = 0.25;
+
+  private static final double LEAST_COHESION_IF_SHATTERED = 0.45;
+
   /** A scrap is the best of very many small sets, and so looks more apart than a half does. */
   private static final double LEAST_COHESION_OF_SCRAPS = 0.42;
 
@@ -32,6 +39,7 @@ final class Reunion {
   private static final double MOST_SHARE_OF_ACCOUNTS = 0.5;
   private static final int MOST_PASSES = 64;
 
+  private final double leastCohesion;
   private final double capAccounts;
   private final DisjointSets communities;
 
@@ -52,7 +60,8 @@ final class Reunion {
 
   private record Link(int group, int partner, double cohesion) {}
 
-  private Reunion(Aggregates clusters, boolean[] standsAlone) {
+  private Reunion(Aggregates clusters, boolean[] standsAlone, double leastCohesion) {
+    this.leastCohesion = leastCohesion;
     this.capAccounts = MOST_SHARE_OF_ACCOUNTS * clusters.allAccounts();
     this.communities = new DisjointSets(clusters.count());
     this.groupOf = Vertices.map(clusters.count(), cluster -> cluster);
@@ -69,7 +78,14 @@ final class Reunion {
    * @param standsAlone by cluster, whether it is no piece of anything larger
    */
   static Numbering of(Aggregates clusters, boolean[] standsAlone) {
-    Reunion reunion = new Reunion(clusters, standsAlone);
+    Numbering strict = of(clusters, standsAlone, LEAST_COHESION);
+    return strict.count() < (1 - SHATTERED_SHARE) * clusters.count()
+        ? of(clusters, standsAlone, LEAST_COHESION_IF_SHATTERED)
+        : strict;
+  }
+
+  private static Numbering of(Aggregates clusters, boolean[] standsAlone, double leastCohesion) {
+    Reunion reunion = new Reunion(clusters, standsAlone, leastCohesion);
     for (int pass = 0; pass < MOST_PASSES; pass++) {
       Numbering linked = reunion.link();
       if (linked.count() == reunion.groups.count()) {
@@ -95,7 +111,7 @@ final class Reunion {
         best.stream().sorted(Comparator.comparingDouble(Link::cohesion).reversed()).toList()) {
       int from = link.group;
       int to = link.partner;
-      boolean due = best.get(to).partner == from || link.cohesion >= LEAST_COHESION;
+      boolean due = best.get(to).partner == from || link.cohesion >= leastCohesion;
       boolean available = !host[from] && !guest[to] && accounts[from] + accounts[to] <= capAccounts;
       if (from != to && smaller(from, to) == from && due && available) {
         sets.union(from, to);
@@ -166,7 +182,7 @@ final class Reunion {
   private boolean isCohesive(int group) {
     double volume = groups.volume()[group];
     double shareAtRandom = 1 - squares[group] / (volume * volume);
-    double least = shareAtRandom < SCRAPS_SHARE ? LEAST_COHESION_OF_SCRAPS : LEAST_COHESION;
+    double least = shareAtRandom < SCRAPS_SHARE ? LEAST_COHESION_OF_SCRAPS : leastCohesion;
     return between[group] >= least * shareAtRandom * inside(group);
   }
 }
