@@ -188,6 +188,11 @@ public final class Collectives {
   }
 
   /** At rank 0, every rank's values joined in rank order; elsewhere, nothing. */
+  public static long[] gather(Team team, long[] values) {
+    return team.size() == 1 ? values : Packed.longs(Packed.join(gather(team, Packed.of(values))));
+  }
+
+  /** At rank 0, every rank's values joined in rank order; elsewhere, nothing. */
   public static double[] gather(Team team, double[] values) {
     return team.size() == 1 ? values : Packed.doubles(Packed.join(gather(team, Packed.of(values))));
   }

@@ -1,6 +1,6 @@
 package org.crosscut.graph;
 
-/** The middle step of a counting sort. */
+/** The steps that counting sorts share. */
 public final class Counts {
   private Counts() {}
 
@@ -27,5 +27,17 @@ public final class Counts {
       sum = Math.addExact(sum, count);
     }
     return sum;
+  }
+
+  /** An insertion sort, for keys that dealing has left near their places. */
+  public static void finishSortInPlace(long[] keys) {
+    for (int i = 1; i < keys.length; i++) {
+      long key = keys[i];
+      int place = i;
+      for (; place > 0 && keys[place - 1] > key; place--) {
+        keys[place] = keys[place - 1];
+      }
+      keys[place] = key;
+    }
   }
 }

@@ -198,14 +198,12 @@ public final class Graph {
    */
   public Graph contract(int[] newGlobalIdOfSlot, Partition newPartition) {
     List<EdgeList> edges =
-        Parallel.map(
-            Math.ceilDiv(owned(), ROWS_A_CHUNK),
-            chunk -> renumbered(chunk * ROWS_A_CHUNK, newGlobalIdOfSlot));
+        Parallel.mapRanges(
+            owned(), ROWS_A_CHUNK, (from, to) -> renumbered(from, to, newGlobalIdOfSlot));
     return build(team, newPartition, edges);
   }
 
-  private EdgeList renumbered(int from, int[] newId) {
-    int to = Math.min(owned(), from + ROWS_A_CHUNK);
+  private EdgeList renumbered(int from, int to, int[] newId) {
     EdgeList edges = new EdgeList((start[to] - start[from]) / 2);
     for (int v = from; v < to; v++) {
       int a = newId[v];

@@ -67,14 +67,7 @@ public final class HashOrder {
     if (fullest > MOST_IN_A_CELL) {
       Arrays.sort(sorted);
     }
-    for (int i = 1; i < sorted.length; i++) {
-      long key = sorted[i];
-      int place = i;
-      for (; place > 0 && sorted[place - 1] > key; place--) {
-        sorted[place] = sorted[place - 1];
-      }
-      sorted[place] = key;
-    }
+    Counts.finishSortInPlace(sorted);
     return sorted;
   }
 

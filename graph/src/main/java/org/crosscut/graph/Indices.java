@@ -12,10 +12,7 @@ public final class Indices {
 
   /** The numbers below {@code count} that pass, ascending. Several threads call the test. */
   public static int[] where(int count, IntPredicate test) {
-    List<int[]> chunks =
-        Parallel.map(
-            Math.ceilDiv(count, GRAIN),
-            chunk -> where(chunk * GRAIN, Math.min(GRAIN, count - chunk * GRAIN), test));
+    List<int[]> chunks = Parallel.mapRanges(count, GRAIN, (from, to) -> where(from, to, test));
     int[] all = new int[chunks.stream().mapToInt(chunk -> chunk.length).sum()];
     int next = 0;
     for (int[] chunk : chunks) {
@@ -25,10 +22,10 @@ public final class Indices {
     return all;
   }
 
-  private static int[] where(int first, int count, IntPredicate test) {
+  private static int[] where(int from, int to, IntPredicate test) {
     int[] found = new int[16];
     int size = 0;
-    for (int i = first; i < first + count; i++) {
+    for (int i = from; i < to; i++) {
       if (test.test(i)) {
         found = size < found.length ? found : Arrays.copyOf(found, 4 * size);
         found[size++] = i;

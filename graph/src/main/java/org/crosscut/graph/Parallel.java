@@ -34,6 +34,12 @@ public final class Parallel {
     void run(int from, int to);
   }
 
+  /** Makes something of a range. */
+  @FunctionalInterface
+  public interface RangeMap<T> {
+    T run(int from, int to);
+  }
+
   /** A range's share of one sum. */
   @FunctionalInterface
   public interface RangeSum {
@@ -100,21 +106,28 @@ public final class Parallel {
         chunk -> body.run(chunk * grain, (int) Math.min(n, (chunk + 1L) * grain)));
   }
 
+  /** What each chunk of {@link #forRange} gives, in order. */
+  public static <T> List<T> mapRanges(int n, int grain, RangeMap<T> body) {
+    List<T> results = new ArrayList<>(Collections.nCopies(Math.ceilDiv(n, grain), null));
+    forRange(n, grain, (from, to) -> results.set(from / grain, body.run(from, to)));
+    return results;
+  }
+
   public static double sum(int n, int grain, RangeSum body) {
     return sums(n, grain, 1, (from, to, into) -> into[0] = body.run(from, to))[0];
   }
 
   /** Holds one array of {@code width} numbers for each chunk, so a wide sum wants a large grain. */
   public static double[] sums(int n, int grain, int width, RangeSums body) {
-    double[][] shares = new double[Math.ceilDiv(n, grain)][];
-    forRange(
-        n,
-        grain,
-        (from, to) -> {
-          double[] share = new double[width];
-          body.run(from, to, share);
-          shares[from / grain] = share;
-        });
+    List<double[]> shares =
+        mapRanges(
+            n,
+            grain,
+            (from, to) -> {
+              double[] share = new double[width];
+              body.run(from, to, share);
+              return share;
+            });
     double[] total = new double[width];
     for (double[] share : shares) {
       for (int i = 0; i < width; i++) {

@@ -26,6 +26,14 @@ public record Partition(int[] starts) {
     return new Partition(starts);
   }
 
+  /** Even ranges for the ranks from {@code firstRank} on, and nothing for those before it. */
+  public static Partition evenFrom(int firstRank, int total, int ranks) {
+    int[] starts = new int[ranks + 1];
+    int[] even = even(total, ranks - firstRank).starts;
+    System.arraycopy(even, 0, starts, firstRank, even.length);
+    return new Partition(starts);
+  }
+
   /** The partition in which each rank has the count that it gives. Collective. */
   public static Partition ofCounts(Team team, int count) {
     long[] own = new long[team.size()];

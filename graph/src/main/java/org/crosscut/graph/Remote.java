@@ -30,7 +30,7 @@ public final class Remote {
   /** For each rank, the vertices owned here that are on its list, in its order. */
   private final int[][] served;
 
-  /** Moves one row between an array index and an offset in a message. */
+  /** Moves the rows at {@code indices[from..to)} to or from their places in a message. */
   private interface Move {
     void rows(int[] indices, int from, int to, byte[] message);
   }
@@ -127,7 +127,7 @@ public final class Remote {
 
   void fetch(float[] owned, int width, float[] into, int offset) {
     unpack(
-        send(served, width * Float.BYTES, packRows(owned, width)),
+        send(served, width * Float.BYTES, packFloats(owned, width)),
         (indices, from, to, message) -> {
           for (int i = from; i < to; i++) {
             int row = (offset + indices[i]) * width;
@@ -230,7 +230,7 @@ public final class Remote {
     };
   }
 
-  private static Move packRows(float[] rows, int width) {
+  private static Move packFloats(float[] rows, int width) {
     return (indices, from, to, message) -> {
       for (int i = from; i < to; i++) {
         int row = indices[i] * width;

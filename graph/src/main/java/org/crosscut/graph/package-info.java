@@ -9,12 +9,19 @@
  *       not depend on their number. {@link org.crosscut.graph.Indices} has the commonest.
  *   <li>{@link org.crosscut.graph.Background}: threads that give way to clients.
  *   <li>{@link org.crosscut.graph.Team} and {@link org.crosscut.graph.Collectives}: supersteps
- *       between machines.
+ *       between machines. {@code LocalTeams} are threads, and a {@code LastingTeam} outlives an
+ *       attempt.
  *   <li>{@link org.crosscut.graph.Partition}, {@link org.crosscut.graph.Graph} and {@link
- *       org.crosscut.graph.Remote}: who owns a vertex, its edges, and values owned elsewhere.
+ *       org.crosscut.graph.Remote}: who owns a vertex, its edges, and values owned elsewhere. To
+ *       build a graph, {@code EdgeRouter} sends each {@code EdgeSlice} of an {@code EdgeList} to
+ *       its ranks, {@code Rows} and {@code BucketSorter} sort the rows, and {@code Halo} numbers
+ *       the {@code Distinct} neighbours.
  *   <li>{@link org.crosscut.graph.HashOrder} and {@link org.crosscut.graph.Counts}: sorting in
  *       linear time.
  *   <li>{@link org.crosscut.graph.Aside}: work beside a rank's own thread.
+ *   <li>{@code Method}, {@code Weighting}, {@code Progress}, {@code Refusal} and {@code Aborted}:
+ *       what a computation is asked, how far it is, and how it fails. {@code Hashing} draws its
+ *       random numbers.
  * </ul>
  */
 package org.crosscut.graph;

@@ -2,21 +2,18 @@ package org.crosscut.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.crosscut.graph.codec.Packed;
 
 /**
  * Walks the rows of UTF-8 CSV (RFC 4180, with any line ends). A field is a range of the text's own
  * bytes, so nothing is decoded or copied.
  */
 final class CsvScanner {
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private static final long EACH_BYTE = 0x0101010101010101L;
   private static final long HIGH_BITS = EACH_BYTE << 7;
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
@@ -89,7 +86,7 @@ final class CsvScanner {
   private int endOfUnquoted(int from) {
     for (int end = from; ; end++) {
       for (; end <= bytes.length - Long.BYTES; end += Long.BYTES) {
-        long word = (long) WORDS.get(bytes, end);
+        long word = (long) Packed.LONGS.get(bytes, end);
         long low = (word - (',' + 1) * EACH_BYTE) & ~word & HIGH_BITS;
         if (low != 0) {
           end += Long.numberOfTrailingZeros(low) / Byte.SIZE;

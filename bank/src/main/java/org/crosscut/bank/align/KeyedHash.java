@@ -1,9 +1,7 @@
 package org.crosscut.bank.align;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import org.crosscut.graph.Parallel;
+import org.crosscut.graph.codec.Packed;
 import org.crosscut.ledger.store.Hasher;
 
 /**
@@ -15,16 +13,14 @@ final class KeyedHash implements Hasher {
   static final int KEY_BYTES = 16;
 
   private static final int GRAIN = 1 << 16;
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final long key0;
   private final long key1;
 
   /** Uses the first {@link #KEY_BYTES} bytes of the key. */
   KeyedHash(byte[] key) {
-    key0 = (long) WORDS.get(key, 0);
-    key1 = (long) WORDS.get(key, Long.BYTES);
+    key0 = (long) Packed.LONGS.get(key, 0);
+    key1 = (long) Packed.LONGS.get(key, Long.BYTES);
   }
 
   /** The hash of each id's name. It is quickest for ascending ids, which are near in memory. */
@@ -69,10 +65,11 @@ final class KeyedHash implements Hasher {
 
   /** The next eight bytes or, if fewer are left, those below the input's length. */
   private static long word(byte[] bytes, int at, int from, int to) {
-    if (to - at >= Long.BYTES) return (long) WORDS.get(bytes, at);
+    if (to - at >= Long.BYTES) return (long) Packed.LONGS.get(bytes, at);
     long word = 0;
     if (to >= Long.BYTES && at < to) {
-      word = (long) WORDS.get(bytes, to - Long.BYTES) >>> (Byte.SIZE * (at + Long.BYTES - to));
+      word =
+          (long) Packed.LONGS.get(bytes, to - Long.BYTES) >>> (Byte.SIZE * (at + Long.BYTES - to));
     } else {
       for (int i = to - 1; i >= at; i--) word = word << Byte.SIZE | (bytes[i] & 0xff);
     }

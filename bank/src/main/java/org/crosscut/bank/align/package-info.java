@@ -9,7 +9,8 @@
  *
  * <ul>
  *   <li>{@link org.crosscut.bank.align.Aligner} runs the exchange with every peer, and gives an
- *       {@link org.crosscut.bank.align.Alignment}.
+ *       {@link org.crosscut.bank.align.Alignment}. Its {@code Directory} sorts the bank's accounts
+ *       out first.
  *   <li>{@code PayerSide} and {@code PayeeSide} are the two ends for one set, and {@code Remedies}
  *       picks the cheapest way to mend a guess.
  *   <li>{@code Offer}, {@code Request}, {@code Sketch} and {@code NameList} are the messages.

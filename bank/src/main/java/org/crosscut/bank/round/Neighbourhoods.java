@@ -82,10 +82,7 @@ final class Neighbourhoods {
 
   /** Lets one phase's accounts vote, and then moves them. Returns lists of slots and new labels. */
   private List<int[]> move(int now) {
-    List<int[]> moves =
-        Parallel.map(
-            Math.ceilDiv(rows.owned(), GRAIN),
-            chunk -> vote(now, chunk * GRAIN, Math.min(rows.owned(), (chunk + 1) * GRAIN)));
+    List<int[]> moves = Parallel.mapRanges(rows.owned(), GRAIN, (from, to) -> vote(now, from, to));
     for (int[] pairs : moves) {
       for (int i = 0; i < pairs.length; i += 2) {
         label[pairs[i]] = pairs[i + 1];

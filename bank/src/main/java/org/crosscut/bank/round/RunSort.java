@@ -35,7 +35,7 @@ final class RunSort {
     this.vertex = new int[run.length];
   }
 
-  /** Each place's vertex, or -1 if its run is. Collective. */
+  /** Each place's vertex, or -1 for a place whose run is -1. Collective. */
   static int[] vertices(Team team, long[] badge, int[] run, Partition runs) {
     RunSort sort = new RunSort(team, badge, run, runs);
     int[][] answers =

@@ -1,9 +1,7 @@
 package org.crosscut.bank.round;
 
-import java.util.List;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
-import org.crosscut.protocol.stage.Tables;
 
 /** Which ranks of a bank's team hold edges. */
 final class Workers {
@@ -18,7 +16,6 @@ final class Workers {
 
   /** Ranges of about equal length for the ranks that hold edges. */
   static Partition deal(int total, Team team) {
-    int[] even = Partition.even(total, team.size() - first(team)).starts();
-    return new Partition(Tables.join(List.of(new int[first(team)], even)));
+    return Partition.evenFrom(first(team), total, team.size());
   }
 }

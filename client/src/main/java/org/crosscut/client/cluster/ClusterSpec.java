@@ -69,10 +69,6 @@ public record ClusterSpec(
     return new ClusterSpec(banks, bank, hub, wanMbps, keep, policy, small);
   }
 
-  public ClusterSpec withPolicy(Policy other) {
-    return new ClusterSpec(banks, bank, hub, wanMbps, audit, other, small);
-  }
-
   public ClusterSpec forSmallGraphs() {
     return new ClusterSpec(banks, bank, hub, wanMbps, audit, policy, true);
   }

@@ -109,14 +109,6 @@ public final class ByteReader {
     return Packed.longs(readBytes());
   }
 
-  public float[] readFloats() {
-    return Packed.floats(readBytes());
-  }
-
-  public double[] readDoubles() {
-    return Packed.doubles(readBytes());
-  }
-
   /** The offset of the next byte in the backing array. */
   public int position() {
     return position;

@@ -98,14 +98,6 @@ public final class ByteWriter {
     return writeBytes(Packed.of(values));
   }
 
-  public ByteWriter writeFloats(float[] values) {
-    return writeBytes(Packed.of(values));
-  }
-
-  public ByteWriter writeDoubles(double[] values) {
-    return writeBytes(Packed.of(values));
-  }
-
   public int size() {
     return size;
   }

@@ -9,7 +9,9 @@ import java.nio.ByteOrder;
 public final class Packed {
   static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-  static final VarHandle LONGS =
+
+  /** Reads or writes eight bytes of an array at any offset. */
+  public static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private Packed() {}

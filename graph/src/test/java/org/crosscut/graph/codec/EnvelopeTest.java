@@ -10,14 +10,14 @@ import net.jqwik.api.Property;
 
 class EnvelopeTest {
   @Property(seed = "1", tries = 200)
-  void fieldsComeBack(@ForAll long number, @ForAll String text, @ForAll double[] values) {
+  void fieldsComeBack(@ForAll long number, @ForAll String text, @ForAll long[] values) {
     ByteWriter writer = new ByteWriter(0).writeVarLong(number).writeSignedVarLong(number);
-    byte[] payload = writer.writeString(text).writeDoubles(values).toArray();
+    byte[] payload = writer.writeString(text).writeLongs(values).toArray();
     ByteReader reader = Envelope.read("test", 3, Envelope.seal("test", 3, payload));
     assertEquals(number, reader.readVarLong());
     assertEquals(number, reader.readSignedVarLong());
     assertEquals(text, reader.readString());
-    assertArrayEquals(values, reader.readDoubles());
+    assertArrayEquals(values, reader.readLongs());
     reader.expectEnd();
   }
 

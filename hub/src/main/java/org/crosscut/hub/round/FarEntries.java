@@ -171,16 +171,13 @@ final class FarEntries {
 
   /** The entries of one of this rank's strips, ascending. */
   long[] sorted(int strip, int rows) {
-    int[] next = new int[rows + 1];
+    int[] next = new int[rows];
     for (Batch batch : batches) {
       for (int i = batch.start(strip), end = batch.start(strip + 1); i < end; i++) {
-        next[row(batch.entries[i]) + 1]++;
+        next[row(batch.entries[i])]++;
       }
     }
-    for (int row = 0; row < rows; row++) {
-      next[row + 1] += next[row];
-    }
-    long[] sorted = new long[next[rows]];
+    long[] sorted = new long[Counts.toStartsInPlace(next)];
     for (Batch batch : batches) {
       for (int i = batch.start(strip), end = batch.start(strip + 1); i < end; i++) {
         sorted[next[row(batch.entries[i])]++] = batch.entries[i];
@@ -191,19 +188,8 @@ final class FarEntries {
         Arrays.sort(sorted, begin, next[row]);
       }
     }
-    finishShortRows(sorted);
+    // No entry moves further than its short row.
+    Counts.finishSortInPlace(sorted);
     return sorted;
-  }
-
-  /** One insertion sort over all rows, in which no entry moves further than its short row. */
-  private static void finishShortRows(long[] entries) {
-    for (int i = 1; i < entries.length; i++) {
-      long entry = entries[i];
-      int j = i;
-      for (; j > 0 && entries[j - 1] > entry; j--) {
-        entries[j] = entries[j - 1];
-      }
-      entries[j] = entry;
-    }
   }
 }

@@ -55,12 +55,7 @@ final class Tiling {
 
   /** Even ranges of this many items, except that a large team's rank 0 gets none. */
   static Partition deal(int total, int ranks) {
-    if (ranks < RANKS_THAT_SPARE_THE_FIRST) {
-      return Partition.even(total, ranks);
-    }
-    int[] starts = new int[ranks + 1];
-    System.arraycopy(Partition.even(total, ranks - 1).starts(), 0, starts, 1, ranks);
-    return new Partition(starts);
+    return Partition.evenFrom(ranks < RANKS_THAT_SPARE_THE_FIRST ? 0 : 1, total, ranks);
   }
 
   private Strip stripFrom(int vertex) {

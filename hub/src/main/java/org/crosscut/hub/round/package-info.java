@@ -15,6 +15,7 @@
  *   <li>{@code Promises} refuses a round that has broken one.
  * </ol>
  *
- * <p>{@link org.crosscut.hub.round.AuditGraph} keeps the merged graph for an audit.
+ * <p>{@link org.crosscut.hub.round.AuditGraph} keeps the merged graph for an audit. {@code
+ * GroupSizes} counts the accounts behind each vertex.
  */
 package org.crosscut.hub.round;

@@ -1,14 +1,10 @@
 package org.crosscut.ledger.store;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import org.crosscut.graph.Hashing;
+import org.crosscut.graph.codec.Packed;
 
 /** A seeded hash of short byte strings. Not cryptographic. Label tables on disk depend on it. */
 public final class ByteHash {
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private ByteHash() {}
 
@@ -16,7 +12,7 @@ public final class ByteHash {
     long hash = seed;
     int at = from;
     for (; at + Long.BYTES <= to; at += Long.BYTES) {
-      hash = Hashing.mix(hash, (long) WORDS.get(bytes, at));
+      hash = Hashing.mix(hash, (long) Packed.LONGS.get(bytes, at));
     }
     long tail = 1;
     for (; at < to; at++) {

@@ -12,7 +12,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
 import org.crosscut.graph.Aborted;
 import org.crosscut.net.tls.Credentials;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,7 @@ public final class Gateway implements AutoCloseable {
   private final ExecutorService dispatcher;
   private final ScheduledExecutorService clock;
   private volatile SignalListener signalListener = (_, _) -> {};
-  private volatile IntConsumer reachableListener = _ -> {};
+
   private boolean active;
   private long term;
   private Stamp nextStamp = Stamp.FIRST;
@@ -119,11 +118,6 @@ public final class Gateway implements AutoCloseable {
     signalListener = listener;
   }
 
-  /** Sets who is told that signals can now reach a site, or reach a new leader of it. */
-  public void onReachable(IntConsumer listener) {
-    reachableListener = listener;
-  }
-
   /**
    * Begins an attempt and aborts the one before. Messages for it that came early are kept.
    *
@@ -178,11 +172,6 @@ public final class Gateway implements AutoCloseable {
     @Override
     public void signal(int site, byte[] body) {
       dispatcher.execute(() -> signalListener.onSignal(site, body));
-    }
-
-    @Override
-    public void reachable(int site) {
-      dispatcher.execute(() -> reachableListener.accept(site));
     }
   }
 }

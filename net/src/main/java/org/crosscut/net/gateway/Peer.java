@@ -29,8 +29,6 @@ final class Peer {
   /** What a peer tells the gateway. These must not block. */
   interface Events {
     void signal(int site, byte[] body);
-
-    void reachable(int site);
   }
 
   private final int site;
@@ -98,7 +96,6 @@ final class Peer {
       session.resetSilence();
       sendState(session, false);
     }
-    if (active && leader != null) events.reachable(site);
   }
 
   synchronized void signal(byte[] body) {
@@ -171,7 +168,6 @@ final class Peer {
       leader = from;
       mail.reroute(from, state.lacks());
       announceHeldBodies();
-      if (active) events.reachable(site);
     }
   }
 

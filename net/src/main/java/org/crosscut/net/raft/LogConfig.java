@@ -64,11 +64,6 @@ public record LogConfig(
     return new LogConfig(folder, self, voters, electionTimeout, bytes, idle, floorBytes, freeBytes);
   }
 
-  public LogConfig withFloorBytes(long bytes) {
-    return new LogConfig(
-        folder, self, voters, electionTimeout, checkpointBytes, checkpointIdle, bytes, freeBytes);
-  }
-
   public LogConfig withFreeBytes(LongSupplier gauge) {
     return new LogConfig(
         folder, self, voters, electionTimeout, checkpointBytes, checkpointIdle, floorBytes, gauge);

@@ -79,7 +79,7 @@ public final class Tables {
   /** Replaces every id with the table's entry for it. */
   public static void lookUpInPlace(Team team, Partition partition, int[] owned, List<int[]> lists) {
     if (team.size() == 1) {
-      Parallel.forEach(lists.size(), i -> lookUpHere(owned, lists.get(i), lists.get(i).length));
+      Parallel.forEach(lists.size(), i -> selectInto(lists.get(i), owned, lists.get(i)));
       return;
     }
     int[] values = lookUp(team, partition, owned, join(lists));
@@ -90,20 +90,14 @@ public final class Tables {
     }
   }
 
-  private static void lookUpHere(int[] table, int[] ids, int count) {
-    Parallel.forRange(
-        count,
-        GRAIN,
-        (from, to) -> {
-          for (int i = from; i < to; i++) {
-            ids[i] = table[ids[i]];
-          }
-        });
-  }
-
   /** The table's entries at the given places. Not collective. */
   public static int[] select(int[] table, int[] places) {
     int[] values = new int[places.length];
+    selectInto(values, table, places);
+    return values;
+  }
+
+  private static void selectInto(int[] values, int[] table, int[] places) {
     Parallel.forRange(
         places.length,
         GRAIN,
@@ -112,7 +106,6 @@ public final class Tables {
             values[i] = table[places[i]];
           }
         });
-    return values;
   }
 
   /** The table's entries at the given places. Not collective. */

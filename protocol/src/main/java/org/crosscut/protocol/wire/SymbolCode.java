@@ -28,10 +28,6 @@ final class SymbolCode {
           .map(token -> token < DIRECT ? token : (4 + (token & 3)) << RAW_BITS[token])
           .toArray();
 
-  /** Raw bits are moved eight bytes at a time, lowest first. */
-  static final VarHandle RAW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
   static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.BIG_ENDIAN);
 

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.Envelope;
 import org.crosscut.graph.codec.FormatException;
+import org.crosscut.graph.codec.Packed;
 
 /** Reads what {@link SymbolWriter} wrote. Any mismatch throws {@link FormatException}. */
 public final class SymbolReader {
@@ -73,7 +74,7 @@ public final class SymbolReader {
     state = next << (due & Character.SIZE) | (word(codedAt) & due);
     codedAt += due & Character.BYTES;
     int count = SymbolCode.rawBits(token);
-    long bits = (long) SymbolCode.RAW.get(raw, (int) (rawBitsRead >>> 3)) >>> (rawBitsRead & 7);
+    long bits = (long) Packed.LONGS.get(raw, (int) (rawBitsRead >>> 3)) >>> (rawBitsRead & 7);
     rawBitsRead += count;
     return SymbolCode.base(token) + ((int) bits & ((1 << count) - 1));
   }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.graph.codec.Envelope;
+import org.crosscut.graph.codec.Packed;
 
 /**
  * Entropy-codes a sequence of numbers, each under one of 256 <em>contexts</em>. Numbers that share
@@ -63,7 +64,7 @@ public final class SymbolWriter {
     symbols[size++] = (char) (context << Byte.SIZE | token);
     long bits = pendingBits | (long) (value - SymbolCode.base(token)) << pendingCount;
     int count = pendingCount + SymbolCode.rawBits(token);
-    SymbolCode.RAW.set(raw, rawBytes, bits);
+    Packed.LONGS.set(raw, rawBytes, bits);
     rawBytes += count >>> 3;
     pendingBits = bits >>> (count & ~7);
     pendingCount = count & 7;

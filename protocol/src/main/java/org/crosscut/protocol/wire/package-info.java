@@ -7,16 +7,21 @@
  *   <li>{@link org.crosscut.protocol.wire.Upload}, with its {@link
  *       org.crosscut.protocol.wire.UploadHeader}, {@link org.crosscut.protocol.wire.Roster} and
  *       {@link org.crosscut.protocol.wire.EdgePage}s: bank to hub.
+ *   <li>{@link org.crosscut.protocol.wire.EarlierLabels}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.Assignment} and {@link
  *       org.crosscut.protocol.wire.GhostLabels}: hub to bank.
+ *   <li>{@link org.crosscut.protocol.wire.Watchlist}: hub to bank.
  *   <li>{@link org.crosscut.protocol.wire.LabelChanges}: bank to bank and to hub.
+ *   <li>{@link org.crosscut.protocol.wire.TallySums}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.ClusterSums}: bank to hub.
+ *   <li>{@link org.crosscut.protocol.wire.GroupNumbers}: whatever a round with groups adds.
  * </ul>
  *
- * <p>All are numbers coded by {@link org.crosscut.protocol.wire.SymbolWriter}. In their grammars,
- * {@code Symbols(...)} encloses such numbers, a {@code set} is a count and ascending gaps, and an
- * {@code amount} is a step of a {@link org.crosscut.protocol.wire.LogScale}. {@link
- * org.crosscut.protocol.wire.Parcels} cuts long messages into pieces, and {@link
- * org.crosscut.protocol.wire.Segments} lets several threads or ranks code one.
+ * <p>Nearly all are numbers coded by {@link org.crosscut.protocol.wire.SymbolWriter}, rows through
+ * {@code RowCoder} and labels through {@code LabelRuns}. In their grammars, {@code Symbols(...)}
+ * encloses such numbers, a {@code set} is a count and ascending gaps, and an {@code amount} is a
+ * step of a {@link org.crosscut.protocol.wire.LogScale}. {@link org.crosscut.protocol.wire.Parcels}
+ * cuts long messages into pieces, and {@link org.crosscut.protocol.wire.Segments} lets several
+ * threads or ranks code one.
  */
 package org.crosscut.protocol.wire;

@@ -7,7 +7,6 @@ import org.crosscut.graph.Indices;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
-import org.crosscut.graph.codec.Packed;
 
 /**
  * The components that are published whole: those with fewer than n / (10 k) accounts, and those not
@@ -74,7 +73,7 @@ public record Islands(int[] number, int count, long clusteredVertices, int clust
             .filter(v -> size[v] >= least)
             .mapToLong(v -> (long) -size[v] << 32 | graph.globalId(v))
             .toArray();
-    long[] all = Packed.longs(Packed.join(Collectives.gather(graph.team(), Packed.of(bigEnough))));
+    long[] all = Collectives.gather(graph.team(), bigEnough);
     return Collectives.broadcast(
         graph.team(),
         Arrays.stream(all).sorted().limit(k).mapToInt(key -> (int) key).sorted().toArray());

@@ -25,9 +25,8 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
   /** The arrays are by owned vertex. Collective. */
   public static Overlaps count(Team team, int[] accounts, int[] label, int[] earlier) {
     Long2IntOpenHashMap mine = new Long2IntOpenHashMap();
-    Parallel.map(
-            Math.ceilDiv(accounts.length, GRAIN),
-            chunk -> countChunk(accounts, label, earlier, chunk * GRAIN))
+    Parallel.mapRanges(
+            accounts.length, GRAIN, (from, to) -> countChunk(accounts, label, earlier, from, to))
         .forEach(chunk ->
             chunk
                 .long2IntEntrySet()
@@ -67,9 +66,9 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
   }
 
   private static Long2IntOpenHashMap countChunk(
-      int[] accounts, int[] label, int[] earlier, int from) {
+      int[] accounts, int[] label, int[] earlier, int from, int to) {
     Long2IntOpenHashMap cells = new Long2IntOpenHashMap();
-    for (int v = from, end = from + Math.min(GRAIN, accounts.length - from); v < end; v++) {
+    for (int v = from; v < to; v++) {
       cells.addTo(key(label[v], earlier[v]), accounts[v]);
     }
     return cells;

@@ -65,13 +65,7 @@ final class Contraction {
     Team team = fine.team();
     long[] rows = contraction.ownRows(label, summand);
     if (team.size() > 1) {
-      long[][] toRankZero = new long[team.size()][0];
-      toRankZero[0] = contraction.wholeRows(team, rows);
-      rows =
-          join(
-              Arrays.stream(Collectives.exchange(team, toRankZero))
-                  .map(LongArrayList::wrap)
-                  .toList());
+      rows = Collectives.gather(team, contraction.wholeRows(team, rows));
     }
     return assemble(rows, team.rank() == 0 ? count : 0);
   }
@@ -129,14 +123,14 @@ final class Contraction {
   private long[] rows(int from, int to, RowMaker maker) {
     int grain = Math.clamp((to - from) / (8 * NODES_A_TASK), 1, NODES_A_TASK);
     return join(
-        Parallel.map(
-            Math.ceilDiv(to - from, grain),
-            task -> {
+        Parallel.mapRanges(
+            to - from,
+            grain,
+            (first, end) -> {
               LongArrayList rows = new LongArrayList();
               Neighbours scratch = new Neighbours(fine);
               try (NodeRow sums = new NodeRow(tallies)) {
-                int first = from + task * grain;
-                for (int node = first; node < Math.min(to, first + grain); node++) {
+                for (int node = from + first; node < from + end; node++) {
                   maker.make(node, sums, scratch, rows);
                 }
               }
@@ -172,12 +166,12 @@ final class Contraction {
       rowOf[NodeRow.node(rows, row)] = row;
     }
     List<EdgeList> edges =
-        Parallel.map(
-            Math.ceilDiv(starts.length, 8 * NODES_A_TASK),
-            task -> {
+        Parallel.mapRanges(
+            starts.length,
+            8 * NODES_A_TASK,
+            (from, to) -> {
               EdgeList list = new EdgeList();
-              int first = task * 8 * NODES_A_TASK;
-              for (int i = first; i < Math.min(starts.length, first + 8 * NODES_A_TASK); i++) {
+              for (int i = from; i < to; i++) {
                 int node = NodeRow.node(rows, starts[i]);
                 for (int which = 0; which < totals.length; which++) {
                   totals[which][node] = NodeRow.total(rows, starts[i], which);

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.graph.Counts;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 
@@ -29,12 +30,8 @@ record Members(int[] start, int[] index) {
           }
         });
     int[] start = new int[count + 1];
-    for (int c = 0, place = 0; c < count; start[++c] = place) {
-      for (int[] ofStripe : next) {
-        int size = ofStripe[c];
-        ofStripe[c] = place;
-        place += size;
-      }
+    for (int c = 0; c < count; c++) {
+      start[c + 1] = Counts.toStartsInPlace(next, c, start[c]);
     }
     int[] index = new int[start[count]];
     Parallel.forEach(

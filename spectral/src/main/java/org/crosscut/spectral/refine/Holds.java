@@ -84,10 +84,7 @@ public final class Holds {
     long[] last = new long[k];
     Arrays.fill(last, -1);
     for (int[] ends :
-        Parallel.map(
-            Math.ceilDiv(graph.owned(), grain),
-            chunk ->
-                ends(label, k, chunk * grain, Math.min(grain, graph.owned() - chunk * grain)))) {
+        Parallel.mapRanges(graph.owned(), grain, (from, to) -> ends(label, k, from, to))) {
       for (int cluster = 0; cluster < k; cluster++) {
         last[cluster] = ends[cluster] > 0 ? graph.first() + ends[cluster] - 1L : last[cluster];
       }
@@ -103,9 +100,9 @@ public final class Holds {
   }
 
   /** By cluster, one more than its last vertex among these, or 0. */
-  private static int[] ends(int[] label, int k, int first, int count) {
+  private static int[] ends(int[] label, int k, int from, int to) {
     int[] ends = new int[k];
-    for (int v = first; v < first + count; v++) {
+    for (int v = from; v < to; v++) {
       if (label[v] >= 0 && label[v] < k) {
         ends[label[v]] = v + 1;
       }

@@ -41,7 +41,7 @@ public final class Refinement {
   /** Totals are estimates, too rough to say what is left once more than this share has gone. */
   private static final double MOST_SHARE_OF_CLUSTER = 0.8;
 
-  /** Nor is one that stays, if no other cluster has this share of its own's weight or evidence. */
+  /** A vertex that stays is firm too, unless another cluster has this share of its own's pull. */
   private static final double RIVAL_SHARE = 0.5;
 
   /** Sweeps end with one that moves no more than this share of what the first did. */
@@ -98,14 +98,16 @@ public final class Refinement {
   }
 
   int[] run(int sweeps, long seed) {
-    int chunks = Math.ceilDiv(graph.owned(), GRAIN);
     double firstMoves = 0;
     for (int sweep = 0; sweep < sweeps; sweep++) {
       long salt = Hashing.mix(seed, sweep);
       double moves = 0;
       for (int turn = 0; turn < TURNS; turn++) {
         int parity = turn;
-        moves += apply(Parallel.map(chunks, chunk -> propose(chunk, salt, parity)));
+        moves +=
+            apply(
+                Parallel.mapRanges(
+                    graph.owned(), GRAIN, (from, to) -> propose(from, to, salt, parity)));
       }
       firstMoves = sweep == 0 ? moves : firstMoves;
       if (moves <= LAST_SWEEP_SHARE * firstMoves) {
@@ -115,12 +117,11 @@ public final class Refinement {
     return label;
   }
 
-  private List<Move> propose(int chunk, long salt, int turn) {
+  private List<Move> propose(int from, int to, long salt, int turn) {
     try (Tally weights = tallies.take();
         Tally evidence = tallies.take()) {
       Judge judge = new Judge(weights, evidence);
-      int end = (int) Math.min(graph.owned(), (chunk + 1L) * GRAIN);
-      for (int v = chunk * GRAIN; v < end; v++) {
+      for (int v = from; v < to; v++) {
         if (!firm[v]
             && (Hashing.mix(salt, graph.first() + v) & (TURNS - 1)) == turn
             && isLoose(v)) {

@@ -67,9 +67,8 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
     int[] ends =
         Indices.where(graph.owned(), v -> heavy[v] > 0 && keepsAny(graph, v, heavy, threshold));
     IntArrayList triples = new IntArrayList();
-    Parallel.map(
-            Math.ceilDiv(ends.length, GRAIN),
-            chunk -> triples(graph, ends, chunk * GRAIN, heavy, threshold))
+    Parallel.mapRanges(
+            ends.length, GRAIN, (from, to) -> triples(graph, ends, from, to, heavy, threshold))
         .forEach(triples::addAll);
 
     Team team = graph.team();
@@ -127,9 +126,9 @@ public record HeavyEdges(int[] ids, double[] degree, EdgeList edges) {
 
   /** For one chunk of the ends, each edge's two global ids and the bits of its weight. */
   private static IntArrayList triples(
-      Graph graph, int[] ends, int first, int[] heavy, float threshold) {
+      Graph graph, int[] ends, int from, int to, int[] heavy, float threshold) {
     IntArrayList triples = new IntArrayList();
-    for (int i = first; i < Math.min(ends.length, first + GRAIN); i++) {
+    for (int i = from; i < to; i++) {
       int v = ends[i];
       for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {
         int u = graph.target()[e];

@@ -98,13 +98,11 @@ final class Suspects {
    * Collective.
    */
   double typicalError() {
-    List<Double> ofRun = Parallel.map(Math.ceilDiv(share.owned(), RUN_ROWS), this::meanError);
+    List<Double> ofRun = Parallel.mapRanges(share.owned(), RUN_ROWS, this::meanError);
     return Collectives.max(share.team(), ofRun.stream().reduce(0.0, Math::max));
   }
 
-  private double meanError(int run) {
-    int from = run * RUN_ROWS;
-    int to = Math.min(share.owned(), from + RUN_ROWS);
+  private double meanError(int from, int to) {
     double low = 0;
     double high = 0;
     for (int v = from; v < to; v++) {

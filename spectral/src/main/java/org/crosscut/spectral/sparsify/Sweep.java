@@ -12,11 +12,6 @@ import org.crosscut.graph.Parallel;
 final class Sweep {
   static final int GRAIN = 1 << 12;
 
-  /** Makes something of the vertices from {@code from} up to {@code to}. */
-  interface Run<T> {
-    T of(int from, int to);
-  }
-
   private Sweep() {}
 
   /** Visits the owned vertices. */
@@ -30,10 +25,8 @@ final class Sweep {
   }
 
   /** Visits the owned vertices, and returns what each run of {@link #GRAIN} gives, in order. */
-  static <T> List<T> map(Graph graph, Run<T> body) {
-    return Parallel.map(
-        Math.ceilDiv(graph.owned(), GRAIN),
-        run -> body.of(run * GRAIN, Math.min(graph.owned(), (run + 1) * GRAIN)));
+  static <T> List<T> map(Graph graph, Parallel.RangeMap<T> body) {
+    return Parallel.mapRanges(graph.owned(), GRAIN, body);
   }
 
   /** The size of a buffer that can hold any of these rows. */
