@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Parallel;
+import org.crosscut.graph.Refusal;
 import org.crosscut.graph.Team;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
@@ -104,9 +105,16 @@ final class Delivery {
             audit.addAll(spec.audit() ? parts : List.of());
             read.accept(passOn(parts, hasIndex));
           });
-    } finally {
-      IntStream.range(1, team.size()).forEach(rank -> team.send(rank, NOTHING));
+    } catch (Refusal refusal) {
+      // Only then: after any other failure, a rank may be waiting for a part and not a label.
+      sendEnd();
+      throw refusal;
     }
+    sendEnd();
+  }
+
+  private void sendEnd() {
+    IntStream.range(1, team.size()).forEach(rank -> team.send(rank, NOTHING));
   }
 
   /** Writes to several ranks at once, to use all of the gateway's cores. Returns rank 0's own. */

@@ -125,6 +125,49 @@ class MergedTest {
     assertThrows(FormatException.class, () -> delivery.deliver(_ -> {}));
   }
 
+  @Test
+  void aFailureBetweenALabelAndItsPartIsNotTakenForDamage() {
+    IntStream.range(0, BANKS).forEach(this::post);
+    Tiling tiling = new Tiling(ROWS, 2);
+    LocalTeams.run(
+        2,
+        team -> {
+          Team used = team.rank() == 0 ? new LosingFirstPart(team, new AtomicInteger()) : team;
+          return assertThrows(
+              Aborted.class, () -> Merged.of(used, tiling, delivery(used, tiling, () -> {})));
+        });
+  }
+
+  private record LosingFirstPart(Team team, AtomicInteger sent) implements Team {
+    @Override
+    public int rank() {
+      return team.rank();
+    }
+
+    @Override
+    public int size() {
+      return team.size();
+    }
+
+    @Override
+    public byte[][] exchange(byte[][] toEachRank) {
+      return team.exchange(toEachRank);
+    }
+
+    @Override
+    public void send(int rank, byte[] message) {
+      if (sent.incrementAndGet() == 2) {
+        throw new Aborted("the write failed");
+      }
+      team.send(rank, message);
+    }
+
+    @Override
+    public byte[] receive(int rank) {
+      return team.receive(rank);
+    }
+  }
+
   private void assertPaidByOtherBanks(Merged merged) {
     Graph graph = merged.graph();
     int[] counts = new int[graph.owned()];
