@@ -10,13 +10,14 @@ Figures are from a harness that holds the shares in one process. A stand-in shar
 
 | | 68dc676 | Now |
 |---|--:|--:|
-| Nine banks on one thread, warm, CPU-seconds | 39.9 | 16.0 |
-| Allocated by them | 8.8 GB | 4.9 GB |
-| One bank on 16 ranks: bytes between them | 992 MB | 112 MB |
-| Exchanges among all ranks | 247 | 76, and 37 sums over a tree |
+| Nine banks on one thread, warm, CPU-seconds | 33.0 | 14.3 to 14.9 |
+| The same, with the machine three times overloaded | 39.9 | 15.3 to 16.4 |
+| Allocated by them | 8.8 GB | 4.8 GB |
+| One bank on 16 ranks: bytes between them | 992 MB | 110 MB |
+| Exchanges among all ranks | 247 | 74, and 38 sums over a tree |
 | Kept edges | 17.98 M | 17.96 M |
 
-The aim for CPU time was missed narrowly. Numbering ghosts beside their payers cut the halos by a third, and is part
+The aim for CPU time was set when the first design took 44, and so asked for 0.34 of its time. We reached about 0.42. Numbering ghosts beside their payers cut the halos by a third, and is part
 of the fall in bytes. The 247 exchanges include the sums, which then also went among all ranks.
 
 | One bank, ms | Before | After | What changed |
@@ -121,3 +122,9 @@ and never test the swap gave 3.6.
 
 Banks idled for 0.1 to 0.3 s while their classes travelled. Prices now guess a ghost's class, which costs no edges that
 we could measure, so pricing and all inner edges fit into that time.
+
+## Checks
+
+`crosscut table` with mirrors, at 5e3a1b3 on fresh seeds, held ε on all 22 graphs: the worst error was 0.438 at 0.5 and 0.207 at 0.25.
+At 0.25, density-64 keeps 34.5 edges a vertex and misses the table's 50 bytes. A merged stand-in had ratios from 0.623 to 1.390.
+None of 8,000 random consortia broke ε by dense algebra, nor had 15,000 before the last changes.
