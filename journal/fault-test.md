@@ -154,3 +154,53 @@ they are ready, and their leader lists none as down. Only nodes that lost power 
 
 `SIGKILL` loses no unsynced write, and the link process cuts only whole sites. So power cuts and partitions inside a site need
 real hosts, and `--against`.
+
+## What the checker missed
+
+Reading each promise in `docs/` against the checker's rules gave these holes. Each could have hidden a
+broken cluster, and each new rule but the last has a planted bug in `PlantedBugsTest`.
+
+| A cluster would have passed that | Now |
+|---|---|
+| Marked every read stale | Every node must end by serving the last clustering unmarked. |
+| Never relayed a read, since a struck node was excused until its site had healed | A 503 is excused only while all of the site's voters are struck. |
+| Refused reads between faults, or left them unanswered | All reads after the first publication count. A node that was left alone may not be silent for 10 s. |
+| Went back to an older clustering, marked stale | Only a node that was struck may. |
+| Answered 404 for a clustering that its site serves, as one did on real hosts | Clients also read the last two clusterings by number. |
+| Counted half of a round's bytes, since `verify` allows 128 KiB a bank | The shortfall must fit the room that the hub keeps: 24 KiB a bank, and more for restarts. |
+| Left `Idempotent-Replayed` off a repeat | The header is recorded. |
+| Served an empty cluster table with the right total | Rows are counted. |
+
+The rule on silence was wrong at first. It failed `FaultRunTest` at a load of 95, with the test at idle priority, and named all
+three voters of a healthy bank. The history showed that the client had stalled too: its 3 s timeouts fired after 3.3 to 9.7 s. A timeout
+that fires over half a second late now proves nothing. The limit is still 10 s, and the same history was checked again.
+
+No rule covers ring candidates under faults, or which sites a refusal names. For half a second after bank0's link healed, the
+hub refused a round as unable to reach all nine banks. Probably bank0 had reported the peers that it had yet to hear.
+
+### Is the simulation as strict as before?
+
+Its rounds went from two messages of 30 kB a bank to four of 15 kB, which is the same cost an attempt. To see whether the bound is
+still tested as hard, I broke the code on purpose. These are schedules out of 4,000:
+
+| Change | 68dc676 | 16b2707 |
+|---|--:|--:|
+| None: schedules that reach a refusal for bytes | 1,046 | 1,084 |
+| The hub ignores the bound: schedules that fail | 624 | 821 |
+| A new leader learns nothing of the old one's count | No such rule | 434 |
+| No exception for a sender that is cut off from its site | No such rule | 4 |
+
+That exception hides nothing that matters here. A new invariant holds all delivered bytes to the bound, counted or not, with no
+exception, and all schedules pass. The 821 include it.
+
+### Runs with these rules
+
+Nine banks and the defaults, at normal priority beside other work. Each run was made once.
+
+| Seed | Commit | Faults | Transfers | Published (retried) | Refused | Broken |
+|---|---|--:|--:|--:|--:|---|
+| 438952, which had failed twice | 11f14eb | 219 | 35.9 M | 46 (41) | 14 | Nothing |
+
+The first was recorded by the earlier clients, so it has no reads by number and no header, and was checked by both sets of rules.
+Nine of its refusals were for the bytes of retries. The nodes' count was from 6.5% under to 6.6% over the link's. After 41 deaths of
+a bank's leader, ingest was back in 1.08 s at the median and 1.88 s at worst.

@@ -1,6 +1,7 @@
 package org.crosscut.lab.faults;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -195,6 +196,7 @@ class PlantedBugsTest {
             200,
             last,
             false,
+            null,
             labels);
     assertCaught(brokenWith(List.of(mixed), List.of()), Promise.ONE_SNAPSHOT, "differs");
   }
@@ -224,6 +226,119 @@ class PlantedBugsTest {
             null);
     assertCaught(
         brokenWith(List.of(), List.of(unnoticed)), Promise.STALE_NEVER_PARTIAL, "not marked stale");
+  }
+
+  @Test
+  void aRefusedReadIsCaughtUnlessTheWholeSiteWasStruck() throws IOException {
+    long at = end();
+    List<Call> reads = List.of(readAt("north-1", at, 503, 0), readAt("north-2", at, 0, 0));
+    assertCaught(
+        brokenWith(reads, List.of(killed(at, "north-1"))),
+        Promise.STALE_NEVER_PARTIAL,
+        "no clustering was served");
+    assertFalse(
+        brokenWith(reads, List.of(killed(at, "north-1", "north-2")))
+            .containsKey(Promise.STALE_NEVER_PARTIAL));
+  }
+
+  @Test
+  void aNodeThatFallsSilentOrGoesBackIsCaught() throws IOException {
+    long at = end();
+    Map<Promise, List<String>> broken =
+        brokenWith(
+            List.of(
+                readAt("north-1", at, 0, 0),
+                readAt("north-1", at + 10_000, 0, 0),
+                readAt("north-1", at + 10_001, 200, 1)),
+            List.of(killed(at, "south-1")));
+    assertCaught(broken, Promise.STALE_NEVER_PARTIAL, "answered no read");
+    assertCaught(broken, Promise.STALE_NEVER_PARTIAL, "went back");
+  }
+
+  @Test
+  void aDeniedClusteringAndAMarkThatNeverClearsAreCaught() throws IOException {
+    long at = end();
+    Call denial =
+        new Call(
+            Call.Kind.READ_NUMBERED,
+            "north",
+            "north-1",
+            (int) last,
+            at,
+            at,
+            404,
+            0,
+            false,
+            null,
+            "");
+    Map<Promise, List<String>> broken =
+        brokenWith(List.of(denial, readAt("north-2", at, 200, last)), List.of());
+    assertCaught(broken, Promise.STALE_NEVER_PARTIAL, "was denied");
+    assertCaught(broken, Promise.RECOVERY, "north-2 never served");
+  }
+
+  @Test
+  void aRepeatThatPassesForNewIsCaught() throws IOException {
+    Call first =
+        honest.calls(Call.Kind.TRANSFERS).filter(Call::succeeded).findFirst().orElseThrow();
+    long at = end();
+    Call repeat =
+        new Call(
+            first.kind(),
+            first.site(),
+            first.node(),
+            first.subject(),
+            at,
+            at,
+            200,
+            0,
+            false,
+            false,
+            first.reply());
+    assertCaught(
+        brokenWith(List.of(repeat), List.of()), Promise.SAME_KEY_SAME_REPLY, "being a repeat");
+  }
+
+  @Test
+  void aMeterThatMissesMoreThanTheRoomKeptIsCaught() throws IOException {
+    Path file = exported(last, "clustering.json");
+    byte[] original = Files.readAllBytes(file);
+    ObjectNode manifest = (ObjectNode) Json.MAPPER.readTree(original);
+    ObjectNode bytes = manifest.withObjectProperty("bytes");
+    bytes.put("observed", bytes.path("total").asLong() + 50_000);
+    Files.write(file, Json.write(manifest));
+    try {
+      assertCaught(broken(honest), Promise.TRAFFIC, "room kept");
+    } finally {
+      Files.write(file, original);
+    }
+  }
+
+  private static long end() {
+    return honest.calls().getLast().answeredMillis() + 1000;
+  }
+
+  /** A read of the latest manifest, whose reply is marked stale. */
+  private static Call readAt(String node, long millis, int status, long clustering)
+      throws IOException {
+    String reply = clustering == 0 ? "" : Files.readString(exported(clustering, "clustering.json"));
+    return new Call(
+        Call.Kind.READ_MANIFEST,
+        "north",
+        node,
+        0,
+        millis,
+        millis,
+        status,
+        clustering,
+        true,
+        null,
+        reply);
+  }
+
+  private static Fault killed(long millis, String... nodes) {
+    return new Fault(
+        Fault.Kind.KILL_FOLLOWER, "north", List.of(nodes), millis, millis, millis, null, null);
   }
 
   private static TemporaryCluster up() {
@@ -285,6 +400,7 @@ class PlantedBugsTest {
         call.status(),
         clustering,
         call.stale(),
+        call.replayed(),
         reply);
   }
 

@@ -60,7 +60,7 @@ final class Invariants {
     }
   }
 
-  /** At the commit, the count lacks only messages whose two ends were both lost with it. */
+  /** The count lacks only messages whose two ends were both lost, and even those fit the bound. */
   private void countedAtCommit(Manifest manifest) {
     long decidedMillis =
         manifest.requestedAt().toEpochMilli() + Math.round(1000 * manifest.seconds().total());
@@ -71,6 +71,9 @@ final class Invariants {
             .filter(each -> !each.forgotten.containsAll(List.of(each.from, each.to)))
             .count();
     assertTrue(manifest.bytes().total() >= told * Simulation.DATA_BYTES, "NoByteIsMissed");
+    assertTrue(
+        (long) all.size() * Simulation.DATA_BYTES <= manifest.bytes().bound(),
+        "TrueBytesWithinBound");
   }
 
   void sent(Signal message) {

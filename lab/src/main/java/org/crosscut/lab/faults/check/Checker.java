@@ -20,6 +20,8 @@ public final class Checker {
         .run(rounds.manifests(), reporter);
     new ReadCheck(history, workload, rounds, findings).run();
     new StaleCheck(history, rounds, findings).run();
+    new ServingCheck(history, rounds, findings).run();
+    new MeterCheck(history, rounds, findings).run();
     new RecoveryCheck(history, receipts, rounds, findings).run();
     return findings;
   }

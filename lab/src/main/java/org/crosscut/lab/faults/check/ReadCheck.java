@@ -21,6 +21,7 @@ import tools.jackson.databind.JsonNode;
 /** Holds every read, at whichever node, against the export of the clustering that it names. */
 record ReadCheck(History history, Workload workload, Rounds rounds, Findings findings) {
   private static final double ROUNDING = 0.004;
+  private static final int PAGE_ROWS = 1000;
 
   void run() throws IOException {
     Map<Long, List<Call>> reads =
@@ -84,6 +85,7 @@ record ReadCheck(History history, Workload workload, Rounds rounds, Findings fin
     JsonNode page = history.json(read);
     return matchesHeaders(read, page, "clustering")
         && page.path("total").asInt() == table.size()
+        && page.path("clusters").size() == Math.min(table.size(), PAGE_ROWS)
         && page.path("clusters")
             .valueStream()
             .allMatch(row ->

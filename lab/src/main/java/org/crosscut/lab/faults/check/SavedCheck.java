@@ -56,6 +56,10 @@ record SavedCheck(
           "%s, but earlier %s",
           call,
           first);
+      if (call.replayed() != null && !call.equals(first)) {
+        findings.expect(
+            Promise.SAME_KEY_SAME_REPLY, call.replayed(), "not marked as being a repeat: %s", call);
+      }
     }
   }
 

@@ -17,10 +17,8 @@ record StaleCheck(History history, Rounds rounds, Findings findings) {
   private static final long REFUSAL_MILLIS = 15_000;
 
   void run() {
-    List<Call> reads =
-        history.calls().stream().filter(call -> call.kind().name().startsWith("READ")).toList();
+    List<Call> reads = history.calls().stream().filter(Call::reads).toList();
     checkOvertaken(reads.stream().filter(read -> read.clustering() > 0).toList());
-    checkServed(reads);
     for (Fault fault : history.faults()) {
       if (fault.kind().silencesSite()) {
         checkMarks(fault, reads);
@@ -34,7 +32,9 @@ record StaleCheck(History history, Rounds rounds, Findings findings) {
     Map<String, Long> markedMillis = new HashMap<>();
     for (Call read : reads) {
       if (read.stale()) {
-        markedMillis.put(read.node(), read.sentMillis());
+        if (read.readsLatest()) {
+          markedMillis.put(read.node(), read.sentMillis());
+        }
         continue;
       }
       long marked = markedMillis.getOrDefault(read.node(), 0L);
@@ -70,29 +70,6 @@ record StaleCheck(History history, Rounds rounds, Findings findings) {
             read);
       }
     }
-  }
-
-  /** Whatever befalls its peers, a node that was left alone serves the last clustering. */
-  private void checkServed(List<Call> reads) {
-    for (Call read : reads) {
-      if (read.status() != Call.NO_REPLY
-          && history.faults().stream()
-              .anyMatch(fault -> fault.overlaps(read.sentMillis(), read.sentMillis()))
-          && !isStruck(read)) {
-        findings.expect(
-            Promise.STALE_NEVER_PARTIAL,
-            read.clustering() > 0 && !read.undecided(),
-            "no clustering was served: %s",
-            read);
-      }
-    }
-  }
-
-  private boolean isStruck(Call read) {
-    return history.faults().stream()
-        .anyMatch(fault ->
-            fault.nodes().contains(read.node())
-                && fault.overlaps(read.sentMillis(), read.answeredMillis()));
   }
 
   private void checkRefusal(Fault outage, Rounds.Round round) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.net.http.HttpHeaders;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,8 +15,6 @@ import org.crosscut.lab.faults.history.HistoryWriter;
 
 /** One thread's calls to a site, each of which goes into the history. */
 final class Caller {
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
-
   /** Without wandering, all callers would end up at the node that failed least recently. */
   private static final double WANDER_SHARE = 0.02;
 
@@ -27,6 +24,7 @@ final class Caller {
   private final List<String> nodes;
   private final SplittableRandom random;
   private int current;
+  private volatile long newestUnmarked;
 
   Caller(
       Wire wire, HistoryWriter history, String site, List<String> nodes, SplittableRandom random) {
@@ -42,13 +40,18 @@ final class Caller {
     return random;
   }
 
+  /** The newest clustering that was served to it without the stale mark, or 0. */
+  long newestUnmarked() {
+    return newestUnmarked;
+  }
+
   /** Asks one node once, and returns its reply if that succeeded or was 404. */
   Optional<Reply> call(Call.Kind kind, int subject, Request request) {
     String node = nodes.get(current);
     long sent = history.nowMillis();
     Reply reply;
     try {
-      reply = wire.ask(site, node, request.withTimeout(TIMEOUT));
+      reply = wire.ask(site, node, request.withTimeout(Call.TIMEOUT));
     } catch (IOException e) {
       reply =
           new Reply(
@@ -67,12 +70,20 @@ final class Caller {
             history.nowMillis(),
             reply.status(),
             reply.headers().firstValueAsLong("Crosscut-Clustering").orElse(0),
-            Boolean.parseBoolean(reply.headers().firstValue("Crosscut-Stale").orElse("")),
+            isSet(reply, "Crosscut-Stale"),
+            kind == Call.Kind.TRANSFERS ? isSet(reply, "Idempotent-Replayed") : null,
             history.keep(reply.body()));
     history.add(call);
+    if (call.readsLatest() && !call.stale()) {
+      newestUnmarked = Math.max(newestUnmarked, call.clustering());
+    }
     if (call.undecided() || random.nextDouble() < WANDER_SHARE) {
       current = (current + 1) % nodes.size();
     }
     return Optional.of(reply).filter(answer -> answer.succeeded() || answer.status() == 404);
+  }
+
+  private static boolean isSet(Reply reply, String header) {
+    return Boolean.parseBoolean(reply.headers().firstValue(header).orElse(""));
   }
 }

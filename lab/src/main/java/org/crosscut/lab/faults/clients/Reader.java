@@ -8,11 +8,12 @@ import org.crosscut.lab.faults.history.Call;
 import org.crosscut.lab.faults.history.Workload;
 
 /**
- * An analyst who reads the latest clustering at one node, in every way there is.
+ * An analyst at one node, who reads the latest clustering in several ways, and recent ones by
+ * number.
  *
  * @param bank its number, or -1 at the hub
  */
-record Reader(Caller caller, Workload workload, int bank) {
+record Reader(Caller caller, Workload workload, int bank, RoundDriver rounds) {
   private static final Duration PAUSE = Duration.ofMillis(300);
   private static final String LATEST = "/v1/clusterings/latest";
 
@@ -32,7 +33,16 @@ record Reader(Caller caller, Workload workload, int bank) {
             account,
             Request.get(LATEST + "/accounts/" + workload.name(account)));
       }
+      if (draw < 2) {
+        readNumbered(rounds.recent(draw));
+      }
       Tasks.sleep(PAUSE);
+    }
+  }
+
+  private void readNumbered(int id) {
+    if (id > 0) {
+      caller.call(Call.Kind.READ_NUMBERED, id, Request.get("/v1/clusterings/" + id));
     }
   }
 }

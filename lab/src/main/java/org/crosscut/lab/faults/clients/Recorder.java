@@ -23,6 +23,7 @@ import tools.jackson.databind.JsonNode;
 public final class Recorder implements AutoCloseable {
   private static final int SENDERS_A_BANK = 12;
   private static final Duration PATIENCE = Duration.ofMinutes(4);
+  private static final Duration UNMARKING_PATIENCE = Duration.ofSeconds(10);
 
   /** Rounds begin once the graph has this many transfers an account. */
   private static final int FIRST_ROUND_DENSITY = 5;
@@ -35,6 +36,7 @@ public final class Recorder implements AutoCloseable {
   private final SplittableRandom random;
   private final List<Feed> feeds;
   private final RoundDriver rounds;
+  private final List<Reader> readers = new ArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> sending = new ArrayList<>();
   private final List<Future<?>> publishing = new ArrayList<>();
@@ -61,7 +63,8 @@ public final class Recorder implements AutoCloseable {
       int bank = banks.indexOf(site);
       List<String> nodes = cluster.site(site).nodes();
       for (String node : nodes) {
-        Reader reader = new Reader(caller(site, List.of(node)), workload, bank);
+        Reader reader = new Reader(caller(site, List.of(node)), workload, bank, rounds);
+        readers.add(reader);
         background.add(threads.submit(() -> reader.readWhile(() -> running)));
       }
       for (int sender = 0; bank >= 0 && sender < SENDERS_A_BANK; sender++) {
@@ -86,8 +89,8 @@ public final class Recorder implements AutoCloseable {
   }
 
   /**
-   * Learns the fate of every batch that was sent, and runs a last round over them all. If the
-   * cluster stays broken it gives up, which the history then shows.
+   * Learns the fate of every batch that was sent, runs a last round over them all, and reads it at
+   * every node. If the cluster stays broken it gives up, which the history then shows.
    */
   public void finish() {
     reporter.note("Finishing: the last batches, and a round over everything.");
@@ -95,6 +98,10 @@ public final class Recorder implements AutoCloseable {
     Tasks.await(PATIENCE, () -> sending.stream().allMatch(Future::isDone));
     rounds.close();
     Tasks.await(PATIENCE, () -> publishing.stream().allMatch(Future::isDone));
+    Tasks.await(
+        UNMARKING_PATIENCE,
+        () ->
+            readers.stream().allMatch(each -> each.caller().newestUnmarked() == rounds.recent(0)));
     close();
     Stream.of(sending, publishing, background).flatMap(List::stream).forEach(Tasks::result);
   }

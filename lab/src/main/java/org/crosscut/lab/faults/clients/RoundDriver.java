@@ -2,11 +2,12 @@ package org.crosscut.lab.faults.clients;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
@@ -35,7 +36,7 @@ final class RoundDriver {
   private volatile boolean closing;
   private volatile boolean abandoned;
   private volatile boolean asking = true;
-  private final AtomicInteger published = new AtomicInteger();
+  private final List<Integer> published = new CopyOnWriteArrayList<>();
 
   RoundDriver(ClusterClient cluster, Plan plan, Path folder, Reporter reporter) {
     this.cluster = cluster;
@@ -45,7 +46,13 @@ final class RoundDriver {
   }
 
   int published() {
-    return published.get();
+    return published.size();
+  }
+
+  /** The published round that came {@code back} before the newest, or 0 if there is none. */
+  int recent(int back) {
+    int index = published.size() - 1 - back;
+    return index < 0 ? 0 : published.get(index);
   }
 
   /** Ends with the first published round that is asked for from now on. */
@@ -72,7 +79,7 @@ final class RoundDriver {
         last = isLast ? Math.min(last, id) : last;
       } else if (state.equals("published")) {
         newest = round++;
-        published.incrementAndGet();
+        published.add(newest);
         unexported.add(newest);
         Tasks.sleep(GAP);
       } else if (state.equals("refused")) {

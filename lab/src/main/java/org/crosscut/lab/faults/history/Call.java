@@ -1,11 +1,15 @@
 package org.crosscut.lab.faults.history;
 
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One request to one node, and what came of it. Times are by {@link HistoryWriter#nowMillis}.
  *
  * @param subject the batch, round or account that was meant, if any
  * @param status {@link #NO_REPLY} if the connection failed or the wait ran out
  * @param clustering the one that a read was answered from, or 0
+ * @param replayed whether a batch was answered from its key; absent for other calls
  * @param reply the body, as {@link History#text} resolves it
  */
 public record Call(
@@ -18,10 +22,14 @@ public record Call(
     int status,
     long clustering,
     boolean stale,
+    @Nullable Boolean replayed,
     String reply) {
   public static final int NO_REPLY = 0;
 
-  /** The four reads ask for the latest clustering. */
+  /** How long a client waits for a reply. */
+  public static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** All reads but the numbered one ask for the latest clustering. */
   public enum Kind {
     TRANSFERS,
     /** The key of an acknowledged batch, with another body. */
@@ -31,7 +39,17 @@ public record Call(
     READ_MANIFEST,
     READ_CLUSTERS,
     READ_LABELS,
-    READ_ACCOUNT
+    READ_ACCOUNT,
+    /** The manifest of a round that the hub has called published. */
+    READ_NUMBERED
+  }
+
+  public boolean reads() {
+    return kind.name().startsWith("READ");
+  }
+
+  public boolean readsLatest() {
+    return reads() && kind != Kind.READ_NUMBERED;
   }
 
   public boolean succeeded() {
