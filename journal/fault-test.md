@@ -180,18 +180,19 @@ hub refused a round as unable to reach all nine banks. Probably bank0 had report
 
 ### Is the simulation as strict as before?
 
-Its rounds went from two messages of 30 kB a bank to four of 15 kB, which is the same cost an attempt. To see whether the bound is
-still tested as hard, I broke the code on purpose. These are schedules out of 4,000:
+Its rounds went from two messages of 30 kB a bank to four of 15 kB. That looks like the same load, but the fourth travels beside
+the commit, so only 45 kB come before the hub decides. I broke the code on purpose to compare. These are schedules out of 4,000:
 
-| Change | 68dc676 | 16b2707 |
-|---|--:|--:|
-| None: schedules that reach a refusal for bytes | 1,046 | 1,084 |
-| The hub ignores the bound: schedules that fail | 624 | 821 |
-| A new leader learns nothing of the old one's count | No such rule | 434 |
-| No exception for a sender that is cut off from its site | No such rule | 4 |
+| Change | 68dc676, 30 kB | 16b2707, 15 kB | 16b2707, 20 kB |
+|---|--:|--:|--:|
+| None: schedules that reach a refusal for bytes | 1,046 | 939 | 1,084 |
+| The hub ignores the bound: schedules that fail | 624 | 511 | 821 |
+| A new leader learns nothing of the old one's count | No such rule | 446 | 434 |
+| No exception for a sender that is cut off from its site | No such rule | 4 | 4 |
 
-That exception hides nothing that matters here. A new invariant holds all delivered bytes to the bound, counted or not, with no
-exception, and all schedules pass. The 821 include it.
+So 15 kB tested the bound less hard, and messages are now 20 kB. The exception was widened after those schedules failed, but it
+hides no breach: a new invariant holds all delivered bytes to the bound, counted or not, and all schedules pass. The last two columns
+include that invariant.
 
 ### Runs with these rules
 

@@ -7,7 +7,8 @@ import java.util.stream.IntStream;
 
 /** Banks and a hub on a network that loses, delays, repeats and reorders, under random faults. */
 final class Simulation {
-  static final int DATA_BYTES = 15_000;
+  /** Three messages a bank come before each commit, so a few retries pass a small bound. */
+  static final int DATA_BYTES = 20_000;
 
   static final int GOSSIP_MILLIS = 250;
 
