@@ -67,8 +67,29 @@ The best gain is 0.2 s of 13, well inside the spread, so neither was committed. 
 
 Sending is the larger cost. In a profile of its first six seconds, two thirds or more of the leader's apply
 thread's samples were in the account dictionary, mostly at the loads that miss the cache. `internAll` already
-overlaps those misses. Looking up known accounts on several threads before the apply thread numbers the new
-ones might help, and is untried.
+overlaps those misses. Three changes followed (`2e9fa22`), each measured on a shared machine:
+
+| Change | Before | After |
+|---|--:|--:|
+| Known accounts are looked up on several threads, and the apply thread numbers only the new. Its CPU seconds | 4.8 | 1.9 |
+| A bank scans a batch's bytes in place, with the CSV library as the test's oracle. Request threads' CPU seconds | 6.7 | 4.7 |
+| A file with just the five plain columns is checked without making strings. Seconds until sending, start-up included | 4.8 | 2.9 |
+
+The first moves work and saves none, and the dictionary is no larger. A live batch is too small to leave the apply thread.
+The third is a second path, which we had hoped to avoid. But a hand-written CSV writer with reused strings took 4.2 and 4.8 s
+against 4.0 and 4.1, and doing all on one thread 5.1 and 6.1. The short cut gives up at any doubt, and a test holds its keys to
+the full reading's. A file with other columns or quotes does not gain from it.
+
+`bench bulk --accounts 1000000`, alternately on a machine that ran nothing else, in millions a second. In brackets are the
+CPU seconds for which its cores waited for the host.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| `68dc676` | 0.50 (77) | 0.74 (49) | 0.88 (1) |
+| `74b0820` | 1.29 (81) | 1.51 (24) | 1.62 (8) |
+
+The command itself reached 2.1 million once, on the shared machine, into nodes that had been up for 8 s. Loading the stand-in costs nine
+banks 108 to 112 CPU-seconds once they have rehearsed, a sixth of it compiling. The rest of that profile is flat.
 
 ## Ambiguous amounts
 

@@ -1,0 +1,90 @@
+# Latency during a round
+
+The aims were a p99 of 25 ms for acknowledgments and 5 ms for look-ups, at 60,000 transfers a second with rounds running.
+Acknowledgments now meet theirs on 300,000 accounts. Look-ups miss theirs, with or without a round, and both missed on the stand-in.
+
+Figures are milliseconds from `bench stream --accounts 300000 --k 200 --seconds 10`: 30 nodes and the load generator on 32 cores.
+A *quiet* machine ran nothing else, though its host had other tenants. A *shared* one had other work at a lower priority.
+
+## Old against new
+
+Quiet, in the order run. Each cell is p99, then p99.9.
+
+| Commit | Acknowledgment, no round | In rounds | Leader's death | Look-up, no round | In rounds | Leader's death |
+|---|--:|--:|--:|--:|--:|--:|
+| `68dc676` | 15.0, 25 | 664, 1,105 | 961, 1,118 | 8.5, 14 | 555, 1,091 | 360, 459 |
+| `74b0820` | 12.9, 26 | 21.5, 39 | 793, 925 | 7.5, 14 | 10.8, 17 | 29, 140 |
+| `68dc676` | 16.6, 25 | 387, 655 | 1,046, 1,228 | 10.2, 19 | 222, 548 | 304, 459 |
+| `74b0820` | 12.5, 20 | 17.0, 28 | 897, 1,051 | 7.6, 11 | 9.8, 13 | 17, 164 |
+| `68dc676` | 18.1, 32 | 385, 533 | 1,052, 1,219 | 9.6, 24 | 294, 457 | 306, 475 |
+| `74b0820` | 12.0, 16 | 17.2, 24 | 967, 1,071 | 7.5, 11 | 9.3, 15 | 12, 105 |
+
+The load generator changed too: it runs on ZGC, and has pools of connections (below). The pools probably explain the last column,
+since a look-up no longer waits among hundreds of handshakes at the new leader.
+
+## The causes
+
+We suspected the time to reach a safepoint. The safepoint log put it at 2.3 s over 30 nodes and 14 s of rounds, against 19 s in the
+pauses themselves. The heap kept shrinking to 100 MB, so a node paused four times a second. Yet Shenandoah, with hardly any pauses,
+still gave 154 and 82. A timeline of slow calls showed them all at the ends of rounds, where each node called `System.gc()`.
+One shared cluster on Shenandoah, switched while it ran:
+
+| Collection after a round | Compute threads a node | Acknowledgment, p99 | Look-up, p99 |
+|---|--:|--:|--:|
+| No | 32 | 14.4, 14.2 | 7.6, 6.7 |
+| No | 1 | 11.8 | 6.5 |
+| Yes | 1 | 366 | 265 |
+
+That call is gone. The round's threads, including the calling and aligning ones, also moved to `SCHED_IDLE`; its own share of the gain
+was not measured apart. The rehearsal went there too at first. A bulk load then starved it and the first round took 10.8 s, so it moved back.
+
+## The collector
+
+Quiet, one run each, with three successive phases of rounds. The round is `bench round`'s, first and later, before it was made faster.
+The second and third rows had all processes in one scheduling group, and the client's settings changed between phases.
+
+| Collector | Acknowledgment, p99 | Look-up, p99 | Round, s | Peak GiB |
+|---|---|---|---|--:|
+| G1 as it was | | | 10.4, 8.5 | 13.6 |
+| **G1 with a 640 MB floor, no class unloading, early promotion** | 17.7, 13.1, 10.4 | 9.6, 7.2, 5.6 | 10.6, 8.2 | 17.9 |
+| Shenandoah, fixed at 768 MB | 16.2, 13.1, 11.3 | 10.0, 8.1, 6.5 | | |
+| Shenandoah with a soft limit, collecting without rest | 128, 104, 86 | 64, 55, 45 | 14.2, 11.3 | 20.2 |
+
+G1 stayed, with a floor of 512 MB; the peak was then 14.3 GiB. ZGC was not tried on nodes: it needs huge pages for shared memory, which are
+usually off. Pauses that touched new pages averaged 10 to 21 ms, and 6 to 7 in a heap touched beforehand, so a replicated voter maps its floor ahead.
+
+## The stand-in
+
+Here safepoints did matter. Quiet, one run each, with timing probes built in:
+
+| Compute threads a bank's node | Acknowledgment, p99 | Look-up, p99 | Slow safepoints | Round, s |
+|---|--:|--:|---|--:|
+| 32, and no limit on connections | 17,072 | 17,056 | 170 of 25 ms | 17.0, 12.2 |
+| 3, on a host short of CPU, with no rehearsal and an idle compiler | 80 | 59 | 66 of 31 ms | 17.1 |
+| 1 | 31.8 | 26.0 | 38 of 9 ms | 16.0 |
+
+In the first, a stall made the generator open 3,659 connections, and it never caught up. It shook hands on one thread then, which made that
+worse. Its callers now share 16 connections to a bank, and the wait for one counts as latency. On a crowded machine a bank's node now gets twice
+its share of the cores, here three threads; one would leave most cores idle when one bank is large. What remains is mostly the collector:
+210 pauses of 12 ms in the last run.
+
+## What gained nothing for look-ups
+
+Quiet, one run each, so differences of 1 ms are noise.
+
+| Variant | No round, p99 | In rounds, p99 |
+|---|--:|--:|
+| Plain | 5.7 | 7.4 |
+| A 0.5 ms time slice for serving threads (`893d452`) | 7.9 | 8.0 |
+| That, and the optimizing compiler in `SCHED_IDLE` | 6.3 | 8.9 |
+| Both, and all processes in one scheduling group | 6.1 | 7.5 |
+
+In a small C test, the short slice cut a wake-up's p90 among other groups' idle threads from 1.85 to 0.15 ms. It did not carry over.
+One scheduling group also gave 7.5 and 6.2 against 9.2 and 8.4 in an earlier pair, but slowed rounds, and nodes must outlive their terminal.
+
+These runs had the HTTP client work on its selector's thread, which saved about 0.5 ms at the median. It was not kept, because every
+handshake then blocks all other replies.
+
+Of the look-ups over 5 ms, about a fifth overlap a pause, a fifth are slow in the handler or the audit log, and a tenth left the generator late.
+Half have no cause that the probes saw. A small bank answers only 12 look-ups a second, so its code is still cold; compilers use three to five cores
+throughout, and the figures fall from phase to phase. Nodes on machines of their own were not measured.
