@@ -196,12 +196,39 @@ include that invariant.
 
 ### Runs with these rules
 
-Nine banks and the defaults, at normal priority beside other work. Each run was made once.
+Nine banks and 60,000 transfers a second, at normal priority beside other work. Each run was made once.
 
 | Seed | Commit | Faults | Transfers | Published (retried) | Refused | Broken |
 |---|---|--:|--:|--:|--:|---|
 | 438952, which had failed twice | 11f14eb | 219 | 35.9 M | 46 (41) | 14 | Nothing |
+| 675176, `--sweep --count 42` | 16b2707 with the new rules | 42 | 27.9 M | 124 (28) | 0 | Nothing |
+| 782896, `--steady --count 100` | 9469371 | 111 | 12.2 M | 15 (8) | 6 | **Traffic**, once: see below |
 
 The first was recorded by the earlier clients, so it has no reads by number and no header, and was checked by both sets of rules.
 Nine of its refusals were for the bytes of retries. The nodes' count was from 6.5% under to 6.6% over the link's. After 41 deaths of
 a bank's leader, ingest was back in 1.08 s at the median and 1.88 s at worst.
+
+In the sweep an undisturbed round took 2.4 s, so the limit was 8.6 s. The 37 rounds that lost one node took from 2.1 to 7.8 s, and the
+slowest had a bank's leader paused while the hub solved. Ingest was back in 1.52 s at worst.
+
+### A round that stayed open
+
+In the steady run, **clustering 16 was published 3.6% above the bound**: the link counted 2,438,702 bytes against 2,354,918. The
+nodes counted 1,336,024, which the new rule on the meter caught too.
+
+| Seconds from the request | Event | The link's count |
+|--:|---|--:|
+| 5.1 | The hub scores its third attempt, and commits. | |
+| 5.3 | The hub is cut off, before the banks can say that they serve. | 1,297,840 |
+| 7.1 to 18.0 | Eight voters of banks restart, and shake hands with the other banks. | |
+| 18.4 | The hub gives up on the silent banks, and calls the round published. | 2,438,702 |
+
+No graph data was sent again, and the hub could hear of none of those bytes. The first release has the same wait. This is not fixed:
+
+| Option | Why not |
+|---|---|
+| Give up after 6 s of silence | The count was then 1,989,545, so this round would have passed. But it only halves the window, and a cut-off bank would have no margin left to mark its older clustering stale. |
+| Keep room for eight restarts | That is half of the bound at this size, so most retried rounds would be refused. |
+| End the count at the commit | That changes the measure, and not the traffic. |
+
+The promise is safe from this once the bound dwarfs a few handshakes: at a million accounts it is 81 MB.
