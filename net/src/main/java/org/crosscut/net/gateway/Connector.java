@@ -3,11 +3,14 @@ package org.crosscut.net.gateway;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -21,10 +24,17 @@ import org.crosscut.net.tls.Credentials;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a session open to every voter of every other site. The lower-numbered site dials. */
+/**
+ * Keeps a session open to every voter of every other site. The lower-numbered site dials.
+ *
+ * <p>A bank's voter shakes hands with other banks only once it has reached the hub. No round can
+ * use those sessions sooner, and a hub that is cut off could not hold their bytes against its
+ * bound.
+ */
 final class Connector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Connector.class);
   private static final int REDIAL_MILLIS = 200;
+  private static final Duration HUB_PATIENCE = Duration.ofSeconds(15);
 
   /**
    * Linux lets one connection have 4 MB in flight by default, and 200 Mbps at 250 ms needs 6.25.
@@ -38,6 +48,7 @@ final class Connector implements AutoCloseable {
   private final IntFunction<Peer> peers;
   private final Listener listener;
   private final List<Future<?>> diallers = new ArrayList<>();
+  private final CountDownLatch hubReached;
 
   Connector(GatewayConfig config, Credentials credentials, Meter meter, IntFunction<Peer> peers)
       throws IOException {
@@ -45,6 +56,7 @@ final class Connector implements AutoCloseable {
     this.credentials = credentials;
     this.meter = meter;
     this.peers = peers;
+    hubReached = new CountDownLatch(credentials.site() == hub() ? 0 : 1);
     listener = new Listener(config.bind());
     listener.start(Threads.POOL, this::accept);
     for (int site = credentials.site() + 1; site < credentials.siteCount(); site++) {
@@ -65,7 +77,13 @@ final class Connector implements AutoCloseable {
     listener.close();
   }
 
-  private void accept(RawSocket socket) throws IOException {
+  private int hub() {
+    return credentials.siteCount() - 1;
+  }
+
+  private void accept(RawSocket socket) throws IOException, InterruptedException {
+    // Closing at once would only make the caller dial again.
+    if (!hubReached.await(HUB_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) return;
     if (config.link() != null) LinkRequest.limitBuffers(socket);
     Connection connection =
         Connection.server(socket, credentials.consortiumContext(), Packet.PROTOCOL);
@@ -83,7 +101,7 @@ final class Connector implements AutoCloseable {
   }
 
   private void keepConnected(LinkRequest.Dial route) {
-    boolean striped = config.link() == null && route.to() == credentials.siteCount() - 1;
+    boolean striped = config.link() == null && route.to() == hub();
     int lanes = 1 + (striped ? BULK_LANES_TO_HUB : 1);
     while (true) {
       Session session =
@@ -94,6 +112,7 @@ final class Connector implements AutoCloseable {
         work.add(() -> runLane(route, session, hello));
       }
       try {
+        if (route.to() != hub()) hubReached.await();
         boolean refused = false;
         for (Future<Boolean> lane : Threads.POOL.invokeAll(work)) {
           refused |= lane.state() != Future.State.SUCCESS || lane.resultNow();
@@ -113,6 +132,7 @@ final class Connector implements AutoCloseable {
       session.onClose(socket::close);
       Connection connection = dial(route, socket, session);
       hello.writeTo(connection);
+      if (route.to() == hub()) hubReached.countDown();
       peers
           .apply(route.to())
           .attach(Credentials.nodeOf(connection.peer()), session)

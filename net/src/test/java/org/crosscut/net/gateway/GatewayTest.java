@@ -11,6 +11,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,8 @@ import org.crosscut.net.tls.Credentials;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class GatewayTest {
@@ -89,6 +93,24 @@ class GatewayTest {
 
       link.heal(1);
       assertArrayEquals(UPLOAD, sites.leader(2).open(1, 1).receive(1, "upload"));
+    }
+  }
+
+  @Test
+  void aRestartedBankSendsOtherBanksNothingUntilItReachesTheHub() throws Exception {
+    try (Sites sites = new Sites(folder, 0, 1, 1, 1, 1)) {
+      LinkControl link = sites.control(Sites.TOKEN);
+      link.cut(3);
+      sites.restart(1);
+      Sites.awaitReachable(sites.leader(0), 1, false);
+      Sites.awaitReachable(sites.leader(2), 1, false);
+      long before = link.sent(1, 0) + link.sent(1, 2);
+      Sites.awaitReachable(sites.leader(0), 3, false);
+      assertEquals(before, link.sent(1, 0) + link.sent(1, 2));
+
+      link.heal(3);
+      Sites.awaitReachable(sites.leader(0), 1, true);
+      Sites.awaitReachable(sites.leader(2), 1, true);
     }
   }
 
@@ -176,18 +198,20 @@ class GatewayTest {
     }
   }
 
-  @Test
-  void aSiteAtAnothersAddressIsNotTakenForIt() throws IOException {
-    try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1, 1)) {
+  /** Site 1 changes places with another bank, or with the hub. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aSiteAtAnothersAddressIsNotTakenForIt(int other) throws IOException {
+    try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1, 1, 1)) {
       sites.leader(0).close();
-      var right = sites.addresses();
-      var swapped = List.of(right.get(0), right.get(2), right.get(1));
+      var swapped = new ArrayList<>(sites.addresses());
+      Collections.swap(swapped, 1, other);
       GatewayConfig config = new GatewayConfig(TestNetwork.ANY_PORT, swapped, null, null);
       try (Gateway misled = new Gateway(config, Credentials.load(folder.resolve("0-0")))) {
         misled.setActive(true, 2);
         // More than the handshakes of one try, so that try has been refused.
-        await("it has tried twice", () -> misled.meter().received(1) > 4_000);
-        assertFalse(misled.reachable(1) || misled.reachable(2));
+        await("it has tried twice", () -> misled.meter().received(other) > 4_000);
+        assertFalse(misled.reachable(1) || misled.reachable(other));
       }
     }
   }

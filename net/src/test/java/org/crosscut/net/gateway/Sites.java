@@ -22,13 +22,14 @@ final class Sites implements AutoCloseable {
   private final Path folder;
   private final double megabitsPerSecond;
   private final List<List<InetSocketAddress>> addresses = new ArrayList<>();
+  private final TestNetwork network;
   private final Gateway[][] gateways;
   private @Nullable LinkProcess link;
 
   Sites(Path folder, double megabitsPerSecond, int... votersOfEachSite) throws IOException {
     this.folder = folder;
     this.megabitsPerSecond = megabitsPerSecond;
-    TestNetwork network = new TestNetwork(folder, votersOfEachSite);
+    network = new TestNetwork(folder, votersOfEachSite);
     gateways = new Gateway[votersOfEachSite.length][];
     for (int voters : votersOfEachSite) {
       addresses.add(new ArrayList<>(Collections.nCopies(voters, TestNetwork.ANY_PORT)));
@@ -38,13 +39,7 @@ final class Sites implements AutoCloseable {
     for (int site = gateways.length - 1; site >= 0; site--) {
       gateways[site] = new Gateway[votersOfEachSite[site]];
       for (int voter = 0; voter < votersOfEachSite[site]; voter++) {
-        GatewayConfig config =
-            new GatewayConfig(
-                TestNetwork.ANY_PORT,
-                addresses,
-                link == null ? null : link.address(),
-                capture(site, voter));
-        gateways[site][voter] = new Gateway(config, network.credentials(site, voter));
+        start(site, voter);
         addresses.get(site).set(voter, gateways[site][voter].address());
       }
       leader(site).setActive(true, 1);
@@ -81,6 +76,13 @@ final class Sites implements AutoCloseable {
     return new LinkControl(runningLink().address(), token);
   }
 
+  /** Starts a site's leader again, at its old address. */
+  void restart(int site) throws IOException {
+    leader(site).close();
+    start(site, 0);
+    leader(site).setActive(true, 2);
+  }
+
   /** Breaks every connection and loses all that is in flight. */
   void restartLink() throws IOException {
     int port = runningLink().address().getPort();
@@ -94,6 +96,16 @@ final class Sites implements AutoCloseable {
       for (Gateway gateway : site) gateway.close();
     }
     if (link != null) link.close();
+  }
+
+  private void start(int site, int voter) throws IOException {
+    GatewayConfig config =
+        new GatewayConfig(
+            addresses.get(site).get(voter),
+            addresses,
+            link == null ? null : link.address(),
+            capture(site, voter));
+    gateways[site][voter] = new Gateway(config, network.credentials(site, voter));
   }
 
   private LinkProcess runningLink() {
