@@ -29,7 +29,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   /** With fewer accounts to a worker, supersteps cost more than the work that they share. */
   private static final int ACCOUNTS_A_WORKER = 120_000;
 
-  private static final int HEAP_BYTES_AN_ACCOUNT = 950;
+  private static final int HEAP_BYTES_AN_ACCOUNT = 1050;
   private static final int HEAP_BYTES_A_TRANSFER = 150;
 
   private final NodeConfig config;

@@ -23,7 +23,7 @@ public final class ProcessMain {
    * The hub learns a graph's size only as the round starts. The uploads of a graph that needs more
    * than this take long enough for it to map the rest.
    */
-  private static final long HUB_HEAP_BYTES = 1L << 30;
+  private static final long HUB_HEAP_BYTES = 1536L << 20;
 
   private ProcessMain() {}
 
