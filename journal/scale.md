@@ -2,7 +2,7 @@
 
 ## The machines
 
-Rented virtual machines with one AMD EPYC core and 4 GiB each, in eight sites with 200 Mbit/s and round
+For the first release, rented virtual machines with one AMD EPYC core and 4 GiB each, in eight sites with 200 Mbit/s and round
 trips of 80, 160 or 250 ms between them. Two pairs of banks shared a site and its links. One of the hub's
 voters had two cores in the runs on 30 machines and in those of 33 million accounts.
 
@@ -125,7 +125,9 @@ To compare JVM options I gave them to every second or fourth worker of the same 
 - **A rehearsal on one-core workers.** It took about 25 s, and saved 4 to 12% of a first round's processor time. In the
   second round the same groups differed by as much. With the compiler's priority also at its lowest, it was still running when the round
   began, and the round took 330 s.
-- **The JVM's usual thresholds for compiling.** No difference.
+- **Less compiling.** The JVM's usual thresholds made no difference. In one JVM on a larger machine, a first round of
+  500,000 accounts took 43 and 45 processor-seconds and a fifth 7.3. Less inlining, less unrolling, fewer loop passes
+  and no speculation each left the first at 39 to 44 and made the second slower.
 - **Shares in proportion to speed**, which I had expected to be the largest gain. A fixed loop's time varied 2.9-fold
   among the workers, but did not predict their processor time in a round five minutes later (correlations of -0.39,
   -0.03, 0.35 and -0.19 in four teams). Even one round predicted the next only weakly (0.22 to 0.62). These machines
@@ -144,6 +146,63 @@ To compare JVM options I gave them to every second or fourth worker of the same 
   sample in 2.1 to 3.4 s once warm, and the smallest was the quickest when cold (8.8 s against 10.5 to 16.5). A bank
   now takes a worker for each 120,000 accounts that it knows, not 60,000. The hub's stages took 9.6 s on 9 ranks and
   7.9 on 20, so its rule stays.
+
+## The runs on be80766
+
+Up to 1,000 machines this time, got in five requests of at most 266. The caps on links were now for each sending
+machine, so banks in one site no longer shared one. "Large" voters had four cores, and every other machine one.
+
+| Accounts | Machines | Voters | Rounds in order, s | Note |
+|---|---|---|---|---|
+| 3.3 M | 30 | Small | 50.8, 26.2, 21.7, 20.2 | |
+| 3.3 M | 100 | Small | 40.9, 18.2, 14.0, 12.4 | |
+| 3.3 M | 1,000 | Small | 43.1, 22.0, 18.3 | Some idle members were exporting or loading another graph |
+| 3.3 M | 30 | Small | 51.3, 26.1, 23.2 | |
+| 3.3 M | 30 | Small | 57.9, then three refused | The same processes, at 1.7 Mbit/s |
+| 3.3 M | 30 | Small | Refused, 76.4, 60.0, refused, 55.7 | New machines, 1.7 Mbit/s, packets of 1,500 bytes |
+| 10 M | 188 | Large | 53.2, 27.1, 21.7, 19.7 | A hub voter was also comparing labels during the first |
+| 33 M | 47 | Large | 117.7, 82.9, 73.2 | † |
+| 33 M | 188 | Large | 81.2, 44.2, 38.6, 41.2, 41.5 | ‡ |
+| 33 M | 47 | Small | 164.0, 102.9, 89.3 | A bank's leader lost its office 21 s into the first † ‡ |
+| 33 M | 188 | Small | 92.2, 53.0, 50.4, 62.9, 73.9 | A worker killed in each of the last two ‡ |
+| 100 M | 188 | Large | 188.4, 132.4 | ‡ |
+| 100 M | 1,000 | Large | 142.6, 97.6 | |
+
+† The larger team's workers were listed but not started. ‡ About 260 other machines were starting on the same farm
+during some rounds. Up to three clusters also ran at once, each on its own machines.
+
+Against the first release, 33 million accounts on small machines went from 274 s to 164 on 47 (first rounds), and from
+143 s to 53 on 188 (second rounds). **The speed-up from four times the workers rose only from 1.6 to 1.9**, as the small
+team gained nearly as much as the large. I had expected large voters to raise it, by shortening the serial part. They
+took 16 s off the small team's third round and 12 off the large one's, which left the ratio where it was.
+
+The mean worker's own time did fall 2.9 times at a bank and 3.1 at the hub. The slowest worker's fell 2.0 and 1.9
+times, and a step waits for that one. What is left to try:
+
+- **Steps that do not wait for everyone**, or shares that move during a step. Labels would then depend on timing.
+- **Uploads that go straight to the hub's workers.** They would need a second kind of link, with its own meter.
+- **A dictionary divided among workers.** It is what keeps a bank's voters large at 400 million accounts.
+
+ARI and rings are from a scratch program that compared `export`'s labels with the generator's truth, as `verify`
+needs the whole graph in one process. The truth does not depend on `--transfers`, so it can be made with few.
+
+## Refused rounds at 1.7 Mbit/s
+
+The first release ran once at this rate, and was published. So was my first round here, but the next three were
+refused, the first of them 14 s after the uploads began, each for another bank. Two requests between them were
+turned away at once, as a bank was still unreachable.
+
+Sampling the banks' sockets showed round trips of at most 1.2 s, so heartbeats were not waiting in a long queue.
+There were many retransmissions, and connections that had seen no acknowledgment for up to 14.7 s. My reading is that
+the three bulk connections keep a short queue full, and that the heartbeats' connection, with one packet in flight,
+loses it several times and backs off. The gateway counts any packet as a sign of life, but the round's own clock
+hears only signals.
+
+I blamed the machines' 60,000-byte packets, a few of which fill that queue. That was wrong: with 1,500 bytes, two of
+five rounds were still refused. The local link process has no queue that drops, so no test on one machine shows this.
+
+It is not fixed. The likely fix is to let a chunk from a site's leader count as hearing from it, and to close no
+session whose own sending advances. That changes when a site is called unreachable, so it needs the fault runs again.
 
 ## Power cuts and partitions
 
