@@ -203,6 +203,9 @@ Nine banks and 60,000 transfers a second, at normal priority beside other work. 
 | 438952, which had failed twice | 11f14eb | 219 | 35.9 M | 46 (41) | 14 | Nothing |
 | 675176, `--sweep --count 42` | 16b2707 with the new rules | 42 | 27.9 M | 124 (28) | 0 | Nothing |
 | 782896, `--steady --count 100` | 9469371 | 111 | 12.2 M | 15 (8) | 6 | **Traffic**, once: see below |
+| 782896 again, after the fix | 578c61d | 111 | 12.4 M | 10 (5) | 7 | Nothing |
+| 761788, the defaults | 578c61d | 220 | 28.4 M | 36 (28) | 13 | Nothing |
+| 907214, 30 real hosts | 578c61d | 15 | 31.5 M | 41 (8) | 6 | Nothing |
 
 The first was recorded by the earlier clients, so it has no reads by number and no header, and was checked by both sets of rules.
 Nine of its refusals were for the bytes of retries. The nodes' count was from 6.5% under to 6.6% over the link's. After 41 deaths of
@@ -223,12 +226,40 @@ nodes counted 1,336,024, which the new rule on the meter caught too.
 | 7.1 to 18.0 | Eight voters of banks restart, and shake hands with the other banks. | |
 | 18.4 | The hub gives up on the silent banks, and calls the round published. | 2,438,702 |
 
-No graph data was sent again, and the hub could hear of none of those bytes. The first release has the same wait. This is not fixed:
+No graph data was sent again, and the hub could hear of none of those bytes. The first release has the same wait.
 
-| Option | Why not |
+| Option | Verdict |
 |---|---|
 | Give up after 6 s of silence | The count was then 1,989,545, so this round would have passed. But it only halves the window, and a cut-off bank would have no margin left to mark its older clustering stale. |
 | Keep room for eight restarts | That is half of the bound at this size, so most retried rounds would be refused. |
 | End the count at the commit | That changes the measure, and not the traffic. |
+| **Shake hands with other banks only after reaching the hub** | Chosen, in 307bcd3. No round can use those sessions sooner. |
 
-The promise is safe from this once the bound dwarfs a few handshakes: at a million accounts it is 81 MB.
+A seed does not fix the timing, and in the second run of 782896 the hub's cut fell on no commit. So its pass alone proves little. The
+link's count is better evidence: in the first 13 s of that cut it was 113,958 bytes with six restarts, against 1,132,263 with eight.
+
+A *bank* that falls silent after the commit can still keep a round open for 13 s. That matters only while a few handshakes are a
+large share of the bound, which is 81 MB at a million accounts.
+
+### The last two runs
+
+| Promise | Checks that hold, one machine | Checks that hold, real hosts |
+|---|--:|--:|
+| Saved | 114,140 | 126,590 |
+| Same key, same reply | 122,899 | 135,998 |
+| One snapshot | 54,767 | 40,199 |
+| Sparsifier | 108; the worst ε was 0.392 | 123; 0.402 |
+| Quality | 36; at worst 1.47 times `central` | 41; 1.14 |
+| Stale, never partial | 130,815 | 96,631 |
+| Traffic | 108 | 41, by the nodes' own count |
+| Rounds survive | 373 | 416 |
+| Recovery | 289 | 89 |
+
+On one machine, ingest was back after 44 deaths of a bank's leader in 1.00 s at the median and 2.16 s at worst. The nodes' count was
+from 5.0% under to 17.4% over the link's. Ten of the 49 rounds were refused for the bytes of their retries. That is allowed after
+several faults, but at 20,000 accounts it is what a burst most often costs.
+
+On real hosts the rule for healing times was the one above. A fault's start is stamped up to 1.2 s after it takes effect, so the
+deadlines of 10 and 15 s are that much too kind there. The last unmarked read came 6.4 s after a stamp, which leaves room. Every
+power cut of one voter is logged as a follower's, so ingest's pauses were taken from the acknowledgments, and the leaders from the
+nodes' logs. A voter that was parted from its site answered three reads by number with 503, as documented.
