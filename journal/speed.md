@@ -132,3 +132,60 @@ It was not alternated with the older commit, so it shows no gain.
 
 One run on the host that was short of CPU gave 514,000 transfers a second. Four on a shared machine at low load gave 0.97 to 1.21 million.
 Two changes to the client gained nothing; [loading files](loading-files.md#where-a-bulk-loads-time-goes) has them.
+
+## The second pass
+
+Everything above is the first release, `68dc676`. Its round took 10.6 s, and we had put the rest down to nine banks sharing one machine.
+That was half wrong: 3.5 s of it was [page faults](node-jvm.md#page-faults), and the banks' arithmetic could be halved.
+
+| Bottleneck, in the order removed | Before | After | Where |
+|---|---|---|---|
+| Touching fresh heap | 3.5 s of a first round | Mostly ahead of it | [The JVM](node-jvm.md#page-faults) |
+| The sparsifier | 33 CPU-s | 14.5 | [Its cost](sparsifier-cost.md) |
+| The rest of a bank's work | 28 CPU-s | 10 to 13 | [A bank's round](bank-round.md) |
+| The hub's solver, warm | 1.2 s | 0.7 s | [Its cost](solver-cost.md) |
+| Publication | Five trips | Three | [Round control](round-control.md) |
+| Merging and coding labels, warm | 0.27 s | 0.12 s | [The merge](merge.md) |
+
+`bench round --nights 1`, alternately on a fresh machine, in the order run. Seconds, then CPU seconds.
+
+| Commit | Seed | Waited | Start, CPU | Ingest | First round | Later round | Peak GiB | Bytes a vertex |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `baseline` | 869112 | 18.0 | 149 | 28.7, 329 | 16.04, 283 | 8.39, 180 | 20.5 | 15.04 |
+| `307bcd3` | 629842 | 16.1 | 264 | 10.2, 202 | 6.27, 127 | 5.56, 111 | 13.9 | 15.58 |
+| `baseline` | 559142 | 12.1 | 127 | 17.1, 263 | 10.62, 243 | 9.14, 204 | 19.7 | 15.00 |
+| `307bcd3` | 634243 | 5.1 | 262 | 9.9, 200 | 6.66, 133 | 5.12, 104 | 13.9 | 15.57 |
+| `baseline` | 406187 | 5.8 | 128 | 17.2, 262 | 10.23, 238 | 8.74, 191 | 19.3 | 15.02 |
+| `307bcd3` | 18256 | 0.7 | 231 | 9.1, 204 | 6.10, 125 | 4.94, 101 | 13.8 | 15.57 |
+
+The round takes 0.59 of the baseline's time. Ingest and round together fell from 506 CPU-seconds to 329, but the start doubled, because
+banks now rehearse there and not during the load. With the start, the fall is only from 633 to 593. Bytes are still 4% above the baseline's.
+
+Halfway, `bbd253a` took 6.09, 6.41 and 6.52 s against the release's 12.16, 10.01 and 9.31. So on that kind of machine the second half
+of the changes shows no gain outside the spread; the two were not alternated.
+
+Other sizes and shapes against the release, alternately, three runs each:
+
+| | First round, release | Now | Later round, release | Now | Peak GiB, release | Now |
+|---|---|---|---|---|--:|--:|
+| 100,000 accounts (`1ba31b1`) | 4.91, 4.54, 4.53 | 2.28, 2.11, 2.60 | 2.47, 2.35, 2.33 | 1.78, 1.73, 1.73 | 4.2 | **7.9** |
+| 333,333 (`1ba31b1`) | 8.05, 8.38, 8.16 | 2.75, 2.64, 2.73 | 2.71, 2.65, 2.70 | 2.21, 2.09, 2.25 | 5.7 | **8.6** |
+| The stand-in, three nodes a site (`578c61d`) | 22.6, 19.1, 19.8 | 12.3, 13.9, 14.0 | 16.8, 17.1, 17.9 | 7.8, 7.3, 7.0 | 27.4 | **39.3** |
+
+Memory got worse in all three: heaps now have a floor and never shrink. With thirty JVMs that costs 12 GiB, and we have not tried to win it back.
+
+### The peers again
+
+On another machine, with nothing else running, alternately. Leiden is much faster here than the 12 to 14 s that we had measured before.
+
+| Seed | Start, CPU | Ingest | First round | Later round | Peak GiB | Power | Leiden |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 814979 | 181 | 6.4, 137 | 4.86, 100 | 3.57, 79 | 13.7 | 28.06 | 8.67 |
+| 933219 | 184 | 6.1, 130 | 4.64, 101 | 3.61, 76 | 13.8 | 23.81 | 7.51 |
+| 787752 | 191 | 6.2, 132 | 5.20, 106 | 3.92, 83 | 14.4 | 22.26 | 7.49 |
+
+A first round takes 0.20 of power's time and 0.65 of Leiden's, and a later one 0.48 of Leiden's. So **half of Leiden is still missed** by the
+first. About 1.3 s of a round is link latency, which the peers do not pay.
+
+Two of those first rounds stalled for 0.3 s early in the solver, probably as the hub's heap grew. `578c61d` maps more ahead, and two runs then took
+4.62 and 4.40 s, in 14.4 and 14.1 GiB. They were not alternated, so the performance page keeps the figures above.
