@@ -268,14 +268,17 @@ public final class LocalCluster implements AutoCloseable {
     if (isRunning(name)) {
       return false;
     }
-    Jvm.Kind kind =
-        name.equals(Link.NAME)
-            ? Jvm.Kind.LINK
-            : file().siteOf(name).equals(NodeConfig.HUB) ? Jvm.Kind.HUB : Jvm.Kind.BANK;
-    Jvm jvm = new Jvm(kind, settings().spec().small(), file().nodes().size(), jvmOptions);
+    Jvm jvm = new Jvm(kindOf(name), settings().spec().small(), file().nodes().size(), jvmOptions);
     long pid = processes.start(name, jvm);
     file().withPids(Map.of(name, pid)).write(folder.path());
     return true;
+  }
+
+  private Jvm.Kind kindOf(String name) {
+    if (name.equals(Link.NAME)) {
+      return Jvm.Kind.LINK;
+    }
+    return file().siteOf(name).equals(NodeConfig.HUB) ? Jvm.Kind.HUB : Jvm.Kind.BANK;
   }
 
   private boolean linkAnswers(Readiness readiness) {

@@ -3,24 +3,8 @@ package org.crosscut.spectral.sparsify;
 import org.crosscut.graph.Graph;
 
 /** A share with its resistances. It never changes, so a later attempt can sample it again. */
-public final class Prepared {
-  private final Graph share;
-  private final byte[] ghostBank;
-  private final int banks;
-  private final Resistances resistances;
-  private final Budget budget;
-  private final long seed;
-
-  Prepared(
-      Graph share, byte[] ghostBank, int banks, Resistances resistances, Budget budget, long seed) {
-    this.share = share;
-    this.ghostBank = ghostBank;
-    this.banks = banks;
-    this.resistances = resistances;
-    this.budget = budget;
-    this.seed = seed;
-  }
-
+public record Prepared(
+    Graph share, byte[] ghostBank, int banks, Resistances resistances, Budget budget, long seed) {
   /** The resistance class of each owned vertex, for the peers that pay it. A ghost's is no use. */
   public byte[] classes() {
     byte[] classes = new byte[share.owned()];
@@ -37,6 +21,6 @@ public final class Prepared {
 
   /** Does the part of a sample that needs no peer's classes. Collective. */
   public Sampling begin() {
-    return new Sampling(share, ghostBank, banks, resistances, budget, seed);
+    return new Sampling(this);
   }
 }

@@ -10,30 +10,22 @@ import org.crosscut.graph.Refusal;
 public final class Sampling {
   private static final int MAX_REPAIRS = 30;
 
-  private final Graph share;
-  private final byte[] ghostBank;
-  private final int banks;
-  private final Resistances resistances;
-  private final Budget budget;
-  private final long seed;
+  private final Prepared prepared;
   private final double remotePart;
   private final EdgeRates rates;
   private final KeptWeights kept;
   private final Draw draw;
 
   /** Collective. */
-  Sampling(
-      Graph share, byte[] ghostBank, int banks, Resistances resistances, Budget budget, long seed) {
-    this.share = share;
-    this.ghostBank = ghostBank;
-    this.banks = banks;
-    this.resistances = resistances;
-    this.budget = budget;
-    this.seed = seed;
+  Sampling(Prepared prepared) {
+    Graph share = prepared.share();
+    Resistances resistances = prepared.resistances();
+    Budget budget = prepared.budget();
+    this.prepared = prepared;
     this.remotePart = resistances.remotePart(share, budget);
-    this.rates = EdgeRates.of(share, resistances, ghostBank, budget);
+    this.rates = EdgeRates.of(share, resistances, prepared.ghostBank(), budget);
     this.kept = new KeptWeights(share, resistances, rates, budget);
-    this.draw = new Draw(share, resistances, rates, kept, seed);
+    this.draw = new Draw(share, resistances, rates, kept, prepared.seed());
     draw.begin();
   }
 
@@ -46,8 +38,16 @@ public final class Sampling {
    * @throws Refusal on every rank, if no repair brings the error within the limit
    */
   public Sample finish(byte[] ghostClasses) {
+    Graph share = prepared.share();
+    Budget budget = prepared.budget();
     CrossBankBound bound =
-        CrossBankBound.of(share, ghostBank, banks, resistances, ghostClasses, budget);
+        CrossBankBound.of(
+            share,
+            prepared.ghostBank(),
+            prepared.banks(),
+            prepared.resistances(),
+            ghostClasses,
+            budget);
     rates.vouchInPlace(bound);
     // For the measurement, a ghost's class stands for the rest of its edges, at its own bank.
     float[] ground = new float[share.owned()];
@@ -59,7 +59,8 @@ public final class Sampling {
       kept.fitAndRoundInPlace();
       Comparison comparison = Comparison.of(share, kept.byEntry(), ground);
       Measurement measurement =
-          new Measurement(comparison, budget.limit(), remotePart, Hashing.mix(seed, -1, repairs));
+          new Measurement(
+              comparison, budget.limit(), remotePart, Hashing.mix(prepared.seed(), -1, repairs));
       if (measurement.passed()) {
         return new Sample(kept.edges(), measurement.error(), boundedEdges, repairs);
       }
