@@ -263,3 +263,11 @@ On real hosts the rule for healing times was the one above. A fault's start is s
 deadlines of 10 and 15 s are that much too kind there. The last unmarked read came 6.4 s after a stamp, which leaves room. Every
 power cut of one voter is logged as a follower's, so ingest's pauses were taken from the acknowledgments, and the leaders from the
 nodes' logs. A voter that was parted from its site answered three reads by number with 503, as documented.
+
+### The sweep and growth on 578c61d
+
+`--sweep --count 42`, seed 999515, beside the test suite: 26.4 M transfers, 118 rounds published and none refused. Every check held.
+An undisturbed round took 2.2 s, so the limit was 8.3 s; the 40 rounds that lost a node took 2.0 to 7.1 s.
+
+Ten loads of the same 7.5 million transfers took 81.8 MB of disk against 67.8 for one, read 45 s after the last load. That is 1.21 times,
+where the first release had 1.09; we did not trace the difference. Seven rounds on each, alternately, had medians of 2.1 and 2.2 s.

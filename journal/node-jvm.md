@@ -51,7 +51,8 @@ the sum of the nodes' high-water marks is no more than the old peak.
 
 `-Xms` with `AlwaysPreTouch` does the same, and suits an operator who knows the size. A default cannot know it, and Java
 cannot raise `-Xms` while it runs. So a bank's voter watches its ledger and fills its heap as that grows, and the hub's
-leader does so while it waits for the uploads. This is work moved out of a first round, about 5 CPU-seconds for nine banks,
+leader does so while it waits for the uploads. Once those came within 2 s that was too late, and a first merge took 0.5 s for
+0.25, so a hub node with cores to spare now maps 1.5 GiB as it starts. This is work moved out of a first round, about 5 CPU-seconds for nine banks,
 and it is counted in the ingest.
 
 ## Start-up
