@@ -71,7 +71,7 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
   }
 
   Upload.Sealed seal(
-      List<Long> cuts, Map<String, Double> errors, byte[] roster, List<byte[]> pages) {
+      List<Long> cuts, Map<String, Double> errors, List<byte[]> roster, List<byte[]> pages) {
     List<UploadHeader.Peer> peers =
         IntStream.range(0, spec.hub())
             .mapToObj(peer ->

@@ -1,5 +1,6 @@
 package org.crosscut.bank.round;
 
+import java.util.List;
 import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.Roster;
 
@@ -10,16 +11,24 @@ import org.crosscut.protocol.wire.Roster;
  * lists of ghosts. Every vertex of the share has one. So has an account that is only paid by other
  * banks, although the share lacks it.
  *
- * @param roster the encoded {@link Roster}
+ * @param roster the pages of the {@link Roster}
  * @param ghostStarts each bank's first seat for ghosts, then the number of seats
  * @param paidRows by peer, the rows of its ghosts in the order of its list
  */
 record Seating(
-    byte[] roster, int[] blockStarts, int[] ghostStarts, int[] seatOfVertex, int[][] paidRows) {
+    List<byte[]> roster,
+    int[] blockStarts,
+    int[] ghostStarts,
+    int[] seatOfVertex,
+    int[][] paidRows) {
   /** {@code rows} are the roster's. */
   static Seating of(Roster roster, int[] rows, int[] ghostStarts, int[] seatOfVertex) {
     return new Seating(
-        roster.encode(), roster.blockStarts(), ghostStarts, seatOfVertex, roster.paidRows(rows));
+        roster.encode(rows),
+        roster.blockStarts(),
+        ghostStarts,
+        seatOfVertex,
+        roster.paidRows(rows));
   }
 
   int rows() {

@@ -91,13 +91,13 @@ final class Sparsifying {
   private Upload.Sealed sealed(Share share, Post post, byte[] classes) {
     Seating seating = post.seating();
     Post.Answers answers = post.swapClasses(classes, () -> beginEarly(share));
-    byte[] roster = seating.roster();
+    List<byte[]> roster = seating.roster();
     List<Object> inputs =
         List.of(
             answers.cuts(),
             ByteBuffer.wrap(answers.classes()),
             IntBuffer.wrap(seating.seatOfVertex()),
-            ByteBuffer.wrap(roster));
+            roster.stream().map(ByteBuffer::wrap).toList());
     return keptUpload.getAtRankZero(
         share.graph().team(),
         inputs,

@@ -42,6 +42,13 @@ public final class Envelope {
     return reader;
   }
 
+  /** The version that it claims, for a reader of several. {@link #read} checks the claim. */
+  public static int version(byte[] sealed) {
+    ByteReader reader = new ByteReader(sealed);
+    reader.readString();
+    return reader.readVarInt();
+  }
+
   /** A copy of the payload, checked as by {@link #read}. */
   public static byte[] open(String name, int version, byte[] sealed) {
     int from = read(name, version, sealed).position();

@@ -3,34 +3,32 @@ package org.crosscut.hub.round;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Team;
 import org.crosscut.hub.round.Tiling.Strip;
-import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.EdgePage;
-import org.crosscut.protocol.wire.Roster;
 
-/** The parts of the uploads that one rank has read: its strips' pages, and a keeper's rosters. */
+/** The parts of the uploads that one rank has read: its strips' pages, and some of rosters. */
 final class Decoded {
   private final Team team;
   private final Tiling tiling;
   private final EdgePage[] pages;
   private final int[][] blockStarts;
 
-  /** For each bank that this rank keeps, the vertex of each of its tickets. */
-  private final int[][] paidVertices;
+  private final Queue<Tickets.Page> rosters = new ConcurrentLinkedQueue<>();
 
   Decoded(Team team, Tiling tiling) {
     this.team = team;
     this.tiling = tiling;
     this.pages = new EdgePage[tiling.strips(team.rank()).size()];
     this.blockStarts = new int[pages.length][];
-    this.paidVertices = new int[tiling.keepers().count(team.rank())][];
   }
 
   /** May be called from several threads. */
   void read(Delivery.Part part) {
-    if (part.number() == 0) {
+    if (part.number() < part.upload().rosterPages()) {
       readRoster(part);
     } else {
       readPage(part);
@@ -38,13 +36,12 @@ final class Decoded {
   }
 
   private void readRoster(Delivery.Part part) {
-    Roster roster = part.upload().roster(part.bytes());
-    int[] vertices = Tables.select(roster.rows(), Tables.join(Arrays.asList(roster.paidBy())));
+    int[][] paid = part.upload().roster(part.number(), part.bytes()).paidRows();
     int first = tiling.banks().first(part.bank());
-    for (int ticket = 0; ticket < vertices.length; ticket++) {
-      vertices[ticket] += first;
+    for (int[] list : paid) {
+      Arrays.setAll(list, i -> first + list[i]);
     }
-    paidVertices[part.bank() - tiling.keepers().first(team.rank())] = vertices;
+    rosters.add(new Tickets.Page(part.bank(), part.number(), paid));
   }
 
   private void readPage(Delivery.Part part) {
@@ -64,7 +61,7 @@ final class Decoded {
 
   /** Once all is read. Collective. */
   Tickets tickets(Layout layout) {
-    return Tickets.spread(team, tiling, layout, Tables.join(Arrays.asList(paidVertices)));
+    return Tickets.spread(team, layout, List.copyOf(rosters));
   }
 
   /** Once all is read, the edges of this rank's strips. Collective. */

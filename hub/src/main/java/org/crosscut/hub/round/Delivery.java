@@ -20,6 +20,7 @@ import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.stage.Relay;
 import org.crosscut.protocol.wire.Upload;
+import org.crosscut.protocol.wire.UploadFlow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,7 @@ final class Delivery {
   private final byte[][] indexes;
   private final AtomicInteger indexesMissing;
   private @Nullable Layout layout;
+  private boolean delivered;
 
   /**
    * Rank 0 calls {@code admit} when it has the last index, and before any large upload may come.
@@ -84,12 +86,21 @@ final class Delivery {
   List<Part> deliver(Consumer<Part> reader) {
     Consumer<List<Part>> read =
         parts -> Parallel.forEach(parts.size(), i -> reader.accept(parts.get(i)));
+    delivered = true;
     List<Part> audit = new ArrayList<>();
     if (team.rank() > 0) {
       Feed.drain(List.of(this::receiveFromRankZero), read);
     }
     Relay.checkAtRankZero(team, () -> lead(read, audit));
     return audit;
+  }
+
+  /** Tells the banks that their parts are not needed, unless they were delivered. Collective. */
+  void decline() {
+    List<Upload> uploads = layout().uploads();
+    if (courier != null && !delivered) {
+      uploads.forEach(upload -> flow(upload).decline());
+    }
   }
 
   private void lead(Consumer<List<Part>> read, List<Part> audit) {
@@ -121,7 +132,7 @@ final class Delivery {
   private List<Part> passOn(List<Part> parts, boolean[][] hasIndex) {
     SortedMap<Integer, List<Part>> byRank = new TreeMap<>();
     for (Part part : parts) {
-      for (int rank : tiling.readers(part.bank(), part.number)) {
+      for (int rank : tiling.readers(part.upload, part.number)) {
         byRank.computeIfAbsent(rank, _ -> new ArrayList<>()).add(part);
       }
     }
@@ -158,9 +169,7 @@ final class Delivery {
 
   private void receiveFromBank(int bank, Consumer<Part> sink) {
     Upload upload = upload(bank);
-    for (int number = 0; number < upload.parts(); number++) {
-      sink.accept(new Part(upload, number, courier().receive(bank, Upload.partTopic(number))));
-    }
+    flow(upload).receive((bytes, number) -> sink.accept(new Part(upload, number, bytes)));
   }
 
   /** At rank 0, from one thread for each bank at a time. */
@@ -183,11 +192,11 @@ final class Delivery {
   private void admitAll() {
     Layout all = Layout.of(spec.round(), Arrays.asList(indexes));
     admit.accept(all);
-    for (int bank = 0; bank < all.banks(); bank++) {
-      if (all.upload(bank).needsGoAhead(spec)) {
-        courier().send(bank, Upload.GO_AHEAD_TOPIC, NOTHING);
-      }
-    }
+    all.uploads().forEach(upload -> flow(upload).admit());
+  }
+
+  private UploadFlow flow(Upload upload) {
+    return new UploadFlow(spec, courier(), upload);
   }
 
   private Courier courier() {

@@ -3,42 +3,37 @@ package org.crosscut.hub.round;
 import java.util.Arrays;
 import java.util.List;
 import org.crosscut.graph.Collectives;
-import org.crosscut.graph.Graph;
+import org.crosscut.graph.Indices;
 import org.crosscut.graph.Team;
-import org.crosscut.protocol.stage.Tables;
+import org.crosscut.protocol.stage.Relay;
 import org.crosscut.protocol.wire.GroupNumbers;
 
 /**
  * How many accounts the uploaded vertices stand for.
  *
- * @param total 0 in a round without groups
- * @param byVertex at rank 0 of a round with groups; otherwise empty
+ * @param owned by owned vertex
  */
 @SuppressWarnings("ArrayRecordComponent")
-record GroupSizes(int total, int[] byVertex) {
-  /** Collective. {@code messages} are rank 0's, by bank, and there are none without groups. */
-  static GroupSizes read(Team team, List<byte[]> messages) {
-    int[] sizes = Tables.join(messages.stream().map(GroupNumbers::decode).toList());
-    long total = Collectives.max(team, Arrays.stream(sizes).asLongStream().sum());
-    return new GroupSizes(Math.toIntExact(total), sizes);
-  }
-
-  int accounts(Tiling tiling) {
-    return total > 0 ? total : tiling.banks().total();
-  }
-
-  /** At rank 0, the accounts of the vertex with this global id. */
-  int of(int vertex) {
-    return total > 0 ? byVertex[vertex] : 1;
-  }
-
-  /** By owned vertex. Collective. */
-  int[] owned(Graph graph) {
-    if (total > 0) {
-      return Collectives.scatter(graph.team(), graph.partition(), byVertex);
-    }
-    int[] ones = new int[graph.owned()];
+record GroupSizes(int total, int[] owned) {
+  /** Of a round without groups. */
+  static GroupSizes ones(Team team, Tiling tiling) {
+    int[] ones = new int[tiling.vertices().count(team.rank())];
     Arrays.fill(ones, 1);
-    return ones;
+    return new GroupSizes(tiling.banks().total(), ones);
+  }
+
+  /** Collective. {@code messages} are rank 0's, by bank. */
+  static GroupSizes read(Team team, Tiling tiling, List<byte[]> messages) {
+    List<byte[]> own = Relay.multicast(team, messages, tiling::owners);
+    int[] banks = tiling.banksOf(team.rank());
+    int[] owned = new int[tiling.vertices().count(team.rank())];
+    for (int i = 0, next = 0; i < banks.length; i++) {
+      int[] sizes = GroupNumbers.decode(own.get(i), tiling.banks().count(banks[i]));
+      int from = tiling.vertices().first(team.rank()) + next - tiling.banks().first(banks[i]);
+      int length = Math.min(sizes.length - from, owned.length - next);
+      System.arraycopy(sizes, from, owned, next, length);
+      next += length;
+    }
+    return new GroupSizes(Math.toIntExact(Collectives.sum(team, Indices.sum(owned))), owned);
   }
 }

@@ -62,11 +62,15 @@ public final class HubRound {
     team.renew(attemptTeam);
     progress.stage("sparsify");
 
-    GroupSizes sizes = GroupSizes.read(team, aboutGroups(courier, GroupNumbers.SIZES_TOPIC));
-    Merged merged = merge(courier, sizes, progress);
+    Tiling tiling = tile(courier);
+    GroupSizes sizes =
+        spec.hasGroups()
+            ? GroupSizes.read(team, tiling, aboutGroups(courier, GroupNumbers.SIZES_TOPIC))
+            : GroupSizes.ones(team, tiling);
+    Merged merged = merge(courier, tiling, sizes.total(), progress);
     List<Upload.Stamp> stamps = merged.layout().stamps();
     Graph graph = merged.graph();
-    int[] accounts = sizes.owned(graph);
+    int[] accounts = sizes.owned();
     int k = spec.k();
     Solution fresh =
         keptSolution.get(
@@ -100,7 +104,7 @@ public final class HubRound {
             () -> spec.hasGroups() ? history.overlaps(counted) : history.overlaps(accounts, label),
             limit,
             previous);
-    int[] ringLabels = rings.labelsOfMembers(label);
+    int[] ringLabels = rings.ofMembers(label);
 
     progress.stage("score");
     ClusterTable table = courier == null ? null : receiveSums(courier, ClusterSums.TOPIC, limit);
@@ -110,32 +114,29 @@ public final class HubRound {
             : receiveSums(courier, GroupNumbers.SUMS_TOPIC, limit);
     Relay.checkAtRankZero(
         team,
-        () ->
-            Promises.checkClusters(
-                spec, sizes.accounts(merged.tiling()), Objects.requireNonNull(checked), kept));
+        () -> Promises.checkClusters(spec, sizes.total(), Objects.requireNonNull(checked), kept));
     return courier == null || table == null
         ? null
         : conclude(
             courier,
             merged,
-            sizes.accounts(merged.tiling()),
+            sizes.total(),
             new Outcome(
-                spec.round(),
-                k,
-                table,
-                rings.receive(courier, sizes, ringLabels, k, table),
-                lineage));
+                spec.round(), k, table, rings.receive(courier, ringLabels, k, table), lineage));
   }
 
-  private Merged merge(@Nullable Courier courier, GroupSizes sizes, Progress progress) {
+  private Tiling tile(@Nullable Courier courier) {
     List<byte[]> announced = courier == null ? List.of() : fromEachBank(courier, RowCount.TOPIC);
     int[] rows =
         Collectives.broadcast(team, announced.stream().mapToInt(RowCount::decode).toArray());
-    Tiling tiling = new Tiling(rows, team.size());
+    return new Tiling(rows, team.size());
+  }
+
+  private Merged merge(@Nullable Courier courier, Tiling tiling, int accounts, Progress progress) {
     long memoryBytes = Collectives.sum(team, Runtime.getRuntime().maxMemory());
     Consumer<Layout> admit =
         layout -> {
-          Promises.checkUploads(spec, layout, sizes.accounts(tiling));
+          Promises.checkUploads(spec, layout, accounts);
           Solver.checkFeasible(tiling.banks().total(), spec.k(), spec.method(), memoryBytes);
           progress.stage("merge");
         };
@@ -149,7 +150,9 @@ public final class HubRound {
     if (!keptMerged.get(team, null, merge).layout().stamps().equals(delivery.layout().stamps())) {
       keptMerged.drop();
     }
-    return keptMerged.get(team, null, merge);
+    Merged merged = keptMerged.get(team, null, merge);
+    delivery.decline();
+    return merged;
   }
 
   private ClusterTable receiveSums(Courier courier, String topic, int limit) {

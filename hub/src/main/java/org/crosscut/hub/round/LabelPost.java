@@ -1,6 +1,7 @@
 package org.crosscut.hub.round;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Graph;
@@ -53,23 +54,45 @@ final class LabelPost {
               int from = tickets.offset(own.get(i));
               return GhostLabels.segment(limit, labels, from, from + own.get(i).ghosts());
             });
-    List<byte[]> segments = Relay.gather(team, coded);
     if (courier == null) {
-      return;
+      Relay.gather(team, coded);
+    } else {
+      GhostLists lists = new GhostLists(merged.layout(), courier);
+      Relay.gather(team, coded, lists::add);
     }
-    List<Stretch> all = tickets.stretches();
-    for (int payee = 0, next = 0; payee < banks.ranks(); payee++) {
-      for (int payer = 0; payer < banks.ranks(); payer++) {
-        int first = next;
-        while (next < all.size()
-            && all.get(next).payee() == payee
-            && all.get(next).payer() == payer) {
-          next++;
+  }
+
+  /** Sends each list as soon as it is whole, so that rank 0 never holds the labels twice. */
+  private static final class GhostLists {
+    private final Layout layout;
+    private final Courier courier;
+    private final List<byte[]> segments = new ArrayList<>();
+    private int list;
+
+    GhostLists(Layout layout, Courier courier) {
+      this.layout = layout;
+      this.courier = courier;
+      sendWhole();
+    }
+
+    /** Segments come in the order of their tickets. */
+    void add(byte[] segment) {
+      segments.add(segment);
+      sendWhole();
+    }
+
+    private void sendWhole() {
+      for (int banks = layout.banks(); list < banks * banks; list++) {
+        int payee = list / banks;
+        int payer = list % banks;
+        int ghosts = layout.firstTicket(payee, payer + 1) - layout.firstTicket(payee, payer);
+        if (segments.size() < Math.ceilDiv(ghosts, GhostLabels.SEGMENT)) {
+          return;
         }
         if (payer != payee) {
-          courier.send(
-              payer, GhostLabels.topic(payee), GhostLabels.seal(segments.subList(first, next)));
+          courier.send(payer, GhostLabels.topic(payee), GhostLabels.seal(segments));
         }
+        segments.clear();
       }
     }
   }
@@ -111,7 +134,7 @@ final class LabelPost {
                 .mapToObj(bank -> courier.receive(bank, LabelChanges.TOPIC))
                 .toList();
     List<byte[]> messages = Relay.multicast(team, arrived, merged.tiling()::owners);
-    int[] own = merged.strips().stream().mapToInt(Strip::bank).distinct().toArray();
+    int[] own = merged.tiling().banksOf(team.rank());
     List<LabelChanges> changes =
         Parallel.map(own.length, i -> LabelChanges.decode(messages.get(i), k, banks.count(own[i])));
     Graph graph = merged.graph();

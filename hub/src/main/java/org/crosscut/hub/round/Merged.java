@@ -1,6 +1,7 @@
 package org.crosscut.hub.round;
 
 import java.util.List;
+import org.crosscut.graph.Aside;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
@@ -35,10 +36,13 @@ record Merged(
       firstEntry[i + 1] = Math.addExact(firstEntry[i], rows.get(i).entries());
     }
     int entries = firstEntry[rows.size()];
+    int[] target;
+    float[] weight;
     // Clearing arrays this large takes as long as filling them on all cores.
-    List<Object> arrays = Parallel.map(2, i -> i == 0 ? new int[entries] : new float[entries]);
-    int[] target = (int[]) arrays.get(0);
-    float[] weight = (float[]) arrays.get(1);
+    try (Aside<float[]> clearing = new Aside<>("weights", () -> new float[entries])) {
+      target = new int[entries];
+      weight = clearing.await();
+    }
     int[] start = new int[tiling.vertices().count(team.rank()) + 1];
     List<Strip> strips = tiling.strips(team.rank());
     int first = tiling.vertices().first(team.rank());

@@ -41,6 +41,9 @@ final class RingPost {
   /** The global ids of all groups' members, ascending. */
   private final int[] members;
 
+  /** Empty except at rank 0. */
+  private final int[] accountsOfMembers;
+
   /** By bank, the group that each of its tallies stands for. */
   private final List<int[]> groupOfTally = new ArrayList<>();
 
@@ -54,6 +57,7 @@ final class RingPost {
     int[] all = Tables.join(shortlist.groups().stream().map(Group::members).toList());
     Arrays.sort(all);
     this.members = Collectives.broadcast(team, all);
+    this.accountsOfMembers = ofMembers(accounts);
   }
 
   /** Sends each bank its watchlist. Collective. */
@@ -133,17 +137,16 @@ final class RingPost {
     return new Watchlist(named, tallyOf.size(), seats, tally);
   }
 
-  /** At rank 0, the members' labels, for {@link #receive}. {@code label} is by slot. Collective. */
-  int[] labelsOfMembers(int[] label) {
+  /** At rank 0, the members' entries in a table by slot. Collective. */
+  int[] ofMembers(int[] table) {
     Graph graph = merged.graph();
     int[] owned = membersIn(graph.first(), graph.first() + graph.owned());
     return Collectives.gather(
-        team, Arrays.stream(owned).map(id -> label[id - graph.first()]).toArray());
+        team, Arrays.stream(owned).map(id -> table[id - graph.first()]).toArray());
   }
 
   /** As rank 0, waits for the banks' sums and ranks the candidates. */
-  List<Candidate> receive(
-      Courier courier, GroupSizes sizes, int[] labelsOfMembers, int k, ClusterTable clusters) {
+  List<Candidate> receive(Courier courier, int[] labelsOfMembers, int k, ClusterTable clusters) {
     int fields = TallySums.FIELDS;
     double[] sums = new double[fields * shortlist.groups().size()];
     for (int bank = 0; bank < layout.banks(); bank++) {
@@ -155,7 +158,7 @@ final class RingPost {
     }
     return shortlist.rank(
         sums,
-        sizes::of,
+        member -> accountsOfMembers[Arrays.binarySearch(members, member)],
         member -> labelsOfMembers[Arrays.binarySearch(members, member)],
         k,
         clusters);

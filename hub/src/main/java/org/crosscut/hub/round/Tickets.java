@@ -3,14 +3,18 @@ package org.crosscut.hub.round;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Counts;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
+import org.crosscut.graph.codec.FormatException;
 import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.GhostLabels;
+import org.crosscut.protocol.wire.Upload;
 
 /**
- * The vertex that each ghost stands for. Keepers read that from the rosters and hand it out at
- * once, so that all ranks share the answering of look-ups and the coding of ghosts' labels.
+ * The vertex that each ghost stands for. The ranks that read that from the rosters hand it out, so
+ * that all share the answering of look-ups and the coding of ghosts' labels.
  *
  * @param stretches all of them, in the order of their tickets
  * @param partition tickets by rank; it cuts no stretch
@@ -21,8 +25,22 @@ record Tickets(Team team, List<Stretch> stretches, Partition partition, int[] ve
   /** As much of one list of ghosts as is coded together. */
   record Stretch(int payee, int payer, int firstTicket, int ghosts) {}
 
-  /** Collective. {@code kept} has the vertices of the tickets of the banks that this rank keeps. */
-  static Tickets spread(Team team, Tiling tiling, Layout layout, int[] kept) {
+  /** One page of a bank's roster: by payer, the vertices of some consecutive tickets. */
+  record Page(int payee, int number, int[][] vertices) {}
+
+  /** Collective. {@code pages} are those that this rank has read. */
+  static Tickets spread(Team team, Layout layout, List<Page> pages) {
+    List<Stretch> stretches = stretches(layout);
+    Partition even = Tiling.deal(layout.firstTicket(layout.banks(), 0), team.size());
+    int[] starts = new int[team.size() + 1];
+    stretches.forEach(stretch -> starts[even.owner(stretch.firstTicket)] += stretch.ghosts);
+    Counts.toStartsInPlace(starts);
+    Partition partition = new Partition(starts);
+    int[] vertices = Tables.assemble(team, partition, pieces(team, layout, pages));
+    return new Tickets(team, stretches, partition, vertices);
+  }
+
+  private static List<Stretch> stretches(Layout layout) {
     List<Stretch> stretches = new ArrayList<>();
     for (int payee = 0; payee < layout.banks(); payee++) {
       for (int payer = 0; payer < layout.banks(); payer++) {
@@ -34,18 +52,36 @@ record Tickets(Team team, List<Stretch> stretches, Partition partition, int[] ve
         }
       }
     }
-    int total = layout.firstTicket(layout.banks(), 0);
-    Partition even = Tiling.deal(total, team.size());
-    int[] starts = new int[team.size() + 1];
-    stretches.forEach(stretch -> starts[even.owner(stretch.firstTicket) + 1] += stretch.ghosts);
-    Arrays.parallelPrefix(starts, Integer::sum);
-    Partition partition = new Partition(starts);
-    Partition byKeeper =
-        new Partition(
-            Arrays.stream(tiling.keepers().starts())
-                .map(bank -> layout.firstTicket(bank, 0))
-                .toArray());
-    return new Tickets(team, stretches, partition, Tables.move(team, byKeeper, partition, kept));
+    return stretches;
+  }
+
+  /** Finds each page's first ticket on each list, from the lengths of the pages before it. */
+  private static List<Tables.Piece> pieces(Team team, Layout layout, List<Page> pages) {
+    int banks = layout.banks();
+    int most = layout.uploads().stream().mapToInt(Upload::rosterPages).max().orElse(0);
+    long[] own = new long[banks * banks * most];
+    for (Page page : pages) {
+      for (int payer = 0; payer < banks; payer++) {
+        own[(page.payee * banks + payer) * most + page.number] = page.vertices[payer].length;
+      }
+    }
+    Partition tickets =
+        Layout.ranges(
+            "ghosts", Arrays.stream(Collectives.sum(team, own)).mapToInt(Math::toIntExact));
+    for (int list = 0; list < banks * banks; list++) {
+      if (tickets.first((list + 1) * most) != layout.firstTicket(list / banks, list % banks + 1)) {
+        throw new FormatException(
+            "the roster of bank %d disagrees with its header".formatted(list / banks));
+      }
+    }
+    List<Tables.Piece> pieces = new ArrayList<>();
+    for (Page page : pages) {
+      for (int payer = 0; payer < banks; payer++) {
+        int first = tickets.first((page.payee * banks + payer) * most + page.number);
+        pieces.add(new Tables.Piece(first, page.vertices[payer]));
+      }
+    }
+    return pieces;
   }
 
   /** This rank's stretches. */

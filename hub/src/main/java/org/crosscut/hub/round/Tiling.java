@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Partition;
 import org.crosscut.protocol.wire.EdgePage;
+import org.crosscut.protocol.wire.Upload;
 
 /**
  * Which rank works on which rows. It follows from the banks' sizes alone, which come before any
@@ -13,8 +14,7 @@ import org.crosscut.protocol.wire.EdgePage;
  *
  * <p>A vertex's id is its row, counted on through the banks in order. Each rank owns a range of
  * ids. A <em>strip</em> is the rows that one rank owns of one page, and is the unit of work from
- * decoding to coding labels. Each bank also has one rank as its <em>keeper</em>, which reads its
- * roster.
+ * decoding to coding labels.
  */
 final class Tiling {
   /** From this size of team on, rank 0 owns no rows: it has the links to all banks to serve. */
@@ -55,7 +55,11 @@ final class Tiling {
 
   /** Even ranges of this many items, except that a large team's rank 0 gets none. */
   static Partition deal(int total, int ranks) {
-    return Partition.evenFrom(ranks < RANKS_THAT_SPARE_THE_FIRST ? 0 : 1, total, ranks);
+    return Partition.evenFrom(firstWorker(ranks), total, ranks);
+  }
+
+  private static int firstWorker(int ranks) {
+    return ranks < RANKS_THAT_SPARE_THE_FIRST ? 0 : 1;
   }
 
   private Strip stripFrom(int vertex) {
@@ -77,11 +81,6 @@ final class Tiling {
     return vertices;
   }
 
-  /** Banks by keeper. Rank 0 gets the fewest. */
-  Partition keepers() {
-    return Partition.even(banks.ranks(), vertices.ranks());
-  }
-
   /** Strips' numbers by rank. */
   Partition stripsByRank() {
     return stripsByRank;
@@ -93,6 +92,11 @@ final class Tiling {
 
   List<Strip> strips(int rank) {
     return strips.subList(stripsByRank.first(rank), stripsByRank.first(rank + 1));
+  }
+
+  /** The banks of which this rank owns any row, ascending. */
+  int[] banksOf(int rank) {
+    return strips(rank).stream().mapToInt(Strip::bank).distinct().toArray();
   }
 
   int stripOf(int vertex) {
@@ -111,12 +115,14 @@ final class Tiling {
     return strip;
   }
 
-  /** The ranks that read one part of an upload: the keeper a roster, and its strips' a page. */
-  int[] readers(int bank, int part) {
-    if (part == 0) {
-      return new int[] {keepers().owner(bank)};
+  /** The ranks that read one part. Rosters' pages go round the ranks, from the last one down. */
+  int[] readers(Upload upload, int part) {
+    int bank = upload.stamp().bank();
+    if (part < upload.rosterPages()) {
+      int ranks = vertices.ranks();
+      return new int[] {ranks - 1 - (part * banks.ranks() + bank) % (ranks - firstWorker(ranks))};
     }
-    int firstRow = (part - 1) * EdgePage.ROWS;
+    int firstRow = (part - upload.rosterPages()) * EdgePage.ROWS;
     int rows = Math.min(EdgePage.ROWS, banks.count(bank) - firstRow);
     return owners(banks.first(bank) + firstRow, rows);
   }

@@ -29,6 +29,7 @@ import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Roster;
+import org.crosscut.protocol.wire.RosterPage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.junit.jupiter.api.Test;
@@ -126,6 +127,18 @@ class MergedTest {
   }
 
   @Test
+  void aRosterThatLacksSomeOfAListFails() {
+    UploadHeader header = Upload.open(uploads.getFirst().index(), 1, 0).header();
+    Roster none = new Roster(1, new int[ROWS[0]], new int[BANKS][0]);
+    List<byte[]> pages = pages(0, header, none);
+    uploads.set(0, Upload.seal(1, 0, header, inPages(none), pages));
+    IntStream.range(0, BANKS).forEach(this::post);
+    Tiling tiling = new Tiling(ROWS, 1);
+    Delivery delivery = delivery(Team.SOLO, tiling, () -> {});
+    assertThrows(FormatException.class, () -> Merged.of(Team.SOLO, tiling, delivery));
+  }
+
+  @Test
   void aFailureBetweenALabelAndItsPartIsNotTakenForDamage() {
     IntStream.range(0, BANKS).forEach(this::post);
     Tiling tiling = new Tiling(ROWS, 2);
@@ -210,15 +223,26 @@ class MergedTest {
       }
       UploadHeader header = new UploadHeader(ROWS[bank], peers, Map.of());
       Roster roster = new Roster(1, new int[ROWS[bank]], paidBy);
-      List<byte[]> pages = new ArrayList<>();
-      for (int page = 0; page < EdgePage.count(ROWS[bank]); page++) {
-        pages.add(
-            page(bank, page * EdgePage.ROWS, header.ghostStarts())
-                .encode(roster.blockStarts(), header.ghostStarts()[BANKS]));
-      }
-      sealed.add(Upload.seal(1, bank, header, roster.encode(), pages));
+      sealed.add(Upload.seal(1, bank, header, inPages(roster), pages(bank, header, roster)));
     }
     return sealed;
+  }
+
+  private List<byte[]> pages(int bank, UploadHeader header, Roster roster) {
+    int[] ghostStarts = header.ghostStarts();
+    return IntStream.range(0, EdgePage.count(ROWS[bank]))
+        .mapToObj(page -> page(bank, page * EdgePage.ROWS, ghostStarts))
+        .map(page -> page.encode(roster.blockStarts(), ghostStarts[BANKS]))
+        .toList();
+  }
+
+  /** Far shorter pages than a bank's, of which the last may be empty. */
+  private static List<byte[]> inPages(Roster roster) {
+    int[] rows = roster.rows();
+    int length = EdgePage.ROWS / 2;
+    return IntStream.rangeClosed(0, rows.length / length)
+        .mapToObj(page -> RosterPage.encode(roster, rows, page * length, (page + 1) * length))
+        .toList();
   }
 
   private EdgePage page(int bank, int firstRow, int[] ghostStarts) {

@@ -74,7 +74,7 @@ class PromisesTest {
   private static Upload.Sealed upload(int bytes, double error) {
     List<UploadHeader.Peer> peers = List.of(new UploadHeader.Peer(1, 0, 0));
     UploadHeader header = new UploadHeader(4, peers, Map.of(UploadHeader.MEASURED, error));
-    return Upload.seal(1, 0, header, new byte[0], List.of(new byte[bytes]));
+    return Upload.seal(1, 0, header, List.of(new byte[0]), List.of(new byte[bytes]));
   }
 
   private static void checkUpload(Upload.Sealed upload) {

@@ -2,6 +2,7 @@ package org.crosscut.protocol.stage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.crosscut.graph.Collectives;
@@ -17,12 +18,21 @@ public final class Relay {
 
   /** At rank 0, every rank's messages in rank order; elsewhere, none. */
   public static List<byte[]> gather(Team team, List<byte[]> messages) {
-    List<byte[]> all = new ArrayList<>(team.rank() == 0 ? messages : List.of());
-    for (byte[] bundle :
-        Collectives.gather(team, bundle(team.rank() == 0 ? List.of() : messages))) {
-      all.addAll(unbundle(bundle));
-    }
+    List<byte[]> all = new ArrayList<>();
+    gather(team, messages, all::add);
     return all;
+  }
+
+  /** The same, but rank 0 gives each message to {@code sink} as soon as it has it. */
+  public static void gather(Team team, List<byte[]> messages, Consumer<byte[]> sink) {
+    if (team.rank() > 0) {
+      team.send(0, bundle(messages));
+      return;
+    }
+    messages.forEach(sink);
+    for (int rank = 1; rank < team.size(); rank++) {
+      unbundle(team.receive(rank)).forEach(sink);
+    }
   }
 
   /** Those of rank 0's messages, in order, for whose place {@code rankOf} names this rank. */

@@ -8,6 +8,8 @@ import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Remote;
 import org.crosscut.graph.Team;
+import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.graph.codec.Narrow;
 
 /** Tables of one number for each id, of which each rank holds a range. Collective unless stated. */
@@ -42,33 +44,34 @@ public final class Tables {
     return Collectives.gather(graph.team(), Arrays.copyOf(bySlot, graph.owned()));
   }
 
-  /**
-   * This rank's range under partition {@code to}, of a table now held under {@code from}. It may be
-   * {@code owned} itself.
-   */
-  public static int[] move(Team team, Partition from, Partition to, int[] owned) {
-    int self = team.rank();
-    if (from.equals(to)) {
-      return owned;
-    }
-    int[] moved = new int[to.count(self)];
-    for (int rank = 0; rank < team.size(); rank++) {
-      int first = Math.max(from.first(self), to.first(rank)) - from.first(self);
-      int end = Math.min(from.first(self + 1), to.first(rank + 1)) - from.first(self);
-      if (first < end && rank == self) {
-        System.arraycopy(
-            owned, first, moved, from.first(self) + first - to.first(self), end - first);
-      } else if (first < end) {
-        team.send(rank, Narrow.of(owned, first, end));
+  /** Consecutive entries of a table, from this id on. */
+  public record Piece(int first, int[] values) {}
+
+  /** This rank's range of a table whose pieces lie on any ranks. */
+  public static int[] assemble(Team team, Partition partition, List<Piece> pieces) {
+    int[] owned = new int[partition.count(team.rank())];
+    ByteWriter[] messages = new ByteWriter[team.size()];
+    Arrays.setAll(messages, _ -> new ByteWriter());
+    for (Piece piece : pieces) {
+      for (int from = 0, to; from < piece.values.length; from = to) {
+        int rank = partition.owner(piece.first + from);
+        int place = piece.first + from - partition.first(rank);
+        to = Math.min(piece.values.length, partition.first(rank + 1) - piece.first);
+        if (rank == team.rank()) {
+          System.arraycopy(piece.values, from, owned, place, to - from);
+        } else {
+          messages[rank].writeVarInt(place).writeBytes(Narrow.of(piece.values, from, to));
+        }
       }
     }
-    for (int rank = 0; rank < team.size(); rank++) {
-      int first = Math.max(from.first(rank), to.first(self));
-      if (rank != self && first < Math.min(from.first(rank + 1), to.first(self + 1))) {
-        Narrow.unpack(team.receive(rank), moved, first - to.first(self));
+    for (byte[] message :
+        team.exchange(Arrays.stream(messages).map(ByteWriter::toArray).toArray(byte[][]::new))) {
+      for (ByteReader in = new ByteReader(message); in.remaining() > 0; ) {
+        int place = in.readVarInt();
+        Narrow.unpack(in.readBytes(), owned, place);
       }
     }
-    return moved;
+    return owned;
   }
 
   /** The entries for these ids, of a table of which this rank holds the range {@code owned}. */

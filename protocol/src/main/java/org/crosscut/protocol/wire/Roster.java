@@ -1,6 +1,9 @@
 package org.crosscut.protocol.wire;
 
 import java.util.Arrays;
+import java.util.List;
+import org.crosscut.graph.Counts;
+import org.crosscut.graph.Parallel;
 
 /**
  * A bank's vertices, by pseudonym, as the hub needs to know them.
@@ -8,42 +11,43 @@ import java.util.Arrays;
  * <p>Pseudonyms are in random order, which costs nothing to agree with a peer but hides all
  * locality. So the bank also deals its vertices into <em>blocks</em> of close neighbours. A
  * vertex's <em>row</em> is its place when sorted by block and then by pseudonym. Edges and labels
- * travel by row.
- *
- * <pre>
- * Roster = Envelope("roster", 1, Symbols(blocks vertices block{vertices} banks paidBy:set{banks}))
- * </pre>
+ * travel by row, and the roster itself as {@link RosterPage}s.
  *
  * @param block by pseudonym; the code is shortest when larger blocks have lower numbers
  * @param paidBy by peer, the pseudonyms that it pays, ascending: its list of ghosts at this bank
  */
 public record Roster(int blocks, int[] block, int[][] paidBy) {
-  private static final String NAME = "roster";
-  private static final int SIZES = SymbolWriter.ASCENDING_CONTEXTS;
-  private static final int BLOCK = SIZES + 1;
-
   public int vertices() {
     return block.length;
   }
 
   /** Each block's first row, and then the number of rows. */
   public int[] blockStarts() {
+    return starts(block, blocks);
+  }
+
+  private static int[] starts(int[] block, int blocks) {
     int[] starts = new int[blocks + 1];
     for (int b : block) {
-      starts[b + 1]++;
+      starts[b]++;
     }
-    Arrays.parallelPrefix(starts, Integer::sum);
+    Counts.toStartsInPlace(starts);
     return starts;
   }
 
   /** The row of each pseudonym. */
   public int[] rows() {
-    int[] next = blockStarts();
-    int[] rows = new int[block.length];
-    for (int pseudonym = 0; pseudonym < rows.length; pseudonym++) {
-      rows[pseudonym] = next[block[pseudonym]]++;
+    return placesByBlock(block, blocks);
+  }
+
+  /** Where a stable sort by block puts each item. */
+  static int[] placesByBlock(int[] block, int blocks) {
+    int[] next = starts(block, blocks);
+    int[] places = new int[block.length];
+    for (int i = 0; i < places.length; i++) {
+      places[i] = next[block[i]]++;
     }
-    return rows;
+    return places;
   }
 
   /** By peer, the rows of its ghosts, in the order of its list. */
@@ -53,31 +57,11 @@ public record Roster(int blocks, int[] block, int[][] paidBy) {
     return paid;
   }
 
-  public byte[] encode() {
-    SymbolWriter out =
-        new SymbolWriter(block.length + Arrays.stream(paidBy).mapToInt(list -> list.length).sum());
-    out.put(SIZES, blocks);
-    out.put(SIZES, block.length);
-    for (int b : block) {
-      out.put(BLOCK, b);
-    }
-    out.put(SIZES, paidBy.length);
-    for (int[] pseudonyms : paidBy) {
-      out.putSet(0, pseudonyms, block.length);
-    }
-    return out.seal(NAME, 1);
-  }
-
-  public static Roster decode(byte[] bytes) {
-    SymbolReader in = SymbolReader.open(NAME, 1, bytes);
-    int blocks = in.getCount(SIZES);
-    int[] block = new int[in.getCount(SIZES)];
-    for (int pseudonym = 0; pseudonym < block.length; pseudonym++) {
-      block[pseudonym] = in.getBelow(BLOCK, blocks);
-    }
-    int[][] paidBy = new int[in.getBelow(SIZES, Short.MAX_VALUE)][];
-    Arrays.setAll(paidBy, _ -> in.getSet(0, block.length));
-    in.expectEnd();
-    return new Roster(blocks, block, paidBy);
+  /** Its pages, of which there is at least one. {@code rows} are those of {@link #rows}. */
+  public List<byte[]> encode(int[] rows) {
+    return Parallel.mapRanges(
+        Math.max(1, vertices()),
+        RosterPage.PSEUDONYMS,
+        (from, to) -> RosterPage.encode(this, rows, from, to));
   }
 }

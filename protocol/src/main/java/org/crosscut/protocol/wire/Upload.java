@@ -1,5 +1,6 @@
 package org.crosscut.protocol.wire;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -15,8 +16,8 @@ import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 
 /**
- * The index of one bank's sparsifier, and the only way to open its parts. Part 0 is the {@link
- * Roster} and part i + 1 is {@link EdgePage} i.
+ * The index of one bank's sparsifier, and the only way to open its parts. The first parts are
+ * {@link RosterPage}s, and the rest are the {@link EdgePage}s in order.
  *
  * <pre>
  * Index    = Envelope("upload", 1, Stamp contents:bytes)
@@ -32,15 +33,12 @@ public final class Upload {
   /** The topic of the index. */
   public static final String TOPIC = "upload";
 
-  /** The hub's answer to an upload that {@link #needsGoAhead}. */
-  public static final String GO_AHEAD_TOPIC = "go-ahead";
-
   private static final String PART = "upload-part";
 
   private final Stamp stamp;
   private final UploadHeader header;
-  private final int[] lengths;
-  private final byte[][] hashes;
+  private final IntArrayList lengths = new IntArrayList();
+  private final List<byte[]> hashes = new ArrayList<>();
 
   /** Whose graph this is, and of which moment. */
   public record Stamp(long round, int bank, long cut, String hash) {
@@ -59,12 +57,7 @@ public final class Upload {
     /** Sends the index, and the parts once they may go. */
     public void send(Courier courier, RoundSpec spec, int bank) {
       courier.send(spec.hub(), TOPIC, index);
-      if (open(index, spec.round(), bank).needsGoAhead(spec)) {
-        courier.receive(spec.hub(), GO_AHEAD_TOPIC);
-      }
-      for (int number = 0; number < parts.size(); number++) {
-        courier.send(spec.hub(), partTopic(number), parts.get(number));
-      }
+      new UploadFlow(spec, courier, open(index, spec.round(), bank)).send(parts);
     }
   }
 
@@ -72,18 +65,15 @@ public final class Upload {
     ByteReader in = new ByteReader(contents);
     this.stamp = stamp;
     this.header = UploadHeader.read(in);
-    this.lengths = new int[1 + EdgePage.count(header.vertices())];
-    this.hashes = new byte[lengths.length][];
-    for (int number = 0; number < lengths.length; number++) {
-      lengths[number] = in.readVarInt();
-      hashes[number] = in.readBytes();
+    while (rosterPages() < 1 || in.remaining() > 0) {
+      lengths.add(in.readVarInt());
+      hashes.add(in.readBytes());
     }
-    in.expectEnd();
   }
 
   public static Sealed seal(
-      long round, int bank, UploadHeader header, byte[] roster, List<byte[]> pages) {
-    List<byte[]> bodies = new ArrayList<>(List.of(roster));
+      long round, int bank, UploadHeader header, List<byte[]> roster, List<byte[]> pages) {
+    List<byte[]> bodies = new ArrayList<>(roster);
     bodies.addAll(pages);
     List<byte[]> hashes = Parallel.map(bodies.size(), number -> sha256(bodies.get(number)));
     ByteWriter out = new ByteWriter();
@@ -127,38 +117,45 @@ public final class Upload {
   }
 
   public int parts() {
-    return lengths.length;
+    return lengths.size();
+  }
+
+  /** The number of the first part that is an {@link EdgePage}. */
+  public int rosterPages() {
+    return parts() - EdgePage.count(header.vertices());
   }
 
   public long bytes() {
-    return Arrays.stream(lengths).asLongStream().sum();
+    return lengths.intStream().asLongStream().sum();
+  }
+
+  int bytes(int number) {
+    return lengths.getInt(number);
   }
 
   /**
    * Whether the parts must wait for the hub, which alone knows the round's bound on traffic.
    * Uploads within their own vertices' share of it cannot pass it together, so they go at once.
    */
-  public boolean needsGoAhead(RoundSpec spec) {
+  boolean needsGoAhead(RoundSpec spec) {
     long share = spec.boundBytes(header.vertices()) - spec.boundBytes(0);
     return bytes() > share + RoundSpec.OVERHEAD_BYTES_A_BANK / 2;
   }
 
-  /** Reads part 0. */
-  public Roster roster(byte[] part) {
-    Roster roster = Roster.decode(body(0, part));
-    int[] paid = Arrays.stream(roster.paidBy()).mapToInt(list -> list.length).toArray();
-    if (roster.vertices() != header.vertices()
-        || !Arrays.equals(
-            paid, header.peers().stream().mapToInt(UploadHeader.Peer::paid).toArray())) {
+  /** Reads one of the first {@link #rosterPages} parts. */
+  public RosterPage roster(int number, byte[] part) {
+    RosterPage page = RosterPage.decode(body(number, part), header.vertices());
+    if (page.paidRows().length != header.peers().size()) {
       throw new FormatException("the roster of " + stamp + " disagrees with its header");
     }
-    return roster;
+    return page;
   }
 
-  /** Reads a part other than 0, as {@link EdgePage#decode} does. */
+  /** Reads a later part, as {@link EdgePage#decode} does. */
   public EdgePage page(int number, byte[] part, IntConsumer blockStarts) {
     int targets = header.ghostStarts()[header.peers().size()];
-    return EdgePage.decode(body(number, part), number - 1, header.vertices(), targets, blockStarts);
+    return EdgePage.decode(
+        body(number, part), number - rosterPages(), header.vertices(), targets, blockStarts);
   }
 
   private byte[] body(int number, byte[] part) {
@@ -166,7 +163,7 @@ public final class Upload {
     requireStamp(stamp, Stamp.read(in));
     int found = in.readVarInt();
     byte[] body = in.readBytes();
-    if (found != number || !Arrays.equals(sha256(body), hashes[number])) {
+    if (found != number || !Arrays.equals(sha256(body), hashes.get(number))) {
       throw new FormatException(
           "expected part %d of %s, found part %d with another hash"
               .formatted(number, stamp, found));

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.crosscut.graph.codec.FormatException;
 import org.crosscut.graph.codec.WeightCode;
 import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.stage.Tables;
 import org.junit.jupiter.api.Test;
 
 /** Each message comes back as it was written, and is refused if any of its end is missing. */
@@ -26,10 +28,17 @@ class FormatsTest {
   void rosters() {
     forEachSeed(random -> {
       Roster roster = roster(random, random.nextInt(200));
-      Roster read = Roster.decode(roster.encode());
-      assertArrayEquals(roster.rows(), read.rows());
-      assertArrayEquals(roster.paidBy(), read.paidBy());
-      assertTruncationRefused(roster.encode(), Roster::decode);
+      int[] rows = roster.rows();
+      int split = random.nextInt(rows.length + 1);
+      byte[] page = RosterPage.encode(roster, rows, 0, split);
+      int[][] head = RosterPage.decode(page, rows.length).paidRows();
+      int[][] tail =
+          RosterPage.decode(RosterPage.encode(roster, rows, split, rows.length), rows.length)
+              .paidRows();
+      int[][] read = new int[head.length][];
+      Arrays.setAll(read, peer -> Tables.join(List.of(head[peer], tail[peer])));
+      assertArrayEquals(roster.paidRows(rows), read);
+      assertTruncationRefused(page, bytes -> RosterPage.decode(bytes, rows.length));
     });
   }
 
@@ -171,11 +180,20 @@ class FormatsTest {
   }
 
   @Test
+  void aRosterOfTheFirstVersionIsStillRead() {
+    byte[] stored =
+        HexFormat.of()
+            .parseHex(
+                "06726f7374657201050004010000010101010202000220060000020000012102030200040315978cc27174b6");
+    assertArrayEquals(new int[][] {{}, {3, 1, 2}}, RosterPage.decode(stored, 5).paidRows());
+  }
+
+  @Test
   void anUploadOpensOnlyItsOwnParts() {
     Upload.Sealed sealed = upload(5, 100, 1);
     Upload upload = Upload.open(sealed.index(), 5, 0);
     assertEquals(100, upload.stamp().cut());
-    assertEquals(30, upload.roster(sealed.parts().get(0)).vertices());
+    assertArrayEquals(new int[][] {{}}, upload.roster(0, sealed.parts().get(0)).paidRows());
     assertEquals(30, upload.page(1, sealed.parts().get(1), _ -> {}).rows());
 
     assertThrows(FormatException.class, () -> Upload.open(sealed.index(), 6, 0), "another round");
@@ -221,12 +239,12 @@ class FormatsTest {
     Roster roster = new Roster(1, new int[30], new int[][] {{}});
     byte[] page = page(new SplittableRandom(seed), 0, 30, 30).encode(roster.blockStarts(), 30);
     UploadHeader header = new UploadHeader(30, List.of(new UploadHeader.Peer(cut, 0, 0)), Map.of());
-    return Upload.seal(round, 0, header, roster.encode(), List.of(page));
+    return Upload.seal(round, 0, header, roster.encode(roster.rows()), List.of(page));
   }
 
   private static Roster roster(SplittableRandom random, int vertices) {
     int blocks = 1 + random.nextInt(1 + vertices / 16);
-    int[][] paidBy = new int[1 + random.nextInt(4)][];
+    int[][] paidBy = new int[1 + random.nextInt(20)][];
     Arrays.setAll(paidBy, _ -> subset(random, 0, vertices));
     return new Roster(blocks, random.ints(vertices, 0, blocks).toArray(), paidBy);
   }
