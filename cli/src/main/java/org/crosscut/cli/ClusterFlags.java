@@ -74,7 +74,8 @@ final class ClusterFlags {
         rate(old.wanMbps()),
         requireNonNullElse(audit, old.audit()),
         policy.applyTo(old.policy()),
-        small || old.small());
+        small || old.small(),
+        old.apart());
   }
 
   private static Size resize(Size old, @Nullable Integer voters, @Nullable Integer workers) {

@@ -153,7 +153,8 @@ final class FaultsCommand extends Action {
           ClusterSpec.of(names, VOTERS)
               .withAudit(true)
               .withWan(ClusterSpec.DEFAULT_WAN_MBPS)
-              .forSmallGraphs(),
+              .forSmallGraphs()
+              .withHalfApart(chosen),
           terminal);
       List<String> sites = List.copyOf(cluster.client().file().sites().keySet());
       if (source.sweep) {

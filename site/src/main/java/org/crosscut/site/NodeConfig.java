@@ -48,9 +48,28 @@ public record NodeConfig(
   /** In the key folder: random bytes, the same on all of a bank's voters and known to no other. */
   public static final String SECRET_FILE = "bank.secret";
 
-  /** A node of this site. One that is not a voter only computes, and uses only its RPC port. */
+  /**
+   * A node of this site. One that is not a voter only computes, and uses only its RPC port.
+   *
+   * @param machine any name for what the node runs on, where its host does not tell
+   */
   public record Member(
-      String name, String host, boolean voter, int httpPort, int rpcPort, int gatewayPort) {}
+      String name,
+      String host,
+      @Nullable String machine,
+      boolean voter,
+      int httpPort,
+      int rpcPort,
+      int gatewayPort) {
+    /** The same for all nodes that share their cores and memory. */
+    public String place() {
+      return machine == null ? host : machine;
+    }
+
+    public boolean sharesWith(Member other) {
+      return place().equals(other.place());
+    }
+  }
 
   /** A host and port. */
   public record Address(String host, int port) {

@@ -36,7 +36,9 @@ public final class BankNode {
       node.repeat(
           "heap-watch",
           HEAP_WATCH,
-          () -> Heap.reserve(voter.heapBytes(ledger.accounts()) + servingBytes(node)));
+          () ->
+              Heap.reserve(
+                  (node.computes() ? voter.heapBytes(ledger.accounts()) : 0) + servingBytes(node)));
       Api api = new Api(voter);
       Shelf shelf = new Shelf(voter);
       StatusRoutes.add(api, voter);

@@ -120,6 +120,11 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   }
 
   @Override
+  public Class<Participant.Result> resultType() {
+    return Participant.Result.class;
+  }
+
+  @Override
   public Participant.Result lead(
       Voter<BankState, BankEvent, Participant.Result> voter,
       RoundSpec spec,

@@ -39,7 +39,7 @@ public final class HostList {
     Map<String, Topology.Placement> placements = new LinkedHashMap<>();
     hosts.forEach((site, own) -> {
       int voting = own.size() >= wanted ? wanted : (own.size() - 1) | 1;
-      placements.put(site, new Topology.Placement(own, voting));
+      placements.put(site, new Topology.Placement(own, voting, false));
     });
     return Topology.of(placements, firstPort);
   }

@@ -16,9 +16,10 @@ import java.util.Objects;
  *
  * @param small whether the cluster is meant for small graphs
  * @param processes how many share this machine
+ * @param computing how many of them take part in a round
  * @param options override the usual ones, as {@code CROSSCUT_NODE_OPTS} does in turn
  */
-record Jvm(Kind kind, boolean small, int processes, List<String> options) {
+record Jvm(Kind kind, boolean small, int processes, int computing, List<String> options) {
   enum Kind {
     BANK,
     HUB,
@@ -48,14 +49,14 @@ record Jvm(Kind kind, boolean small, int processes, List<String> options) {
     command.add("-XX:+UseCompressedOops");
     command.add("-XX:ParallelGCThreads=" + Math.min(MOST_GC_THREADS, CORES));
     command.add("-Xms" + leastHeapMib() + "m");
-    boolean crowded = CORES < AMPLE_CORES * processes;
+    boolean crowded = CORES < AMPLE_CORES * computing;
     if (small || crowded) {
       command.add("-D" + ProcessMain.CROWDED_PROPERTY + "=true");
     }
     if (crowded && kind == Kind.BANK) {
       // A pause begins only when every running thread has had a core, and clients wait meanwhile.
       // The hub has no such clients, and computes while the banks wait.
-      command.add("-Dcrosscut.threads=" + Math.ceilDiv(AMPLE_CORES * CORES, processes));
+      command.add("-Dcrosscut.threads=" + Math.ceilDiv(AMPLE_CORES * CORES, computing));
     }
     if (quick()) {
       command.remove("--add-modules=jdk.incubator.vector");

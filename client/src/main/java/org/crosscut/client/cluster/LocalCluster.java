@@ -268,7 +268,8 @@ public final class LocalCluster implements AutoCloseable {
     if (isRunning(name)) {
       return false;
     }
-    Jvm jvm = new Jvm(kindOf(name), settings().spec().small(), file().nodes().size(), jvmOptions);
+    ClusterSpec spec = settings().spec();
+    Jvm jvm = new Jvm(kindOf(name), spec.small(), spec.nodes(), spec.computingNodes(), jvmOptions);
     long pid = processes.start(name, jvm);
     file().withPids(Map.of(name, pid)).write(folder.path());
     return true;

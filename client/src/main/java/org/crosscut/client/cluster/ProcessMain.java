@@ -51,12 +51,16 @@ public final class ProcessMain {
     NodeConfig config = NodeConfig.read(configFile);
     boolean hub = config.site().equals(NodeConfig.HUB);
     Node node = hub ? HubNode.start(config) : BankNode.start(config);
+    node.onceComputing(() -> prepare(node, hub));
+    return node;
+  }
+
+  private static void prepare(Node node, boolean hub) {
     boolean crowded = Boolean.getBoolean(CROWDED_PROPERTY);
     if (hub && !crowded) {
       Heap.reserve(HUB_HEAP_BYTES);
     }
     Rehearsal.schedule(hub, node.path("rehearsal"), () -> !crowded || node.expectsLargeRounds());
-    return node;
   }
 
   private static void serve(AutoCloseable service) throws InterruptedException {

@@ -29,8 +29,12 @@ public record Topology(Map<String, List<Member>> sites) {
   private static final Pattern BANK_NAME =
       Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}_. &+-]{0,47}");
 
-  /** The hosts of one site's nodes, of which the first {@code voters} vote. */
-  record Placement(List<String> hosts, int voters) {}
+  /**
+   * The hosts of one site's nodes, of which the first {@code voters} vote.
+   *
+   * @param apart whether each node counts as a machine, even if it shares its host
+   */
+  record Placement(List<String> hosts, int voters, boolean apart) {}
 
   /** Names nodes SITE-1, SITE-2, ... and gives those of each host consecutive ports. */
   static Topology of(Map<String, Placement> placements, int firstPort) {
@@ -45,7 +49,8 @@ public record Topology(Map<String, List<Member>> sites) {
         }
         String name = site + "-" + (members.size() + 1);
         boolean voter = members.size() < placement.voters;
-        members.add(new Member(name, host, voter, port, port + 1, port + 2));
+        String machine = placement.apart ? name : null;
+        members.add(new Member(name, host, machine, voter, port, port + 1, port + 2));
       }
       sites.put(site, List.copyOf(members));
     });
@@ -54,13 +59,13 @@ public record Topology(Map<String, List<Member>> sites) {
 
   static Topology onLoopback(ClusterSpec spec, int firstPort) {
     Map<String, Placement> placements = new LinkedHashMap<>();
-    spec.banks().forEach(bank -> placements.put(bank, onLoopback(spec.bank())));
-    placements.put(NodeConfig.HUB, onLoopback(spec.hub()));
+    spec.sites()
+        .forEach(site -> {
+          ClusterSpec.Size size = spec.size(site);
+          List<String> hosts = Collections.nCopies(size.nodes(), LOOPBACK);
+          placements.put(site, new Placement(hosts, size.voters(), spec.apart().contains(site)));
+        });
     return of(placements, firstPort);
-  }
-
-  private static Placement onLoopback(ClusterSpec.Size size) {
-    return new Placement(Collections.nCopies(size.nodes(), LOOPBACK), size.voters());
   }
 
   /** Refuses names that could not also be those of folders, on any file system. */

@@ -57,6 +57,7 @@ class RealHostsTest {
                     node.name().startsWith("a") ? Jvm.Kind.BANK : Jvm.Kind.HUB,
                     true,
                     LIST.size(),
+                    LIST.size(),
                     List.of()));
         started.add(new ClusterFile.Node(node.name(), null, pid, node.data()));
       }

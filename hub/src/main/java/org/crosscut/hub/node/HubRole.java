@@ -95,6 +95,11 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   }
 
   @Override
+  public Class<Coordinator.Result> resultType() {
+    return Coordinator.Result.class;
+  }
+
+  @Override
   public Coordinator.Result lead(
       Voter<HubState, HubEvent, Coordinator.Result> voter,
       RoundSpec spec,

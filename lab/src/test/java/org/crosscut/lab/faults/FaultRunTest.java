@@ -42,7 +42,9 @@ class FaultRunTest {
     History history;
     try (LocalCluster cluster =
         LocalCluster.at(folder.resolve("cluster"), Lifetime.OWNED, "-XX:TieredStopAtLevel=1")) {
-      cluster.up(ClusterSpec.of(plan.banks(), 3).withAudit(true).forSmallGraphs(), Reporter.SILENT);
+      cluster.up(
+          ClusterSpec.of(plan.banks(), 3).withAudit(true).forSmallGraphs().withHalfApart(0),
+          Reporter.SILENT);
       history = new FaultRun(plan, folder, Reporter.SILENT).record(cluster, schedule::run);
     }
     Findings findings = Checker.check(history, Reporter.SILENT);

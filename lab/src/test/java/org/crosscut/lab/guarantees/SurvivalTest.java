@@ -1,6 +1,7 @@
 package org.crosscut.lab.guarantees;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -18,6 +19,7 @@ import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.lab.generate.Dataset;
+import org.crosscut.site.http.NodeStatus;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -33,7 +35,7 @@ class SurvivalTest {
   @BeforeAll
   static void publish() {
     Dataset dataset = Scene.payments(2000, 2);
-    scene = new Scene(ClusterSpec.of(dataset.bankNames(), 3));
+    scene = new Scene(ClusterSpec.of(dataset.bankNames(), 3).withHalfApart(0));
     cluster = scene.cluster();
     scene.ingest(dataset, 0);
     scene.round();
@@ -71,6 +73,37 @@ class SurvivalTest {
       served.add(bank.ask(node, labels).orFail().text());
     }
     assertEquals(1, served.size());
+  }
+
+  @Test
+  void aFollowerComputesForItsMachineAndAnotherTakesOverFromIt() {
+    scene.round();
+    List<String> before = leaderOf("bank1").team();
+    assertEquals(1, before.size());
+    assertNotEquals(leaderOf("bank1").node(), before.getFirst());
+    assertEquals(3, leaderOf("bank0").team().size());
+
+    // With its bank cut off from a peer, the round cannot end before the captain is paused.
+    cluster.link().cut("bank0");
+    long round = scene.client().startRound(RoundRequest.of(Scene.K));
+    try {
+      assertTrue(Tasks.await(PATIENCE, () -> leaderOf("bank1").stage().equals("resistances")));
+      cluster.pause(before.getFirst());
+    } finally {
+      cluster.link().heal("bank0");
+    }
+    try {
+      assertTrue(scene.client().awaitRound(round, Reporter.SILENT).attempts() > 1);
+    } finally {
+      cluster.resume(before.getFirst());
+    }
+    assertNotEquals(before, leaderOf("bank1").team());
+    cluster.awaitHealthy(PATIENCE);
+  }
+
+  private static NodeStatus leaderOf(String site) {
+    SiteClient client = scene.client().site(site);
+    return client.findLeader().flatMap(client::status).orElseThrow();
   }
 
   @Test

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param down this site's nodes that do not answer its leader
  * @param log what this voter's log is doing, or waiting for
  * @param stage of the running round at this site, or empty
+ * @param team at the leader, the nodes that computed its newest attempt, by rank
  */
 public record NodeStatus(
     String site,
@@ -23,6 +24,7 @@ public record NodeStatus(
     List<String> down,
     String log,
     String stage,
+    List<String> team,
     @Nullable Long latest) {
   public boolean healthy() {
     return ready && unreachable.isEmpty();

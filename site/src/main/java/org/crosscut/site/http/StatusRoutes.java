@@ -8,6 +8,7 @@ import org.crosscut.site.NodeConfig;
 import org.crosscut.site.Tokens.Grant;
 import org.crosscut.site.metrics.VoterMetrics;
 import org.crosscut.site.node.Bulletin;
+import org.crosscut.site.node.Tenure;
 import org.crosscut.site.node.Voter;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ public final class StatusRoutes {
         told.map(Bulletin::down).orElse(List.of()),
         voter.log().status(),
         told.map(b -> b.health().stage()).orElse(""),
+        voter.tenure().map(Tenure::team).orElse(List.of()),
         voter
             .served()
             .flatMap(SiteState::latest)

@@ -24,19 +24,27 @@ public record Bulletin(
   /**
    * A bulletin as a voter gets it. Other nodes get it bare, and reply with no bytes.
    *
+   * @param chosen whether the voter is the one that will compute on its machine
    * @param ticket from the voter's last answer, to renew its {@link Lease}
    * @param count of the round's bytes, for the voter to go on from if it comes to lead
    */
-  record Sent(Bulletin bulletin, @Nullable Long ticket, Tally.@Nullable Count count) {}
+  record Sent(
+      Bulletin bulletin, boolean chosen, @Nullable Long ticket, Tally.@Nullable Count count) {}
 
   /**
    * A voter's reply.
    *
    * @param version of the state that it serves; the greatest possible if it serves nothing yet
    * @param catchingUp whether its log is behind, so that it has no time to spare for a round
+   * @param prepared whether it has been chosen before, by any leader, and so is ready to compute
    * @param count of the round's bytes: a standby's handshakes cross links too
    */
-  record Answer(long version, boolean catchingUp, long ticket, Tally.@Nullable Count count) {}
+  record Answer(
+      long version,
+      boolean catchingUp,
+      boolean prepared,
+      long ticket,
+      Tally.@Nullable Count count) {}
 
   /** The site's nodes that answer. */
   public List<String> up(NodeConfig config) {

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.Tally;
 import org.crosscut.site.NodeConfig.Member;
@@ -37,6 +37,7 @@ final class Crew {
   private @Nullable Bulletin told;
   private long toldVersion = -1;
   private long toldSinceMillis;
+  private List<String> picked = List.of();
 
   private static final class Mate {
     final Member member;
@@ -47,6 +48,8 @@ final class Crew {
     int failures;
     long version;
     boolean catchingUp;
+    boolean prepared;
+    long unfitInRound = -1;
     @Nullable Long ticket;
 
     /** Whether the next bulletin is the first that can give it a lease, and so cannot wait. */
@@ -66,6 +69,10 @@ final class Crew {
 
     boolean down() {
       return failures >= FAILURES_WHEN_DOWN;
+    }
+
+    boolean prompt(long nowMillis) {
+      return answered && failures == 0 && hoped(nowMillis);
     }
 
     boolean hoped(long nowMillis) {
@@ -118,6 +125,7 @@ final class Crew {
     Bulletin.Sent sent =
         new Bulletin.Sent(
             bulletin,
+            chosen().contains(mate.member),
             unrivalled.getAsBoolean() ? mate.ticket : null,
             tally.count(Node.monotonicMillis()));
     return node.rpc().call(name, Bulletin.VOTER_METHOD, Json.write(sent), ANSWER_LIMIT);
@@ -148,6 +156,7 @@ final class Crew {
     voter.answeredMillis = Node.monotonicMillis();
     voter.ticket = answer.ticket();
     voter.catchingUp = answer.catchingUp();
+    voter.prepared = answer.prepared();
     if (answer.version() != voter.version || voter.leaseDue) {
       voter.version = answer.version();
       wake.run();
@@ -175,20 +184,36 @@ final class Crew {
     return nowMillis - toldSinceMillis > Lease.MILLIS ? Math.max(served, toldVersion) : served;
   }
 
-  /**
-   * This node and up to {@code size - 1} prompt others that have caught up, in the configured
-   * order.
-   */
-  synchronized List<String> pick(int size) throws InterruptedException {
+  /** A team of up to {@code size} nodes that are prompt and have caught up, by rank. */
+  synchronized List<String> pick(int size, long round) throws InterruptedException {
     while (mates.stream().anyMatch(mate -> mate.undecided(Node.monotonicMillis()))) {
       wait(BULLETIN_MILLIS);
     }
     long now = Node.monotonicMillis();
-    Stream<String> others =
-        mates.stream()
-            .filter(mate -> mate.answered && mate.failures == 0 && mate.hoped(now))
-            .filter(mate -> !mate.catchingUp)
-            .map(mate -> mate.member.name());
-    return Stream.concat(Stream.of(node.config().name()), others).limit(size).toList();
+    List<Member> fit =
+        members(mate -> mate.prompt(now) && !mate.catchingUp && mate.unfitInRound != round);
+    picked = node.lineup().team(fit, members(mate -> mate.prepared), size);
+    return picked;
+  }
+
+  synchronized List<String> picked() {
+    return picked;
+  }
+
+  /** Leaves the node out of this round's later teams. */
+  synchronized void passOver(String name, long round) {
+    mates.stream()
+        .filter(mate -> mate.member.name().equals(name))
+        .forEach(mate -> mate.unfitInRound = round);
+  }
+
+  /** Followers that should prepare to compute. That costs memory, so a slow one keeps its place. */
+  private List<Member> chosen() {
+    return node.lineup()
+        .choose(members(mate -> mate.answered && !mate.down()), members(mate -> mate.prepared));
+  }
+
+  private List<Member> members(Predicate<Mate> wanted) {
+    return mates.stream().filter(wanted).map(mate -> mate.member).toList();
   }
 }

@@ -3,45 +3,34 @@ package org.crosscut.site.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.crosscut.graph.Aborted;
 import org.crosscut.graph.Background;
-import org.crosscut.graph.Progress;
 import org.crosscut.graph.Refusal;
-import org.crosscut.graph.Team;
 import org.crosscut.net.gateway.AttemptCourier;
-import org.crosscut.net.mesh.MeshTeam;
-import org.crosscut.net.raft.Unavailable;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.AttemptId;
 import org.crosscut.protocol.control.Work;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One attempt's computation at the leader: it forms a team, and runs rank 0 on its own thread. */
+/** One attempt's computation as the leader sees it: it forms a team, and waits for its captain. */
 final class Job<R> {
   private static final Logger LOG = LoggerFactory.getLogger(Job.class);
   private static final Duration ASSIGNMENT_LIMIT = Duration.ofSeconds(5);
 
-  /** Rank 0's program. */
-  interface Program<R> {
-    R run(Team team, AttemptCourier courier, Progress progress);
-  }
-
-  private final Node node;
+  private final Voter<?, ?, R> voter;
   private final AttemptId attempt;
   private final AttemptCourier courier;
-  private final Runnable wake;
+  private final CompletableFuture<String> calledOff = new CompletableFuture<>();
   private Work<R> work = new Work.Running<>("forming a team");
   private List<String> nodes = List.of();
-  private @Nullable MeshTeam team;
 
-  Job(Node node, AttemptId attempt, AttemptCourier courier, Runnable wake) {
-    this.node = node;
+  Job(Voter<?, ?, R> voter, AttemptId attempt, AttemptCourier courier) {
+    this.voter = voter;
     this.attempt = attempt;
     this.courier = courier;
-    this.wake = wake;
   }
 
   AttemptId attempt() {
@@ -52,54 +41,56 @@ final class Job<R> {
     return work;
   }
 
-  void start(long term, RoundSpec spec, Crew crew, int workers, Program<R> program) {
-    Background.start(
-        "attempt-" + attempt, () -> settle(compute(term, spec, crew, workers, program)));
+  void start(long term, RoundSpec spec, Crew crew, long accounts) {
+    String team = term + "/" + attempt;
+    CourierRelay.serve(voter.node().rpc(), team, courier, this::stage);
+    Background.start("attempt-" + attempt, () -> settle(compute(term, team, spec, crew, accounts)));
   }
 
-  private Work<R> compute(long term, RoundSpec spec, Crew crew, int workers, Program<R> program) {
+  private Work<R> compute(long term, String team, RoundSpec spec, Crew crew, long accounts) {
     try {
-      Team formed = form(term, spec, crew.pick(workers));
-      return new Work.Done<>(program.run(formed, courier, this::stage));
+      List<String> picked = crew.pick(voter.workers(accounts), spec.round());
+      var assignment = new Worker.Assignment(term, team, picked, spec);
+      assign(assignment);
+      var orders =
+          new Captain.Orders(assignment, voter.state().version(), voter.heapBytes(accounts));
+      R result = voter.captain().run(orders, courier, this::stage, calledOff);
+      courier.finish();
+      return new Work.Done<>(result);
     } catch (Refusal e) {
       return new Work.Refused<>(String.valueOf(e.getMessage()));
-    } catch (Aborted | Unavailable | InterruptedException e) {
+    } catch (Captain.Unfit e) {
+      crew.passOver(captain(), spec.round());
       return new Work.Lost<>(String.valueOf(e.getMessage()));
-    } catch (OutOfMemoryError e) {
-      LOG.error("attempt {} ran out of memory", attempt, e);
-      return new Work.Refused<>(node.config().name() + " ran out of memory; add memory or workers");
+    } catch (Aborted | InterruptedException e) {
+      return new Work.Lost<>(String.valueOf(e.getMessage()));
     } catch (RuntimeException | Error e) {
-      // The message stays in this site's log: it might quote an account or an amount.
       LOG.error("attempt {} failed", attempt, e);
-      return new Work.Lost<>(node.config().name() + " failed with " + e.getClass().getSimpleName());
+      return new Work.Lost<>("the leader failed with " + e.getClass().getSimpleName());
     }
   }
 
-  private Team form(long term, RoundSpec spec, List<String> picked) {
+  private void assign(Worker.Assignment assignment) {
+    List<String> picked = assignment.nodes();
     LOG.info("attempt {} runs on {}", attempt, picked);
-    if (picked.size() == 1) {
-      return Team.SOLO;
+    synchronized (this) {
+      nodes = picked;
     }
-    String id = term + "/" + attempt;
-    byte[] assignment = Json.write(new Worker.Assignment(term, id, picked, spec));
+    byte[] body = Json.write(assignment);
     for (String other : picked.subList(1, picked.size())) {
-      node.rpc()
-          .call(other, Worker.ASSIST, assignment, ASSIGNMENT_LIMIT)
+      voter
+          .node()
+          .rpc()
+          .call(other, Worker.ASSIST, body, ASSIGNMENT_LIMIT)
           .exceptionally(_ -> {
             settle(new Work.Lost<>(other + " did not take its rank"));
             return new byte[0];
           });
     }
-    // Joining may have to connect, which must not hold up the leader's heartbeats.
-    MeshTeam joined = node.mesh().join(id, picked);
-    synchronized (this) {
-      nodes = picked;
-      team = joined;
-      if (!(work instanceof Work.Running)) {
-        joined.abort("the attempt has ended");
-      }
-    }
-    return joined;
+  }
+
+  private synchronized String captain() {
+    return nodes.getFirst();
   }
 
   private synchronized void stage(String name) {
@@ -130,13 +121,8 @@ final class Job<R> {
     if (!(ending instanceof Work.Done)) {
       LOG.info("attempt {} ended: {}", attempt, ending);
       courier.abort("the attempt has ended");
-      if (team != null) {
-        team.abort("the attempt has ended");
-      }
+      calledOff.complete("the attempt has ended");
     }
-    if (team != null) {
-      team.close();
-    }
-    wake.run();
+    voter.wake();
   }
 }

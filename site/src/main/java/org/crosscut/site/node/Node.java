@@ -32,6 +32,8 @@ public final class Node implements AutoCloseable {
   private final Credentials credentials;
   private final Rpc rpc;
   private final Mesh mesh;
+  private final Lineup lineup;
+  private final CompletableFuture<Void> chosen = new CompletableFuture<>();
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private final Map<CompletableFuture<byte[]>, String> longCalls = new ConcurrentHashMap<>();
   private volatile List<String> down = List.of();
@@ -51,6 +53,10 @@ public final class Node implements AutoCloseable {
                             Member::name, m -> new InetSocketAddress(m.host(), m.rpcPort()))),
                 credentials));
     mesh = new Mesh(rpc);
+    lineup = new Lineup(config.members(), config.self());
+    if (lineup.indispensable()) {
+      expectToCompute();
+    }
   }
 
   /** Milliseconds on a clock that never jumps. */
@@ -91,6 +97,24 @@ public final class Node implements AutoCloseable {
         call.completeExceptionally(new Aborted(other + " does not answer"));
       }
     });
+  }
+
+  Lineup lineup() {
+    return lineup;
+  }
+
+  /** Whether rounds are likely to run here, and not at another voter on this machine. */
+  public boolean computes() {
+    return chosen.isDone();
+  }
+
+  /** Runs a short task once this node {@link #computes}, which may be now or never. */
+  public void onceComputing(Runnable preparation) {
+    chosen.thenRun(preparation);
+  }
+
+  void expectToCompute() {
+    chosen.complete(null);
   }
 
   /** Whether a round here may be a large one. Only a node with a ledger can rule that out. */

@@ -29,6 +29,9 @@ public interface Role<S extends SiteState, E, R> extends Machine {
   /** About the heap that all workers together need for a graph of this many accounts. */
   long heapBytes(long accounts);
 
-  /** Rank 0's part of an attempt, up to storing its files. */
+  /** How a result travels to the leader: as this record's JSON. */
+  Class<R> resultType();
+
+  /** Rank 0's part of an attempt, up to storing its files. It may run at a follower. */
   R lead(Voter<S, E, R> voter, RoundSpec spec, Team team, Courier courier, Progress progress);
 }

@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.security.SecureRandom;
 import java.util.List;
-import org.crosscut.graph.Progress;
-import org.crosscut.graph.Team;
 import org.crosscut.net.gateway.AttemptCourier;
 import org.crosscut.net.raft.Unavailable;
 import org.crosscut.net.socket.Threads;
@@ -47,6 +45,11 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
 
   public long id() {
     return id;
+  }
+
+  /** The nodes of the newest attempt, by rank. */
+  public List<String> team() {
+    return crew.picked();
   }
 
   long term() {
@@ -92,27 +95,12 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
     if (job != null) {
       job.callOff("a newer attempt has begun");
     }
-    Node node = voter.node();
-
-    job =
-        new Job<>(
-            node, attempt, voter.gateway().open(attempt.round(), attempt.number()), voter::wake);
-    Heap.reserve(voter.heapBytes(accounts));
-    job.start(
-        term,
-        spec,
-        crew,
-        voter.workers(accounts),
-        (team, courier, progress) -> lead(spec, team, courier, progress));
-  }
-
-  private R lead(RoundSpec spec, Team team, AttemptCourier courier, Progress progress) {
+    AttemptCourier courier = voter.gateway().open(attempt.round(), attempt.number());
     if (voter.node().config().siteNumber() != spec.hub()) {
       handover.await(() -> new Parcels(courier).receive(spec.hub(), Outcome.TOPIC));
     }
-    R result = voter.role().lead(voter, spec, team, courier, progress);
-    courier.finish();
-    return result;
+    job = new Job<>(voter, attempt, courier);
+    job.start(term, spec, crew, accounts);
   }
 
   @Override

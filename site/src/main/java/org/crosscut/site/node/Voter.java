@@ -12,6 +12,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.crosscut.graph.Progress;
+import org.crosscut.graph.Team;
 import org.crosscut.graph.codec.FormatException;
 import org.crosscut.net.gateway.Gateway;
 import org.crosscut.net.gateway.GatewayConfig;
@@ -20,7 +22,9 @@ import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.net.raft.Unavailable;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.store.FileStore;
+import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.Json;
+import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.control.SiteState;
@@ -53,6 +57,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final Gateway gateway;
   private final Stock<S> stock;
   private final Tally tally;
+  private final Captain<R> captain;
   private final Lease lease = new Lease();
   private final BlockingQueue<Heard> heard = new ArrayBlockingQueue<>(MOST_WAITING_SIGNALS);
   private final Semaphore wakeups = new Semaphore(0);
@@ -71,6 +76,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     LogConfig logConfig = LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), voters);
     log = node.own(ReplicatedLog.start(logConfig, role, node.rpc()));
     stock = node.own(new Stock<>(role.rounds()::get, log::caughtUp, files));
+    captain = new Captain<>(this, node, worker);
   }
 
   /** Starts a voter that closes with the node. */
@@ -82,6 +88,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     node.rpc()
         .handle(
             Bulletin.VOTER_METHOD, (_, body) -> voter.follow(Json.read(body, Bulletin.Sent.class)));
+    voter.captain.listen();
     voter.stock.start();
     Thread.ofPlatform().name("voter").start(voter::run);
     return voter;
@@ -119,6 +126,14 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   Role<S, E, R> role() {
     return role;
+  }
+
+  Captain<R> captain() {
+    return captain;
+  }
+
+  R lead(RoundSpec spec, Team team, Courier courier, Progress progress) {
+    return role.lead(this, spec, team, courier, progress);
   }
 
   public S state() {
@@ -201,10 +216,8 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   /** How many nodes should share a round on this many accounts. */
   int workers(long accounts) {
-    return Math.clamp(
-        role.usefulWorkers(accounts),
-        node.config().voters().size(),
-        node.config().members().size());
+    Lineup lineup = node.lineup();
+    return Math.clamp(role.usefulWorkers(accounts), lineup.votersMachines(), lineup.mostRanks());
   }
 
   /** This node's share of the heap for such a round. */
@@ -238,6 +251,9 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     }
     stock.awaitFiles(deadlineMillis);
     worker.hear(bulletin);
+    if (sent.chosen()) {
+      node.expectToCompute();
+    }
     long nowMillis = Node.monotonicMillis();
     if (sent.ticket() != null) {
       lease.renew(sent.ticket(), nowMillis);
@@ -246,6 +262,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
         new Bulletin.Answer(
             served().map(SiteState::version).orElse(Long.MAX_VALUE),
             !log.caughtUp() || bulletin.version() > state().version(),
+            node.computes(),
             lease.ticket(nowMillis),
             tally.count(nowMillis)));
   }

@@ -2,6 +2,7 @@ package org.crosscut.site.node;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.crosscut.graph.Aborted;
@@ -32,7 +33,7 @@ public final class Worker<T> {
   private final BiConsumer<T, Team> assist;
   private long round;
   private @Nullable T computation;
-  private @Nullable MeshTeam team;
+  private CompletableFuture<String> calledOff = new CompletableFuture<>();
   private long term;
   private @Nullable Bulletin bulletin;
   private long bulletinMillis;
@@ -91,17 +92,26 @@ public final class Worker<T> {
     // Joining may have to connect, which must not hold up the answers to bulletins.
     MeshTeam joined = node.mesh().join(assignment.team, assignment.nodes);
     synchronized (this) {
-      if (assignment.term < term) {
-        joined.abort("the assignment is from a deposed leader");
-      } else {
-        term = assignment.term;
-        leaveTeam("a newer attempt has begun");
-        team = joined;
+      CompletableFuture<String> ended = engage(assignment);
+      ended.thenAccept(joined::abort);
+      if (!ended.isDone()) {
         T work = computation(assignment.spec);
         Background.start("assist", () -> run(work, joined));
       }
     }
     return new byte[0];
+  }
+
+  /** Leaves any earlier team for this one. The result gives the reason to leave that in turn. */
+  synchronized CompletableFuture<String> engage(Assignment assignment) {
+    if (assignment.term < term) {
+      return CompletableFuture.completedFuture("the assignment is from a deposed leader");
+    }
+    term = assignment.term;
+    leaveTeam("a newer attempt has begun");
+    computation(assignment.spec);
+    calledOff = new CompletableFuture<>();
+    return calledOff;
   }
 
   private void run(T work, MeshTeam joined) {
@@ -122,9 +132,6 @@ public final class Worker<T> {
   }
 
   private void leaveTeam(String reason) {
-    if (team != null) {
-      team.abort(reason);
-      team = null;
-    }
+    calledOff.complete(reason);
   }
 }

@@ -1,0 +1,54 @@
+package org.crosscut.site.node;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.crosscut.site.NodeConfig.Member;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class LineupTest {
+  private static final Member A = voter("a", "one", null);
+  private static final Member B = voter("b", "one", null);
+  private static final Member C = voter("c", "one", null);
+
+  private static Member voter(String name, String host, @Nullable String machine) {
+    return new Member(name, host, machine, true, 1, 2, 3);
+  }
+
+  @Test
+  void onOneMachineOneFollowerComputesAndAPreparedOneComesFirst() {
+    Lineup lineup = new Lineup(List.of(A, B, C), A);
+    assertEquals(1, lineup.mostRanks());
+    assertFalse(lineup.indispensable());
+    assertEquals(List.of("b"), lineup.team(List.of(B, C), List.of(), 3));
+    assertEquals(List.of("c"), lineup.team(List.of(B, C), List.of(C), 3));
+    assertEquals(List.of("b"), lineup.team(List.of(B), List.of(C), 3));
+    assertEquals(List.of("a"), lineup.team(List.of(), List.of(C), 3));
+  }
+
+  @Test
+  void votersOnMachinesOfTheirOwnAllComputeUnderTheLeader() {
+    Member d = voter("d", "two", null);
+    Member e = voter("e", "one", "another");
+    Lineup lineup = new Lineup(List.of(A, d, e), d);
+    assertEquals(3, lineup.votersMachines());
+    assertTrue(lineup.indispensable());
+    assertEquals(List.of("d", "a", "e"), lineup.team(List.of(A, e), List.of(A, e), 3));
+  }
+
+  @Test
+  void aWorkerTakesARankWhereverItRunsButNeverTheFirst() {
+    Member worker = new Member("w", "one", null, false, 1, 2, 3);
+    Member d = voter("d", "two", null);
+    Member e = voter("e", "two", null);
+    List<Member> members = List.of(worker, A, B, d, e);
+    Lineup lineup = new Lineup(members, A);
+    assertEquals(3, lineup.mostRanks());
+    assertTrue(new Lineup(members, worker).indispensable());
+    assertEquals(List.of("b", "w", "e"), lineup.team(List.of(worker, B, d, e), List.of(e), 9));
+    assertEquals(List.of("a", "w"), lineup.team(List.of(worker, d, e), List.of(), 2));
+  }
+}
