@@ -3,11 +3,14 @@ package org.crosscut.graph;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /**
  * Sorts by hash in linear time. Hashes are spread evenly, so each one says about where it belongs:
  * one pass deals them into buckets that fit the cache, another into cells that hold one or two, and
- * an insertion sort has little left to do.
+ * an insertion sort has little left to do. It holds eight bytes an item, in no large array.
  */
 public final class HashOrder {
   private static final int KEYS_A_BUCKET = 1 << 12;
@@ -19,50 +22,85 @@ public final class HashOrder {
 
   private static final long FRACTION_MASK = (long) Integer.MAX_VALUE << Integer.SIZE;
 
-  private HashOrder() {}
+  /** By bucket. A key is 31 bits of how far along its bucket the hash lies, above the item. */
+  private final long[][] keys;
+
+  private final int[] sizes;
+
+  /** Makes room for this many items. */
+  public HashOrder(int count) {
+    sizes = new int[Math.min(count / KEYS_A_BUCKET + 1, MOST_BUCKETS)];
+    int mean = count / sizes.length;
+    keys = new long[sizes.length][mean + 4 * (int) Math.sqrt(mean) + 1];
+  }
 
   /** The indices in order of their unsigned hashes, and of {@code ties} where those are equal. */
   public static int[] sort(long[] hashes, IntComparator ties) {
-    int buckets = Math.min(hashes.length / KEYS_A_BUCKET + 1, MOST_BUCKETS);
-    int[] ends = new int[buckets];
-    for (long hash : hashes) {
-      ends[(int) Math.unsignedMultiplyHigh(hash, buckets)]++;
-    }
-    Counts.toStartsInPlace(ends);
-    // A key is 31 bits of how far along its bucket the hash lies, above the index.
-    long[] keys = new long[hashes.length];
+    HashOrder order = new HashOrder(hashes.length);
     for (int i = 0; i < hashes.length; i++) {
-      int bucket = (int) Math.unsignedMultiplyHigh(hashes[i], buckets);
-      keys[ends[bucket]++] = ((hashes[i] * buckets) >>> 1 & FRACTION_MASK) | i;
+      order.add(hashes[i], i);
     }
     IntComparator exactly =
         (a, b) ->
             hashes[a] == hashes[b]
                 ? ties.compare(a, b)
                 : Long.compareUnsigned(hashes[a], hashes[b]);
-    int[] order = new int[hashes.length];
-    Parallel.forRange(
-        buckets,
-        BUCKETS_A_TASK,
-        (from, to) -> {
-          for (int bucket = from; bucket < to; bucket++) {
-            int first = bucket == 0 ? 0 : ends[bucket - 1];
-            writeIndices(sortBucket(keys, first, ends[bucket]), exactly, order, first);
-          }
+    int[] starts = order.sizes.clone();
+    int[] sorted = new int[Counts.toStartsInPlace(starts)];
+    order.drain(
+        exactly,
+        (bucket, items) -> {
+          System.arraycopy(items, 0, sorted, starts[bucket], items.length);
+          return bucket;
         });
-    return order;
+    return sorted;
   }
 
-  private static long[] sortBucket(long[] keys, int from, int to) {
-    int[] next = new int[2 * (to - from)];
+  /** The buckets divide the hashes evenly. Their number follows from the count alone. */
+  public int buckets() {
+    return sizes.length;
+  }
+
+  public void add(long hash, int item) {
+    int bucket = (int) Math.unsignedMultiplyHigh(hash, sizes.length);
+    if (sizes[bucket] == keys[bucket].length) {
+      keys[bucket] = Arrays.copyOf(keys[bucket], 2 * sizes[bucket]);
+    }
+    keys[bucket][sizes[bucket]++] =
+        ((hash * sizes.length) >>> 1 & FRACTION_MASK) | Integer.toUnsignedLong(item);
+  }
+
+  /**
+   * Sorts and frees each bucket, on several threads, and returns what {@code use} makes of each
+   * one's number and items.
+   *
+   * @param exactly orders items by their unsigned hashes first; it is asked only of close ones
+   */
+  public <T> List<T> drain(IntComparator exactly, BiFunction<Integer, int[], T> use) {
+    return Parallel.mapRanges(
+            sizes.length,
+            BUCKETS_A_TASK,
+            (from, to) ->
+                IntStream.range(from, to)
+                    .mapToObj(bucket -> use.apply(bucket, items(takeSorted(bucket), exactly)))
+                    .toList())
+        .stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private long[] takeSorted(int bucket) {
+    long[] unsorted = keys[bucket];
+    keys[bucket] = new long[0];
+    long[] sorted = new long[sizes[bucket]];
+    int[] next = new int[2 * sorted.length];
     int fullest = 0;
-    for (int i = from; i < to; i++) {
-      fullest = Math.max(fullest, ++next[cell(keys[i], next.length)]);
+    for (int i = 0; i < sorted.length; i++) {
+      fullest = Math.max(fullest, ++next[cell(unsorted[i], next.length)]);
     }
     Counts.toStartsInPlace(next);
-    long[] sorted = new long[to - from];
-    for (int i = from; i < to; i++) {
-      sorted[next[cell(keys[i], next.length)]++] = keys[i];
+    for (int i = 0; i < sorted.length; i++) {
+      sorted[next[cell(unsorted[i], next.length)]++] = unsorted[i];
     }
     if (fullest > MOST_IN_A_CELL) {
       Arrays.sort(sorted);
@@ -75,14 +113,16 @@ public final class HashOrder {
     return (int) ((key >>> Integer.SIZE) * cells >>> (Integer.SIZE - 1));
   }
 
-  private static void writeIndices(long[] sorted, IntComparator exactly, int[] order, int first) {
+  private static int[] items(long[] sorted, IntComparator exactly) {
+    int[] items = new int[sorted.length];
     for (int from = 0, to = 0; from < sorted.length; from = to) {
       for (; to < sorted.length && ((sorted[to] ^ sorted[from]) & FRACTION_MASK) == 0; to++) {
-        order[first + to] = (int) sorted[to];
+        items[to] = (int) sorted[to];
       }
       if (to - from > 1) {
-        IntArrays.quickSort(order, first + from, first + to, exactly);
+        IntArrays.quickSort(items, from, to, exactly);
       }
     }
+    return items;
   }
 }

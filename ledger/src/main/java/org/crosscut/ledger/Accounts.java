@@ -3,14 +3,13 @@ package org.crosscut.ledger;
 import java.util.Objects;
 import org.crosscut.graph.codec.Packed;
 import org.crosscut.ledger.store.Dictionary;
-import org.crosscut.ledger.store.Hasher;
 
 /**
  * The accounts that a bank knew at a cut, numbered from 0 in order of first appearance: its own,
  * and those at other banks that its customers have paid. Not all of them are vertices. Any thread
  * may read while ingest goes on.
  */
-public final class Accounts {
+public final class Accounts implements NameSource {
   /** A record is the bank's number in one byte, then the name. */
   private static final int BANK_BYTES = 1;
 
@@ -30,14 +29,14 @@ public final class Accounts {
     return dictionary.firstByte(Objects.checkIndex(id, size));
   }
 
-  /** The account's id at its bank, as UTF-8. */
-  public byte[] name(int id) {
-    return dictionary.get(Objects.checkIndex(id, size), BANK_BYTES);
-  }
-
-  /** A hash of the name alone, and so the same at every bank. */
-  public long hash(int id, Hasher hasher) {
-    return dictionary.hash(Objects.checkIndex(id, size), BANK_BYTES, hasher);
+  /** A name is the account's id at its bank, and so the same at every bank. */
+  @Override
+  public void forEach(int[] ids, Visitor visitor) {
+    for (int id : ids) {
+      Objects.checkIndex(id, size);
+    }
+    dictionary.forEach(
+        ids, (place, record, length) -> visitor.visit(place, record, BANK_BYTES, length));
   }
 
   /** The account's number, or -1. */

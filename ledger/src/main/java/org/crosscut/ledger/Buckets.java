@@ -1,9 +1,12 @@
 package org.crosscut.ledger;
 
-import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
-import org.crosscut.graph.Counts;
+import java.util.function.Supplier;
+import org.crosscut.graph.Depot;
 import org.crosscut.graph.HashOrder;
+import org.crosscut.graph.Indices;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
@@ -11,59 +14,60 @@ import org.crosscut.ledger.store.ByteHash;
 
 /**
  * Accounts 0 to {@code count - 1} and their names, in the order of a {@link LabelTable}: by the
- * hash that picks a bucket. Any table's buckets divide that one order, whatever their number.
+ * hash that picks a bucket. Any table's buckets divide that one order, whatever their number. They
+ * wait in a depot, a {@link Stretch} of whole buckets at a time.
  */
 final class Buckets {
-  static final int BUCKETS_A_TASK = 1 << 9;
-
   /** A look-up copies, checks and scans one bucket. */
   private static final int ACCOUNTS_PER_BUCKET = 32;
 
-  private static final int GRAIN = 1 << 15;
+  private static final int STRETCHES_A_TASK = 4;
 
-  private static final byte[] TAKEN = new byte[0];
-
-  private final int[] order;
-  private final int[] starts;
-
-  /** By bucket, its names end to end, each after its length. */
-  private final byte[][] names;
-
-  Buckets(int count, IntFunction<byte[]> name) {
-    long[] hashes = new long[count];
-    Parallel.forRange(
-        count,
-        GRAIN,
-        (from, to) -> {
-          for (int account = from; account < to; account++) {
-            byte[] bytes = name.apply(account);
-            hashes[account] = hash(bytes, 0, bytes.length);
-          }
-        });
-    order = HashOrder.sort(hashes, (a, b) -> Arrays.compareUnsigned(name.apply(a), name.apply(b)));
-    names = new byte[count / ACCOUNTS_PER_BUCKET + 1][];
-    starts = new int[names.length + 1];
-    for (long hash : hashes) {
-      starts[bucketOf(hash, names.length)]++;
+  /**
+   * Consecutive buckets.
+   *
+   * @param sizes how many of the accounts each bucket has
+   * @param names the accounts' names end to end, each after its length
+   */
+  record Stretch(int[] sizes, int[] accounts, byte[] names) {
+    private byte[] pack() {
+      return new ByteWriter().writeInts(sizes).writeInts(accounts).writeBytes(names).toArray();
     }
-    Counts.toStartsInPlace(starts);
-    Parallel.forRange(
-        names.length,
-        BUCKETS_A_TASK,
-        (from, to) -> {
-          for (int bucket = from; bucket < to; bucket++) {
-            names[bucket] = join(accounts(bucket), name);
-          }
-        });
+
+    private static Stretch unpack(byte[] packed) {
+      ByteReader in = new ByteReader(packed);
+      return new Stretch(in.readInts(), in.readInts(), in.readBytes());
+    }
   }
 
-  /** The accounts' names end to end, each after its length. */
-  static byte[] join(int[] accounts, IntFunction<byte[]> name) {
-    ByteWriter out = new ByteWriter(16 * accounts.length);
-    for (int account : accounts) {
-      out.writeBytes(name.apply(account));
-    }
-    return out.toArray();
+  private final int accounts;
+  private final int bucketsAStretch;
+  private final List<Supplier<Stretch>> stretches;
+
+  Buckets(int count, NameSource names, Depot depot) {
+    HashOrder order = new HashOrder(count);
+    accounts = count;
+    bucketsAStretch = count / order.buckets() / ACCOUNTS_PER_BUCKET + 1;
+    int buckets = order.buckets() * bucketsAStretch;
+    stretches =
+        names.sort(
+            Indices.slices(count, depot.sliceLength()),
+            order,
+            Buckets::hash,
+            (_, sorted) ->
+                depot.put(stretch(sorted, names, buckets), Stretch::pack, Stretch::unpack));
+  }
+
+  private Stretch stretch(int[] sorted, NameSource names, int buckets) {
+    int[] sizes = new int[bucketsAStretch];
+    ByteWriter joined = new ByteWriter(16 * sorted.length);
+    names.forEach(
+        sorted,
+        (_, bytes, from, to) -> {
+          sizes[bucketOf(hash(bytes, from, to), buckets) % bucketsAStretch]++;
+          joined.writeVarInt(to - from).writeRaw(bytes, from, to);
+        });
+    return new Stretch(sizes, sorted, joined.toArray());
   }
 
   static long hash(byte[] bytes, int from, int to) {
@@ -74,39 +78,38 @@ final class Buckets {
     return (int) Math.unsignedMultiplyHigh(hash, buckets);
   }
 
+  int accounts() {
+    return accounts;
+  }
+
   int count() {
-    return names.length;
+    return stretches.size() * bucketsAStretch;
   }
 
-  int[] accounts(int bucket) {
-    return Arrays.copyOfRange(order, starts[bucket], starts[bucket + 1]);
-  }
-
-  /** What {@link #join} gives for the bucket's accounts. It is given once, and then freed. */
-  byte[] takeNames(int bucket) {
-    byte[] taken = names[bucket];
-    names[bucket] = TAKEN;
-    return taken;
+  /** What the task makes of each few stretches, in order. It runs on several threads. */
+  <T> List<T> map(Function<List<Stretch>, T> task) {
+    return Parallel.mapRanges(
+        stretches.size(),
+        STRETCHES_A_TASK,
+        (from, to) -> task.apply(Depot.view(stretches.subList(from, to))));
   }
 
   /** Each account's cluster in a table with the given buckets, or -1. Both are read in order. */
   int[] clustersIn(int tableBuckets, IntFunction<byte[]> block) {
-    int[] clusters = new int[order.length];
-    Parallel.forRange(
-        names.length,
-        BUCKETS_A_TASK,
-        (from, to) -> {
-          BucketCursor cursor = new BucketCursor(tableBuckets, block);
-          for (int bucket = from; bucket < to; bucket++) {
-            ByteReader in = new ByteReader(names[bucket]);
-            for (int place = starts[bucket]; place < starts[bucket + 1]; place++) {
-              int length = in.readVarInt();
-              in.skip(length);
-              clusters[order[place]] =
-                  cursor.clusterOf(names[bucket], in.position() - length, in.position());
-            }
-          }
-        });
+    int[] clusters = new int[accounts];
+    map(some -> {
+      BucketCursor cursor = new BucketCursor(tableBuckets, block);
+      for (Stretch stretch : some) {
+        ByteReader in = new ByteReader(stretch.names);
+        for (int account : stretch.accounts) {
+          int length = in.readVarInt();
+          in.skip(length);
+          clusters[account] =
+              cursor.clusterOf(stretch.names, in.position() - length, in.position());
+        }
+      }
+      return cursor;
+    });
     return clusters;
   }
 }

@@ -8,7 +8,6 @@ import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.Dictionary;
 import org.crosscut.ledger.store.PairStore;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot whose pairs the store has pinned under its round's number. In a checkpoint:
@@ -31,7 +30,6 @@ final class Cut implements Snapshot {
   private final Header header;
   private final Accounts accounts;
   private final PairStore pairs;
-  private @Nullable List<BitSet> mirroredPayees;
 
   Cut(Header header, Accounts accounts, PairStore pairs) {
     this.header = header;
@@ -98,10 +96,7 @@ final class Cut implements Snapshot {
   }
 
   @Override
-  public synchronized BitSet mirroredPayees(int payerBank) {
-    if (mirroredPayees == null) {
-      mirroredPayees = Shards.mirroredPayees(pairs, round(), totals().size());
-    }
-    return (BitSet) mirroredPayees.get(payerBank).clone();
+  public List<BitSet> mirroredPayees() {
+    return Shards.mirroredPayees(pairs, round(), totals().size(), accounts.size());
   }
 }

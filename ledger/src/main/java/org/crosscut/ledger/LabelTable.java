@@ -15,7 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
+import org.crosscut.graph.Depot;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.Packed;
 import org.crosscut.ledger.store.BlockFile;
@@ -67,11 +67,9 @@ public final class LabelTable {
   /**
    * Begins the table of accounts 0 to {@code count - 1}. Ordering the names is most of the work,
    * and can be done before the labels are known.
-   *
-   * @param name an account's id as UTF-8; called from several threads
    */
-  public static LabelTableWriter draft(int count, IntFunction<byte[]> name) {
-    return new LabelTableWriter(count, name);
+  public static LabelTableWriter draft(int count, NameSource names, Depot depot) {
+    return new LabelTableWriter(count, names, depot);
   }
 
   /** Maps the file. The mapping ends when the table is collected, so readers need no lock. */

@@ -1,15 +1,22 @@
 package org.crosscut.ledger;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosscut.graph.Depot;
 import org.crosscut.graph.EdgeList;
-import org.crosscut.graph.Parallel;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.ledger.LabelTable.Pair;
@@ -17,14 +24,17 @@ import org.crosscut.ledger.store.BlockFile;
 
 /** Lays accounts out as the blocks of a {@link LabelTable}, whose Javadoc has the grammar. */
 public final class LabelTableWriter {
-  private final int count;
-  private final IntFunction<byte[]> name;
-  private final Buckets buckets;
+  private record Member(int account, byte[] name, int candidate) {}
 
-  LabelTableWriter(int count, IntFunction<byte[]> name) {
-    this.count = count;
-    this.name = name;
-    this.buckets = new Buckets(count, name);
+  /** Consecutive blocks, and the members of ring candidates that are in them. */
+  private record Piece(Supplier<byte[]> blocks, BlockFile.Index index, List<Member> members) {}
+
+  private final Buckets buckets;
+  private final Depot depot;
+
+  LabelTableWriter(int count, NameSource names, Depot depot) {
+    this.buckets = new Buckets(count, names, depot);
+    this.depot = depot;
   }
 
   Buckets buckets() {
@@ -32,78 +42,98 @@ public final class LabelTableWriter {
   }
 
   /**
-   * The finished table, in pieces, as one array could not hold a large bank's. The bytes do not
+   * The finished table, in pieces that stay in the depot until they are asked for. The bytes do not
    * depend on the accounts' order.
    *
-   * <p>It uses the draft up, so that the names are never in memory twice.
-   *
-   * @param candidate by account, its ring candidate or {@link LabelTable#NO_CANDIDATE}
+   * @param cluster by account
+   * @param candidate the ring candidate of each account that has one
    * @param ringPairs pairs of accounts; those inside one candidate are kept
    */
-  public List<byte[]> encode(long round, int[] cluster, int[] candidate, EdgeList ringPairs) {
-    TreeMap<Integer, IntArrayList> members = new TreeMap<>();
-    for (int account = 0; account < count; account++) {
-      if (candidate[account] != LabelTable.NO_CANDIDATE) {
-        members.computeIfAbsent(candidate[account], absent -> new IntArrayList()).add(account);
-      }
-    }
-    ByteWriter header =
-        new ByteWriter().writeVarLong(round).writeVarInt(count).writeVarInt(buckets.count());
-    header.writeInts(new IntArrayList(members.keySet()).toIntArray());
+  public List<byte[]> encode(long round, int[] cluster, Int2IntMap candidate, EdgeList ringPairs) {
+    List<Piece> pieces = new ArrayList<>(buckets.map(some -> labels(some, cluster, candidate)));
+    TreeMap<Integer, List<Member>> rings =
+        pieces.stream()
+            .flatMap(piece -> piece.members.stream())
+            .sorted(Comparator.comparing(Member::name, Arrays::compareUnsigned))
+            .collect(groupingBy(Member::candidate, TreeMap::new, toList()));
+    Map<Integer, List<Pair>> pairs = pairs(rings, candidate, ringPairs);
+    ByteWriter header = new ByteWriter().writeVarLong(round).writeVarInt(buckets.accounts());
+    header.writeVarInt(buckets.count()).writeInts(new IntArrayList(rings.keySet()).toIntArray());
+    pieces.addFirst(piece(header.toArray()));
+    rings.forEach((ring, members) ->
+        pieces.add(piece(ring(members, cluster, pairs.getOrDefault(ring, List.of())))));
+    byte[] ending =
+        BlockFile.ending(
+            LabelTable.FORMAT, LabelTable.VERSION, pieces.stream().map(Piece::index).toList());
+    return Depot.view(
+        Stream.concat(pieces.stream().map(Piece::blocks), Stream.of(Depot.HEAP.put(ending)))
+            .toList());
+  }
 
-    byte[][] labels = new byte[buckets.count()][];
-    Parallel.forRange(
-        labels.length,
-        Buckets.BUCKETS_A_TASK,
-        (from, to) -> {
-          for (int bucket = from; bucket < to; bucket++) {
-            byte[] names = buckets.takeNames(bucket);
-            ByteWriter out = new ByteWriter(names.length * 3 / 2);
-            labels[bucket] =
-                write(buckets.accounts(bucket), names, cluster, candidate, out).toArray();
+  private Piece labels(List<Buckets.Stretch> stretches, int[] cluster, Int2IntMap candidate) {
+    ByteWriter out = new ByteWriter(1 << 16);
+    IntArrayList ends = new IntArrayList();
+    List<Member> members = new ArrayList<>();
+    for (Buckets.Stretch stretch : stretches) {
+      // Read apart from the rest, so that the cache misses overlap.
+      int[] clusters = new int[stretch.accounts().length];
+      Arrays.setAll(clusters, i -> cluster[stretch.accounts()[i]]);
+      ByteReader names = new ByteReader(stretch.names());
+      int next = 0;
+      for (int size : stretch.sizes()) {
+        for (int end = next + size; next < end; next++) {
+          int account = stretch.accounts()[next];
+          int ring = candidate.getOrDefault(account, LabelTable.NO_CANDIDATE);
+          int length = names.readVarInt();
+          int from = names.position();
+          names.skip(length);
+          writeLabel(stretch.names(), from, from + length, clusters[next], ring, out);
+          if (ring != LabelTable.NO_CANDIDATE) {
+            members.add(
+                new Member(
+                    account, Arrays.copyOfRange(stretch.names(), from, from + length), ring));
           }
-        });
-    List<byte[]> pieces = new ArrayList<>(List.of(header.toArray()));
-    pieces.addAll(Arrays.asList(labels));
-    pieces.addAll(rings(members, cluster, candidate, ringPairs));
-    pieces.add(BlockFile.ending(LabelTable.FORMAT, LabelTable.VERSION, pieces));
-    return pieces;
-  }
-
-  private List<byte[]> rings(
-      TreeMap<Integer, IntArrayList> members, int[] cluster, int[] candidate, EdgeList ringPairs) {
-    TreeMap<Integer, IntArrayList> edgesOf = new TreeMap<>();
-    for (int edge = 0; edge < ringPairs.size(); edge++) {
-      int ring = candidate[ringPairs.from()[edge]];
-      if (ring != LabelTable.NO_CANDIDATE && ring == candidate[ringPairs.to()[edge]]) {
-        edgesOf.computeIfAbsent(ring, absent -> new IntArrayList()).add(edge);
+        }
+        ends.add(out.size());
       }
     }
-    List<byte[]> rings = new ArrayList<>();
-    members.forEach((ring, accounts) -> {
-      IntArrayList edges = edgesOf.getOrDefault(ring, new IntArrayList());
-      accounts.sort((a, b) -> Arrays.compareUnsigned(name.apply(a), name.apply(b)));
-      int[] sorted = accounts.toIntArray();
-      ByteWriter out = new ByteWriter().writeVarInt(sorted.length);
-      write(sorted, Buckets.join(sorted, name), cluster, candidate, out);
-      rings.add(withPairs(sorted, edges, ringPairs, out));
-    });
-    return rings;
+    byte[] blocks = out.toArray();
+    return new Piece(depot.put(blocks), BlockFile.Index.of(blocks, ends.toIntArray()), members);
   }
 
-  private static byte[] withPairs(
-      int[] accounts, IntArrayList edges, EdgeList ringPairs, ByteWriter out) {
-    Int2IntOpenHashMap placeOf = new Int2IntOpenHashMap();
-    for (int account : accounts) {
-      placeOf.put(account, placeOf.size());
+  private static Piece piece(byte[] block) {
+    return new Piece(() -> block, BlockFile.Index.of(block, block.length), List.of());
+  }
+
+  /** By candidate, the pairs inside it. */
+  private static Map<Integer, List<Pair>> pairs(
+      Map<Integer, List<Member>> rings, Int2IntMap candidate, EdgeList ringPairs) {
+    Int2IntMap place = new Int2IntOpenHashMap();
+    for (List<Member> members : rings.values()) {
+      IntStream.range(0, members.size()).forEach(i -> place.put(members.get(i).account, i));
     }
-    edges
-        .intStream()
-        .mapToObj(edge ->
-            new Pair(
-                placeOf.get(ringPairs.from()[edge]),
-                placeOf.get(ringPairs.to()[edge]),
-                ringPairs.weight()[edge]))
+    Map<Integer, List<Pair>> pairs = new TreeMap<>();
+    for (int edge = 0; edge < ringPairs.size(); edge++) {
+      int from = ringPairs.from()[edge];
+      int to = ringPairs.to()[edge];
+      if (place.containsKey(from)
+          && place.containsKey(to)
+          && candidate.get(from) == candidate.get(to)) {
+        pairs
+            .computeIfAbsent(candidate.get(from), _ -> new ArrayList<>())
+            .add(new Pair(place.get(from), place.get(to), ringPairs.weight()[edge]));
+      }
+    }
+    return pairs;
+  }
+
+  private static byte[] ring(List<Member> members, int[] cluster, List<Pair> pairs) {
+    ByteWriter out = new ByteWriter().writeVarInt(members.size());
+    for (Member member : members) {
+      writeLabel(
+          member.name, 0, member.name.length, cluster[member.account], member.candidate, out);
+    }
+    pairs.stream()
         .sorted(
             Comparator.comparingInt(Pair::from)
                 .thenComparingInt(Pair::to)
@@ -113,15 +143,9 @@ public final class LabelTableWriter {
     return out.toArray();
   }
 
-  private static ByteWriter write(
-      int[] accounts, byte[] joinedNames, int[] cluster, int[] candidate, ByteWriter out) {
-    ByteReader names = new ByteReader(joinedNames);
-    for (int account : accounts) {
-      int from = names.position();
-      names.skip(names.readVarInt());
-      out.writeRaw(joinedNames, from, names.position());
-      out.writeVarInt(cluster[account]).writeVarInt(candidate[account] + 1);
-    }
-    return out;
+  private static void writeLabel(
+      byte[] name, int from, int to, int cluster, int candidate, ByteWriter out) {
+    out.writeVarInt(to - from).writeRaw(name, from, to);
+    out.writeVarInt(cluster).writeVarInt(candidate + 1);
   }
 }

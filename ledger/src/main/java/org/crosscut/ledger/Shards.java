@@ -1,10 +1,10 @@
 package org.crosscut.ledger;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Weighting;
@@ -31,7 +31,6 @@ public final class Shards {
   private static final String FORMAT = "crosscut.shard";
   private static final int VERSION = 1;
   private static final int COUNT = Snapshot.SHARDS;
-  private static final int MIRROR_SHARDS_PER_TASK = 64;
 
   private Shards() {}
 
@@ -78,29 +77,25 @@ public final class Shards {
   }
 
   /** For each paying bank, the payees whose mirrors have a positive sum. */
-  static List<BitSet> mirroredPayees(PairStore pairs, long pin, int banks) {
-    List<BitSet> payees = Stream.generate(BitSet::new).limit(banks).toList();
+  static List<BitSet> mirroredPayees(PairStore pairs, long pin, int banks, int accounts) {
+    long[][] words = new long[banks][Math.ceilDiv(accounts, Long.SIZE)];
+    // The payees in one word are of 64 neighbouring shards, so no two tasks share a word.
     Parallel.forRange(
         COUNT,
-        MIRROR_SHARDS_PER_TASK,
+        Long.SIZE,
         (from, to) -> {
-          List<BitSet> found = Stream.generate(BitSet::new).limit(banks).toList();
           for (int shard = from; shard < to; shard++) {
-            markPayees(new Sums(pairs.runs(pin, COUNT + shard)), shard, found);
-          }
-          synchronized (payees) {
-            for (int bank = 0; bank < banks; bank++) {
-              payees.get(bank).or(found.get(bank));
-            }
+            markPayees(new Sums(pairs.runs(pin, COUNT + shard)), shard, words);
           }
         });
-    return payees;
+    return Arrays.stream(words).map(BitSet::valueOf).toList();
   }
 
-  private static void markPayees(Sums mirrors, int shard, List<BitSet> payees) {
+  private static void markPayees(Sums mirrors, int shard, long[][] words) {
     while (mirrors.next()) {
       if (mirrors.amount().signum() > 0) {
-        payees.get(Run.major(mirrors.key())).set(Run.minor(mirrors.key()) * COUNT + shard);
+        int payee = Run.minor(mirrors.key()) * COUNT + shard;
+        words[Run.major(mirrors.key())][payee / Long.SIZE] |= 1L << payee;
       }
     }
   }

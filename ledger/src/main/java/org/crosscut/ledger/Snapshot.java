@@ -34,10 +34,10 @@ public interface Snapshot {
   byte[] shard(int shard);
 
   /**
-   * The own accounts whose mirrors from {@code payerBank} have a positive sum. It is a good guess
-   * at that bank's ghosts here, and no more.
+   * For each paying bank, the own accounts whose mirrors from it have a positive sum. It is a good
+   * guess at that bank's ghosts here, and no more. Each call reads all mirrors.
    */
-  BitSet mirroredPayees(int payerBank);
+  List<BitSet> mirroredPayees();
 
   /** One for each bank, in order. */
   List<PeerTotals> totals();

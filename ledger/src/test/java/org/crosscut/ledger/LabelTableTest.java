@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import de.siegmar.fastcsv.reader.CsvReader;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +19,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.crosscut.graph.Depot;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.codec.Packed;
 import org.crosscut.ledger.LabelTable.Label;
@@ -31,13 +34,13 @@ class LabelTableTest {
   @TempDir Path folder;
 
   static byte[] encode(List<Label> labels, EdgeList pairs) {
+    Int2IntMap candidates = new Int2IntOpenHashMap();
+    IntStream.range(0, labels.size())
+        .filter(account -> labels.get(account).candidate() != LabelTable.NO_CANDIDATE)
+        .forEach(account -> candidates.put(account, labels.get(account).candidate()));
     List<byte[]> pieces =
-        LabelTable.draft(labels.size(), account -> labels.get(account).account().getBytes(UTF_8))
-            .encode(
-                7,
-                labels.stream().mapToInt(Label::cluster).toArray(),
-                labels.stream().mapToInt(Label::candidate).toArray(),
-                pairs);
+        draft(labels.size(), account -> labels.get(account).account().getBytes(UTF_8))
+            .encode(7, labels.stream().mapToInt(Label::cluster).toArray(), candidates, pairs);
     return Packed.join(pieces.toArray(byte[][]::new));
   }
 
@@ -48,7 +51,7 @@ class LabelTableTest {
     assertEquals(7, table.round());
     assertArrayEquals(
         IntStream.range(0, 5000).map(n -> n < 4000 ? labels.get(n).cluster() : -1).toArray(),
-        table.clustersOf(LabelTable.draft(5000, n -> labels.get(n).account().getBytes(UTF_8))));
+        table.clustersOf(draft(5000, n -> labels.get(n).account().getBytes(UTF_8))));
   }
 
   /** Release 0.1.0 wrote this one, with each bucket in order of name. */
@@ -60,9 +63,20 @@ class LabelTableTest {
     }
     int[] expected = IntStream.range(0, 300).map(n -> n < 100 ? 7 * n : -1).toArray();
     IntFunction<byte[]> name = n -> ("acct-" + n).getBytes(UTF_8);
-    assertArrayEquals(expected, table.clustersOf(LabelTable.draft(300, name)));
+    assertArrayEquals(expected, table.clustersOf(draft(300, name)));
     assertArrayEquals(
         expected, IntStream.range(0, 300).map(n -> table.clusterOf(name.apply(n))).toArray());
+  }
+
+  private static LabelTableWriter draft(int count, IntFunction<byte[]> name) {
+    NameSource names =
+        (accounts, visitor) -> {
+          for (int i = 0; i < accounts.length; i++) {
+            byte[] bytes = name.apply(accounts[i]);
+            visitor.visit(i, bytes, 0, bytes.length);
+          }
+        };
+    return LabelTable.draft(count, names, Depot.HEAP);
   }
 
   static List<Label> labels(int count) {

@@ -152,7 +152,7 @@ class LedgerModelTest {
       byPayee.values().removeIf(mirrors -> sum(mirrors).signum() <= 0);
       assertEquals(
           byPayee.keySet(),
-          snapshot.mirroredPayees(peer.bank()).stream()
+          snapshot.mirroredPayees().get(peer.bank()).stream()
               .mapToObj(id -> Replica.name(snapshot.accounts(), id))
               .collect(toSet()));
     }

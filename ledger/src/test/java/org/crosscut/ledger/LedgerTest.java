@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.crosscut.graph.Aborted;
 import org.crosscut.graph.Weighting;
 import org.crosscut.ledger.store.ByteHash;
-import org.crosscut.ledger.store.Hasher;
 import org.crosscut.net.files.Disk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -194,7 +193,8 @@ class LedgerTest {
       for (int row = 0; row < 70_000; row++) {
         assertEquals(2 * row + 1, accounts.find(1, Integer.toString(row).getBytes(UTF_8)));
         Hasher hasher = (bytes, from, to) -> ByteHash.of(9, bytes, from, to);
-        assertEquals(accounts.hash(2 * row, hasher), accounts.hash(2 * row + 1, hasher));
+        long[] hashes = accounts.hashes(new int[] {2 * row, 2 * row + 1}, hasher);
+        assertEquals(hashes[0], hashes[1]);
       }
     }
   }

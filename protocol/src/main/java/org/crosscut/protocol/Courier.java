@@ -1,5 +1,6 @@
 package org.crosscut.protocol;
 
+import java.util.function.Supplier;
 import org.crosscut.graph.Aborted;
 
 /**
@@ -12,6 +13,15 @@ import org.crosscut.graph.Aborted;
 public interface Courier {
   /** Queues the message without waiting for its delivery. The body must not change afterwards. */
   void send(int site, String topic, byte[] body);
+
+  /**
+   * The same, for a body that need not stay in memory until the attempt ends.
+   *
+   * @param again gives the same bytes, whenever and however often they are needed
+   */
+  default void send(int site, String topic, byte[] body, Supplier<byte[]> again) {
+    send(site, topic, body);
+  }
 
   /**
    * Waits for the message, which can be taken once.

@@ -1,17 +1,28 @@
 package org.crosscut.bank.align;
 
 import java.util.BitSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Lists large sets without the copies that a stream makes, which does not know their size. */
+/** Lists large sets a slice at a time. */
 final class Bits {
+  private static final int SLICE = 1 << 18;
+
   private Bits() {}
 
-  static int[] members(BitSet set) {
-    int[] members = new int[set.cardinality()];
-    long[] words = set.toLongArray();
+  /** The members, ascending. The set must not change until the stream is used up. */
+  static Stream<int[]> slices(BitSet set) {
+    return IntStream.range(0, Math.ceilDiv(set.length(), SLICE))
+        .mapToObj(slice -> members(set, slice * SLICE));
+  }
+
+  private static int[] members(BitSet set, int first) {
+    BitSet slice = set.get(first, first + Math.min(SLICE, set.length() - first));
+    int[] members = new int[slice.cardinality()];
+    long[] words = slice.toLongArray();
     for (int word = 0, next = 0; word < words.length; word++) {
       for (long bits = words[word]; bits != 0; bits &= bits - 1) {
-        members[next++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        members[next++] = first + word * Long.SIZE + Long.numberOfTrailingZeros(bits);
       }
     }
     return members;

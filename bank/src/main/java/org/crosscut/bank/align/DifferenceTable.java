@@ -36,11 +36,9 @@ record DifferenceTable(long[] cells) {
     return leading | (Hashing.mix(PARTS, leading) & CHECK_MASK);
   }
 
-  void toggleAll(long[] tokens) {
-    for (long token : tokens) {
-      long entry = entry(token);
-      for (int part = 0; part < PARTS; part++) cells[cell(entry, part)] ^= entry;
-    }
+  void toggle(long token) {
+    long entry = entry(token);
+    for (int part = 0; part < PARTS; part++) cells[cell(entry, part)] ^= entry;
   }
 
   /** Empties the table and returns its entries, or null if there are too many to tell apart. */

@@ -2,36 +2,46 @@ package org.crosscut.bank.align;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
+import java.util.List;
+import java.util.function.Supplier;
+import org.crosscut.graph.Column;
+import org.crosscut.graph.Depot;
 import org.crosscut.ledger.Accounts;
+import org.crosscut.ledger.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /** A bank's dictionary, sorted out by bank for one round. */
 final class Directory {
-  private final Accounts accounts;
+  private final Snapshot snapshot;
   private final int bank;
   private final OrderKey order;
-  private final int[][] live;
-  private int @Nullable [] own;
-  private long @Nullable [] ownHashes;
+  private final Depot depot;
+  private final BitSet liveOwn = new BitSet();
+  private final List<Column> ghosts;
+  private @Nullable List<BitSet> mirroredPayees;
+  private @Nullable Column own;
+  private @Nullable List<Supplier<long[]>> ownHashes;
 
-  Directory(Accounts accounts, int banks, int bank, BitSet isLive, OrderKey order) {
-    this.accounts = accounts;
+  Directory(Snapshot snapshot, int banks, int bank, BitSet live, OrderKey order, Depot depot) {
+    this.snapshot = snapshot;
     this.bank = bank;
     this.order = order;
-    int[] counts = new int[banks];
-    isLive.stream().forEach(id -> counts[accounts.bank(id)]++);
-    live = Arrays.stream(counts).mapToObj(int[]::new).toArray(int[][]::new);
-    int[] next = new int[banks];
-    isLive.stream()
-        .forEach(id -> {
-          int holder = accounts.bank(id);
-          live[holder][next[holder]++] = id;
+    this.depot = depot;
+    Accounts accounts = snapshot.accounts();
+    Column.Writer[] byHolder = new Column.Writer[banks];
+    Arrays.setAll(byHolder, _ -> new Column.Writer(depot));
+    Bits.slices(live)
+        .forEachOrdered(slice -> {
+          for (int id : slice) byHolder[accounts.bank(id)].add(id);
         });
+    Column[] columns = Arrays.stream(byHolder).map(Column.Writer::finish).toArray(Column[]::new);
+    columns[bank].slices().forEach(slice -> Arrays.stream(slice).forEach(liveOwn::set));
+    columns[bank] = Column.EMPTY;
+    ghosts = List.of(columns);
   }
 
   Accounts accounts() {
-    return accounts;
+    return snapshot.accounts();
   }
 
   int bank() {
@@ -42,25 +52,50 @@ final class Directory {
     return order;
   }
 
-  /** How many accounts of its own the bank knows, vertices or not. */
-  int ownCount() {
-    return own().length;
+  Depot depot() {
+    return depot;
   }
 
-  /** One bank's accounts that are at either end of a pair that this bank owns. */
-  int[] live(int holder) {
-    return live[holder];
+  /** How many accounts of its own the bank knows, vertices or not. */
+  int ownCount() {
+    return own().size();
+  }
+
+  /** The bank's own accounts that are at either end of a pair that it owns. */
+  BitSet liveOwn() {
+    return liveOwn;
+  }
+
+  /** The accounts that it pays at a peer. */
+  Column ghosts(int peer) {
+    return ghosts.get(peer);
+  }
+
+  /** The mirrors' guess at what a peer pays. It is not copied, and is the asker's to change. */
+  synchronized BitSet guess(int peer) {
+    if (mirroredPayees == null) mirroredPayees = snapshot.mirroredPayees();
+    return mirroredPayees.get(peer);
   }
 
   /** The tokens of all own accounts. They are hashed at most once, and not if mirrors are whole. */
   synchronized Tokens ownTokens(long pairSeed) {
-    if (ownHashes == null) ownHashes = order.hash(own(), new Names(accounts));
-    return new Tokens(own(), ownHashes, pairSeed);
+    if (ownHashes == null) {
+      ownHashes =
+          own().slices().stream()
+              .map(slice -> depot.put(accounts().hashes(slice, order.hasher())))
+              .toList();
+    }
+    return new Tokens(own(), Depot.view(ownHashes)::get, pairSeed);
   }
 
-  private synchronized int[] own() {
+  private synchronized Column own() {
     if (own == null) {
-      own = IntStream.range(0, accounts.size()).filter(id -> accounts.bank(id) == bank).toArray();
+      Column.Writer ids = new Column.Writer(depot);
+      Accounts accounts = accounts();
+      for (int id = 0; id < accounts.size(); id++) {
+        if (accounts.bank(id) == bank) ids.add(id);
+      }
+      own = ids.finish();
     }
     return own;
   }

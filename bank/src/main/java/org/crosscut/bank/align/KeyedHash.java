@@ -1,8 +1,7 @@
 package org.crosscut.bank.align;
 
-import org.crosscut.graph.Parallel;
 import org.crosscut.graph.codec.Packed;
-import org.crosscut.ledger.store.Hasher;
+import org.crosscut.ledger.Hasher;
 
 /**
  * SipHash-2-4 (Aumasson and Bernstein, 2012) of accounts' names. Without the key its values look
@@ -12,8 +11,6 @@ import org.crosscut.ledger.store.Hasher;
 final class KeyedHash implements Hasher {
   static final int KEY_BYTES = 16;
 
-  private static final int GRAIN = 1 << 16;
-
   private final long key0;
   private final long key1;
 
@@ -21,18 +18,6 @@ final class KeyedHash implements Hasher {
   KeyedHash(byte[] key) {
     key0 = (long) Packed.LONGS.get(key, 0);
     key1 = (long) Packed.LONGS.get(key, Long.BYTES);
-  }
-
-  /** The hash of each id's name. It is quickest for ascending ids, which are near in memory. */
-  long[] of(int[] ids, Names names) {
-    long[] hashes = new long[ids.length];
-    Parallel.forRange(
-        ids.length,
-        GRAIN,
-        (from, to) -> {
-          for (int i = from; i < to; i++) hashes[i] = names.hash(ids[i], this);
-        });
-    return hashes;
   }
 
   @Override

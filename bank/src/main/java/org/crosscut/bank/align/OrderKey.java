@@ -3,12 +3,14 @@ package org.crosscut.bank.align;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
-import java.util.Arrays;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.crosscut.graph.Column;
+import org.crosscut.graph.Depot;
 import org.crosscut.graph.HashOrder;
-import org.crosscut.ledger.store.Hasher;
-import org.crosscut.protocol.stage.Tables;
+import org.crosscut.ledger.Hasher;
+import org.crosscut.ledger.NameSource;
 
 /** The key that orders one bank's accounts in one round. Its peers get it; the hub never does. */
 public record OrderKey(byte[] bytes) {
@@ -28,16 +30,10 @@ public record OrderKey(byte[] bytes) {
     return new KeyedHash(bytes);
   }
 
-  long[] hash(int[] ids, Names names) {
-    return new KeyedHash(bytes).of(ids, names);
-  }
-
-  /** Sorts ids by what {@link #hash} gave for them, and then by name: never by id. */
-  static int[] sort(int[] ids, long[] hashes, Names names) {
-    int[] order =
-        HashOrder.sort(
-            hashes, (a, b) -> Arrays.compareUnsigned(names.name(ids[a]), names.name(ids[b])));
-    return Tables.select(ids, order);
+  /** Puts {@code count} ids in the order of pseudonyms. */
+  Column sort(Stream<int[]> ids, int count, NameSource names, Depot depot) {
+    return Column.of(
+        depot, names.sort(ids, new HashOrder(count), hasher(), (_, sorted) -> sorted).stream());
   }
 
   private static Mac mac(byte[] key) {

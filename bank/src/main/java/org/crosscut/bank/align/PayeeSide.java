@@ -5,10 +5,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Optional;
 import org.crosscut.graph.codec.FormatException;
 import org.crosscut.protocol.Courier;
-import org.crosscut.protocol.stage.Tables;
 
 /**
  * Works out which of this bank's accounts one peer pays. Mirrors give a first guess, and each
@@ -25,28 +24,25 @@ import org.crosscut.protocol.stage.Tables;
  */
 final class PayeeSide {
   /** The accounts that a peer pays: dictionary ids, and the names that the dictionary lacks. */
-  record Payees(BitSet known, List<byte[]> lacking) {
-    /** All of them, with {@code ~i} for {@code lacking.get(i)}. */
-    int[] ids() {
-      int[] negative = IntStream.range(0, lacking.size()).map(i -> ~i).toArray();
-      return Tables.join(List.of(Bits.members(known), negative));
-    }
-  }
+  record Payees(BitSet known, List<byte[]> lacking) {}
 
   private final Courier courier;
   private final int peer;
   private final Directory directory;
   private final Offer offer;
+  private final Turns turns;
   private final BitSet known;
   private final List<byte[]> lacking = new ArrayList<>();
   private int step;
 
   /** {@code guess} is changed in place. */
-  PayeeSide(Courier courier, int peer, Directory directory, Offer offer, BitSet guess) {
+  PayeeSide(
+      Courier courier, int peer, Directory directory, Offer offer, BitSet guess, Turns turns) {
     this.courier = courier;
     this.peer = peer;
     this.directory = directory;
     this.offer = offer;
+    this.turns = turns;
     this.known = guess;
   }
 
@@ -82,17 +78,13 @@ final class PayeeSide {
 
   /** Returns false if the sketch's table was too small. */
   private boolean applySketch(Request.ForSketch shape) {
-    Sketch sketch = Sketch.decode(ask(shape), shape);
+    byte[] reply = ask(shape);
     Tokens tokens = directory.ownTokens(Offer.pairSeed(offer.pairKey()));
-    if (shape.filterBits() > 0) guessByFilter(tokens, sketch.prefixes(), shape.filterBits());
-    sketch.table().toggleAll(tokens.of(known::get));
-    LongSet difference = sketch.table().peelInPlace();
+    LongSet difference =
+        turns
+            .take(() -> mend(tokens, Sketch.decode(reply, shape), shape.filterBits()))
+            .orElse(null);
     if (difference == null) return false;
-
-    // What is left after every own account has claimed its entry is lacking here.
-    for (int wrong : tokens.select(token -> difference.remove(DifferenceTable.entry(token)))) {
-      known.flip(wrong);
-    }
     if (!difference.isEmpty()) {
       addNames(
           new Request.ForNames(Tokens.prefixes(difference.toLongArray(), Request.PREFIX_BITS)));
@@ -100,11 +92,27 @@ final class PayeeSide {
     return true;
   }
 
+  /** Returns the entries of the payees that are lacking here, unless the table is too small. */
+  private Optional<LongSet> mend(Tokens tokens, Sketch sketch, int filterBits) {
+    if (filterBits > 0) guessByFilter(tokens, sketch.prefixes(), filterBits);
+    tokens.forEach((id, token) -> {
+      if (known.get(id)) sketch.table().toggle(token);
+    });
+    LongSet difference = sketch.table().peelInPlace();
+    if (difference == null) return Optional.empty();
+    tokens.forEach((id, token) -> {
+      if (difference.remove(DifferenceTable.entry(token))) known.flip(id);
+    });
+    return Optional.of(difference);
+  }
+
   private void guessByFilter(Tokens tokens, int[] prefixes, int bits) {
     BitSet filter = new BitSet(1 << bits);
     Arrays.stream(prefixes).forEach(filter::set);
     known.clear();
-    for (int id : tokens.select(token -> filter.get(Tokens.prefix(token, bits)))) known.set(id);
+    tokens.forEach((id, token) -> {
+      if (filter.get(Tokens.prefix(token, bits))) known.set(id);
+    });
   }
 
   private void addNames(Request request) {
@@ -119,8 +127,9 @@ final class PayeeSide {
   }
 
   private Tally tally() {
-    int[] ids = new Payees(known, lacking).ids();
-    return Tally.of(offer.pairKey(), ids, new Names(directory.accounts(), lacking));
+    Ids ids = new Ids(known, new BitSet());
+    ids.lacking().set(0, lacking.size());
+    return Tally.of(offer.pairKey(), ids.slices(), new Names(directory.accounts(), lacking));
   }
 
   private byte[] ask(Request request) {

@@ -1,15 +1,15 @@
 package org.crosscut.bank.align;
 
 import java.util.Arrays;
+import org.crosscut.graph.Column;
 import org.crosscut.ledger.Accounts;
 import org.crosscut.protocol.Courier;
-import org.jspecify.annotations.Nullable;
 
 /** Describes one bank's ghosts at one peer to that peer, in as much detail as it asks for. */
-record PayerSide(Courier courier, int peer, Accounts accounts, int[] ghosts, byte[] pairKey) {
-
+record PayerSide(
+    Courier courier, int peer, Accounts accounts, Column ghosts, byte[] pairKey, Turns turns) {
   void offer(OrderKey ownOrder) {
-    Tally tally = Tally.of(pairKey, ghosts, new Names(accounts));
+    Tally tally = Tally.of(pairKey, ghosts.slices().stream(), accounts);
     courier.send(peer, Offer.TOPIC, new Offer(ownOrder, pairKey, tally).encode());
   }
 
@@ -17,14 +17,18 @@ record PayerSide(Courier courier, int peer, Accounts accounts, int[] ghosts, byt
    * Answers requests until the peer is done. No thread waits for this one, so a request that cannot
    * be answered gets an empty reply, which fails the attempt at the peer.
    */
-  void serve(long[] orderHashes) {
-    Tokens tokens = new Tokens(ghosts, orderHashes, Offer.pairSeed(pairKey));
+  void serve(OrderKey peersOrder) {
+    Tokens tokens =
+        new Tokens(
+            ghosts,
+            slice -> accounts.hashes(ghosts.slices().get(slice), peersOrder.hasher()),
+            Offer.pairSeed(pairKey));
     for (int step = 0; step < Request.MAX_STEPS; step++) {
       byte[] asked = courier.receive(peer, Request.topic(step));
       try {
-        byte[] reply = answer(Request.decode(asked), tokens);
-        if (reply == null) return;
-        courier.send(peer, Request.replyTopic(step), reply);
+        Request request = Request.decode(asked);
+        if (request instanceof Request.Done) return;
+        courier.send(peer, Request.replyTopic(step), turns.take(() -> answer(request, tokens)));
       } catch (RuntimeException | OutOfMemoryError e) {
         courier.send(peer, Request.replyTopic(step), new byte[0]);
         throw e;
@@ -32,13 +36,14 @@ record PayerSide(Courier courier, int peer, Accounts accounts, int[] ghosts, byt
     }
   }
 
-  private byte @Nullable [] answer(Request request, Tokens tokens) {
+  private byte[] answer(Request request, Tokens tokens) {
     return switch (request) {
-      case Request.ForSketch shape -> Sketch.of(tokens.of(_ -> true), shape).encode(shape);
+      case Request.ForSketch shape -> Sketch.of(tokens, shape).encode(shape);
       case Request.ForNames(int[] prefixes) ->
           NameList.encode(tokens.select(token -> isAmong(prefixes, token)), accounts::name);
-      case Request.ForAllNames _ -> NameList.encode(ghosts, accounts::name);
-      case Request.Done _ -> null;
+      case Request.ForAllNames _ -> NameList.encode(ghosts.toArray(), accounts::name);
+      case Request.Done _ ->
+          throw new IllegalArgumentException("a peer that is done gets no reply");
     };
   }
 

@@ -1,9 +1,11 @@
 package org.crosscut.bank.align;
 
+import java.util.BitSet;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.graph.codec.Envelope;
 import org.crosscut.graph.codec.FormatException;
+import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.SymbolReader;
 import org.crosscut.protocol.wire.SymbolWriter;
 
@@ -19,16 +21,21 @@ import org.crosscut.protocol.wire.SymbolWriter;
 record Sketch(int[] prefixes, DifferenceTable table) {
   private static final String FORMAT = "sketch";
 
-  static Sketch of(long[] tokens, Request.ForSketch shape) {
+  static Sketch of(Tokens tokens, Request.ForSketch shape) {
+    int ghosts = tokens.ids().size();
     if (shape.filterBits() > Request.PREFIX_BITS
         || shape.cells() == 0
         || shape.cells() % DifferenceTable.PARTS != 0
-        || shape.cells() > DifferenceTable.cellsFor(tokens.length) + Remedies.TOKEN_BONUS_BYTES) {
-      throw new FormatException(shape + " does not suit " + tokens.length + " ghosts");
+        || shape.cells() > DifferenceTable.cellsFor(ghosts) + Remedies.TOKEN_BONUS_BYTES) {
+      throw new FormatException(shape + " does not suit " + ghosts + " ghosts");
     }
     DifferenceTable table = new DifferenceTable(new long[shape.cells()]);
-    table.toggleAll(tokens);
-    return new Sketch(Tokens.prefixes(tokens, shape.filterBits()), table);
+    BitSet prefixes = new BitSet(1 << shape.filterBits());
+    tokens.forEach((_, token) -> {
+      table.toggle(token);
+      prefixes.set(Tokens.prefix(token, shape.filterBits()));
+    });
+    return new Sketch(Tables.join(Bits.slices(prefixes).toList()), table);
   }
 
   byte[] encode(Request.ForSketch shape) {

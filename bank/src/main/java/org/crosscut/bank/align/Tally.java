@@ -1,6 +1,8 @@
 package org.crosscut.bank.align;
 
 import java.util.Arrays;
+import java.util.stream.Stream;
+import org.crosscut.ledger.NameSource;
 
 /**
  * A few hundred bytes that tell whether two sets of keyed hashes are equal and, if not, about how
@@ -13,16 +15,18 @@ record Tally(long sum, int[] counts) {
   /** The estimate's standard error is sqrt(2 / BUCKETS), an eighth. */
   static final int BUCKETS = 128;
 
-  static Tally of(byte[] key, int[] ids, Names names) {
+  static Tally of(byte[] key, Stream<int[]> ids, NameSource names) {
     KeyedHash hasher = new KeyedHash(key);
-    long sum = 0;
+    long[] sum = new long[1];
     int[] counts = new int[BUCKETS];
-    for (int id : ids) {
-      long hash = names.hash(id, hasher);
-      sum += hash;
-      counts[(int) hash & (BUCKETS - 1)]++;
-    }
-    return new Tally(sum, counts);
+    NameSource.Visitor add =
+        (_, bytes, from, to) -> {
+          long hash = hasher.hash(bytes, from, to);
+          sum[0] += hash;
+          counts[(int) hash & (BUCKETS - 1)]++;
+        };
+    ids.forEachOrdered(slice -> names.forEach(slice, add));
+    return new Tally(sum[0], counts);
   }
 
   long size() {

@@ -1,35 +1,41 @@
 package org.crosscut.bank.align;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
+import org.crosscut.graph.Column;
 import org.crosscut.graph.Hashing;
 
 /**
  * The 64-bit tokens by which two banks speak of some accounts of the payee's. A token is the hash
  * under the payee's {@link OrderKey}, scrambled by the pair's seed, so the payee hashes its
  * accounts once for all its peers.
+ *
+ * @param orderHashes gives the hashes of each slice of the ids, by its number
  */
-record Tokens(int[] ids, long[] orderHashes, long pairSeed) {
+record Tokens(Column ids, IntFunction<long[]> orderHashes, long pairSeed) {
+  /** Hears of an account and its token. */
+  interface Visitor {
+    void visit(int id, long token);
+  }
 
-  /** The tokens of the ids that pass the test. */
-  long[] of(IntPredicate test) {
-    LongArrayList tokens = new LongArrayList();
-    for (int i = 0; i < ids.length; i++) {
-      if (test.test(ids[i])) tokens.add(token(i));
+  void forEach(Visitor visitor) {
+    for (int number = 0; number < ids.slices().size(); number++) {
+      int[] slice = ids.slices().get(number);
+      long[] hashes = orderHashes.apply(number);
+      for (int i = 0; i < slice.length; i++) {
+        visitor.visit(slice[i], Hashing.mix(pairSeed, hashes[i]));
+      }
     }
-    return tokens.toLongArray();
   }
 
   /** The ids whose tokens pass the test. */
   int[] select(LongPredicate test) {
     IntArrayList selected = new IntArrayList();
-    for (int i = 0; i < ids.length; i++) {
-      if (test.test(token(i))) selected.add(ids[i]);
-    }
+    forEach((id, token) -> {
+      if (test.test(token)) selected.add(id);
+    });
     return selected.toIntArray();
   }
 
@@ -40,15 +46,10 @@ record Tokens(int[] ids, long[] orderHashes, long pairSeed) {
 
   /** The tokens' distinct prefixes, ascending. */
   static int[] prefixes(long[] tokens, int bits) {
-    int[] sorted = Arrays.stream(tokens).mapToInt(token -> prefix(token, bits)).toArray();
-    Arrays.sort(sorted);
-    return IntStream.range(0, sorted.length)
-        .filter(i -> i == 0 || sorted[i] != sorted[i - 1])
-        .map(i -> sorted[i])
+    return Arrays.stream(tokens)
+        .mapToInt(token -> prefix(token, bits))
+        .sorted()
+        .distinct()
         .toArray();
-  }
-
-  private long token(int index) {
-    return Hashing.mix(pairSeed, orderHashes[index]);
   }
 }

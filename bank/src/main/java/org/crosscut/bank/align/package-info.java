@@ -16,6 +16,8 @@
  *   <li>{@code Offer}, {@code Request}, {@code Sketch} and {@code NameList} are the messages.
  *   <li>{@code Tally} compares two sets, and {@code DifferenceTable} finds where they differ.
  *   <li>{@code KeyedHash} and {@code Tokens} hash {@link org.crosscut.bank.align.Names}.
+ *   <li>Lists wait in a depot, sets of {@link org.crosscut.bank.align.Ids} are read in slices of
+ *       {@code Bits}, and the few steps that need much memory take {@code Turns}.
  * </ul>
  */
 package org.crosscut.bank.align;

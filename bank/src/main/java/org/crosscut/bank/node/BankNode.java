@@ -19,6 +19,8 @@ public final class BankNode {
   private static final long LARGE_ROWS = 400_000;
   private static final Duration HEAP_WATCH = Duration.ofSeconds(1);
 
+  private static final Duration SPILL_WATCH = Duration.ofSeconds(1);
+
   private BankNode() {}
 
   public static Node start(NodeConfig config) throws IOException {
@@ -30,7 +32,9 @@ public final class BankNode {
     if (config.self().voter()) {
       Ledger ledger =
           node.own(new Ledger(node.path("ledger"), config.banks(), config.siteNumber()));
-      var voter = Voter.start(node, worker, new BankRole(config, ledger, worker));
+      Depots depots = new Depots(node.path("spill"), Runtime.getRuntime().maxMemory());
+      var voter = Voter.start(node, worker, new BankRole(config, ledger, worker, depots));
+      node.repeat("spill-watch", SPILL_WATCH, () -> depots.end(voter.state().newestRoundOver()));
       shards.serve(ledger, voter.log()::reportDamage);
       node.expectLargeRoundsOnce(() -> ledger.ownedRows() >= LARGE_ROWS);
       node.repeat(

@@ -35,10 +35,13 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   private final NodeConfig config;
   private final Ledger ledger;
   private final Worker<BankWork> worker;
+  private final Depots depots;
   private final byte[] secret;
   private final RoundState<BankState> rounds = new RoundState<>(BankState.class, BankState.EMPTY);
 
-  BankRole(NodeConfig config, Ledger ledger, Worker<BankWork> worker) throws IOException {
+  BankRole(NodeConfig config, Ledger ledger, Worker<BankWork> worker, Depots depots)
+      throws IOException {
+    this.depots = depots;
     this.config = config;
     this.ledger = ledger;
     this.worker = worker;
@@ -140,7 +143,16 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
             .orElse(null);
     BankWork work = worker.computation(spec);
     BankResult result =
-        work.round().lead(team, courier, snapshot, work.shards(), secret, previous, progress);
+        work.round()
+            .lead(
+                team,
+                courier,
+                snapshot,
+                work.shards(),
+                secret,
+                previous,
+                depots.of(spec.round(), snapshot.accounts().size()),
+                progress);
     Long windowStart = config.policy().window() == null ? null : snapshot.windowStart();
     return new Participant.Result(
         new Manifest.Cut(snapshot.position(), snapshot.transfers(), snapshot.amount(), windowStart),

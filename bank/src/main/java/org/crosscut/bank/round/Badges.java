@@ -1,8 +1,8 @@
 package org.crosscut.bank.round;
 
-import java.util.function.IntToLongFunction;
+import java.util.function.Function;
 import org.crosscut.ledger.Accounts;
-import org.crosscut.ledger.store.Hasher;
+import org.crosscut.ledger.Hasher;
 
 /**
  * All that workers are told of an account, in one number: 56 bits of the hash that orders
@@ -14,11 +14,15 @@ final class Badges {
 
   private Badges() {}
 
-  /** By dictionary id. */
-  static IntToLongFunction of(Accounts accounts, int bank, Hasher hasher) {
-    return id -> {
-      int holder = accounts.bank(id);
-      return (accounts.hash(id, hasher) & ~SIDE_MASK) | (holder == bank ? 0 : 1 + holder);
+  /** Gives the badges of dictionary ids. */
+  static Function<int[], long[]> of(Accounts accounts, int bank, Hasher hasher) {
+    return ids -> {
+      long[] badges = accounts.hashes(ids, hasher);
+      for (int i = 0; i < ids.length; i++) {
+        int holder = accounts.bank(ids[i]);
+        badges[i] = (badges[i] & ~SIDE_MASK) | (holder == bank ? 0 : 1 + holder);
+      }
+      return badges;
     };
   }
 

@@ -1,17 +1,19 @@
 package org.crosscut.bank.round;
 
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.crosscut.bank.align.Aligner;
 import org.crosscut.bank.align.OrderKey;
 import org.crosscut.graph.Aside;
+import org.crosscut.graph.Depot;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.LastingTeam;
 import org.crosscut.graph.Progress;
 import org.crosscut.graph.Team;
 import org.crosscut.ledger.Accounts;
+import org.crosscut.ledger.Hasher;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Snapshot;
-import org.crosscut.ledger.store.Hasher;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.stage.Kept;
@@ -42,6 +44,7 @@ public final class BankRound {
    *
    * @param shards decodes one shard of the snapshot; called from several threads
    * @param secret the bank's lasting secret, from which each round's pseudonyms follow
+   * @param depot must keep what it is given until the round is over
    */
   public synchronized BankResult lead(
       Team attemptTeam,
@@ -50,6 +53,7 @@ public final class BankRound {
       IntFunction<EdgeList> shards,
       byte[] secret,
       @Nullable LabelTable previous,
+      Depot depot,
       Progress progress) {
     team.renew(attemptTeam);
     Courier courier = new Parcels(attemptCourier);
@@ -58,20 +62,26 @@ public final class BankRound {
     progress.stage("build");
     Hasher order = OrderKey.ofPseudonyms(secret, spec.round()).hasher();
     BuiltShare.Source source =
-        new BuiltShare.Source(accounts.size(), Badges.of(accounts, bank, order));
+        new BuiltShare.Source(accounts.size(), Badges.of(accounts, bank, order), depot);
     BuiltShare built = build(shards, snapshot.position(), source);
     Share share = built.share();
 
     progress.stage("resistances");
     Seated seated;
-    byte[] classes;
+    Supplier<byte[]> classes;
     try (Aside<Seated> aligning =
-        Seated.start(built, live -> Aligner.run(courier, spec, bank, snapshot, live, secret))) {
-      classes = spec.hasGroups() ? new byte[0] : sparsifying.classes(share, snapshot.position());
+        Seated.start(
+            built,
+            depot,
+            live -> Aligner.run(courier, spec, bank, snapshot, live, secret, depot))) {
+      classes =
+          spec.hasGroups()
+              ? () -> new byte[0]
+              : sparsifying.classes(share, snapshot.position(), depot);
       seated = aligning.await();
     }
     Seating seating = seated.seating();
-    Post post = new Post(spec, bank, snapshot.position(), courier, seating);
+    Post post = new Post(spec, bank, snapshot.position(), courier, seating, depot);
 
     progress.stage("sample");
     Grouping grouping = spec.hasGroups() ? Grouping.lead(share, post) : null;
@@ -83,7 +93,7 @@ public final class BankRound {
     }
 
     progress.stage("solve at hub");
-    return new Closing(built, post, grouping, seated::name, previous).lead(progress);
+    return new Closing(built, post, grouping, seated.namesByRow(), previous).lead(progress);
   }
 
   /** Runs one attempt as any other rank. */
@@ -91,11 +101,11 @@ public final class BankRound {
     team.renew(attemptTeam);
     BuiltShare built = build(shards, null, null);
     Share share = built.share();
-    built.vertexOfAccount();
+    built.vertexOfAccount(Depot.HEAP);
     if (spec.hasGroups()) {
       Grouping.assist(share, spec, bank);
     } else {
-      sparsifying.classes(share, null);
+      sparsifying.classes(share, null, Depot.HEAP);
       sparsifying.assistUpload(share);
     }
     Closing.assist(spec, built);

@@ -1,10 +1,12 @@
 package org.crosscut.bank.round;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.IntToLongFunction;
 import org.crosscut.bank.rings.Payments;
 import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Column;
+import org.crosscut.graph.Depot;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Team;
@@ -17,15 +19,16 @@ import org.jspecify.annotations.Nullable;
  * @param payments the directed pairs that this rank read
  */
 record BuiltShare(Share share, Payments payments, Places places) {
-  /** What rank 0 alone knows: the dictionary's size, and the badge of each id in it. */
-  record Source(int accounts, IntToLongFunction badge) {}
+  /** What rank 0 alone knows: the dictionary's size, and the badges of ids in it. */
+  record Source(int accounts, Function<int[], long[]> badges, Depot depot) {}
 
   /** Collective. {@code source} is null except at rank 0. */
   static BuiltShare of(
       Team team, int banks, IntFunction<EdgeList> shards, @Nullable Source source) {
     Places places =
         new Places(team, (int) Collectives.max(team, source == null ? 0L : source.accounts));
-    long[] badge = source == null ? new long[0] : places.send(source.badge);
+    long[] badge =
+        source == null ? new long[0] : places.send(source.badges, source.depot.sliceLength());
     PayerRows.Unlinked read = PayerRows.read(team, places, shards);
     if (source == null) {
       badge = places.receive();
@@ -43,7 +46,7 @@ record BuiltShare(Share share, Payments payments, Places places) {
    * At rank 0, each dictionary id's vertex, or -1. It is gathered for each alignment, so that rank
    * 0 need not keep it. Collective.
    */
-  int[] vertexOfAccount() {
-    return places.toRankZero(payments.payer());
+  Column vertexOfAccount(Depot depot) {
+    return places.toRankZero(payments.payer(), depot);
   }
 }

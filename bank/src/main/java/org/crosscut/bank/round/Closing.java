@@ -1,13 +1,14 @@
 package org.crosscut.bank.round;
 
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import org.crosscut.graph.Aside;
 import org.crosscut.graph.Progress;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.LabelTableWriter;
+import org.crosscut.ledger.NameSource;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.wire.Watchlist;
@@ -30,14 +31,14 @@ final class Closing {
       BuiltShare built,
       Post post,
       @Nullable Grouping grouping,
-      IntFunction<byte[]> nameOfRow,
+      NameSource nameOfRow,
       @Nullable LabelTable previous) {
     this.spec = post.spec();
     this.built = built;
     this.post = post;
     this.grouping = grouping;
     int rows = post.seating().rows();
-    draft = LabelTable.draft(rows, nameOfRow);
+    draft = LabelTable.draft(rows, nameOfRow, post.depot());
     long since = previous == null ? Lineage.NO_ROUND : previous.round();
     int[] labels = previous == null ? new int[0] : previous.clustersOf(draft);
     if (grouping == null) {
@@ -47,7 +48,7 @@ final class Closing {
     }
     earlier = grouping == null ? new int[0] : labels;
     IntUnaryOperator sentAs = row -> grouping == null ? row : grouping.groupSeat()[row];
-    audit = spec.audit() ? AuditPseudonyms.encode(rows, sentAs, nameOfRow) : null;
+    audit = spec.audit() ? AuditPseudonyms.encode(rows, sentAs, nameOfRow::name) : null;
   }
 
   /**
@@ -71,10 +72,12 @@ final class Closing {
   private Refining refine(Progress progress) {
     Post.Labels assigned = grouping == null ? post.receiveLabels() : grouping.receiveLabels();
     progress.stage("refine");
-    Refining refining = Refining.lead(built.share(), post, assigned);
-    if (grouping != null) {
-      grouping.report(assigned, refining.labels(), earlier);
+    if (grouping == null) {
+      return Refining.lead(built.share(), post, assigned);
     }
+    int[] before = assigned.labels().clone();
+    Refining refining = Refining.lead(built.share(), post, assigned);
+    grouping.report(before, Arrays.copyOf(refining.labels(), post.seating().rows()), earlier);
     return refining;
   }
 

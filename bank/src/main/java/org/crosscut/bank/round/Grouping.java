@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Column;
+import org.crosscut.graph.Depot;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Parallel;
@@ -12,6 +14,7 @@ import org.crosscut.graph.Team;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.GroupNumbers;
+import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.protocol.wire.Roster;
 import org.crosscut.protocol.wire.Watchlist;
 import org.crosscut.spectral.lasting.Overlaps;
@@ -35,17 +38,21 @@ record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
     int[] isHeavyEnd = HeavyEnds.agree(HeavyEnds.find(accounts), post);
     int[] region = new int[seating.seats()];
     Arrays.fill(region, -1);
-    seating.toSeatsInPlace(regions(accounts, post.spec()), region);
+    int[] seatOf = seating.seatOfVertex().toArray();
+    int[] regionOf = regions(accounts, post.spec());
+    for (int vertex = 0; vertex < seatOf.length; vertex++) {
+      region[seatOf[vertex]] = regionOf[vertex];
+    }
     Groups groups =
         Groups.cut(Arrays.copyOf(region, seating.rows()), isHeavyEnd, post.spec().groupSize());
     post.sendNumbers(GroupNumbers.SIZES_TOPIC, groups.sizes());
 
     int[][] paid = new int[post.spec().hub()][];
-    Arrays.setAll(paid, peer -> groups.touchedBy(seating.paidRows()[peer]));
+    Arrays.setAll(paid, peer -> groups.touchedBy(seating.paidRows(peer)));
     int[][] places =
         post.swapNumbers(
             GroupNumbers.GHOSTS_TOPIC,
-            peer -> groups.places(seating.paidRows()[peer], paid[peer]),
+            peer -> groups.places(seating.paidRows(peer), paid[peer]),
             post::ghosts);
     int[] groupSeat = Arrays.copyOf(groups.ofRow(), seating.seats());
     int[] starts = new int[paid.length + 1];
@@ -57,12 +64,15 @@ record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
       starts[peer + 1] = starts[peer] + Arrays.stream(places[peer]).max().orElse(-1) + 1;
     }
 
-    Contracted contracted = contract(accounts, seating.toVertices(groupSeat), starts);
+    Contracted contracted = contract(accounts, Tables.select(groupSeat, seatOf), starts);
     Roster roster = new Roster(groups.blocks(), groups.block(), paid);
-    Seating seats = Seating.of(roster, roster.rows(), starts, contracted.seatOfVertex);
+    Enrolment enrolment = new Enrolment(roster.blockStarts(), paid.length, post.depot());
+    enrolment.add(groups.block(), peer -> paid[peer]);
+    int[] live = contracted.seatOfVertex;
+    Seating seats = enrolment.finish(starts, Column.of(post.depot(), live, live.length));
     return new Grouping(
         contracted.share,
-        new Post(post.spec(), post.bank(), post.cut(), post.courier(), seats),
+        new Post(post.spec(), post.bank(), post.cut(), post.courier(), seats, post.depot()),
         groups,
         groupSeat);
   }
@@ -71,7 +81,7 @@ record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
   void upload() {
     post.announceRows();
     Sparsifying sparsifying = new Sparsifying(post.spec(), post.bank());
-    sparsifying.upload(share, post, sparsifying.classes(share, post.cut()));
+    sparsifying.upload(share, post, sparsifying.classes(share, post.cut(), post.depot()));
   }
 
   /** As any other rank, for {@link #lead} and then {@link #upload}. */
@@ -80,7 +90,7 @@ record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
     regions(accounts, spec);
     Share share = contract(accounts, NOTHING, NOTHING).share;
     Sparsifying sparsifying = new Sparsifying(spec, bank);
-    sparsifying.classes(share, null);
+    sparsifying.classes(share, null, Depot.HEAP);
     sparsifying.assistUpload(share);
   }
 
@@ -154,13 +164,13 @@ record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
    *
    * @param earlier by row, or empty if the bank has no clustering
    */
-  void report(Post.Labels assigned, int[] labels, int[] earlier) {
+  void report(int[] assigned, int[] labels, int[] earlier) {
     int[] leader = groups.leaders();
     int[] sizes = groups.sizes();
-    int[] before = Tables.select(assigned.labels(), leader);
+    int[] before = Tables.select(assigned, leader);
     int[] after = new int[before.length];
     Arrays.setAll(after, group -> sizes[group] == 1 ? labels[leader[group]] : before[group]);
-    post.sendChangesToHub(before, after);
+    post.sendChangesToHub(LabelChanges.between(before, after, before.length));
 
     int[] ones = new int[labels.length];
     Arrays.fill(ones, 1);

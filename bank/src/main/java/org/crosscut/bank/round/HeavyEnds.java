@@ -35,7 +35,7 @@ final class HeavyEnds {
   static int[] agree(int[] ends, Post post) {
     Seating seating = post.seating();
     int[] isEnd = new int[seating.seats()];
-    for (int seat : Tables.select(seating.seatOfVertex(), ends)) {
+    for (int seat : Tables.select(seating.seatOfVertex().toArray(), ends)) {
       isEnd[seat] = 1;
     }
     int[] starts = seating.ghostStarts();
@@ -43,10 +43,11 @@ final class HeavyEnds {
         post.swapNumbers(
             GroupNumbers.HEAVY_TOPIC,
             peer -> Arrays.copyOfRange(isEnd, starts[peer], starts[peer + 1]),
-            peer -> seating.paidRows()[peer].length);
+            peer -> seating.paidRows().get(peer).size());
     for (int peer = 0; peer < told.length; peer++) {
+      int[] rows = seating.paidRows(peer);
       for (int i = 0; i < told[peer].length; i++) {
-        isEnd[seating.paidRows()[peer][i]] |= told[peer][i];
+        isEnd[rows[i]] |= told[peer][i];
       }
     }
     return isEnd;

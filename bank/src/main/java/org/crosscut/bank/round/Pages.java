@@ -3,7 +3,9 @@ package org.crosscut.bank.round;
 import java.util.Arrays;
 import java.util.List;
 import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Column;
 import org.crosscut.graph.Counts;
+import org.crosscut.graph.Depot;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
@@ -30,9 +32,10 @@ final class Pages {
    * At rank 0, all pages in order. The edges are between the share's slots, and are used up. {@code
    * seating} is null except at rank 0. Collective.
    */
-  static List<byte[]> encode(Graph share, EdgeList edges, @Nullable Seating seating) {
+  static List<byte[]> encode(Graph share, EdgeList edges, @Nullable Seating seating, Depot depot) {
     Team team = share.team();
-    int[] seat = Tables.toSlots(share, seating == null ? new int[0] : seating.seatOfVertex());
+    int[] seat =
+        Tables.toSlots(share, (seating == null ? Column.EMPTY : seating.seatOfVertex())::range);
     int[] blockStarts =
         Collectives.broadcast(team, seating == null ? new int[0] : seating.blockStarts());
     int seats = (int) Collectives.max(team, seating == null ? 0L : seating.seats());
@@ -40,8 +43,9 @@ final class Pages {
     Partition coders = Workers.deal(EdgePage.count(rows), team);
     long[][] arrived = Collectives.exchange(team, deal(edges, seat, coders));
     int first = coders.first(team.rank());
-    return Relay.gather(
+    return Relay.gatherInTurns(
         team,
+        depot,
         Parallel.map(
             coders.count(team.rank()),
             i -> collect(arrived, i, first + i, rows).encode(blockStarts, seats)));

@@ -2,9 +2,14 @@ package org.crosscut.bank.round;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.Arrays;
-import java.util.function.IntToLongFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Column;
+import org.crosscut.graph.Depot;
+import org.crosscut.graph.Indices;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
@@ -17,6 +22,7 @@ import org.crosscut.ledger.Snapshot;
  */
 final class Places {
   private static final int GRAIN = 1 << 15;
+  private static final int SLICES_A_BAND = 8;
 
   private final Team team;
   private final int accounts;
@@ -50,56 +56,88 @@ final class Places {
   }
 
   /**
-   * As rank 0, sends the other ranks their places' values, and returns its own. They can read their
-   * shards while those travel. A place with no account has zero.
+   * As rank 0, sends the other ranks their places' values, a band of every shard at a time, and
+   * returns its own. They can read their shards while those travel. A place with no account has
+   * zero.
+   *
+   * @param valuesOfIds is asked for ascending ids, on several threads
    */
-  long[] send(IntToLongFunction valueOfId) {
-    Partition owners = partition();
-    byte[][] messages = new byte[team.size()][];
-    Arrays.setAll(messages, rank -> new byte[Math.multiplyExact(owners.count(rank), Long.BYTES)]);
-    ByteBuffer[] ofShard = byShard(messages, Long.BYTES);
-    Parallel.forRange(
-        accounts,
-        GRAIN,
-        (from, to) -> {
-          for (int id = from; id < to; id++) {
-            ofShard[id % Snapshot.SHARDS].putLong(
-                id / Snapshot.SHARDS * Long.BYTES, valueOfId.applyAsLong(id));
-          }
-        });
-    for (int rank = 1; rank < team.size(); rank++) {
-      team.send(rank, messages[rank]);
+  long[] send(Function<int[], long[]> valuesOfIds, int sliceLength) {
+    long[] own = new long[readers.count(0) * perShard];
+    int bandRows = Math.ceilDiv(SLICES_A_BAND * sliceLength, Snapshot.SHARDS);
+    for (int row = 0; row < perShard; row += bandRows) {
+      byte[][] messages = band(valuesOfIds, row, Math.min(bandRows, perShard - row));
+      for (int rank = 1; rank < team.size(); rank++) {
+        if (readers.count(rank) > 0) {
+          team.send(rank, messages[rank]);
+        }
+      }
+      takeBand(messages[0], row, own);
     }
-    return Packed.longs(messages[0]);
+    return own;
   }
 
   /** As any other rank, what {@link #send} sent here. */
   long[] receive() {
-    return Packed.longs(team.receive(0));
+    long[] own = new long[readers.count(team.rank()) * perShard];
+    for (int row = 0; own.length > 0 && row < perShard; ) {
+      row += takeBand(team.receive(0), row, own);
+    }
+    return own;
+  }
+
+  private byte[][] band(Function<int[], long[]> valuesOfIds, int firstRow, int rows) {
+    byte[][] messages = new byte[team.size()][];
+    Arrays.setAll(messages, rank -> new byte[readers.count(rank) * rows * Long.BYTES]);
+    ByteBuffer[] ofShard = byShard(messages, rows * Long.BYTES);
+    int first = firstRow * Snapshot.SHARDS;
+    Parallel.forRange(
+        Math.min(rows * Snapshot.SHARDS, accounts - first),
+        GRAIN,
+        (from, to) -> {
+          long[] values = valuesOfIds.apply(IntStream.range(first + from, first + to).toArray());
+          for (int i = from; i < to; i++) {
+            ofShard[i % Snapshot.SHARDS].putLong(
+                i / Snapshot.SHARDS * Long.BYTES, values[i - from]);
+          }
+        });
+    return messages;
+  }
+
+  /** Returns the band's number of rows. */
+  private int takeBand(byte[] message, int firstRow, long[] own) {
+    LongBuffer values = ByteBuffer.wrap(message).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
+    int shards = readers.count(team.rank());
+    int rows = values.remaining() / Math.max(1, shards);
+    for (int shard = 0; shard < shards; shard++) {
+      values.get(own, shard * perShard + firstRow, rows);
+    }
+    return rows;
   }
 
   /** At rank 0 and by dictionary id, the values that all ranks give by owned place. Collective. */
-  int[] toRankZero(int[] owned) {
+  Column toRankZero(int[] owned, Depot depot) {
     byte[][] messages = Collectives.gather(team, Packed.of(owned));
     if (team.rank() != 0) {
-      return new int[0];
+      return Column.EMPTY;
     }
-    ByteBuffer[] ofShard = byShard(messages, Integer.BYTES);
-    int[] byId = new int[accounts];
-    Parallel.forRange(
-        accounts,
-        GRAIN,
-        (from, to) -> {
-          for (int id = from; id < to; id++) {
-            byId[id] = ofShard[id % Snapshot.SHARDS].getInt(id / Snapshot.SHARDS * Integer.BYTES);
-          }
-        });
-    return byId;
+    ByteBuffer[] ofShard = byShard(messages, perShard * Integer.BYTES);
+    return Column.of(
+        depot,
+        Indices.slices(accounts, GRAIN)
+            .map(ids -> {
+              int[] values = new int[ids.length];
+              for (int i = 0; i < ids.length; i++) {
+                int id = ids[i];
+                values[i] =
+                    ofShard[id % Snapshot.SHARDS].getInt(id / Snapshot.SHARDS * Integer.BYTES);
+              }
+              return values;
+            }));
   }
 
   /** Each shard's part of its reader's message. */
-  private ByteBuffer[] byShard(byte[][] messages, int valueBytes) {
-    int shardBytes = perShard * valueBytes;
+  private ByteBuffer[] byShard(byte[][] messages, int shardBytes) {
     ByteBuffer[] parts = new ByteBuffer[Snapshot.SHARDS];
     for (int shard = 0; shard < parts.length; shard++) {
       int rank = readers.owner(shard);

@@ -2,12 +2,16 @@ package org.crosscut.bank.round;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.crosscut.graph.Column;
+import org.crosscut.graph.Depot;
 import org.crosscut.graph.Parallel;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
@@ -31,7 +35,7 @@ import org.crosscut.spectral.sparsify.Sparsifier;
  * Everything that leaves a bank after alignment, in the order sent. Rank 0 has one for each
  * attempt. It speaks of seats, and never sees an account's name or a raw edge.
  */
-record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating) {
+record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating, Depot depot) {
 
   /** What the peers answered: each ghost's class, by vertex, and each bank's cut. */
   record Answers(byte[] classes, List<Long> cuts) {}
@@ -48,16 +52,11 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
    *
    * @param meanwhile runs while the messages travel
    */
-  Answers swapClasses(byte[] classOfVertex, Runnable meanwhile) {
-    int[] seatOf = seating.seatOfVertex();
-    byte[] bySeat = new byte[seating.seats()];
-    Arrays.fill(bySeat, Sparsifier.NO_CLASS);
-    for (int v = 0; v < seatOf.length; v++) {
-      bySeat[seatOf[v]] = classOfVertex[v];
-    }
+  Answers swapClasses(Supplier<byte[]> classOfVertex, Runnable meanwhile) {
+    byte[] bySeat = seating.toSeats(classOfVertex.get(), Sparsifier.NO_CLASS);
     sendToPeers(
         GhostClasses.TOPIC,
-        peer -> new GhostClasses(cut, Tables.select(bySeat, seating.paidRows()[peer])).encode());
+        peer -> new GhostClasses(cut, Tables.select(bySeat, seating.paidRows(peer))).encode());
     meanwhile.run();
     Long[] cuts = new Long[spec.hub()];
     cuts[bank] = cut;
@@ -67,19 +66,22 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
       System.arraycopy(answer.classes(), 0, bySeat, seating.ghostStarts()[peer], ghosts(peer));
       cuts[peer] = answer.cut();
     });
-    return new Answers(Tables.select(bySeat, seatOf), List.of(cuts));
+    return new Answers(seating.toVertices(bySeat), List.of(cuts));
   }
 
-  Upload.Sealed seal(
-      List<Long> cuts, Map<String, Double> errors, List<byte[]> roster, List<byte[]> pages) {
+  Upload.Sealed seal(List<Long> cuts, Map<String, Double> errors, List<byte[]> pages) {
     List<UploadHeader.Peer> peers =
         IntStream.range(0, spec.hub())
             .mapToObj(peer ->
                 new UploadHeader.Peer(
-                    cuts.get(peer), ghosts(peer), seating.paidRows()[peer].length))
+                    cuts.get(peer), ghosts(peer), seating.paidRows().get(peer).size()))
             .toList();
     return Upload.seal(
-        spec.round(), bank, new UploadHeader(seating.rows(), peers, errors), roster, pages);
+        spec.round(),
+        bank,
+        new UploadHeader(seating.rows(), peers, errors),
+        seating.roster(),
+        pages);
   }
 
   void upload(Upload.Sealed upload) {
@@ -107,25 +109,25 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
     return new Labels(own.limit(), own.totals(), own.labels(), own.holds());
   }
 
-  /** Tells the peers and the hub which accounts moved. Both arrays are by row. */
-  void sendChanges(int[] before, int[] after) {
+  /** Tells the peers and the hub which rows moved. */
+  void sendChanges(LabelChanges byRow) {
+    BitSet moved = new BitSet(seating.rows());
+    Arrays.stream(byRow.places()).forEach(moved::set);
     sendToPeers(
         LabelChanges.TOPIC,
         peer -> {
-          int[] rows = seating.paidRows()[peer];
-          return changes(Tables.select(before, rows), Tables.select(after, rows), rows.length);
+          Column rows = seating.paidRows().get(peer);
+          Column.Found paid = rows.find(moved);
+          return new LabelChanges(paid.places(), byRow.labelsAt(paid.values()))
+              .encode(spec.k(), rows.size());
         });
     if (!spec.hasGroups()) {
-      sendChangesToHub(before, after);
+      sendChangesToHub(byRow);
     }
   }
 
-  void sendChangesToHub(int[] before, int[] after) {
-    courier.send(spec.hub(), LabelChanges.TOPIC, changes(before, after, seating.rows()));
-  }
-
-  private byte[] changes(int[] before, int[] after, int count) {
-    return LabelChanges.between(before, after, count).encode(spec.k(), count);
+  void sendChangesToHub(LabelChanges byRow) {
+    courier.send(spec.hub(), LabelChanges.TOPIC, byRow.encode(spec.k(), seating.rows()));
   }
 
   /** The ghosts that their own banks moved, by seat. */

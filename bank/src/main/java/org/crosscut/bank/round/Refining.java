@@ -1,8 +1,8 @@
 package org.crosscut.bank.round;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Column;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Indices;
 import org.crosscut.graph.Parallel;
@@ -25,38 +25,53 @@ final class Refining {
   /** By slot. */
   private final int[] refined;
 
-  /** At rank 0, the final labels by row. */
+  /** At rank 0, the final labels by row, and then what is of no further use. */
   private final int[] labels;
 
   /** At rank 0, each cluster's accounts. */
   private final int[] accounts;
 
-  private Refining(Graph graph, int[] refined, int[] labels, int limit) {
+  private Refining(Graph graph, int[] refined, int[] labels, int[] accounts) {
     this.graph = graph;
     this.refined = refined;
     this.labels = labels;
-    this.accounts = accounts(labels, labels.length, limit);
+    this.accounts = accounts;
   }
 
-  /** As rank 0, refines and tells the other sites. Collective with {@link #assist}. */
+  /**
+   * As rank 0, refines the hub's labels in place and tells the other sites. Collective with {@link
+   * #assist}.
+   */
   static Refining lead(Share share, Post post, Post.Labels hub) {
     Seating seating = post.seating();
     Graph graph = share.graph();
     int[] label = Tables.toSlots(graph, seating.toVertices(hub.labels()));
-    byte[] holds = Tables.select(hub.holds(), seating.seatOfVertex());
-    int[] refined = refine(share, post.spec().seed(), hub.totals(), label, holds);
-    int[] labels = Arrays.copyOf(hub.labels(), seating.rows());
-    int[] moves = gatherMoves(graph, label, refined);
-    for (int i = 0; i < moves.length; i += 2) {
-      labels[seating.seatOfVertex()[moves[i]]] = moves[i + 1];
-    }
-    post.sendChanges(hub.labels(), labels);
+    int[] refined =
+        refine(share, post.spec().seed(), hub.totals(), label, seating.toVertices(hub.holds()));
+    LabelChanges changes = byRow(gatherMoves(graph, label, refined), seating);
+    post.sendChanges(changes);
+    int[] labels = hub.labels();
     if (post.spec().hasGroups()) {
       // Refined labels split groups, so the hub can check its cuts only under its own.
-      int[] assigned = accounts(hub.labels(), seating.rows(), hub.limit());
+      int[] assigned = accounts(labels, seating.rows(), hub.limit());
       send(GroupNumbers.SUMS_TOPIC, post, assigned, sum(graph, hub.limit(), label));
     }
-    return new Refining(graph, refined, labels, hub.limit());
+    for (int i = 0; i < changes.places().length; i++) {
+      labels[changes.places()[i]] = changes.labels()[i];
+    }
+    return new Refining(graph, refined, labels, accounts(labels, seating.rows(), hub.limit()));
+  }
+
+  private static LabelChanges byRow(int[] moves, Seating seating) {
+    int[] vertices = new int[moves.length / 2];
+    Arrays.setAll(vertices, i -> moves[2 * i]);
+    int[] rows = seating.seatOfVertex().at(vertices);
+    long[] sorted = new long[rows.length];
+    Arrays.setAll(sorted, i -> (long) rows[i] << Integer.SIZE | moves[2 * i + 1]);
+    Arrays.sort(sorted);
+    return new LabelChanges(
+        Arrays.stream(sorted).mapToInt(move -> (int) (move >>> Integer.SIZE)).toArray(),
+        Arrays.stream(sorted).mapToInt(move -> (int) move).toArray());
   }
 
   static Refining assist(Share share, RoundSpec spec) {
@@ -67,7 +82,7 @@ final class Refining {
     if (spec.hasGroups()) {
       sum(graph, 0, label);
     }
-    return new Refining(graph, refined, NOTHING, 0);
+    return new Refining(graph, refined, NOTHING, NOTHING);
   }
 
   int[] labels() {
@@ -77,13 +92,8 @@ final class Refining {
   /** As rank 0, once the peers' changes have come. Collective with {@link #assistSums}. */
   void sendSums(Post post) {
     LabelChanges changes = post.receiveChanges();
-    int[] seatOf = post.seating().seatOfVertex();
-    BitSet moved = new BitSet(post.seating().seats());
-    Arrays.stream(changes.places()).forEach(moved::set);
-    int[] ghosts = Indices.where(seatOf.length, v -> moved.get(seatOf[v]));
-    int[] change =
-        Arrays.stream(ghosts).map(v -> Arrays.binarySearch(changes.places(), seatOf[v])).toArray();
-    relabelInPlace(graph, refined, ghosts, Tables.select(changes.labels(), change));
+    Column.Found ghosts = post.seating().verticesOf(changes.places());
+    relabelInPlace(graph, refined, ghosts.places(), changes.labelsAt(ghosts.values()));
     send(ClusterSums.TOPIC, post, accounts, sum(graph, accounts.length, refined));
   }
 

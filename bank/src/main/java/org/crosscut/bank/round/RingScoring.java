@@ -1,14 +1,13 @@
 package org.crosscut.bank.round;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.stream.IntStream;
 import org.crosscut.bank.rings.Payments;
 import org.crosscut.bank.rings.Tallies;
+import org.crosscut.graph.Column;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.ledger.LabelTable;
-import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.Watchlist;
 
 /**
@@ -18,36 +17,33 @@ import org.crosscut.protocol.wire.Watchlist;
 final class RingScoring {
   private static final int[] NOTHING = new int[0];
 
-  /** Each row's group, and the pairs of rows within a group, as a {@link LabelTable} takes them. */
-  @SuppressWarnings("ArrayRecordComponent")
-  record Members(int[] groupOfRow, EdgeList pairs) {}
+  /**
+   * The group of each row that has one, and the pairs of rows within a group, as a {@link
+   * LabelTable} takes them.
+   */
+  record Members(Int2IntMap groupOfRow, EdgeList pairs) {}
 
   private RingScoring() {}
 
   /** As rank 0. Collective with {@link #assist}. */
   static Members lead(Share share, Post post, Watchlist list, Payments payments) {
     Seating seating = post.seating();
-    BitSet watched = new BitSet(seating.seats());
     Int2IntOpenHashMap tallyOfSeat = new Int2IntOpenHashMap();
-    int[] groupOfRow = new int[seating.rows()];
-    Arrays.fill(groupOfRow, LabelTable.NO_CANDIDATE);
+    Int2IntMap groupOfRow = new Int2IntOpenHashMap();
     for (int i = 0; i < list.seats().length; i++) {
       int seat = list.seats()[i];
-      watched.set(seat);
       tallyOfSeat.put(seat, list.tally()[i]);
       if (seat < seating.rows()) {
-        groupOfRow[seat] = list.groups()[list.tally()[i]];
+        groupOfRow.put(seat, list.groups()[list.tally()[i]]);
       }
     }
-    int[] seatOf = seating.seatOfVertex();
-    int[] vertices =
-        IntStream.range(0, seatOf.length).filter(v -> watched.get(seatOf[v])).toArray();
-    int[] seats = Tables.select(seatOf, vertices);
+    Column.Found watched = seating.verticesOf(list.seats());
+    int[] seats = watched.values();
     Tallies tallies =
         new Tallies(
             share.graph(),
             share.runs()::isOwn,
-            vertices,
+            watched.places(),
             Arrays.stream(seats).map(tallyOfSeat).toArray());
     post.sendTallySums(tallies.sum(list.tallies()));
 

@@ -1,6 +1,7 @@
 package org.crosscut.bank.round;
 
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Partition;
@@ -14,6 +15,8 @@ import org.crosscut.spectral.sparsify.Sparsifier;
  * @param ranges the vertices, dealt to runs as if those were ranks
  */
 record Runs(int banks, Partition ranges) {
+  private static final int STRIDE = 256;
+
   /** The run of a block's accounts on one side, as {@link Badges} number those. */
   static int number(int banks, int block, int side) {
     return block * (banks + 1) + side;
@@ -38,6 +41,30 @@ record Runs(int banks, Partition ranges) {
 
   int ownAccounts() {
     return IntStream.range(0, blocks()).map(block -> firstGhost(block) - first(block)).sum();
+  }
+
+  /** Each block's first row, and then their number. Rows that are no vertex here join block 0. */
+  int[] blockStarts(int rows) {
+    int[] starts = new int[blocks() + 1];
+    starts[blocks()] = rows;
+    for (int block = blocks() - 1; block > 0; block--) {
+      starts[block] = starts[block + 1] - (firstGhost(block) - first(block));
+    }
+    return starts;
+  }
+
+  /** Gives a vertex's block, without a search. */
+  IntUnaryOperator blockFinder() {
+    int[] ends = IntStream.rangeClosed(1, blocks()).map(this::first).toArray();
+    int[] blockOfStride = new int[Math.ceilDiv(vertices(), STRIDE)];
+    Arrays.setAll(blockOfStride, stride -> ranges.owner(stride * STRIDE) / (banks + 1));
+    return vertex -> {
+      int block = blockOfStride[vertex / STRIDE];
+      while (vertex >= ends[block]) {
+        block++;
+      }
+      return block;
+    };
   }
 
   boolean isOwn(int vertex) {

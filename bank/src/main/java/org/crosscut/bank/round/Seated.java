@@ -2,86 +2,125 @@ package org.crosscut.bank.round;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import org.crosscut.bank.align.Alignment;
 import org.crosscut.bank.align.Names;
 import org.crosscut.graph.Aside;
+import org.crosscut.graph.Column;
+import org.crosscut.graph.Depot;
 import org.crosscut.graph.Parallel;
+import org.crosscut.ledger.NameSource;
 import org.crosscut.protocol.stage.Tables;
-import org.crosscut.protocol.wire.Roster;
 
 /**
  * A share's seating, and the account in each of the bank's own rows. It is all that rank 0 keeps of
  * an alignment.
+ *
+ * @param own by pseudonym, an id in {@code names}
+ * @param rows by pseudonym
  */
-record Seated(Seating seating, int[] accountOfRow, Names names) {
+record Seated(Seating seating, Column own, Column rows, Names names) {
   /**
    * Starts to align, which is mostly waiting for other banks, so that rank 0 can work on.
    * Collective with the other ranks' {@link BuiltShare#vertexOfAccount}.
    *
    * @param aligner aligns the dictionary ids that it is given
    */
-  static Aside<Seated> start(BuiltShare built, Function<BitSet, Alignment> aligner) {
-    int[] vertexOfAccount = built.vertexOfAccount();
+  static Aside<Seated> start(BuiltShare built, Depot depot, Function<BitSet, Alignment> aligner) {
+    Column vertexOfAccount = built.vertexOfAccount(depot);
     Runs runs = built.share().runs();
     return new Aside<>(
-        "align", () -> of(runs, vertexOfAccount, aligner.apply(live(vertexOfAccount))));
+        "align", () -> of(runs, vertexOfAccount, aligner.apply(live(vertexOfAccount)), depot));
   }
 
-  private static BitSet live(int[] vertexOfAccount) {
-    long[] words = new long[Math.ceilDiv(vertexOfAccount.length, Long.SIZE)];
-    for (int id = 0; id < vertexOfAccount.length; id++) {
-      words[id / Long.SIZE] |= vertexOfAccount[id] < 0 ? 0 : 1L << id;
+  private static BitSet live(Column vertexOfAccount) {
+    long[] words = new long[Math.ceilDiv(vertexOfAccount.size(), Long.SIZE)];
+    int id = 0;
+    for (int[] vertices : vertexOfAccount.slices()) {
+      for (int vertex : vertices) {
+        words[id / Long.SIZE] |= (long) (~vertex >>> 31) << id++;
+      }
     }
     return BitSet.valueOf(words);
   }
 
-  private static Seated of(Runs runs, int[] vertexOfAccount, Alignment alignment) {
-    int[] own = alignment.own();
-    int[] vertexOfPseudonym = new int[own.length];
-    Arrays.setAll(vertexOfPseudonym, p -> own[p] < 0 ? -1 : vertexOfAccount[own[p]]);
-    Roster roster = roster(runs, vertexOfPseudonym, alignment.paidBy());
-    int[] rows = roster.rows();
-    int[] accountOfRow = new int[rows.length];
-    int[] seatOfVertex = new int[runs.vertices()];
+  private static Seated of(Runs runs, Column vertexOfAccount, Alignment alignment, Depot depot) {
+    // The largest array of a round, so it serves twice: to find vertices, and then for their seats.
+    int[] table = vertexOfAccount.toArray();
+    Column own = alignment.own();
+    Column ownVertices = vertices(own, table, depot);
+    List<Column> ghostVertices =
+        alignment.ghosts().stream().map(ids -> vertices(ids, table, depot)).toList();
+
+    Enrolment enrolment = new Enrolment(runs.blockStarts(own.size()), runs.banks(), depot);
+    IntUnaryOperator blockOf = runs.blockFinder();
+    Column.Writer rowOfPseudonym = new Column.Writer(depot);
     int seated = 0;
-    for (int pseudonym = 0; pseudonym < rows.length; pseudonym++) {
-      accountOfRow[rows[pseudonym]] = own[pseudonym];
-      if (vertexOfPseudonym[pseudonym] >= 0) {
-        seatOfVertex[vertexOfPseudonym[pseudonym]] = rows[pseudonym];
-        seated++;
+    for (int slice = 0; slice < own.slices().size(); slice++) {
+      int[] ids = own.slices().get(slice);
+      int[] vertices = ownVertices.slices().get(slice);
+      int[] blocks = new int[ids.length];
+      Arrays.setAll(blocks, i -> vertices[i] < 0 ? 0 : blockOf.applyAsInt(vertices[i]));
+      int[] rows = enrolment.add(blocks, peer -> alignment.paidBy().get(peer).placesIn(ids));
+      rowOfPseudonym.addAll(rows);
+      for (int i = 0; i < rows.length; i++) {
+        if (vertices[i] >= 0) {
+          table[vertices[i]] = rows[i];
+          seated++;
+        }
       }
     }
-    int[][] ghosts = alignment.ghosts();
-    int[] ghostStarts = new int[ghosts.length + 1];
-    Arrays.setAll(
-        ghostStarts, p -> p == 0 ? rows.length : ghostStarts[p - 1] + ghosts[p - 1].length);
-    Parallel.forEach(
-        ghosts.length,
-        peer -> {
-          int seat = ghostStarts[peer];
-          for (int vertex : Tables.select(vertexOfAccount, ghosts[peer])) {
-            seatOfVertex[vertex] = seat++;
-          }
-        });
-    if (seated + ghostStarts[ghosts.length] - rows.length != seatOfVertex.length) {
+    int[] ghostStarts = seatGhosts(ghostVertices, own.size(), table);
+    if (seated + ghostStarts[runs.banks()] - own.size() != runs.vertices()) {
       throw new IllegalStateException("the alignment lacks a vertex of the share");
     }
-    return new Seated(
-        Seating.of(roster, rows, ghostStarts, seatOfVertex), accountOfRow, alignment.names());
+    Seating seating = enrolment.finish(ghostStarts, Column.of(depot, table, runs.vertices()));
+    return new Seated(seating, own, rowOfPseudonym.finish(), alignment.names());
   }
 
-  private static Roster roster(Runs runs, int[] vertexOfPseudonym, int[][] paidBy) {
-    int[] blockOfVertex = new int[runs.vertices()];
-    for (int block = 0; block < runs.blocks(); block++) {
-      Arrays.fill(blockOfVertex, runs.first(block), runs.firstGhost(block), block);
+  /** Each id's vertex, or -1. */
+  private static Column vertices(Column ids, int[] vertexOfAccount, Depot depot) {
+    return Column.of(
+        depot,
+        ids.slices().stream()
+            .map(slice -> {
+              int[] vertices = new int[slice.length];
+              for (int i = 0; i < slice.length; i++) {
+                vertices[i] = slice[i] < 0 ? -1 : vertexOfAccount[slice[i]];
+              }
+              return vertices;
+            }));
+  }
+
+  /** Returns each peer's first seat, and then the number of seats. */
+  private static int[] seatGhosts(List<Column> vertices, int rows, int[] seatOfVertex) {
+    int[] starts = new int[vertices.size() + 1];
+    Arrays.setAll(starts, p -> p == 0 ? rows : starts[p - 1] + vertices.get(p - 1).size());
+    Parallel.forEach(
+        vertices.size(),
+        peer -> {
+          int seat = starts[peer];
+          for (int[] slice : vertices.get(peer).slices()) {
+            for (int vertex : slice) {
+              seatOfVertex[vertex] = seat++;
+            }
+          }
+        });
+    return starts;
+  }
+
+  /** It holds a number for each row, so it should not be kept for long. */
+  NameSource namesByRow() {
+    int[] accountOfRow = new int[own.size()];
+    for (int slice = 0; slice < own.slices().size(); slice++) {
+      int[] ids = own.slices().get(slice);
+      int[] row = rows.slices().get(slice);
+      for (int i = 0; i < ids.length; i++) {
+        accountOfRow[row[i]] = ids[i];
+      }
     }
-    int[] block = new int[vertexOfPseudonym.length];
-    Arrays.setAll(block, p -> vertexOfPseudonym[p] < 0 ? 0 : blockOfVertex[vertexOfPseudonym[p]]);
-    return new Roster(runs.blocks(), block, paidBy);
-  }
-
-  byte[] name(int row) {
-    return names.name(accountOfRow[row]);
+    return (some, visitor) -> names.forEach(Tables.select(accountOfRow, some), visitor);
   }
 }

@@ -1,6 +1,12 @@
 package org.crosscut.bank.round;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import org.crosscut.graph.Column;
+import org.crosscut.graph.Parallel;
+import org.crosscut.graph.codec.Packed;
+import org.crosscut.graph.codec.Sha256;
 import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.Roster;
 
@@ -19,18 +25,8 @@ record Seating(
     List<byte[]> roster,
     int[] blockStarts,
     int[] ghostStarts,
-    int[] seatOfVertex,
-    int[][] paidRows) {
-  /** {@code rows} are the roster's. */
-  static Seating of(Roster roster, int[] rows, int[] ghostStarts, int[] seatOfVertex) {
-    return new Seating(
-        roster.encode(rows),
-        roster.blockStarts(),
-        ghostStarts,
-        seatOfVertex,
-        roster.paidRows(rows));
-  }
-
+    Column seatOfVertex,
+    List<Column> paidRows) {
   int rows() {
     return ghostStarts[0];
   }
@@ -39,15 +35,52 @@ record Seating(
     return ghostStarts[ghostStarts.length - 1];
   }
 
-  /** By vertex, the values that are given by seat. */
-  int[] toVertices(int[] bySeat) {
-    return Tables.select(bySeat, seatOfVertex);
+  int[] paidRows(int peer) {
+    return paidRows.get(peer).toArray();
   }
 
-  /** Overwrites the seats of the share's vertices, and leaves the others. */
-  void toSeatsInPlace(int[] byVertex, int[] bySeat) {
-    for (int v = 0; v < seatOfVertex.length; v++) {
-      bySeat[seatOfVertex[v]] = byVertex[v];
+  /** For any range of vertices, the values that are given by seat. */
+  Parallel.RangeMap<int[]> toVertices(int[] bySeat) {
+    return (from, to) -> Tables.select(bySeat, seatOfVertex.range(from, to));
+  }
+
+  /** By vertex, the values that are given by seat. */
+  byte[] toVertices(byte[] bySeat) {
+    byte[] byVertex = new byte[seatOfVertex.size()];
+    int vertex = 0;
+    for (int[] seats : seatOfVertex.slices()) {
+      for (int seat : seats) {
+        byVertex[vertex++] = bySeat[seat];
+      }
     }
+    return byVertex;
+  }
+
+  /** By seat, the values that are given by vertex, or else {@code missing}. */
+  byte[] toSeats(byte[] byVertex, byte missing) {
+    byte[] bySeat = new byte[seats()];
+    Arrays.fill(bySeat, missing);
+    int vertex = 0;
+    for (int[] seats : seatOfVertex.slices()) {
+      for (int seat : seats) {
+        bySeat[seat] = byVertex[vertex++];
+      }
+    }
+    return bySeat;
+  }
+
+  /** The vertices that have the given seats, and each one's seat. */
+  Column.Found verticesOf(int[] seats) {
+    BitSet wanted = new BitSet(seats());
+    Arrays.stream(seats).forEach(wanted::set);
+    return seatOfVertex.find(wanted);
+  }
+
+  /** Equal for seatings that would give equal uploads. */
+  String digest() {
+    Sha256 digest = new Sha256();
+    roster.forEach(digest::add);
+    seatOfVertex.slices().forEach(seats -> digest.add(Packed.of(seats)));
+    return digest.hex();
   }
 }

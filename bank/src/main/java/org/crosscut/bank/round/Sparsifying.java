@@ -1,13 +1,14 @@
 package org.crosscut.bank.round;
 
-import java.nio.ByteBuffer;
-import java.nio.IntBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.crosscut.graph.Collectives;
+import org.crosscut.graph.Depot;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Team;
 import org.crosscut.graph.codec.Packed;
+import org.crosscut.graph.codec.Sha256;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.stage.Kept;
 import org.crosscut.protocol.stage.Tables;
@@ -32,7 +33,7 @@ final class Sparsifying {
   private final RoundSpec spec;
   private final long seed;
   private final Kept<Prepared> keptPrepared = new Kept<>();
-  private final Kept<byte[]> keptClasses = new Kept<>();
+  private final Kept<Supplier<byte[]>> keptClasses = new Kept<>();
   private final Kept<Upload.Sealed> keptUpload = new Kept<>();
 
   /**
@@ -49,17 +50,17 @@ final class Sparsifying {
   }
 
   /** At rank 0, each vertex's class. This needs no peer. {@code cut} is null at other ranks. */
-  byte[] classes(Share share, @Nullable Long cut) {
+  Supplier<byte[]> classes(Share share, @Nullable Long cut, Depot depot) {
     Team team = share.graph().team();
     classesAreNew = false;
     begun = null;
     return keptClasses.getAtRankZero(
         team,
         cut,
-        NOTHING,
+        () -> NOTHING,
         () -> {
           classesAreNew = true;
-          return Packed.join(Collectives.gather(team, prepared(share).classes()));
+          return depot.put(Packed.join(Collectives.gather(team, prepared(share).classes())));
         });
   }
 
@@ -70,7 +71,7 @@ final class Sparsifying {
   }
 
   /** As rank 0. Collective with {@link #assistUpload}. */
-  void upload(Share share, Post post, byte[] classes) {
+  void upload(Share share, Post post, Supplier<byte[]> classes) {
     post.upload(sealed(share, post, classes));
     dropResistances();
   }
@@ -82,22 +83,17 @@ final class Sparsifying {
         null,
         NO_UPLOAD,
         () -> {
-          Pages.encode(share.graph(), sample(share, NOTHING).kept(), null);
+          Pages.encode(share.graph(), sample(share, NOTHING).kept(), null, Depot.HEAP);
           return NO_UPLOAD;
         });
     dropResistances();
   }
 
-  private Upload.Sealed sealed(Share share, Post post, byte[] classes) {
+  private Upload.Sealed sealed(Share share, Post post, Supplier<byte[]> classes) {
     Seating seating = post.seating();
     Post.Answers answers = post.swapClasses(classes, () -> beginEarly(share));
-    List<byte[]> roster = seating.roster();
     List<Object> inputs =
-        List.of(
-            answers.cuts(),
-            ByteBuffer.wrap(answers.classes()),
-            IntBuffer.wrap(seating.seatOfVertex()),
-            roster.stream().map(ByteBuffer::wrap).toList());
+        List.of(answers.cuts(), Sha256.hexOf(answers.classes()), seating.digest());
     return keptUpload.getAtRankZero(
         share.graph().team(),
         inputs,
@@ -113,7 +109,9 @@ final class Sparsifying {
                   "repairs",
                   (double) sample.repairs());
           return post.seal(
-              answers.cuts(), errors, roster, Pages.encode(share.graph(), sample.kept(), seating));
+              answers.cuts(),
+              errors,
+              Pages.encode(share.graph(), sample.kept(), seating, post.depot()));
         });
   }
 

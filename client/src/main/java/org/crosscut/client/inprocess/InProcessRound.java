@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.BankRound;
+import org.crosscut.graph.Depot;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.LocalTeams;
 import org.crosscut.graph.Progress;
@@ -39,6 +40,8 @@ public final class InProcessRound {
   private @Nullable Outcome previousOutcome;
   private IntFunction<@Nullable LabelTable> previousLabels = _ -> null;
 
+  private Depot depot = Depot.HEAP;
+
   private record Node(int site, int rank) {}
 
   /** What the sites would store. */
@@ -63,6 +66,12 @@ public final class InProcessRound {
     return after(
         Outcome.decode(earlier.hub.outcome()),
         bank -> LabelTable.of(earlier.banks.get(bank).labelTable()));
+  }
+
+  /** Gives the banks' gateways another depot than the heap. */
+  public InProcessRound keepingIn(Depot other) {
+    depot = other;
+    return this;
   }
 
   /** Forgets what one node has kept, as a restart would. */
@@ -148,6 +157,7 @@ public final class InProcessRound {
               shards,
               secret,
               previousLabels.apply(bank),
+              depot,
               progress.apply(bank)));
     } else {
       node.assist(team, shards);

@@ -241,7 +241,8 @@ class MergedTest {
     int[] rows = roster.rows();
     int length = EdgePage.ROWS / 2;
     return IntStream.rangeClosed(0, rows.length / length)
-        .mapToObj(page -> RosterPage.encode(roster, rows, page * length, (page + 1) * length))
+        .mapToObj(page ->
+            RosterPage.encode(roster, rows, rows.length, page * length, (page + 1) * length))
         .toList();
   }
 

@@ -20,7 +20,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.bank.align.Aligner;
 import org.crosscut.bank.align.Alignment;
@@ -32,8 +31,10 @@ import org.crosscut.graph.Weighting;
 import org.crosscut.graph.codec.FormatException;
 import org.crosscut.ledger.Accounts;
 import org.crosscut.ledger.LocalLedger;
+import org.crosscut.ledger.NameSource;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.stage.Tables;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -167,7 +168,8 @@ class AlignmentTest {
               BitSet live = live(snapshot.accounts(), ends);
               byte[] secret = {(byte) bank};
               return named(
-                  Aligner.run(board.courier(bank), spec, bank, snapshot, live, secret),
+                  Aligner.run(
+                      board.courier(bank), spec, bank, snapshot, live, secret, new TinySlices()),
                   snapshot.accounts());
             } catch (RuntimeException e) {
               // As on real nodes, one bank's failure calls the attempt off for those that wait.
@@ -211,19 +213,17 @@ class AlignmentTest {
   }
 
   private static Named named(Alignment alignment, Accounts accounts) {
-    List<String> own =
-        IntStream.range(0, alignment.own().length)
-            .mapToObj(
-                pseudonym -> new String(alignment.names().name(alignment.own()[pseudonym]), UTF_8))
-            .toList();
+    int[] own = alignment.own().toArray();
     return new Named(
-        own,
-        names(alignment.ghosts(), id -> new String(accounts.name(id), UTF_8)),
-        names(alignment.paidBy(), own::get));
+        names(own, alignment.names()),
+        alignment.ghosts().stream().map(ids -> names(ids.toArray(), accounts)).toList(),
+        alignment.paidBy().stream()
+            .map(paid -> names(Tables.select(own, paid.placesIn(own)), alignment.names()))
+            .toList());
   }
 
-  private static List<List<String>> names(int[][] lists, IntFunction<String> name) {
-    return Arrays.stream(lists).map(ids -> Arrays.stream(ids).mapToObj(name).toList()).toList();
+  private static List<String> names(int[] ids, NameSource names) {
+    return Arrays.stream(ids).mapToObj(id -> new String(names.name(id), UTF_8)).toList();
   }
 
   /** Of unequal lengths, some prefixes of others, and not all ASCII. */

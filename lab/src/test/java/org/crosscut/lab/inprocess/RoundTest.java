@@ -22,9 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.bank.round.AuditPseudonyms;
 import org.crosscut.client.inprocess.InProcessRound;
 import org.crosscut.client.inprocess.InProcessRound.Result;
@@ -32,6 +34,7 @@ import org.crosscut.client.inprocess.Rehearsal;
 import org.crosscut.client.inprocess.Switchboard;
 import org.crosscut.client.inprocess.Switchboard.Message;
 import org.crosscut.graph.Aborted;
+import org.crosscut.graph.Depot;
 import org.crosscut.graph.Method;
 import org.crosscut.graph.Progress;
 import org.crosscut.graph.Weighting;
@@ -45,6 +48,7 @@ import org.crosscut.lab.generate.Payments;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.LocalLedger;
 import org.crosscut.ledger.Snapshot;
+import org.crosscut.net.files.Spill;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Cluster;
 import org.crosscut.protocol.outcome.Outcome;
@@ -84,6 +88,30 @@ class RoundTest {
   void oneBankWithManyPagesAndMoreRanksThanWork() {
     Dataset data = new Payments(70_000, 200_000, K, 1).banks(1).build();
     assertTableIsTrue(data, round(data, true, 1).attempt(new Switchboard(), _ -> 4));
+  }
+
+  @Test
+  void gatewaysThatWorkInSlicesFromADepotStoreTheSameBytes() throws IOException {
+    Dataset data = HardGraph.RECEIVE_ONLY.build(3000, 3);
+    IntUnaryOperator ranks = site -> site == 0 ? 11 : 1 + site % 2;
+    Result first = round(data, true, 1).attempt(new Switchboard(), _ -> 1);
+    Result expected = round(data, true, 2).after(first).attempt(new Switchboard(), ranks);
+    try (Spill spill = new Spill(folder.resolve("spill"))) {
+      for (Depot depot : List.of(new TinySlices(), spill)) {
+        Result found =
+            round(data, false, 2).after(first).keepingIn(depot).attempt(new Switchboard(), ranks);
+        assertArrayEquals(expected.hub().outcome(), found.hub().outcome());
+        assertEquals(stored(expected), stored(found));
+      }
+    }
+  }
+
+  private static List<ByteBuffer> stored(Result result) {
+    return result.banks().stream()
+        .flatMap(bank ->
+            Stream.concat(bank.labelTable().stream(), Stream.ofNullable(bank.auditPseudonyms())))
+        .map(ByteBuffer::wrap)
+        .toList();
   }
 
   @Test

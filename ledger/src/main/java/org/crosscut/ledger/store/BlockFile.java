@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
@@ -50,31 +51,37 @@ public final class BlockFile {
     }
   }
 
+  /** The part of an index that lists some consecutive blocks. */
+  public record Index(int count, byte[] entries) {
+    /** Of blocks that lie end to end, and end at the given places. */
+    public static Index of(byte[] blocks, int... ends) {
+      ByteWriter out = new ByteWriter();
+      int from = 0;
+      for (int end : ends) {
+        out.writeVarInt(end - from).writeInt(checksum(blocks, from, end));
+        from = end;
+      }
+      return new Index(ends.length, out.toArray());
+    }
+  }
+
   /** Asks for each block once, in order, so that only one need be in memory. */
   public static void write(
       String name, int version, int count, IntFunction<byte[]> blocks, OutputStream out)
       throws IOException {
-    ByteWriter index = new ByteWriter().writeVarInt(count);
+    List<Index> index = new ArrayList<>();
     for (int number = 0; number < count; number++) {
       byte[] block = blocks.apply(number);
-      enter(block, index);
+      index.add(Index.of(block, block.length));
       out.write(block);
     }
     out.write(ending(name, version, index));
   }
 
-  /** What follows these blocks in their file. */
-  public static byte[] ending(String name, int version, List<byte[]> blocks) {
-    ByteWriter index = new ByteWriter().writeVarInt(blocks.size());
-    blocks.forEach(block -> enter(block, index));
-    return ending(name, version, index);
-  }
-
-  private static void enter(byte[] block, ByteWriter index) {
-    index.writeVarInt(block.length).writeInt(checksum(block));
-  }
-
-  private static byte[] ending(String name, int version, ByteWriter index) {
+  /** What follows the blocks in their file. */
+  public static byte[] ending(String name, int version, List<Index> parts) {
+    ByteWriter index = new ByteWriter().writeVarInt(parts.stream().mapToInt(Index::count).sum());
+    parts.forEach(part -> index.writeRaw(part.entries, 0, part.entries.length));
     byte[] sealed = Envelope.seal(name, version, index.toArray());
     return Packed.join(sealed, new ByteWriter().writeInt(sealed.length).toArray());
   }
@@ -92,7 +99,7 @@ public final class BlockFile {
 
   public byte[] block(int number) {
     byte[] block = copy(starts[number], starts[number + 1]);
-    if (checksum(block) != checksums[number]) {
+    if (checksum(block, 0, block.length) != checksums[number]) {
       throw new FormatException(name + " is damaged: block " + number + " fails its checksum");
     }
     return block;
@@ -105,9 +112,9 @@ public final class BlockFile {
     return bytes.asSlice(from, to - from).toArray(ValueLayout.JAVA_BYTE);
   }
 
-  private static int checksum(byte[] block) {
+  private static int checksum(byte[] bytes, int from, int to) {
     CRC32C crc = new CRC32C();
-    crc.update(block);
+    crc.update(bytes, from, to - from);
     return (int) crc.getValue();
   }
 }

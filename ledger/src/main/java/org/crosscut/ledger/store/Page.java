@@ -7,15 +7,19 @@ import java.util.Arrays;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.graph.codec.Envelope;
+import org.crosscut.graph.codec.Packed;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Up to 65,536 of a dictionary's records, end to end. A full page never changes, so a checkpoint
- * writes only what is new. Version 1:
+ * Up to 65,536 of a dictionary's records. A full page never changes, so a checkpoint writes only
+ * what is new. Version 1:
  *
  * <pre>
  * Page = Envelope(record:bytes*)
  * </pre>
+ *
+ * <p>In memory a record is a <em>stem</em> and up to ten digits that end it. Account numbers share
+ * a few stems, and so take eight bytes each. Any other record takes ten more than its length.
  */
 final class Page {
   static final int RECORD_BITS = 16;
@@ -23,9 +27,28 @@ final class Page {
 
   private static final String FORMAT = "crosscut.page";
   private static final int VERSION = 1;
+  private static final int MOST_DIGITS = 10;
+  private static final int DIGIT_BITS = 4;
+  private static final int STEM_SHIFT = MOST_DIGITS * DIGIT_BITS;
 
-  private final int[] starts = new int[RECORDS + 1];
-  private volatile byte[] bytes = new byte[0];
+  /** A stem begins with its own length and its records'. */
+  private static final int STEM_HEAD = 2;
+
+  /** So that the stems of a full page lie within the 24 bits that a cell has for them. */
+  private static final int MOST_RECORD_BYTES =
+      (1 << Long.SIZE - STEM_SHIFT - RECORD_BITS) - STEM_HEAD;
+
+  private static final int REMEMBERED_STEMS = 1 << 15;
+
+  /** Where a record's stem begins, above its digits, the last of which is lowest. */
+  private final long[] cells = new long[RECORDS];
+
+  private volatile byte[] stems = new byte[0];
+  private int stemsEnd;
+
+  /** Until the page is full, where a stem with each hash began last. A miss costs only room. */
+  private int[] recentStems = new int[REMEMBERED_STEMS];
+
   private int size;
   private @Nullable Path file;
   private int savedSize;
@@ -45,39 +68,100 @@ final class Page {
   }
 
   void add(byte[] source, int from, int to) {
-    int end = starts[size] + to - from;
-    if (end > bytes.length) {
-      bytes = Arrays.copyOf(bytes, 2 * end);
+    if (to <= from || to - from > MOST_RECORD_BYTES) {
+      throw new IllegalArgumentException(
+          "a record has 1 to " + MOST_RECORD_BYTES + " bytes, got " + (to - from));
     }
-    System.arraycopy(source, from, bytes, starts[size], to - from);
-    starts[++size] = end;
+    long digits = 0;
+    int stemEnd = to;
+    for (int least = Math.max(from + 1, to - MOST_DIGITS);
+        stemEnd > least && source[stemEnd - 1] >= '0' && source[stemEnd - 1] <= '9';
+        stemEnd--) {
+      digits |= (long) (source[stemEnd - 1] - '0') << DIGIT_BITS * (to - stemEnd);
+    }
+    cells[size++] = (long) stem(source, from, stemEnd, to - from) << STEM_SHIFT | digits;
     if (size == RECORDS) {
-      bytes = Arrays.copyOf(bytes, end);
+      stems = Arrays.copyOf(stems, stemsEnd);
+      recentStems = new int[0];
     }
+  }
+
+  private int stem(byte[] source, int from, int to, int recordLength) {
+    int slot = (int) ByteHash.of(recordLength, source, from, to) & (REMEMBERED_STEMS - 1);
+    int start = recentStems[slot];
+    if (start < stemsEnd
+        && (stems[start + 1] & 0xff) == recordLength
+        && Arrays.equals(
+            stems,
+            start + STEM_HEAD,
+            start + STEM_HEAD + (stems[start] & 0xff),
+            source,
+            from,
+            to)) {
+      return start;
+    }
+    start = stemsEnd;
+    stemsEnd += STEM_HEAD + to - from;
+    if (stemsEnd > stems.length) {
+      stems = Arrays.copyOf(stems, 2 * stemsEnd);
+    }
+    stems[start] = (byte) (to - from);
+    stems[start + 1] = (byte) recordLength;
+    System.arraycopy(source, from, stems, start + STEM_HEAD, to - from);
+    recentStems[slot] = start;
+    return start;
   }
 
   int size() {
     return size;
   }
 
-  byte[] bytes() {
-    return bytes;
+  /** A record's first byte, which is always in its stem. */
+  int firstByte(int id) {
+    return stems[(int) (cells[id & (RECORDS - 1)] >>> STEM_SHIFT) + STEM_HEAD] & 0xff;
   }
 
-  int start(int id) {
-    return starts[id & (RECORDS - 1)];
+  /** Writes a record at the start of a {@link #newBuffer}, and returns its length. */
+  int copy(int id, byte[] into) {
+    long cell = cells[id & (RECORDS - 1)];
+    byte[] known = stems;
+    int start = (int) (cell >>> STEM_SHIFT);
+    int stemLength = known[start] & 0xff;
+    int length = known[start + 1] & 0xff;
+    System.arraycopy(known, start + STEM_HEAD, into, 0, stemLength);
+    int end = length;
+    if (end - stemLength >= Long.BYTES) {
+      end -= Long.BYTES;
+      Packed.LONGS.set(into, end, eightDigits((int) cell));
+      cell >>>= Integer.SIZE;
+    }
+    for (; end > stemLength; cell >>>= DIGIT_BITS) {
+      into[--end] = (byte) ('0' + (cell & 0xf));
+    }
+    return length;
   }
 
-  int end(int id) {
-    return starts[(id & (RECORDS - 1)) + 1];
+  /** Spreads each half byte to a byte of text. */
+  private static long eightDigits(int digits) {
+    long spread = Integer.toUnsignedLong(digits);
+    spread = (spread | spread << 16) & 0x0000ffff0000ffffL;
+    spread = (spread | spread << 8) & 0x00ff00ff00ff00ffL;
+    spread = (spread | spread << 4) & 0x0f0f0f0f0f0f0f0fL;
+    return Long.reverseBytes(spread | 0x3030303030303030L);
+  }
+
+  static byte[] newBuffer() {
+    return new byte[MOST_RECORD_BYTES];
   }
 
   /** A file that holds all the records so far. */
   Path save(Scratch scratch) throws IOException {
     if (file == null || savedSize != size) {
-      ByteWriter out = new ByteWriter(starts[size] + 2 * size);
+      ByteWriter out = new ByteWriter(16 * size);
+      byte[] record = newBuffer();
       for (int id = 0; id < size; id++) {
-        out.writeVarInt(end(id) - start(id)).writeRaw(bytes, start(id), end(id));
+        int length = copy(id, record);
+        out.writeVarInt(length).writeRaw(record, 0, length);
       }
       deleteFile();
       savedSize = -1;

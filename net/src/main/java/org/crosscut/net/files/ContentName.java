@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.crosscut.graph.codec.Sha256;
 
@@ -13,8 +14,12 @@ public final class ContentName {
 
   private ContentName() {}
 
+  public static String of(byte[] content) {
+    return of(List.of(content));
+  }
+
   /** The content is the pieces, end to end. */
-  public static String of(byte[]... pieces) {
+  public static String of(List<byte[]> pieces) {
     Sha256 digest = new Sha256();
     for (byte[] piece : pieces) digest.add(piece);
     return digest.hex();

@@ -35,8 +35,13 @@ public final class Disk {
     return folder;
   }
 
-  /** Replaces a file's content with the pieces, durably and all or nothing. */
-  public static void write(Path file, byte[]... pieces) throws IOException {
+  /** Replaces a file's content, durably and all or nothing. */
+  public static void write(Path file, byte[] content) throws IOException {
+    write(file, List.of(content));
+  }
+
+  /** The same, with content that is the pieces, end to end. */
+  public static void write(Path file, List<byte[]> pieces) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".tmp");
     try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft), BUFFER_BYTES)) {
       for (byte[] piece : pieces) out.write(piece);

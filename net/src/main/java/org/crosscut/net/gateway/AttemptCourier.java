@@ -3,6 +3,7 @@ package org.crosscut.net.gateway;
 import java.util.Collection;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.crosscut.graph.Aborted;
 import org.crosscut.protocol.Courier;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,12 @@ public final class AttemptCourier implements Courier {
 
   @Override
   public void send(int site, String topic, byte[] body) {
-    if (!peer.apply(site).mail().send(stamp, topic, body)) throw aborted();
+    send(site, topic, body, () -> body);
+  }
+
+  @Override
+  public void send(int site, String topic, byte[] body, Supplier<byte[]> again) {
+    if (!peer.apply(site).mail().send(stamp, topic, body, again)) throw aborted();
     capture.message(true, site, stamp, topic, body);
   }
 

@@ -3,12 +3,15 @@ package org.crosscut.net.gateway;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.crosscut.graph.Aborted;
 import org.crosscut.net.gateway.Packet.Chunk;
 import org.crosscut.net.gateway.Packet.Fingerprint;
 import org.crosscut.net.gateway.Packet.Holding;
 import org.crosscut.net.gateway.Packet.Position;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The courier traffic with one other site, across attempts and connections.
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * site began first. Chunks of any other attempt are dropped.
  */
 final class Mail {
+  private static final Logger LOG = LoggerFactory.getLogger(Mail.class);
   private static final Holding NOTHING_HELD = new Holding(0, List.of());
 
   private final int site;
@@ -55,14 +59,15 @@ final class Mail {
   }
 
   /** Returns false if the attempt is over. */
-  boolean send(Stamp stamp, String topic, byte[] body) {
+  boolean send(Stamp stamp, String topic, byte[] body, Supplier<byte[]> again) {
     List<Fingerprint> candidates = heldThere(stamp.round(), body.length);
     Fingerprint fingerprint = candidates.isEmpty() ? null : HeldBodies.fingerprint(body);
     synchronized (this) {
       if (outbox == null || !outbox.stamp().equals(stamp)) return false;
       outbox.add(
           topic,
-          body,
+          body.length,
+          again,
           fingerprint != null && candidates.contains(fingerprint) ? fingerprint : null);
       notifyAll();
       return true;
@@ -138,9 +143,20 @@ final class Mail {
   /** Waits until the session is the route and there is something to send. */
   synchronized Chunk nextChunk(Object session) throws InterruptedException {
     while (true) {
-      Chunk chunk = route == session && outbox != null ? outbox.poll() : null;
+      Chunk chunk = route == session && outbox != null ? poll(outbox) : null;
       if (chunk != null) return chunk;
       wait();
+    }
+  }
+
+  /** A body that cannot be had again ends its attempt, and not the session. */
+  private @Nullable Chunk poll(Outbox open) {
+    try {
+      return open.poll();
+    } catch (RuntimeException e) {
+      LOG.warn("giving up {}: {}", open.stamp(), e.toString());
+      dropBefore(open.stamp().nextAttempt());
+      return null;
     }
   }
 

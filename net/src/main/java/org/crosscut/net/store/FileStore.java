@@ -91,18 +91,23 @@ public final class FileStore implements AutoCloseable {
   }
 
   /**
-   * Returns the content's name once it is durable on a majority of voters. It may come in pieces.
+   * Returns the content's name once it is durable on a majority of voters.
    *
    * @throws Unavailable if it is not
    */
-  public String put(byte[]... content) {
+  public String put(byte[] content) {
+    return put(List.of(content));
+  }
+
+  /** The same, for content in pieces, of which only one need be in memory at a time. */
+  public String put(List<byte[]> content) {
     String name = ContentName.of(content);
     try {
       save(name, (_, file) -> Disk.write(file, content));
     } catch (IOException e) {
       throw new Unavailable("cannot store a file: " + e.getMessage(), e);
     }
-    long bytes = Stream.of(content).mapToLong(piece -> piece.length).sum();
+    long bytes = fileOf(name).toFile().length();
     Duration timeout = CALL_TIMEOUT.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
     if (!askOthers("store.pull", name, timeout, majority - 1, (_, _) -> true)) {
       throw new Unavailable("cannot store a file on a majority of voters");

@@ -10,10 +10,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Aborted;
 import org.crosscut.graph.codec.FormatException;
 import org.crosscut.net.gateway.Packet.Chunk;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -36,7 +38,7 @@ class MailTest {
               .mapToObj(i -> random.nextInt(4) * Outbox.CHUNK_BYTES + random.nextInt(2))
               .map(length -> randomBytes(length, random.nextLong()))
               .toList();
-      for (int i = 0; i < bodies.size(); i++) outbox.add("part" + i, bodies.get(i), null);
+      for (int i = 0; i < bodies.size(); i++) add(outbox, "part" + i, bodies.get(i), null);
       mail.open(stamp, 1);
       deliverBadly(outbox, random);
       for (int i = 0; i < bodies.size(); i++) {
@@ -66,7 +68,7 @@ class MailTest {
   @Test
   void aFinishedAttemptResumesButIsNotRepeatedForANewLeader() {
     Outbox outbox = new Outbox(FIRST, 3);
-    outbox.add("upload", BODY, null);
+    add(outbox, "upload", BODY, null);
     mail.accept(drain(outbox).getFirst());
     outbox.finish();
     outbox.resume(mail.lacks());
@@ -86,17 +88,37 @@ class MailTest {
   @Test
   void aHashOfABodyThatIsNotHeldAbortsTheAttempt() {
     Outbox outbox = new Outbox(FIRST, 3);
-    outbox.add("upload", BODY, HeldBodies.fingerprint(BODY));
+    add(outbox, "upload", BODY, HeldBodies.fingerprint(BODY));
     mail.open(FIRST, 1);
     drain(outbox).forEach(mail::accept);
     assertThrows(Aborted.class, () -> mail.receive(FIRST, "upload"));
   }
 
   @Test
+  void aBodyThatCannotBeHadAgainEndsItsAttemptAndNotTheSession() throws Exception {
+    Object session = new Object();
+    mail.open(FIRST, 1);
+    mail.reroute(session, new Packet.Position(FIRST, 0, 0));
+    mail.send(
+        FIRST,
+        "upload",
+        BODY,
+        () -> {
+          throw new FormatException("damaged");
+        });
+    FutureTask<Chunk> lane = new FutureTask<>(() -> mail.nextChunk(session));
+    Thread.ofPlatform().daemon().start(lane);
+    assertNull(mail.receive(FIRST, "labels"));
+    mail.open(SECOND, 1);
+    mail.send(SECOND, "upload", BODY, () -> BODY);
+    assertEquals(SECOND, lane.get().position().stamp());
+  }
+
+  @Test
   void aTopicIsSentOnce() {
     mail.open(FIRST, 1);
-    mail.send(FIRST, "labels", BODY);
-    assertThrows(IllegalStateException.class, () -> mail.send(FIRST, "labels", BODY));
+    mail.send(FIRST, "labels", BODY, () -> BODY);
+    assertThrows(IllegalStateException.class, () -> mail.send(FIRST, "labels", BODY, () -> BODY));
   }
 
   @Test
@@ -136,8 +158,13 @@ class MailTest {
 
   private static List<Chunk> chunks(Stamp stamp, long term, byte[] body) {
     Outbox outbox = new Outbox(stamp, term);
-    outbox.add("upload", body, null);
+    add(outbox, "upload", body, null);
     return drain(outbox);
+  }
+
+  private static void add(
+      Outbox outbox, String topic, byte[] body, Packet.@Nullable Fingerprint held) {
+    outbox.add(topic, body.length, body::clone, held);
   }
 
   private static List<Chunk> drain(Outbox outbox) {

@@ -20,7 +20,15 @@ public final class Tables {
 
   /** Rank 0's table of all the graph's vertices, as this rank's values by slot. */
   public static int[] toSlots(Graph graph, int[] table) {
-    int[] owned = Collectives.scatter(graph.team(), graph.partition(), table);
+    return withHalo(graph, Collectives.scatter(graph.team(), graph.partition(), table));
+  }
+
+  /** The same, of a table that rank 0 makes a range at a time. */
+  public static int[] toSlots(Graph graph, Parallel.RangeMap<int[]> table) {
+    return withHalo(graph, Collectives.scatter(graph.team(), graph.partition(), table));
+  }
+
+  private static int[] withHalo(Graph graph, int[] owned) {
     int[] bySlot = Arrays.copyOf(owned, graph.slots());
     graph.refresh(bySlot);
     return bySlot;

@@ -1,5 +1,6 @@
 package org.crosscut.protocol.wire;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -26,6 +27,11 @@ public record LabelChanges(int[] places, int[] labels) {
     }
     int[] found = places.build().toArray();
     return new LabelChanges(found, IntStream.of(found).map(i -> after[i]).toArray());
+  }
+
+  /** The new labels at some of the places. */
+  public int[] labelsAt(int[] some) {
+    return Arrays.stream(some).map(place -> labels[Arrays.binarySearch(places, place)]).toArray();
   }
 
   /** All places are below {@code count}. */

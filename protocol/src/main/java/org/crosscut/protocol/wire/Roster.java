@@ -57,11 +57,16 @@ public record Roster(int blocks, int[] block, int[][] paidBy) {
     return paid;
   }
 
-  /** Its pages, of which there is at least one. {@code rows} are those of {@link #rows}. */
-  public List<byte[]> encode(int[] rows) {
+  /**
+   * Its pages, of which there is at least one. It may be only a stretch of a bank's roster.
+   *
+   * @param rows by pseudonym
+   * @param bankRows how many rows the whole roster has
+   */
+  public List<byte[]> encode(int[] rows, int bankRows) {
     return Parallel.mapRanges(
         Math.max(1, vertices()),
         RosterPage.PSEUDONYMS,
-        (from, to) -> RosterPage.encode(this, rows, from, to));
+        (from, to) -> RosterPage.encode(this, rows, bankRows, from, to));
   }
 }

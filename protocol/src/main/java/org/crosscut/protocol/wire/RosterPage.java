@@ -40,7 +40,7 @@ public record RosterPage(int[][] paidRows) {
   private static final int GAP = PAYERS + 1;
 
   /** Codes the pseudonyms in {@code [from, to)}. {@code rows} are the roster's. */
-  public static byte[] encode(Roster roster, int[] rows, int from, int to) {
+  public static byte[] encode(Roster roster, int[] rows, int bankRows, int from, int to) {
     Payers payers = Payers.of(roster.paidBy(), from, to);
     int[] paid = payers.paid(from);
     int[] block = Tables.select(roster.block(), paid);
@@ -52,7 +52,7 @@ public record RosterPage(int[][] paidRows) {
     SymbolWriter out = new SymbolWriter(3 * paid.length + payers.banks.length);
     out.put(SIZES, roster.paidBy().length);
     out.put(SIZES, roster.blocks());
-    out.putSet(0, ascending, rows.length);
+    out.putSet(0, ascending, bankRows);
     for (int i = 0; i < paid.length; i++) {
       out.put(BLOCK, block[i]);
       payers.write(paid[i] - from, out);

@@ -6,6 +6,10 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.crosscut.graph.Depot;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
@@ -71,21 +75,30 @@ public final class Upload {
     }
   }
 
+  /** The lists are kept, and a part is read from them and stamped whenever it is asked for. */
   public static Sealed seal(
       long round, int bank, UploadHeader header, List<byte[]> roster, List<byte[]> pages) {
-    List<byte[]> bodies = new ArrayList<>(roster);
-    bodies.addAll(pages);
-    List<byte[]> hashes = Parallel.map(bodies.size(), number -> sha256(bodies.get(number)));
+    IntFunction<byte[]> body =
+        number -> number < roster.size() ? roster.get(number) : pages.get(number - roster.size());
+    int parts = roster.size() + pages.size();
     ByteWriter out = new ByteWriter();
     header.write(out);
-    for (int number = 0; number < bodies.size(); number++) {
-      out.writeVarInt(bodies.get(number).length).writeBytes(hashes.get(number));
+    for (byte[] entry : Parallel.map(parts, number -> entry(body.apply(number)))) {
+      out.writeRaw(entry, 0, entry.length);
     }
     byte[] contents = out.toArray();
     Stamp stamp = new Stamp(round, bank, header.peers().get(bank).cut(), Sha256.hexOf(contents));
     return new Sealed(
         Envelope.seal(TOPIC, 1, stamp.write().writeBytes(contents).toArray()),
-        Parallel.map(bodies.size(), number -> sealPart(stamp, number, bodies.get(number))));
+        Depot.view(
+            IntStream.range(0, parts)
+                .<Supplier<byte[]>>mapToObj(
+                    number -> () -> sealPart(stamp, number, body.apply(number)))
+                .toList()));
+  }
+
+  private static byte[] entry(byte[] body) {
+    return new ByteWriter().writeVarInt(body.length).writeBytes(sha256(body)).toArray();
   }
 
   private static byte[] sealPart(Stamp stamp, int number, byte[] body) {

@@ -60,7 +60,9 @@ public final class UploadFlow {
         return;
       }
       parts(window)
-          .forEach(part -> courier.send(spec.hub(), Upload.partTopic(part), parts.get(part)));
+          .forEach(part ->
+              courier.send(
+                  spec.hub(), Upload.partTopic(part), parts.get(part), () -> parts.get(part)));
     }
   }
 

@@ -30,10 +30,11 @@ class FormatsTest {
       Roster roster = roster(random, random.nextInt(200));
       int[] rows = roster.rows();
       int split = random.nextInt(rows.length + 1);
-      byte[] page = RosterPage.encode(roster, rows, 0, split);
+      byte[] page = RosterPage.encode(roster, rows, rows.length, 0, split);
       int[][] head = RosterPage.decode(page, rows.length).paidRows();
       int[][] tail =
-          RosterPage.decode(RosterPage.encode(roster, rows, split, rows.length), rows.length)
+          RosterPage.decode(
+                  RosterPage.encode(roster, rows, rows.length, split, rows.length), rows.length)
               .paidRows();
       int[][] read = new int[head.length][];
       Arrays.setAll(read, peer -> Tables.join(List.of(head[peer], tail[peer])));
@@ -239,7 +240,7 @@ class FormatsTest {
     Roster roster = new Roster(1, new int[30], new int[][] {{}});
     byte[] page = page(new SplittableRandom(seed), 0, 30, 30).encode(roster.blockStarts(), 30);
     UploadHeader header = new UploadHeader(30, List.of(new UploadHeader.Peer(cut, 0, 0)), Map.of());
-    return Upload.seal(round, 0, header, roster.encode(roster.rows()), List.of(page));
+    return Upload.seal(round, 0, header, roster.encode(roster.rows(), 30), List.of(page));
   }
 
   private static Roster roster(SplittableRandom random, int vertices) {

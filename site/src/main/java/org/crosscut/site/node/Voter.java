@@ -145,7 +145,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
       byte @Nullable [] outcome, @Nullable List<byte[]> labels, byte @Nullable [] audit) {
     return new Stored(
         outcome == null ? null : files.put(outcome),
-        labels == null ? null : files.put(labels.toArray(byte[][]::new)),
+        labels == null ? null : files.put(labels),
         audit == null ? null : files.put(audit));
   }
 
