@@ -1,5 +1,6 @@
 package org.crosscut.protocol.wire;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -61,7 +62,7 @@ class UploadFlowTest {
     SEALED.send(courier, SPEC, 0);
     List<byte[]> received = new ArrayList<>();
     hub.receive((part, number) -> received.add(number, part));
-    assertEquals(SEALED.parts(), received);
+    assertArrayEquals(SEALED.parts().toArray(), received.toArray());
   }
 
   @Test

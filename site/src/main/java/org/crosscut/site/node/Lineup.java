@@ -16,6 +16,9 @@ import org.crosscut.site.NodeConfig.Member;
  * there to compute, and always may.
  */
 record Lineup(List<Member> members, Member self) {
+  /** Beside this many workers the other voters would add little, and need their memory for data. */
+  private static final int WORKERS_TO_SPARE_VOTERS = 16;
+
   /** The most nodes that can share a round. */
   int mostRanks() {
     return votersMachines() + (int) members.stream().filter(member -> !member.voter()).count();
@@ -50,8 +53,10 @@ record Lineup(List<Member> members, Member self) {
   List<String> team(Collection<Member> available, Collection<Member> prepared, int size) {
     List<Member> chosen = choose(available, prepared);
     Member first = chosen.stream().filter(self::sharesWith).findAny().orElse(self);
+    boolean spared =
+        available.stream().filter(node -> !node.voter()).count() >= WORKERS_TO_SPARE_VOTERS;
     Stream<Member> others =
-        available.stream().filter(node -> !node.voter() || chosen.contains(node));
+        available.stream().filter(node -> !node.voter() || (!spared && chosen.contains(node)));
     return Stream.concat(Stream.of(first), others)
         .map(Member::name)
         .distinct()

@@ -4,7 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.site.NodeConfig.Member;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,16 @@ class LineupTest {
     assertEquals(3, lineup.votersMachines());
     assertTrue(lineup.indispensable());
     assertEquals(List.of("d", "a", "e"), lineup.team(List.of(A, e), List.of(A, e), 3));
+  }
+
+  @Test
+  void besideManyWorkersOnlyTheFirstRankIsAVoter() {
+    Member d = voter("d", "two", null);
+    List<Member> others = new ArrayList<>(List.of(d));
+    IntStream.range(0, 16).forEach(n -> others.add(new Member("w" + n, "w", null, false, 1, 2, 3)));
+    Lineup lineup = new Lineup(Stream.concat(Stream.of(A), others.stream()).toList(), A);
+    assertEquals(List.of("a", "w0", "w1"), lineup.team(others, List.of(d), 3));
+    assertEquals(List.of("a", "d", "w0"), lineup.team(others.subList(0, 16), List.of(d), 3));
   }
 
   @Test
