@@ -82,12 +82,12 @@ record Jvm(Kind kind, boolean small, int processes, int computing, List<String> 
     return kind == Kind.LINK || (small && kind == Kind.BANK);
   }
 
-  /** Together, at most a sixth of the machine's memory. */
+  /** Together, at most a sixth of the machine's memory, and none extra for nodes that stand by. */
   private long leastHeapMib() {
     long machineMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    return Math.clamp(
-        quick() ? 0 : machineMib / 6 / processes, LEAST_QUICK_HEAP_MIB, LEAST_HEAP_MIB);
+    long togetherMib = Math.min(machineMib / 6, LEAST_HEAP_MIB * computing);
+    return Math.max(quick() ? 0 : togetherMib / processes, LEAST_QUICK_HEAP_MIB);
   }
 
   private static List<String> nodeOptions() {

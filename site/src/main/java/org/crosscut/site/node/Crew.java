@@ -122,10 +122,13 @@ final class Crew {
     if (!mate.member.voter()) {
       return node.rpc().call(name, Bulletin.METHOD, Json.write(bulletin), ANSWER_LIMIT);
     }
+    boolean chosen = chosen().contains(mate.member);
+    // Before it answers, or another that comes first in the list could be chosen as well.
+    mate.prepared |= chosen;
     Bulletin.Sent sent =
         new Bulletin.Sent(
             bulletin,
-            chosen().contains(mate.member),
+            chosen,
             unrivalled.getAsBoolean() ? mate.ticket : null,
             tally.count(Node.monotonicMillis()));
     return node.rpc().call(name, Bulletin.VOTER_METHOD, Json.write(sent), ANSWER_LIMIT);
