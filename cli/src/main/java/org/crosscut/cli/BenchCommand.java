@@ -1,6 +1,7 @@
 package org.crosscut.cli;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
@@ -63,6 +64,13 @@ final class BenchCommand extends Action {
   @Option(names = "--seconds", paramLabel = "N", description = "stream: the length of each phase.")
   private int phaseSeconds = 30;
 
+  @Option(
+      names = "--against",
+      paramLabel = "DIR",
+      description =
+          "stream: use this new cluster of bank0 to bank8, and kill no leader. It is left full of made-up transfers.")
+  private @Nullable Path cluster;
+
   @Override
   void run(Terminal terminal) throws IOException {
     long chosen = Objects.requireNonNullElse(seed, ThreadLocalRandom.current().nextLong(1_000_000));
@@ -73,7 +81,14 @@ final class BenchCommand extends Action {
       switch (kind) {
         case ROUND ->
             new RoundBench(accounts, round, chosen, nodesPerSite, nights, verify).run(rig);
-        case STREAM -> new StreamBench(rig, accounts, k, chosen, transfersASecond, phase).run();
+        case STREAM -> {
+          StreamBench bench = new StreamBench(rig, accounts, k, chosen, transfersASecond, phase);
+          if (cluster == null) {
+            bench.run();
+          } else {
+            bench.runAgainst(cluster);
+          }
+        }
         case BULK -> new BulkBench(accounts, chosen).run(rig);
       }
     }

@@ -15,12 +15,14 @@ import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.DatasetFiles;
+import org.jspecify.annotations.Nullable;
 
 /** A benchmark's temporary cluster, its input files, and the place where its figures go. */
 public final class Rig implements AutoCloseable {
   private final TemporaryCluster temporary = new TemporaryCluster();
   private final Reporter reporter;
   private final Consumer<String> figures;
+  private @Nullable ClusterClient attached;
 
   public Rig(Reporter reporter, Consumer<String> figures) {
     this.reporter = reporter;
@@ -36,7 +38,7 @@ public final class Rig implements AutoCloseable {
   }
 
   ClusterClient client() {
-    return cluster().client();
+    return attached != null ? attached : cluster().client();
   }
 
   Path scratch(String name) {
@@ -55,6 +57,11 @@ public final class Rig implements AutoCloseable {
 
   void up(ClusterSpec spec) {
     cluster().up(spec, reporter);
+  }
+
+  /** Uses a running cluster in place of the temporary one. */
+  void attach(Path folder) {
+    attached = ClusterClient.open(folder);
   }
 
   /** Does what the {@code ingest} command does, its check of the whole input included. */
@@ -82,6 +89,9 @@ public final class Rig implements AutoCloseable {
 
   @Override
   public void close() {
+    if (attached != null) {
+      attached.close();
+    }
     temporary.close();
   }
 }

@@ -1,6 +1,7 @@
 package org.crosscut.lab.bench;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -14,7 +15,6 @@ import org.HdrHistogram.Histogram;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.cluster.ClusterSpec;
-import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
@@ -58,16 +58,35 @@ public final class StreamBench {
     this.analysts = new Clients(dataset.banks());
   }
 
+  /** On a temporary cluster on this machine. */
   public void run() throws IOException {
     rig.up(ClusterSpec.of(dataset.bankNames(), 3).withWan(ClusterSpec.DEFAULT_WAN_MBPS));
+    measureHealthy();
+    measure("across a leader's death", _ -> killBusiestLeader());
+    checkSaved();
+  }
+
+  /** On a new cluster that runs elsewhere, whose nodes cannot be killed from here. */
+  public void runAgainst(Path cluster) throws IOException {
+    rig.attach(cluster);
+    if (!rig.client().banks().equals(dataset.bankNames())) {
+      throw new Failure(
+          "the cluster's banks must be " + String.join(",", dataset.bankNames()) + ".");
+    }
+    measureHealthy();
+    checkSaved();
+  }
+
+  private void measureHealthy() throws IOException {
     acknowledged.set(rig.ingest(rig.generate("input", dataset)).owned());
-    ClusterClient client = rig.client();
-    client.round(round, rig.reporter());
+    rig.client().round(round, rig.reporter());
     measure("warming up", _ -> {});
     measure("no round", _ -> {});
     measure("during rounds", this::runRounds);
-    measure("across a leader's death", _ -> killBusiestLeader());
-    Manifest last = client.round(round, rig.reporter());
+  }
+
+  private void checkSaved() {
+    Manifest last = rig.client().round(round, rig.reporter());
     long clustered = last.cuts().values().stream().mapToLong(Manifest.Cut::transfers).sum();
     if (clustered != acknowledged.get()) {
       throw new Failure(acknowledged + " transfers were acknowledged and " + clustered + " cut.");
