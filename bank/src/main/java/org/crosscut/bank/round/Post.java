@@ -69,7 +69,7 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
     return new Answers(seating.toVertices(bySeat), List.of(cuts));
   }
 
-  Upload.Sealed seal(List<Long> cuts, Map<String, Double> errors, List<byte[]> pages) {
+  Upload.Sealed seal(List<Long> cuts, List<byte[]> pages) {
     List<UploadHeader.Peer> peers =
         IntStream.range(0, spec.hub())
             .mapToObj(peer ->
@@ -79,13 +79,18 @@ record Post(RoundSpec spec, int bank, long cut, Courier courier, Seating seating
     return Upload.seal(
         spec.round(),
         bank,
-        new UploadHeader(seating.rows(), peers, errors),
+        new UploadHeader(seating.rows(), peers, Map.of()),
         seating.roster(),
         pages);
   }
 
-  void upload(Upload.Sealed upload) {
-    upload.send(courier, spec, bank);
+  /** Returns how many parts went. */
+  int uploadAhead(Upload.Sealed unmeasured) {
+    return unmeasured.sendAhead(courier, spec, bank);
+  }
+
+  void upload(Upload.Sealed upload, int firstPart) {
+    upload.send(courier, spec, bank, firstPart);
   }
 
   /** Sends the labels, by row, of the given round, which may be {@link Lineage#NO_ROUND}. */

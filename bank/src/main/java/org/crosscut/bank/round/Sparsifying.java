@@ -1,7 +1,6 @@
 package org.crosscut.bank.round;
 
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Depot;
@@ -13,7 +12,6 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.stage.Kept;
 import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.Upload;
-import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.sparsify.Prepared;
 import org.crosscut.spectral.sparsify.Sample;
 import org.crosscut.spectral.sparsify.Sampling;
@@ -28,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sparsifying {
   private static final byte[] NOTHING = new byte[0];
-  private static final Upload.Sealed NO_UPLOAD = new Upload.Sealed(new byte[0], List.of());
 
   private final RoundSpec spec;
   private final long seed;
@@ -72,47 +69,28 @@ final class Sparsifying {
 
   /** As rank 0. Collective with {@link #assistUpload}. */
   void upload(Share share, Post post, Supplier<byte[]> classes) {
-    post.upload(sealed(share, post, classes));
+    Post.Answers answers = post.swapClasses(classes, () -> beginEarly(share));
+    List<Object> inputs =
+        List.of(answers.cuts(), Sha256.hexOf(answers.classes()), post.seating().digest());
+    Uploading uploading = new Uploading(share.graph(), post, answers.cuts());
+    Upload.Sealed upload = sealed(share, inputs, answers.classes(), uploading);
     dropResistances();
+    uploading.send(upload);
   }
 
   void assistUpload(Share share) {
     beginEarly(share);
-    keptUpload.getAtRankZero(
-        share.graph().team(),
-        null,
-        NO_UPLOAD,
-        () -> {
-          Pages.encode(share.graph(), sample(share, NOTHING).kept(), null, Depot.HEAP);
-          return NO_UPLOAD;
-        });
+    sealed(share, null, NOTHING, new Uploading(share.graph(), null, List.of()));
     dropResistances();
   }
 
-  private Upload.Sealed sealed(Share share, Post post, Supplier<byte[]> classes) {
-    Seating seating = post.seating();
-    Post.Answers answers = post.swapClasses(classes, () -> beginEarly(share));
-    List<Object> inputs =
-        List.of(answers.cuts(), Sha256.hexOf(answers.classes()), seating.digest());
+  private Upload.Sealed sealed(
+      Share share, @Nullable Object inputs, byte[] classes, Uploading uploading) {
     return keptUpload.getAtRankZero(
         share.graph().team(),
         inputs,
-        NO_UPLOAD,
-        () -> {
-          Sample sample = sample(share, answers.classes());
-          Map<String, Double> errors =
-              Map.of(
-                  UploadHeader.MEASURED,
-                  sample.error(),
-                  "bounded_pairs",
-                  (double) sample.boundedEdges(),
-                  "repairs",
-                  (double) sample.repairs());
-          return post.seal(
-              answers.cuts(),
-              errors,
-              Pages.encode(share.graph(), sample.kept(), seating, post.depot()));
-        });
+        Uploading.ELSEWHERE,
+        () -> uploading.conclude(sample(share, classes, uploading)));
   }
 
   private Prepared prepared(Share share) {
@@ -127,9 +105,9 @@ final class Sparsifying {
     begun = classesAreNew ? prepared(share).begin() : null;
   }
 
-  private Sample sample(Share share, byte[] classes) {
+  private Sample sample(Share share, byte[] classes, Uploading uploading) {
     Sampling sampling = begun == null ? prepared(share).begin() : begun;
     begun = null;
-    return sampling.finish(Tables.toOwned(share.graph(), classes));
+    return sampling.finish(Tables.toOwned(share.graph(), classes), uploading::sendAhead);
   }
 }

@@ -11,7 +11,8 @@
  *       {@code Seated} adds the accounts.
  *   <li>If the round has groups, {@code Grouping} cuts all but the {@code HeavyEnds} into {@code
  *       Groups}, and stands between the accounts and the hub.
- *   <li>{@code Sparsifying} samples the share, and {@code Pages} codes the sample.
+ *   <li>{@code Sparsifying} samples the share, {@code Pages} codes the sample, and {@code
+ *       Uploading} sends it.
  *   <li>{@code Closing} does the rest. {@code Refining} improves the hub's labels on raw edges and
  *       sums each cluster, and {@code RingScoring} sums the hub's ring candidates.
  * </ol>

@@ -207,7 +207,8 @@ class MergedTest {
     Upload.Sealed upload = uploads.get(bank);
     slot(bank, Upload.TOPIC).complete(upload.index());
     for (int number = 0; number < upload.parts().size(); number++) {
-      slot(bank, Upload.partTopic(number)).complete(upload.parts().get(number));
+      slot(bank, Upload.open(upload.index(), 1, bank).partTopic(number))
+          .complete(upload.parts().get(number));
     }
   }
 

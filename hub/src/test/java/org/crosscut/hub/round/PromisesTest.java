@@ -52,9 +52,9 @@ class PromisesTest {
             throw new Aborted("refused");
           }
         };
-    assertThrows(Aborted.class, () -> upload(100_000, 0).send(silentHub, SPEC, 0));
+    assertThrows(Aborted.class, () -> upload(100_000, 0).send(silentHub, SPEC, 0, 0));
     assertEquals(List.of("upload"), sent);
-    upload(10, 0).send(silentHub, SPEC, 0);
+    upload(10, 0).send(silentHub, SPEC, 0, 0);
     assertEquals(List.of("upload", "upload", "upload/0", "upload/1"), sent);
   }
 

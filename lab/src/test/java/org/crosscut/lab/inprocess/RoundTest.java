@@ -91,6 +91,16 @@ class RoundTest {
   }
 
   @Test
+  void aLargeSharesPartsLeaveBeforeItsErrorIsKnown() {
+    Dataset data = new Payments(70_000, 1_000_000, K, 1).banks(1).build();
+    Switchboard links = new Switchboard();
+    assertTableIsTrue(data, round(data, true, 1).attempt(links, _ -> 2));
+    assertEquals(
+        List.of("upload/0", "upload/1", "upload/2", "upload/3", "upload"),
+        links.messages().stream().filter(RoundTest::isUpload).map(Message::topic).toList());
+  }
+
+  @Test
   void gatewaysThatWorkInSlicesFromADepotStoreTheSameBytes() throws IOException {
     Dataset data = HardGraph.RECEIVE_ONLY.build(3000, 3);
     IntUnaryOperator ranks = site -> site == 0 ? 11 : 1 + site % 2;

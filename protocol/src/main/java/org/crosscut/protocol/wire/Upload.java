@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -24,23 +25,29 @@ import org.crosscut.protocol.RoundSpec;
  * {@link RosterPage}s, and the rest are the {@link EdgePage}s in order.
  *
  * <pre>
- * Index    = Envelope("upload", 1, Stamp contents:bytes)
+ * Index    = Envelope("upload", 2, Stamp contents:bytes {@link UploadHeader Errors} redrawn:bool)
  * contents = {@link UploadHeader Header} (length:varint sha256:bytes)*       one pair a part
  * Part     = Envelope("upload-part", 1, Stamp number:varint body:bytes)
  * Stamp    = round:varint bank:varint cut:varint hash:bytes      hash = SHA-256 of contents
  * </pre>
  *
  * <p>The hash covers every part's body, and every part repeats it. So a part from another round,
- * bank, cut or attempt, or in another place, fails on read.
+ * bank, cut or attempt, or in another place, fails on read. The hash leaves the errors out, so that
+ * parts can {@linkplain Sealed#sendAhead leave} while they are being measured.
+ *
+ * <p>In version 1, which stored audits may hold, the errors follow the header and nothing follows
+ * the contents.
  */
 public final class Upload {
   /** The topic of the index. */
   public static final String TOPIC = "upload";
 
+  private static final int VERSION = 2;
   private static final String PART = "upload-part";
 
   private final Stamp stamp;
   private final UploadHeader header;
+  private final boolean redrawn;
   private final IntArrayList lengths = new IntArrayList();
   private final List<byte[]> hashes = new ArrayList<>();
 
@@ -58,17 +65,37 @@ public final class Upload {
 
   /** An upload as it crosses the link. */
   public record Sealed(byte[] index, List<byte[]> parts) {
-    /** Sends the index, and the parts once they may go. */
-    public void send(Courier courier, RoundSpec spec, int bank) {
+    /**
+     * Sends the first parts of a sample that has yet to be measured. The hub leaves them unread
+     * until an index names them. Returns how many went, for {@link #send}.
+     */
+    public int sendAhead(Courier courier, RoundSpec spec, int bank) {
+      return flow(courier, spec, bank).sendAhead(parts);
+    }
+
+    /** With these errors. {@code redrawn} says that another sample's parts may have gone ahead. */
+    public Sealed measured(Map<String, Double> errors, boolean redrawn) {
+      ByteReader in = Envelope.read(TOPIC, VERSION, index);
+      return new Sealed(sealIndex(Stamp.read(in), in.readBytes(), errors, redrawn), parts);
+    }
+
+    /** Sends the index, and the parts from {@code firstPart} on once they may go. */
+    public void send(Courier courier, RoundSpec spec, int bank, int firstPart) {
       courier.send(spec.hub(), TOPIC, index);
-      new UploadFlow(spec, courier, open(index, spec.round(), bank)).send(parts);
+      flow(courier, spec, bank).send(parts, firstPart);
+    }
+
+    private UploadFlow flow(Courier courier, RoundSpec spec, int bank) {
+      return new UploadFlow(spec, courier, open(index, spec.round(), bank));
     }
   }
 
-  private Upload(Stamp stamp, byte[] contents) {
+  private Upload(int version, Stamp stamp, byte[] contents, ByteReader rest) {
     ByteReader in = new ByteReader(contents);
     this.stamp = stamp;
-    this.header = UploadHeader.read(in);
+    this.header = UploadHeader.read(in, version == 1 ? in : rest);
+    this.redrawn = version > 1 && rest.readBoolean();
+    rest.expectEnd();
     while (rosterPages() < 1 || in.remaining() > 0) {
       lengths.add(in.readVarInt());
       hashes.add(in.readBytes());
@@ -89,7 +116,7 @@ public final class Upload {
     byte[] contents = out.toArray();
     Stamp stamp = new Stamp(round, bank, header.peers().get(bank).cut(), Sha256.hexOf(contents));
     return new Sealed(
-        Envelope.seal(TOPIC, 1, stamp.write().writeBytes(contents).toArray()),
+        sealIndex(stamp, contents, header.errors(), false),
         Depot.view(
             IntStream.range(0, parts)
                 .<Supplier<byte[]>>mapToObj(
@@ -101,24 +128,30 @@ public final class Upload {
     return new ByteWriter().writeVarInt(body.length).writeBytes(sha256(body)).toArray();
   }
 
+  private static byte[] sealIndex(
+      Stamp stamp, byte[] contents, Map<String, Double> errors, boolean redrawn) {
+    ByteWriter out = UploadHeader.writeErrors(errors, stamp.write().writeBytes(contents));
+    return Envelope.seal(TOPIC, VERSION, out.writeBoolean(redrawn).toArray());
+  }
+
   private static byte[] sealPart(Stamp stamp, int number, byte[] body) {
     return Envelope.seal(PART, 1, stamp.write().writeVarInt(number).writeBytes(body).toArray());
   }
 
   /** Reads an index, which must be this bank's for this round. */
   public static Upload open(byte[] index, long round, int bank) {
-    ByteReader in = Envelope.read(TOPIC, 1, index);
+    int version = Envelope.version(index) == 1 ? 1 : VERSION;
+    ByteReader in = Envelope.read(TOPIC, version, index);
     Stamp stamp = Stamp.read(in);
     byte[] contents = in.readBytes();
-    in.expectEnd();
     requireStamp(new Stamp(round, bank, stamp.cut, Sha256.hexOf(contents)), stamp);
-    Upload upload = new Upload(stamp, contents);
+    Upload upload = new Upload(version, stamp, contents, in);
     requireStamp(new Stamp(round, bank, upload.header.peers().get(bank).cut(), stamp.hash), stamp);
     return upload;
   }
 
-  public static String partTopic(int number) {
-    return TOPIC + "/" + number;
+  public String partTopic(int number) {
+    return TOPIC + (redrawn ? "/redrawn/" : "/") + number;
   }
 
   public Stamp stamp() {
@@ -144,15 +177,6 @@ public final class Upload {
 
   int bytes(int number) {
     return lengths.getInt(number);
-  }
-
-  /**
-   * Whether the parts must wait for the hub, which alone knows the round's bound on traffic.
-   * Uploads within their own vertices' share of it cannot pass it together, so they go at once.
-   */
-  boolean needsGoAhead(RoundSpec spec) {
-    long share = spec.boundBytes(header.vertices()) - spec.boundBytes(0);
-    return bytes() > share + RoundSpec.OVERHEAD_BYTES_A_BANK / 2;
   }
 
   /** Reads one of the first {@link #rosterPages} parts. */

@@ -11,9 +11,9 @@ import org.crosscut.protocol.RoundSpec;
  * How an upload's parts cross the link: no faster than the hub passes them on, so that its gateway
  * needs no more memory for a large graph than for a small one.
  *
- * <p>Both ends cut the parts into <em>windows</em> by the lengths in the index. Two may be on their
- * way, and each later one waits for the hub's word. So does the first, if the upload {@link
- * Upload#needsGoAhead}.
+ * <p>Both ends cut the parts into <em>windows</em> by the lengths in the index. Three may be on
+ * their way, and each later one waits for the hub's word. So does the first, if the upload is large
+ * enough to endanger the round's bound on traffic, which the hub alone knows.
  *
  * <pre>
  * Word = declined:u8?       empty to go ahead; topic "go-ahead/" and the window's number
@@ -23,7 +23,11 @@ public final class UploadFlow {
   /** Keeps 200 Mbit/s busy for over two round trips of 250 ms. */
   static final int WINDOW_BYTES = 16 << 20;
 
-  private static final int WINDOWS_AHEAD = 2;
+  private static final int WINDOWS_AHEAD = 3;
+
+  /** A sample that fails its measurement, its repair, and that again in a later attempt. */
+  private static final int SENDINGS_AFFORDED = 3;
+
   private static final byte[] GO_AHEAD = {};
   private static final byte[] DECLINED = {1};
 
@@ -53,17 +57,28 @@ public final class UploadFlow {
     this.firstPart = Arrays.copyOf(ends, windows + 1);
   }
 
+  /** At the bank, sends the parts that wait for no word, if the bound has room to waste them. */
+  int sendAhead(List<byte[]> parts) {
+    int ahead =
+        SENDINGS_AFFORDED * upload.bytes() > shareOfBound()
+            ? 0
+            : firstPart[Math.min(WINDOWS_AHEAD, windows())];
+    IntStream.range(0, ahead).forEach(part -> send(part, parts));
+    return ahead;
+  }
+
   /** At the bank. Returns once the last part is queued, or the hub has declined the rest. */
-  void send(List<byte[]> parts) {
+  void send(List<byte[]> parts, int first) {
     for (int window = 0; window < windows(); window++) {
       if (waits(window) && courier.receive(spec.hub(), topic(window)).length > 0) {
         return;
       }
-      parts(window)
-          .forEach(part ->
-              courier.send(
-                  spec.hub(), Upload.partTopic(part), parts.get(part), () -> parts.get(part)));
+      parts(window).filter(part -> part >= first).forEach(part -> send(part, parts));
     }
+  }
+
+  private void send(int part, List<byte[]> parts) {
+    courier.send(spec.hub(), upload.partTopic(part), parts.get(part), () -> parts.get(part));
   }
 
   /** At the hub, once it has judged all indexes. */
@@ -75,7 +90,7 @@ public final class UploadFlow {
   public void receive(ObjIntConsumer<byte[]> sink) {
     for (int window = 0; window < windows(); window++) {
       parts(window)
-          .forEach(part -> sink.accept(courier.receive(bank, Upload.partTopic(part)), part));
+          .forEach(part -> sink.accept(courier.receive(bank, upload.partTopic(part)), part));
       answer(window + WINDOWS_AHEAD, GO_AHEAD);
     }
   }
@@ -92,7 +107,14 @@ public final class UploadFlow {
   }
 
   private boolean waits(int window) {
-    return window == 0 ? upload.needsGoAhead(spec) : window >= WINDOWS_AHEAD;
+    return window == 0
+        ? upload.bytes() > shareOfBound() + RoundSpec.OVERHEAD_BYTES_A_BANK / 2
+        : window >= WINDOWS_AHEAD;
+  }
+
+  /** Uploads within their own vertices' share of the bound cannot pass it together. */
+  private long shareOfBound() {
+    return spec.boundBytes(upload.header().vertices()) - spec.boundBytes(0);
   }
 
   private int windows() {

@@ -12,8 +12,9 @@ import org.crosscut.graph.codec.ByteWriter;
  * What a bank says about its upload.
  *
  * <pre>
- * Header = vertices:varint banks:varint Peer{banks} errors:varint (name:string value:f64){errors}
+ * Header = vertices:varint banks:varint Peer{banks}
  * Peer   = cut:varint ghosts:varint paid:varint
+ * Errors = count:varint (name:string value:f64){count}
  * </pre>
  *
  * @param peers by bank, this one included
@@ -43,19 +44,23 @@ public record UploadHeader(int vertices, List<Peer> peers, Map<String, Double> e
     out.writeVarInt(vertices).writeVarInt(peers.size());
     peers.forEach(
         peer -> out.writeVarLong(peer.cut).writeVarInt(peer.ghosts).writeVarInt(peer.paid));
-    out.writeVarInt(errors.size());
-    new TreeMap<>(errors).forEach((name, value) -> out.writeString(name).writeDouble(value));
   }
 
-  static UploadHeader read(ByteReader in) {
+  static ByteWriter writeErrors(Map<String, Double> errors, ByteWriter out) {
+    out.writeVarInt(errors.size());
+    new TreeMap<>(errors).forEach((name, value) -> out.writeString(name).writeDouble(value));
+    return out;
+  }
+
+  static UploadHeader read(ByteReader in, ByteReader errorsIn) {
     int vertices = in.readVarInt();
     List<Peer> peers =
         Stream.generate(() -> new Peer(in.readVarLong(), in.readVarInt(), in.readVarInt()))
             .limit(in.readVarInt())
             .toList();
     Map<String, Double> errors = new TreeMap<>();
-    for (int count = in.readVarInt(); count > 0; count--) {
-      errors.put(in.readString(), in.readDouble());
+    for (int count = errorsIn.readVarInt(); count > 0; count--) {
+      errors.put(errorsIn.readString(), errorsIn.readDouble());
     }
     return new UploadHeader(vertices, peers, errors);
   }

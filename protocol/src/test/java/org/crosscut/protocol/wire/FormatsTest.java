@@ -181,12 +181,24 @@ class FormatsTest {
   }
 
   @Test
-  void aRosterOfTheFirstVersionIsStillRead() {
-    byte[] stored =
+  void anUploadOfTheFirstVersionIsStillRead() {
+    byte[] index =
         HexFormat.of()
             .parseHex(
-                "06726f7374657201050004010000010101010202000220060000020000012102030200040315978cc27174b6");
-    assertArrayEquals(new int[][] {{}, {3, 1, 2}}, RosterPage.decode(stored, 5).paidRows());
+                "0675706c6f61640101000120e394eed613e435610bffca7c0a57d789623812736b98071497cc"
+                    + "2c6dd504bb415e050201000001000301086d65617375726564000000000000d03f2c2070241d"
+                    + "5ea20d7a2b851dae43f73ed1f3900512f6222b2bab141050e221537e1601206e340b9cffb37a"
+                    + "989ca544e6bb780a2c78901d3fb33738768511a30617afa01def0da21a");
+    byte[] roster =
+        HexFormat.of()
+            .parseHex(
+                "0b75706c6f61642d706172740101000120e394eed613e435610bffca7c0a57d789623812736b"
+                    + "98071497cc2c6dd504bb41002c06726f73746572010500040100000101010102020002200600"
+                    + "00020000012102030200040315978cc27174b605cd36cb");
+    Upload upload = Upload.open(index, 1, 0);
+    assertEquals(Map.of(UploadHeader.MEASURED, 0.25), upload.header().errors());
+    assertEquals(1, upload.rosterPages());
+    assertArrayEquals(new int[][] {{}, {3, 1, 2}}, upload.roster(0, roster).paidRows());
   }
 
   @Test

@@ -72,14 +72,20 @@ final class Measurement {
     Suspects suspects = new Suspects(comparison, limit);
     this.typicalError = suspects.typicalError();
     this.wide = new ErrorProbe(comparison, suspects.start(seed));
-    long entries = Collectives.sum(share.team(), (long) share.entries());
-    boolean starsSuffice = typicalError <= NOISY_ERROR * limit && remotePart <= MOST_REMOTE_PART;
-    wide.run(starsSuffice && entries > SMALL_ENTRIES ? SPREADING_STEPS : SEARCHING_STEPS);
+    boolean starsSuffice =
+        typicalError <= NOISY_ERROR * limit && isLargeAndPlain(share, remotePart);
+    wide.run(starsSuffice ? SPREADING_STEPS : SEARCHING_STEPS);
     this.region = Region.around(comparison, wide.ahead());
     this.narrow = new ErrorProbe(region.comparison(), region.start());
     narrow.run(NARROW_STEPS);
     this.narrowErrors =
         Collectives.broadcast(share.team(), new double[] {narrow.error(0), narrow.error(1)});
+  }
+
+  /** Such a share's faults are local, and its first sample seldom has one. Collective. */
+  static boolean isLargeAndPlain(Graph share, double remotePart) {
+    return remotePart <= MOST_REMOTE_PART
+        && Collectives.sum(share.team(), (long) share.entries()) > SMALL_ENTRIES;
   }
 
   /** The size of the largest error found: side 0 is downward, side 1 upward. */

@@ -1,5 +1,7 @@
 package org.crosscut.spectral.sparsify;
 
+import java.util.function.Consumer;
+import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Refusal;
@@ -35,9 +37,11 @@ public final class Sampling {
    *
    * @param ghostClasses by owned vertex, the class that a ghost's bank sent, or {@link
    *     Sparsifier#NO_CLASS}; the entries of own accounts are ignored
+   * @param ahead is given the first sample's edges before they are measured, if they are likely to
+   *     pass. Unless there is a repair, they are the result's. It is called on all ranks or none
    * @throws Refusal on every rank, if no repair brings the error within the limit
    */
-  public Sample finish(byte[] ghostClasses) {
+  public Sample finish(byte[] ghostClasses, Consumer<EdgeList> ahead) {
     Graph share = prepared.share();
     Budget budget = prepared.budget();
     CrossBankBound bound =
@@ -57,12 +61,16 @@ public final class Sampling {
     for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
       long boundedEdges = draw.finish(budget.limit());
       kept.fitAndRoundInPlace();
+      EdgeList edges = kept.edges();
+      if (repairs == 0 && Measurement.isLargeAndPlain(share, remotePart)) {
+        ahead.accept(edges);
+      }
       Comparison comparison = Comparison.of(share, kept.byEntry(), ground);
       Measurement measurement =
           new Measurement(
               comparison, budget.limit(), remotePart, Hashing.mix(prepared.seed(), -1, repairs));
       if (measurement.passed()) {
-        return new Sample(kept.edges(), measurement.error(), boundedEdges, repairs);
+        return new Sample(edges, measurement.error(), boundedEdges, repairs);
       }
       rates.raiseInPlace(measurement.raises(repairs));
       draw.begin();

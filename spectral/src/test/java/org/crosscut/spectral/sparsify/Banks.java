@@ -118,7 +118,7 @@ final class Banks {
               ranks,
               team -> {
                 byte[] ghostClasses = share.owned(renewed.apply(team), classes);
-                return parts.get(team.rank()).prepared.begin().finish(ghostClasses);
+                return parts.get(team.rank()).prepared.begin().finish(ghostClasses, _ -> {});
               });
       samples.add(byRank.getFirst());
       for (int rank = 0; rank < ranks; rank++) {

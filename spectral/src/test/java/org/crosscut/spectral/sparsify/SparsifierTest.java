@@ -142,7 +142,7 @@ class SparsifierTest {
     Arrays.fill(noGhosts, Sparsifier.OWN);
     return new Prepared(graph, noGhosts, 1, Resistances.estimate(graph, 1), budget, 1)
         .begin()
-        .finish(new byte[graph.owned()]);
+        .finish(new byte[graph.owned()], _ -> {});
   }
 
   private static void assertWithin(double epsilon, Banks banks, Banks.Merged merged) {
