@@ -35,7 +35,7 @@ record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
   /** As rank 0. Collective with {@link #assist}. */
   static Grouping lead(Share accounts, Post post) {
     Seating seating = post.seating();
-    int[] isHeavyEnd = HeavyEnds.agree(HeavyEnds.find(accounts), post);
+    int[] isHeavyEnd = HeavyEnds.agree(HeavyEnds.find(accounts, post.spec()), post);
     int[] region = new int[seating.seats()];
     Arrays.fill(region, -1);
     int[] seatOf = seating.seatOfVertex().toArray();
@@ -86,7 +86,7 @@ record Grouping(Share share, Post post, Groups groups, int[] groupSeat) {
 
   /** As any other rank, for {@link #lead} and then {@link #upload}. */
   static void assist(Share accounts, RoundSpec spec, int bank) {
-    HeavyEnds.find(accounts);
+    HeavyEnds.find(accounts, spec);
     regions(accounts, spec);
     Share share = contract(accounts, NOTHING, NOTHING).share;
     Sparsifying sparsifying = new Sparsifying(spec, bank);

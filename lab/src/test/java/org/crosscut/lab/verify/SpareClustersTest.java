@@ -9,7 +9,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Rounds that ask for 40 clusters of a graph with nine crisp communities. */
+/** Rounds that ask for more clusters than a small graph has communities. */
 class SpareClustersTest {
   private static final int ACCOUNTS = 10_000;
   private static final int K = 40;
@@ -33,6 +33,29 @@ class SpareClustersTest {
               .round(rounds.load(true), seed, K, Method.MULTILEVEL, 1)
               .attempt(new Switchboard(), _ -> 1);
       rounds.compare(result, K, Method.MULTILEVEL, seed).assertWithinTwice(K);
+    }
+  }
+
+  /** Each of these broke the factor of 2, for a cause of its own. */
+  @ParameterizedTest
+  @CsvSource({
+    "CHAINS, 16, 1, 1004",
+    "CHAINS, 10, 1, 1118",
+    "CHAINS, 16, 8, 1100",
+    "PROCESSORS, 30, 1, 1108",
+    "PROCESSORS, 10, 8, 1002",
+    "MANY_RINGS, 16, 1, 1113",
+    "MANY_RINGS, 16, 8, 1000",
+    "EQUAL_AMOUNTS, 16, 8, 1001"
+  })
+  void soIsARoundOnThreeThousandAccounts(HardGraph graph, int k, int groupSize, long seed) {
+    try (Rounds rounds = new Rounds(graph.build(3000, seed), folder)) {
+      int hubRanks = 1 + (int) (seed % 3);
+      Result result =
+          rounds
+              .round(rounds.load(false), seed, k, Method.MULTILEVEL, groupSize)
+              .attempt(new Switchboard(), site -> site == 9 ? hubRanks : 1);
+      rounds.compare(result, k, Method.MULTILEVEL, seed).assertWithinTwice(k);
     }
   }
 }

@@ -11,29 +11,17 @@ import org.crosscut.graph.Graph;
  * @param volume by node, the weight between its accounts and all that are in any node
  * @param squares by node, the squares of its accounts' degrees
  * @param accounts by node
- * @param inChains by node, its accounts that have exactly two neighbours
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Aggregates(
-    Graph graph,
-    double[] faint,
-    double[] volume,
-    double[] squares,
-    double[] accounts,
-    double[] inChains) {
+    Graph graph, double[] faint, double[] volume, double[] squares, double[] accounts) {
   /** Above this conductance in {@link Votes}, a set is no community. */
   static final double WEAK_CONDUCTANCE = 0.6;
 
   private static final double FEWEST_EFFECTIVE_ACCOUNTS = 4;
-  private static final double CHAIN_SHARE = 0.8;
-  private static final int MOST_STRETCHES = 3;
 
   int count() {
     return volume.length;
-  }
-
-  boolean isChain(int node) {
-    return inChains[node] > CHAIN_SHARE * accounts[node];
   }
 
   /** Whether a few accounts hold nearly all of the volume, as the ends of one payment would. */
@@ -67,7 +55,7 @@ record Aggregates(
   }
 
   Aggregates withVolumes(double[] newVolume) {
-    return new Aggregates(graph, faint, newVolume, squares, accounts, inChains);
+    return new Aggregates(graph, faint, newVolume, squares, accounts);
   }
 
   /**
@@ -91,15 +79,7 @@ record Aggregates(
           }
           sums.addTotal(NodeRow.SQUARES, degree * degree);
           sums.addTotal(NodeRow.ACCOUNTS, accounts[v]);
-          if (isInChain(start[v + 1] - start[v], accounts[v])) {
-            sums.addTotal(NodeRow.IN_CHAINS, accounts[v]);
-          }
         });
-  }
-
-  /** A group may hold several stretches of a chain, and has two neighbours for each. */
-  private static boolean isInChain(int neighbours, int accounts) {
-    return neighbours >= 2 && neighbours <= 2 * Math.min(accounts, MOST_STRETCHES);
   }
 
   /** The volume on links is left to {@link Contraction}, which adds that of every edge. */
@@ -114,7 +94,6 @@ record Aggregates(
           sums.addTotal(NodeRow.VOLUME, volume[node] - linked[node]);
           sums.addTotal(NodeRow.SQUARES, squares[node]);
           sums.addTotal(NodeRow.ACCOUNTS, accounts[node]);
-          sums.addTotal(NodeRow.IN_CHAINS, inChains[node]);
         });
   }
 }

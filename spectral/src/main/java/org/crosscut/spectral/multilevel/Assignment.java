@@ -59,7 +59,11 @@ final class Assignment {
   }
 
   double[] sortedConductances() {
-    return IntStream.range(0, cut.length).mapToDouble(c -> cut[c] / volume[c]).sorted().toArray();
+    return IntStream.range(0, cut.length).mapToDouble(this::conductance).sorted().toArray();
+  }
+
+  double conductance(int cluster) {
+    return cut[cluster] / volume[cluster];
   }
 
   /** Whether the node's cluster would still be one without it. */

@@ -42,6 +42,15 @@ public final class BankRegions {
     return withoutSmall(votes, label, regions.count(), isOwn, least, seed);
   }
 
+  /**
+   * At rank 0, the ends of the share's tightest pairs of own accounts, which the hub may need for
+   * spare labels. Collective.
+   */
+  public static int[] tightPairs(Graph share, IntPredicate isOwn, int count) {
+    float[] degree = Votes.sharedDegrees(share, share.degrees());
+    return Collectives.gather(share.team(), TightPairs.ends(share, degree, isOwn, count));
+  }
+
   /** The members of small regions vote for a large one. */
   private static int[] withoutSmall(
       Graph graph, int[] region, int count, IntPredicate isOwn, int least, long seed) {

@@ -23,6 +23,12 @@ record CoarseClusters(Numbering clusters, boolean capped) {
 
   private static final double OVERSIZED_SHARE = 0.19;
 
+  /**
+   * The clusters that rings leave have room for this many times all accounts. With less, nodes
+   * would overflow into the rings.
+   */
+  private static final double LEAST_ROOM = 1.5;
+
   /** With fewer clusters than this, that share is no unusual size. */
   private static final int FEWEST_TO_BALANCE = 10;
 
@@ -31,27 +37,20 @@ record CoarseClusters(Numbering clusters, boolean capped) {
 
   private static final double TOLERATED_SLACK = 0.05;
 
-  /** Below this share of the mean cluster, a dominated node gets no credit for its inner weight. */
+  /**
+   * A dominated node gets no credit for its inner weight if it is smaller than a ring. That size is
+   * kept between these shares of the mean cluster.
+   */
   private static final double SMALL_SHARE = 0.03;
+
+  private static final double MOST_SMALL_SHARE = 0.1;
 
   /** At this share, any node gets half. */
   private static final double DOUBTED_SHARE = 0.01;
 
   /** The first {@code closed} nodes are heavy groups. */
   static CoarseClusters of(Aggregates nodes, int closed, int k) {
-    double inChains =
-        IntStream.range(0, nodes.count())
-            .filter(nodes::isChain)
-            .mapToDouble(node -> nodes.accounts()[node])
-            .sum();
-    // Where chains hold most accounts, there is nothing better to cluster.
-    if (inChains == 0 || 2 * inChains > nodes.allAccounts()) {
-      return spectralOrCapped(withLessCreditForScraps(nodes, closed, k), closed, k);
-    }
-    Numbering unchained = Merging.withoutChains(nodes, closed, k);
-    Aggregates rest = withLessCreditForScraps(nodes.merged(unchained), closed, k);
-    CoarseClusters found = spectralOrCapped(rest, closed, k);
-    return new CoarseClusters(unchained.then(found.clusters), found.capped);
+    return spectralOrCapped(withLessCreditForScraps(nodes, closed, k), closed, k);
   }
 
   private static CoarseClusters of(Assignment assignment, boolean capped) {
@@ -59,7 +58,7 @@ record CoarseClusters(Numbering clusters, boolean capped) {
   }
 
   private static CoarseClusters spectralOrCapped(Aggregates nodes, int closed, int k) {
-    double cap = OVERSIZED_SHARE * nodes.allAccounts();
+    double cap = Math.max(OVERSIZED_SHARE, LEAST_ROOM / (k - closed)) * nodes.allAccounts();
     int[] label = SpectralClustering.coarse(nodes.graph(), nodes.cuts(), nodes.volume(), k);
     Assignment spectral = new Assignment(nodes, label, k);
     boolean balancing = k >= FEWEST_TO_BALANCE;
@@ -102,12 +101,17 @@ record CoarseClusters(Numbering clusters, boolean capped) {
   /** The weight inside a node of few accounts is likely to be one large payment. */
   private static Aggregates withLessCreditForScraps(Aggregates nodes, int closed, int k) {
     double meanAccounts = nodes.allAccounts() / k;
+    double fewest =
+        Math.clamp(
+            HeavyLinkage.FEWEST_MEMBERS,
+            SMALL_SHARE * meanAccounts,
+            MOST_SMALL_SHARE * meanAccounts);
     double[] cut = nodes.cuts();
     double[] volume = new double[nodes.count()];
     for (int node = 0; node < volume.length; node++) {
       double share = nodes.accounts()[node] / meanAccounts;
-      double credit =
-          share < SMALL_SHARE && nodes.isDominated(node) ? 0 : share / (share + DOUBTED_SHARE);
+      boolean small = nodes.accounts()[node] < fewest;
+      double credit = small && nodes.isDominated(node) ? 0 : share / (share + DOUBTED_SHARE);
       boolean trusted = node < closed || cut[node] == 0;
       double inside = Math.max(0, nodes.volume()[node] - cut[node]);
       volume[node] = cut[node] + (trusted ? inside : credit * inside);

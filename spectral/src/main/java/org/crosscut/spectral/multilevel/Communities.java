@@ -52,19 +52,23 @@ final class Communities {
     if (inCrisp < LEAST_CRISP_SHARE * communities.allAccounts()) {
       return clusters.number();
     }
-    boolean[] lasting = strong(communities, clusters.count());
+    boolean[] lasting = strong(communities, weights.merged(reunited), clusters.count());
     boolean[] undoubted = reunited.any(standsAlone);
     for (int c = 0; c < lasting.length; c++) {
       lasting[c] |= undoubted[c];
     }
-    return dissolved(nodes.graph(), clusters.then(reunited).number(), lasting);
+    // The second step is for nodes whose neighbours were all dissolved too.
+    int[] community = clusters.then(reunited).number();
+    return dissolved(nodes.graph(), dissolved(nodes.graph(), community, lasting), lasting);
   }
 
   /**
    * By community, whether it keeps enough of its votes. Once many labels have proved spare, k-means
-   * has had room for every true one, and a small one must also be nearly as good as the usual.
+   * has had room for every true one, and one that is small, or weak on the true weights, must also
+   * be nearly as good as the usual.
    */
-  private static boolean[] strong(Aggregates communities, int k) {
+  private static boolean[] strong(Aggregates communities, Aggregates weights, int k) {
+    double[] trueCut = weights.cuts();
     double[] cut = communities.cuts();
     double[] volume = communities.volume();
     double usualKept = 1 - Arrays.stream(cut).sum() / Arrays.stream(volume).sum();
@@ -72,7 +76,8 @@ final class Communities {
     double small = communities.allAccounts() / communities.count() / 2;
     boolean[] strong = new boolean[communities.count()];
     for (int c = 0; c < strong.length; c++) {
-      boolean doubted = manySpare && communities.accounts()[c] < small;
+      boolean weak = trueCut[c] > Aggregates.WEAK_CONDUCTANCE * weights.volume()[c];
+      boolean doubted = manySpare && (weak || communities.accounts()[c] < small);
       double most =
           Math.min(Aggregates.WEAK_CONDUCTANCE, doubted ? 1 - LEAST_SHARE_OF_USUAL * usualKept : 1);
       strong[c] = cut[c] < most * volume[c];

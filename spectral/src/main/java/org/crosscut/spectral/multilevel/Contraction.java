@@ -58,7 +58,8 @@ final class Contraction {
   /**
    * At rank 0, a node for each label below {@code count}; elsewhere, no nodes. Collective.
    *
-   * @param label by slot; vertices with a negative one are left out
+   * @param label by slot; vertices with any other are left out, but edges to those with a higher
+   *     one count as cut
    */
   static Aggregates of(Graph fine, int[] label, int count, Summand summand) {
     Contraction contraction = new Contraction(fine, count);
@@ -83,7 +84,7 @@ final class Contraction {
             summand.add(members.index()[at], sums);
             neighbours.addRow(members.index()[at]);
             if (neighbours.size() > ENTRIES_A_BATCH || at + 1 == members.start()[node + 1]) {
-              sums.addTotal(NodeRow.VOLUME, sums.addEdges(neighbours, label));
+              sums.addTotal(NodeRow.VOLUME, sums.addEdges(neighbours, label, count));
             }
           }
           if (members.size(node) > 0) {
@@ -185,12 +186,7 @@ final class Contraction {
     double[] faint = totals[NodeRow.FAINT];
     Arrays.setAll(faint, v -> Math.clamp(faint[v] + kept[v] - linked[v], 0, faint[v]));
     return new Aggregates(
-        graph,
-        faint,
-        totals[NodeRow.VOLUME],
-        totals[NodeRow.SQUARES],
-        totals[NodeRow.ACCOUNTS],
-        totals[NodeRow.IN_CHAINS]);
+        graph, faint, totals[NodeRow.VOLUME], totals[NodeRow.SQUARES], totals[NodeRow.ACCOUNTS]);
   }
 
   /** Adds the links of which this node has the larger account, and returns the weight of all. */

@@ -8,4 +8,8 @@ package org.crosscut.spectral.multilevel;
  * @param free the number of free vertices on all ranks
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Core(DanglingTrees trees, int[] label, int groups, long free) {}
+record Core(DanglingTrees trees, Chains chains, int[] label, int groups, long free) {
+  boolean isGroup(int node) {
+    return node >= 0 && node < groups;
+  }
+}

@@ -34,11 +34,13 @@ final class Drafts {
   /** With more of the labels spare than this, k is simply above the number of communities. */
   private static final double MOST_SHARE_LOST = 0.25;
 
-  /** Drafts under the cap on size go on until they have covered this many vertices together. */
-  private static final int VERTICES_IN_CAPPED_DRAFTS = 400_000;
+  /** Drafts that disagree go on until they have covered this many vertices together. */
+  private static final int VERTICES_IN_ALL_DRAFTS = 100_000;
 
-  private static final int MOST_CAPPED_DRAFTS = 8;
-  private static final double NOT_CAPPED = -1;
+  /** The same, if the first had spare labels or needed the cap on size. */
+  private static final int VERTICES_IN_DOUBTFUL_DRAFTS = 400_000;
+
+  private static final int MOST_DRAFTS = 8;
 
   private final Graph graph;
   private final Graph votes;
@@ -54,15 +56,9 @@ final class Drafts {
    * @param cluster by aggregate; all k are used
    * @param community by aggregate
    * @param spare the labels below k that no community has
-   * @param cappedSum the sum of the conductances if the cap on size made the clusters, else
-   *     negative
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Draft(int[] node, int[] cluster, int[] community, int[] spare, double cappedSum) {
-    boolean isCapped() {
-      return cappedSum >= 0;
-    }
-
+  record Draft(int[] node, int[] cluster, int[] community, int[] spare, Merit merit) {
     int[] bySlot(int[] byNode) {
       return Vertices.relabel(node, byNode);
     }
@@ -77,32 +73,35 @@ final class Drafts {
     this.progress = progress;
   }
 
-  /**
-   * A spare label often means that one region has flooded two communities. Shielded from the rest
-   * of the graph, they come apart easily, so a second draft mutes the edges between the first one's
-   * communities.
-   */
+  /** A draft depends on its seeds, so a small graph gets several, until the best is confirmed. */
   Draft best(long seed) {
-    Draft first = solve(aggregate(votes, seed));
-    long tolerated =
-        Math.min(k / LABELS_A_TOLERATED_SPARE, core.free() / VERTICES_A_TOLERATED_SPARE);
-    if (first.spare.length > tolerated && first.spare.length <= MOST_SHARE_LOST * k) {
-      return again(Votes.muted(votes, first.bySlot(first.community)), seed);
-    }
-    return first.isCapped() ? lowestCapped(first, seed) : first;
-  }
-
-  /** Where the cap overrules the eigenvectors, the result depends far more on the seeds. */
-  private Draft lowestCapped(Draft first, long seed) {
-    long drafts =
-        Math.min(MOST_CAPPED_DRAFTS, VERTICES_IN_CAPPED_DRAFTS / Math.max(1, core.free()));
-    Draft best = first;
+    Draft best = solve(aggregate(votes, seed));
+    boolean doubtful = best.merit.capped() || best.spare.length > 0;
+    long affordable =
+        (doubtful ? VERTICES_IN_DOUBTFUL_DRAFTS : VERTICES_IN_ALL_DRAFTS)
+            / Math.max(1, core.free());
+    long drafts = Math.clamp(affordable, mayBeFlooded(best) ? 2 : 1, MOST_DRAFTS);
     for (int number = 1; number < drafts; number++) {
-      Draft next = again(votes, Hashing.mix(seed, number));
-      boolean comparable = next.isCapped() && next.spare.length <= first.spare.length;
-      best = comparable && next.cappedSum < best.cappedSum ? next : best;
+      boolean shielded = number % 2 == 1 && mayBeFlooded(best);
+      Graph heard = shielded ? Votes.muted(votes, best.bySlot(best.community)) : votes;
+      Draft next = again(heard, Hashing.mix(seed, number));
+      boolean confirms = !shielded && next.merit.agreesWith(best.merit);
+      best = next.merit.beats(best.merit) ? next : best;
+      if (confirms) {
+        break;
+      }
     }
     return best;
+  }
+
+  /**
+   * A spare label often means that one region has flooded two communities. Shielded from the rest
+   * of the graph they come apart easily, so the next draft mutes the edges between communities.
+   */
+  private boolean mayBeFlooded(Draft draft) {
+    long tolerated =
+        Math.min(k / LABELS_A_TOLERATED_SPARE, core.free() / VERTICES_A_TOLERATED_SPARE);
+    return draft.spare.length > tolerated && draft.spare.length <= MOST_SHARE_LOST * k;
   }
 
   private Draft again(Graph heard, long seed) {
@@ -154,17 +153,15 @@ final class Drafts {
     progress.stage("eigenvectors");
     Team team = graph.team();
     int[] node = core.trees().inherit(core.label());
-    Aggregates nodes = Aggregates.of(graph, node, regions.count(), accounts);
+    // The edge to a chain counts as cut: some vertices have no other.
+    int[] orChain =
+        core.chains().anywhere()
+            ? Vertices.map(node.length, v -> node[v] < 0 ? regions.count() : node[v])
+            : node;
+    Aggregates nodes = Aggregates.of(graph, orChain, regions.count(), accounts);
     CoarseClusters found =
         team.rank() == 0 ? CoarseClusters.of(nodes, core.groups(), k) : CoarseClusters.NONE;
     int[] cluster = Collectives.broadcast(team, found.clusters().number());
-    double cappedSum =
-        Collectives.max(
-            team,
-            found.capped()
-                ? Arrays.stream(new Assignment(nodes, cluster, k).sortedConductances()).sum()
-                : NOT_CAPPED);
-
     // Processors would make their clusters look weak, and trees would make pieces look whole.
     int[] heard = cluster.clone();
     Arrays.fill(heard, heard.length - regions.processorCount(), heard.length, -1);
@@ -177,6 +174,7 @@ final class Drafts {
                 : new int[0]);
     boolean[] used = new boolean[k];
     Arrays.stream(community).forEach(label -> used[label] = true);
-    return new Draft(node, cluster, community, Indices.where(k, label -> !used[label]), cappedSum);
+    Merit merit = Merit.share(team, () -> Merit.of(nodes, community, k, found.capped()));
+    return new Draft(node, cluster, community, Indices.where(k, label -> !used[label]), merit);
   }
 }

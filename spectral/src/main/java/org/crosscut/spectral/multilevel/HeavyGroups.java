@@ -16,6 +16,12 @@ import org.crosscut.spectral.rings.Ungrouped;
  */
 final class HeavyGroups {
   private static final double MOST_HEAVY_SHARE = 0.125;
+
+  /**
+   * That share does not go below this, or a thin sparsifier would show fewer rings than its graph.
+   */
+  private static final int VERTICES_AN_ALLOWED_EDGE = 2;
+
   private static final int VERTICES_A_HEAVY_EDGE = 8;
   private static final int HEAVY_EDGES_A_GROUP = 32;
 
@@ -33,7 +39,9 @@ final class HeavyGroups {
     long all = Collectives.sum(graph.team(), Indices.sum(accounts));
     long wanted = all / VERTICES_A_HEAVY_EDGE + (long) HEAVY_EDGES_A_GROUP * most;
     long edges = Collectives.sum(graph.team(), graph.entries()) / 2;
-    long budget = Math.min(wanted, (long) (MOST_HEAVY_SHARE * edges));
+    long budget =
+        Math.min(
+            wanted, Math.max(all / VERTICES_AN_ALLOWED_EDGE, (long) (MOST_HEAVY_SHARE * edges)));
     HeavyEdges heavy =
         HeavyEdges.gatherLinked(graph, degree, budget, v -> label[v] == Regions.FREE);
     int[] members = Collectives.broadcast(graph.team(), members(heavy, most));

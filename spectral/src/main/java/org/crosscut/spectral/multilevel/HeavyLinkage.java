@@ -15,7 +15,7 @@ import org.crosscut.spectral.rings.HeavyEdges;
  * alike.
  */
 final class HeavyLinkage {
-  private static final int FEWEST_MEMBERS = 5;
+  static final int FEWEST_MEMBERS = 5;
   private static final int MOST_MEMBERS = 128;
 
   /** Linking goes on to this size, so that a piece of some larger body is too large to pass. */

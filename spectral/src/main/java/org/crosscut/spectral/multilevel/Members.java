@@ -5,8 +5,7 @@ import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 
 /**
- * Indices sorted by their labels, and ascending within each. Those with a negative one are left
- * out.
+ * Indices sorted by their labels, and ascending within each.
  *
  * @param start label c has the places from {@code start[c]} to {@code start[c + 1]}
  * @param index by place
@@ -15,7 +14,7 @@ import org.crosscut.graph.Partition;
 record Members(int[] start, int[] index) {
   private static final int MOST_STRIPES = 12;
 
-  /** Sorts the first n labels, which are below {@code count}. */
+  /** Sorts the first n labels, and leaves out those not from 0 to {@code count - 1}. */
   static Members of(int[] label, int n, int count) {
     int wanted = Math.min(Parallel.threads(), n / (count + 1));
     Partition stripes = Partition.even(n, Math.clamp(wanted, 1, MOST_STRIPES));
@@ -24,7 +23,7 @@ record Members(int[] start, int[] index) {
         next.length,
         stripe -> {
           for (int i = stripes.first(stripe), end = stripes.first(stripe + 1); i < end; i++) {
-            if (label[i] >= 0) {
+            if (label[i] >= 0 && label[i] < count) {
               next[stripe][label[i]]++;
             }
           }
@@ -38,7 +37,7 @@ record Members(int[] start, int[] index) {
         next.length,
         stripe -> {
           for (int i = stripes.first(stripe), end = stripes.first(stripe + 1); i < end; i++) {
-            if (label[i] >= 0) {
+            if (label[i] >= 0 && label[i] < count) {
               index[next[stripe][label[i]]++] = i;
             }
           }

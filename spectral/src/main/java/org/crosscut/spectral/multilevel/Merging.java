@@ -29,9 +29,6 @@ final class Merging {
   /** A level that makes less than this share of the joins needed raises the cap. */
   private static final double SLOW_PROGRESS = 0.25;
 
-  /** In that charge, an account in a chain counts for this much. */
-  private static final double SUBSTANCE_OF_LINK = 1e-3;
-
   private static final double CAP_RAISE = 1.3;
   private static final double SMALL_CAP_RAISE = 1.1;
   private static final double AFFINITY_TO_CLOSED = 0.1;
@@ -49,12 +46,10 @@ final class Merging {
    * One level's rules.
    *
    * @param spared this many of the best nodes ask for no partner
-   * @param chainsOnly whether only stretches of chain ask for one
    * @param patience a node waits, if its closest neighbour with room is less than this share as
    *     close as a full one: it then lies inside a community that is larger than the cap
    */
-  private record Level(
-      int target, int spared, boolean chainsOnly, double capAccounts, double patience) {}
+  private record Level(int target, int spared, double capAccounts, double patience) {}
 
   private Merging(Aggregates nodes, int closed) {
     this.nodes = nodes;
@@ -74,26 +69,11 @@ final class Merging {
     for (double raise = 1; merging.count > SLACK * target; ) {
       int needed = merging.count - target;
       double cap = raise * all * Math.min(MOST_UNEVENNESS / target, MOST_GROWTH / merging.count);
-      int made =
-          merging.join(new Level(target, Math.max(spared, merging.count / 10), false, cap, 0.5));
+      int made = merging.join(new Level(target, Math.max(spared, merging.count / 10), cap, 0.5));
       if (made == 0 && cap >= all) {
         break;
       }
       raise *= made < SLOW_PROGRESS * needed ? CAP_RAISE : 1;
-    }
-    return merging.joins;
-  }
-
-  /**
-   * New numbers that join each stretch of chain to what the chain ends in, but leave at least
-   * {@code fewest} nodes. A long chain cuts almost nothing anywhere, and would take every cluster.
-   */
-  static Numbering withoutChains(Aggregates nodes, int closed, int fewest) {
-    Merging merging = new Merging(nodes, closed);
-    Level level = new Level(fewest, 0, true, Double.POSITIVE_INFINITY, 0);
-    int made = 1;
-    while (made > 0) {
-      made = merging.join(level);
     }
     return merging.joins;
   }
@@ -108,7 +88,7 @@ final class Merging {
     for (double cap = capAccounts; merging.count > target; ) {
       // Small steps, because these joins are final and each changes who is worst.
       int next = merging.count - 1 - (merging.count - target) / 4;
-      if (merging.join(new Level(next, 0, false, cap, 0)) == 0) {
+      if (merging.join(new Level(next, 0, cap, 0)) == 0) {
         if (cap > nodes.allAccounts()) {
           return null;
         }
@@ -148,8 +128,7 @@ final class Merging {
     double[] cut = nodes.cuts();
     long[] keys = new long[cut.length];
     for (int node = 0; node < keys.length; node++) {
-      double substance = nodes.accounts()[node] - (1 - SUBSTANCE_OF_LINK) * nodes.inChains()[node];
-      double badness = cut[node] / nodes.volume()[node] + SCRAP_CHARGE / substance;
+      double badness = cut[node] / nodes.volume()[node] + SCRAP_CHARGE / nodes.accounts()[node];
       boolean complete = node < closed || cut[node] == 0;
       keys[node] = (long) Float.floatToRawIntBits(complete ? 0 : (float) badness) << 32 | node;
     }
@@ -173,7 +152,7 @@ final class Merging {
   /** The closest neighbour with room for a node, or -1. */
   private int partner(int node, Level level) {
     Graph graph = nodes.graph();
-    if (node < closed || (level.chainsOnly && !nodes.isChain(node))) {
+    if (node < closed) {
       return -1;
     }
     double room = level.capAccounts - nodes.accounts()[node];

@@ -62,44 +62,67 @@ public final class Multilevel {
           }
           return sum;
         };
-    double all = Collectives.sum(graph.team(), Parallel.sum(graph.owned(), GRAIN, clustered));
-    Core core = core(island, (long) (all / k / 2), k - Math.min(k / 2, CLUSTERS_NOT_FOR_RINGS));
+    long all = (long) Collectives.sum(graph.team(), Parallel.sum(graph.owned(), GRAIN, clustered));
+    DanglingTrees trees = DanglingTrees.peel(graph, accounts, all / k / 2);
+    int[] label = freeOutside(trees, island);
+    int mostGroups = k - Math.min(k / 2, CLUSTERS_NOT_FOR_RINGS);
+    int groups = HeavyGroups.labelInPlace(graph, accounts, ownDegree, label, mostGroups);
+    Chains chains = Chains.removeInPlace(graph, trees, accounts, all, label);
+    long free = countFree(label);
+    if (free + groups >= Drafts.NODES_A_CLUSTER * k) {
+      return new Core(trees, chains, label, groups, free);
+    }
     // A star or a short chain is nearly all tree, and leaves too little to make k clusters of.
-    return core.free() + core.groups() >= Drafts.NODES_A_CLUSTER * k ? core : core(island, 0, 0);
+    DanglingTrees none = DanglingTrees.peel(graph, accounts, 0);
+    int[] whole = freeOutside(none, island);
+    graph.refresh(whole);
+    return new Core(none, Chains.NONE, whole, 0, countFree(whole));
   }
 
-  private Core core(int[] island, long mostAccountsInTree, int mostGroups) {
-    DanglingTrees trees = DanglingTrees.peel(graph, accounts, mostAccountsInTree);
+  /** By slot, but with the halo still to be filled. */
+  private int[] freeOutside(DanglingTrees trees, int[] island) {
     int owned = graph.owned();
-    int[] label =
-        Vertices.map(
-            graph.slots(),
-            v -> v < owned && island[v] < 0 && !trees.isPeeled(v) ? Regions.FREE : Regions.OUT);
-    int groups = HeavyGroups.labelInPlace(graph, accounts, ownDegree, label, mostGroups);
+    return Vertices.map(
+        graph.slots(),
+        v -> v < owned && island[v] < 0 && !trees.isPeeled(v) ? Regions.FREE : Regions.OUT);
+  }
+
+  private long countFree(int[] label) {
     Parallel.RangeSum free =
         (from, to) -> Arrays.stream(label, from, to).filter(id -> id == Regions.FREE).count();
-    double allFree = Collectives.sum(graph.team(), Parallel.sum(owned, GRAIN, free));
-    return new Core(trees, label, groups, (long) allFree);
+    return (long) Collectives.sum(graph.team(), Parallel.sum(graph.owned(), GRAIN, free));
   }
 
   /** Labels by slot. A graph with too few pairs for its spare labels keeps its clusters. */
   private int[] allClusters(Core core, Draft draft) {
     int[] label = draft.bySlot(draft.community());
-    if (draft.spare().length == 0) {
-      return label;
+    core.chains().followInPlace(graph, label);
+    if (draft.spare().length > 0 && !giveSpareLabelsInPlace(core, draft, label)) {
+      label = draft.bySlot(draft.cluster());
+      core.chains().followInPlace(graph, label);
     }
-    int[] loose = Vertices.map(label.length, v -> core.label()[v] < core.groups() ? -1 : label[v]);
-    return TightPairs.labelInPlace(graph, degree, loose, k, draft.spare())
-        ? core.trees().inherit(Vertices.map(label.length, v -> loose[v] < 0 ? label[v] : loose[v]))
-        : draft.bySlot(draft.cluster());
+    return draft.spare().length > 0 || core.chains().anywhere()
+        ? core.trees().inherit(label)
+        : label;
+  }
+
+  /** Pairs may come from regions and chains, but not from trees or heavy groups. */
+  private boolean giveSpareLabelsInPlace(Core core, Draft draft, int[] label) {
+    int[] loose =
+        Vertices.map(
+            label.length,
+            v -> draft.node()[v] >= 0 && core.label()[v] < core.groups() ? -1 : label[v]);
+    boolean given = TightPairs.labelInPlace(graph, accounts, degree, loose, k, draft.spare());
+    Arrays.setAll(label, v -> loose[v] < 0 ? label[v] : loose[v]);
+    return given;
   }
 
   /** Heavy groups are hidden meanwhile: a sampled graph would pad them with chance neighbours. */
   private int[] refine(Core core, Draft draft) {
     int[] node = draft.node();
     int[] label = allClusters(core, draft);
-    int[] open = Vertices.map(node.length, v -> node[v] < core.groups() ? -1 : label[v]);
+    int[] open = Vertices.map(node.length, v -> core.isGroup(node[v]) ? -1 : label[v]);
     int[] refined = Refinement.refine(graph, accounts, open, k, REFINING_SWEEPS, seed);
-    return Vertices.map(node.length, v -> node[v] < core.groups() ? label[v] : refined[v]);
+    return Vertices.map(node.length, v -> core.isGroup(node[v]) ? label[v] : refined[v]);
   }
 }

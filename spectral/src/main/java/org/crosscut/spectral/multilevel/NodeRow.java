@@ -8,16 +8,15 @@ import org.crosscut.spectral.refine.Tally;
  * One thread's running sums for one of the {@link Aggregates}, and their form as a row of longs:
  *
  * <pre>
- * Row = (node:i32 links:i32) total:f64{5} (neighbour:i32 weight:f32){links}      by neighbour
+ * Row = (node:i32 links:i32) total:f64{4} (neighbour:i32 weight:f32){links}      by neighbour
  * </pre>
  */
 final class NodeRow implements AutoCloseable {
   static final int VOLUME = 0;
   static final int SQUARES = 1;
   static final int ACCOUNTS = 2;
-  static final int IN_CHAINS = 3;
-  static final int FAINT = 4;
-  static final int TOTALS = 5;
+  static final int FAINT = 3;
+  static final int TOTALS = 4;
 
   /** A weight's bin is its exponent and the first two bits of its mantissa. */
   private static final int BIN_SHIFT = 21;
@@ -72,14 +71,17 @@ final class NodeRow implements AutoCloseable {
 
   /**
    * Adds the edges to those neighbours that have a label, clears them, and returns the weight
-   * added.
+   * added. A label that is no node makes an edge faint.
    */
-  double addEdges(Neighbours neighbours, int[] label) {
+  double addEdges(Neighbours neighbours, int[] label, int nodes) {
     int[] other = neighbours.lookUp(label);
     float[] weight = neighbours.weights();
     double volume = 0;
     for (int at = 0; at < neighbours.size(); at++) {
-      if (other[at] >= 0) {
+      if (other[at] >= nodes) {
+        totals[FAINT] += weight[at];
+        volume += weight[at];
+      } else if (other[at] >= 0) {
         weights.add(other[at], weight[at]);
         volume += weight[at];
       }

@@ -1,6 +1,8 @@
 package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Indices;
@@ -30,10 +32,10 @@ final class TightPairs {
   /** By slot, that neighbour's global id. */
   private final int[] partner;
 
-  private TightPairs(Graph graph, float[] degree, int[] label, int k) {
+  private TightPairs(Graph graph, float[] degree, boolean[] mayLeave) {
     this.graph = graph;
     this.degree = degree;
-    this.mayLeave = mayLeave(graph, degree, label, k);
+    this.mayLeave = mayLeave;
     this.entry = Vertices.map(graph.owned(), this::tightestEntry);
     this.partner =
         Vertices.map(
@@ -49,26 +51,49 @@ final class TightPairs {
    * Moves a pair to each of the unused labels, and empties no cluster. Changes nothing and returns
    * false if there are too few pairs. Collective.
    *
+   * @param accounts by owned vertex
    * @param degree by slot
    * @param label by slot, below k; vertices with a negative one are not taken
    */
-  static boolean labelInPlace(Graph graph, float[] degree, int[] label, int k, int[] unused) {
-    TightPairs pairs = new TightPairs(graph, degree, label, k);
+  static boolean labelInPlace(
+      Graph graph, int[] accounts, float[] degree, int[] label, int k, int[] unused) {
+    TightPairs pairs = new TightPairs(graph, degree, mayLeave(graph, accounts, degree, label, k));
     int[] paired = Indices.where(graph.owned(), pairs::isPaired);
     int[] chosen = pairs.tightest(paired, unused.length);
     if (chosen.length < unused.length) {
       return false;
     }
     for (int v : paired) {
-      int place = Arrays.binarySearch(chosen, Math.min(pairs.partner[v], graph.globalId(v)));
+      int place = pairs.placeAmong(chosen, v);
       label[v] = place < 0 ? label[v] : unused[place];
     }
     graph.refresh(label);
     return true;
   }
 
-  /** A cluster always keeps its last vertex. */
-  private static boolean[] mayLeave(Graph graph, float[] degree, int[] label, int k) {
+  /** This rank's ends, as global ids, of the tightest pairs among the allowed slots. Collective. */
+  static int[] ends(Graph graph, float[] degree, IntPredicate allowed, int count) {
+    boolean[] may = new boolean[graph.slots()];
+    IntStream.range(0, may.length).forEach(slot -> may[slot] = allowed.test(slot));
+    TightPairs pairs = new TightPairs(graph, degree, may);
+    int[] paired = Indices.where(graph.owned(), pairs::isPaired);
+    int[] chosen = pairs.tightest(paired, count);
+    return Arrays.stream(paired)
+        .filter(v -> pairs.placeAmong(chosen, v) >= 0)
+        .map(graph::globalId)
+        .toArray();
+  }
+
+  private int placeAmong(int[] chosen, int v) {
+    return Arrays.binarySearch(chosen, Math.min(partner[v], graph.globalId(v)));
+  }
+
+  /** A cluster always keeps its last vertex. Two groups would take too much from their cluster. */
+  private static boolean[] mayLeave(
+      Graph graph, int[] accounts, float[] degree, int[] label, int k) {
+    int[] size = Arrays.copyOf(accounts, graph.slots());
+    graph.refreshChanged(
+        size, mark -> IntStream.range(0, graph.owned()).filter(v -> accounts[v] > 1).forEach(mark));
     double[] ownVolume = new double[k];
     long[] ownLast = new long[k];
     for (int v = 0; v < graph.owned(); v++) {
@@ -84,6 +109,7 @@ final class TightPairs {
       int own = label[v];
       may[v] =
           own >= 0
+              && size[v] <= 1
               && degree[v] < MOST_SHARE_OF_CLUSTER * volume[own]
               && graph.globalId(v) != last[own];
     }

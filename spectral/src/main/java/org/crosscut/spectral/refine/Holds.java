@@ -15,6 +15,7 @@ import org.crosscut.graph.Parallel;
  * sends each account a class. Class c from 1 to 14 says that other banks' members of its cluster
  * pay it about 2^(c - 2) times the weight that its own bank sees; 0 says that they pay it little.
  * One account of each cluster has class 15 and stays, so the banks together cannot empty a cluster.
+ * So does a processor, which its bank would pull into a cluster of its own customers.
  */
 public final class Holds {
   /** Classes are below this. */
@@ -24,6 +25,10 @@ public final class Holds {
   public static final byte PINNED = CLASSES - 1;
 
   private static final int CLASS_OF_EQUAL_WEIGHT = 2;
+
+  /** An account that other banks pay this often, and mostly from other clusters, is a processor. */
+  private static final int PAYERS_OF_PROCESSOR = 32;
+
   private static final int GRAIN = 1 << 16;
 
   private Holds() {}
@@ -51,13 +56,16 @@ public final class Holds {
     }
     for (int i = 0; i < fromCluster.length; ) {
       int v = payee[i];
+      int first = i;
       double all = 0;
       double inside = 0;
       for (; i < fromCluster.length && payee[i] == v; i++) {
         all += paid.weight()[i];
         inside += fromCluster[i];
       }
-      if (inside > 0 && hold[v] != PINNED) {
+      if (i - first >= PAYERS_OF_PROCESSOR && 2 * (all - inside) > degree(merged, v)) {
+        hold[v] = PINNED;
+      } else if (inside > 0 && hold[v] != PINNED) {
         double ratio = inside / Math.max(degree(merged, v) - all, 0);
         int nearestPower = Math.getExponent(ratio * Math.sqrt(2));
         hold[v] = (byte) Math.clamp(nearestPower + CLASS_OF_EQUAL_WEIGHT, 0, PINNED - 1);

@@ -8,6 +8,9 @@ import org.crosscut.graph.Graph;
 public final class RawRefinement {
   private static final int SWEEPS = 3;
 
+  /** One edge that a bank cannot see would ruin a smaller cluster, so it adds nothing to those. */
+  private static final int FEWEST_TO_JOIN = 5;
+
   private RawRefinement() {}
 
   /**
@@ -25,7 +28,8 @@ public final class RawRefinement {
     for (int v = 0; v < held.length; v++) {
       held[v] = isOwn.test(v) ? hold[v] : Holds.PINNED;
     }
-    return new Refinement(share, ones(share), label, held, totals).run(SWEEPS, seed);
+    return new Refinement(share, ones(share), label, held, totals, FEWEST_TO_JOIN)
+        .run(SWEEPS, seed);
   }
 
   /** The same step with every edge in view. Takes and returns labels by slot. Collective. */

@@ -58,6 +58,10 @@ public final class Refinement {
   private final int[] label;
   private final boolean[] firm;
   private final int k;
+
+  /** No vertex joins a cluster of fewer accounts. */
+  private final int fewestToJoin;
+
   private final double meanAccounts;
   private final Tally.Pool tallies;
   private ClusterTotals totals;
@@ -65,8 +69,15 @@ public final class Refinement {
   /** A vertex's move, with its degree and its weight to the cluster left and the one joined. */
   private record Move(int vertex, int to, double degree, double weightLeft, double weightJoined) {}
 
-  Refinement(Graph graph, int[] accounts, int[] label, byte[] hold, ClusterTotals totals) {
+  Refinement(
+      Graph graph,
+      int[] accounts,
+      int[] label,
+      byte[] hold,
+      ClusterTotals totals,
+      int fewestToJoin) {
     this.graph = graph;
+    this.fewestToJoin = fewestToJoin;
     this.accounts = accounts;
     this.firstLabel = label;
     this.hold = hold;
@@ -88,7 +99,7 @@ public final class Refinement {
   public static int[] refine(
       Graph graph, int[] accounts, int[] label, int k, int sweeps, long seed) {
     ClusterTotals totals = ClusterTotals.measure(graph, accounts, label, k);
-    return new Refinement(graph, accounts, label, Holds.pins(graph, label, k), totals)
+    return new Refinement(graph, accounts, label, Holds.pins(graph, label, k), totals, 0)
         .run(sweeps, seed);
   }
 
@@ -215,7 +226,7 @@ public final class Refinement {
         double joining = gainOf(other, degree - 2 * weights.sum(other), degree);
         double score = leaving + joining + accounts[v] * worthOfEvidence(own, other);
         hasRival |= other != own && isRival(other, own);
-        if (other != own && score > bestScore) {
+        if (other != own && score > bestScore && totals.accounts(other) >= fewestToJoin) {
           bestScore = score;
           best = other;
         }

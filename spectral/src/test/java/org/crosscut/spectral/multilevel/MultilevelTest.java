@@ -173,6 +173,26 @@ class MultilevelTest {
     assertRecovered(0.98, graph, solve(3, graph, COMMUNITIES));
   }
 
+  /** The junction has no edge but to chains, and they hold more accounts than all the rest. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void chainsThatMeetStayWholeAndLeaveTheCommunitiesAlone(int ranks) {
+    Planted graph = planted(0.2, 13);
+    int junction = graph.addAccounts(1, 0)[0];
+    int[][] chains = new int[3][];
+    for (int i = 0; i < chains.length; i++) {
+      chains[i] = graph.addAccounts(2500, 0);
+      graph.chain(50, chains[i]);
+      graph.chain(50, i * SIZE, chains[i][0]);
+      graph.chain(50, chains[i][2499], junction);
+    }
+    int[] label = solve(ranks, graph, COMMUNITIES);
+    assertRecovered(0.98, graph, label);
+    for (int[] chain : chains) {
+      assertEquals(1, Arrays.stream(chain, 5, 2495).map(v -> label[v]).distinct().count());
+    }
+  }
+
   @Test
   void processorsDoNotFuseCommunities() {
     Planted graph = planted(0.2, 8);

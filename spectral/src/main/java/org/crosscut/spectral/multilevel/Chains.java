@@ -1,0 +1,137 @@
+package org.crosscut.spectral.multilevel;
+
+import static org.crosscut.spectral.multilevel.Regions.FREE;
+import static org.crosscut.spectral.multilevel.Regions.OUT;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.crosscut.graph.Collectives;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Indices;
+import org.crosscut.graph.Remote;
+import org.crosscut.spectral.components.Components;
+
+/**
+ * Sets long chains aside, so that each follows a vertex at one of its ends.
+ *
+ * <p>A chain cuts almost nothing anywhere. Left in the graph it would take clusters, and make the
+ * one that it joins look large and tight.
+ *
+ * @param vertices the owned vertices in chains
+ * @param anchors for each, the global id of the vertex that it follows
+ * @param anywhere whether any rank has one
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record Chains(int[] vertices, int[] anchors, boolean anywhere) {
+  static final Chains NONE = new Chains(new int[0], new int[0], false);
+
+  /** A long chain has a link this many steps from anything else. */
+  private static final int LEAST_DEPTH = 4;
+
+  /** A group may hold this many stretches of a chain, and has two neighbours for each. */
+  private static final int MOST_STRETCHES = 3;
+
+  /** Where chains hold more of the accounts than this, there is nothing better to cluster. */
+  private static final double MOST_SHARE = 2.0 / 3;
+
+  private static final int NO_ANCHOR = Integer.MIN_VALUE;
+
+  /**
+   * Finds the chains among the {@link Regions#FREE} vertices, and makes them {@link Regions#OUT}.
+   * Collective.
+   *
+   * @param label by slot
+   * @param allAccounts those to be clustered
+   */
+  static Chains removeInPlace(
+      Graph graph, DanglingTrees trees, int[] accounts, long allAccounts, int[] label) {
+    int[] links =
+        Indices.where(
+            graph.owned(),
+            v ->
+                trees.neighbours(v) <= 2 * Math.min(accounts[v], MOST_STRETCHES)
+                    && label[v] == FREE);
+    int[] depth = new int[graph.slots()];
+    int[] deep = links;
+    for (int level = 1; level < LEAST_DEPTH; level++) {
+      deep = deepen(graph, label, depth, deep, level);
+      if (Collectives.sum(graph.team(), deep.length) == 0) {
+        return NONE;
+      }
+    }
+    Arrays.stream(deep).forEach(v -> depth[v] = LEAST_DEPTH);
+    Chains chains = anchored(graph, label, depth, links);
+    long inChains = Arrays.stream(chains.vertices).mapToLong(v -> accounts[v]).sum();
+    if (Collectives.sum(graph.team(), inChains) > MOST_SHARE * allAccounts) {
+      return NONE;
+    }
+    Arrays.stream(chains.vertices).forEach(v -> label[v] = OUT);
+    graph.refreshChanged(label, Arrays.stream(chains.vertices)::forEach);
+    return chains;
+  }
+
+  /** Gives the vertices this depth, and returns those whose neighbours all have it too. */
+  private static int[] deepen(Graph graph, int[] label, int[] depth, int[] vertices, int level) {
+    Arrays.stream(vertices).forEach(v -> depth[v] = level);
+    graph.refreshChanged(depth, Arrays.stream(vertices)::forEach);
+    int[] kept =
+        Indices.where(
+            vertices.length,
+            i ->
+                neighbours(graph, vertices[i]).allMatch(u -> depth[u] == level || label[u] == OUT));
+    return Vertices.map(kept.length, i -> vertices[kept[i]]);
+  }
+
+  /**
+   * The runs of links that are deep enough and end somewhere. An end at a heavy group is the last
+   * choice, so its id is complemented.
+   */
+  private static Chains anchored(Graph graph, int[] label, int[] depth, int[] links) {
+    EdgeList edges = new EdgeList();
+    int[] end = new int[links.length];
+    Arrays.fill(end, NO_ANCHOR);
+    for (int i = 0; i < links.length; i++) {
+      for (int u : neighbours(graph, links[i]).filter(slot -> label[slot] != OUT).toArray()) {
+        int id = graph.globalId(u);
+        if (depth[u] > 0) {
+          edges.add(graph.globalId(links[i]), id, 1);
+        } else {
+          end[i] = Math.max(end[i], label[u] == FREE ? id : ~id);
+        }
+      }
+    }
+    int[] root = Components.of(Graph.build(graph.team(), graph.partition(), List.of(edges)));
+    Remote roots =
+        new Remote(
+            graph.team(), graph.partition(), Vertices.map(links.length, i -> root[links[i]]));
+    int[] anchor = highestOfRun(graph, roots, end);
+    int[] deepest = highestOfRun(graph, roots, Vertices.map(links.length, i -> depth[links[i]]));
+    int[] kept =
+        Indices.where(links.length, i -> deepest[i] == LEAST_DEPTH && anchor[i] != NO_ANCHOR);
+    return new Chains(
+        Vertices.map(kept.length, i -> links[kept[i]]),
+        Vertices.map(kept.length, i -> Math.max(anchor[kept[i]], ~anchor[kept[i]])),
+        true);
+  }
+
+  private static int[] highestOfRun(Graph graph, Remote roots, int[] values) {
+    int[] atRoot = Vertices.map(graph.owned(), _ -> Integer.MIN_VALUE);
+    roots.combineInto(atRoot, values, Math::max);
+    return roots.fetch(atRoot);
+  }
+
+  private static IntStream neighbours(Graph graph, int v) {
+    return Arrays.stream(graph.target(), graph.start()[v], graph.start()[v + 1]);
+  }
+
+  /** Gives each chain its anchor's label, in labels by slot. Collective. */
+  void followInPlace(Graph graph, int[] label) {
+    if (anywhere) {
+      int[] theirs = new Remote(graph.team(), graph.partition(), anchors).fetch(label);
+      IntStream.range(0, vertices.length).forEach(i -> label[vertices[i]] = theirs[i]);
+      graph.refreshChanged(label, Arrays.stream(vertices)::forEach);
+    }
+  }
+}
