@@ -3,13 +3,11 @@ package org.crosscut.net.gateway;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import javax.net.ssl.SSLException;
@@ -25,16 +23,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a session open to every voter of every other site. The lower-numbered site dials.
+ * Opens the sessions between leaders. The lower-numbered site dials.
  *
- * <p>A bank's voter shakes hands with other banks only once it has reached the hub. No round can
- * use those sessions sooner, and a hub that is cut off could not hold their bytes against its
- * bound.
+ * <p>A leader calls every voter of such a site. One that does not lead leaves the call ringing, its
+ * TLS greeting unanswered, and takes it up the moment that it does. So a voter that restarts costs
+ * the links almost nothing, and a new leader does not wait to be found.
  */
 final class Connector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Connector.class);
   private static final int REDIAL_MILLIS = 200;
-  private static final Duration HUB_PATIENCE = Duration.ofSeconds(15);
+  private static final int MAX_RINGING_CALLS = 4096;
 
   /**
    * Linux lets one connection have 4 MB in flight by default, and 200 Mbps at 250 ms needs 6.25.
@@ -48,7 +46,9 @@ final class Connector implements AutoCloseable {
   private final IntFunction<Peer> peers;
   private final Listener listener;
   private final List<Future<?>> diallers = new ArrayList<>();
-  private final CountDownLatch hubReached;
+  private final Door toHub = new Door();
+  private final Door toBanks = new Door();
+  private final Semaphore ringing = new Semaphore(MAX_RINGING_CALLS);
 
   Connector(GatewayConfig config, Credentials credentials, Meter meter, IntFunction<Peer> peers)
       throws IOException {
@@ -56,7 +56,6 @@ final class Connector implements AutoCloseable {
     this.credentials = credentials;
     this.meter = meter;
     this.peers = peers;
-    hubReached = new CountDownLatch(credentials.site() == hub() ? 0 : 1);
     listener = new Listener(config.bind());
     listener.start(Threads.POOL, this::accept);
     for (int site = credentials.site() + 1; site < credentials.siteCount(); site++) {
@@ -71,6 +70,12 @@ final class Connector implements AutoCloseable {
     return listener.address();
   }
 
+  /** Says with whom new sessions may open. */
+  void admit(boolean hub, boolean banks) {
+    toHub.set(hub);
+    toBanks.set(banks);
+  }
+
   @Override
   public void close() {
     diallers.forEach(dialler -> dialler.cancel(true));
@@ -82,8 +87,7 @@ final class Connector implements AutoCloseable {
   }
 
   private void accept(RawSocket socket) throws IOException, InterruptedException {
-    // Closing at once would only make the caller dial again.
-    if (!hubReached.await(HUB_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) return;
+    if (!letRing(socket)) return;
     if (config.link() != null) LinkRequest.limitBuffers(socket);
     Connection connection =
         Connection.server(socket, credentials.consortiumContext(), Packet.PROTOCOL);
@@ -100,29 +104,48 @@ final class Connector implements AutoCloseable {
         .run(hello.lane(), connection);
   }
 
+  /** Returns whether to answer, which is when banks are admitted and the caller is still there. */
+  private boolean letRing(RawSocket socket) throws IOException, InterruptedException {
+    if (toBanks.await(0, TimeUnit.SECONDS)) return true;
+    if (!ringing.tryAcquire()) return false;
+    try {
+      while (!toBanks.await(1, TimeUnit.SECONDS)) {
+        if (!socket.awaitsAnswer()) return false;
+      }
+      return true;
+    } finally {
+      ringing.release();
+    }
+  }
+
   private void keepConnected(LinkRequest.Dial route) {
     boolean striped = config.link() == null && route.to() == hub();
     int lanes = 1 + (striped ? BULK_LANES_TO_HUB : 1);
-    while (true) {
-      Session session =
-          new Session(ThreadLocalRandom.current().nextLong(), peers.apply(route.to()));
-      List<Callable<Boolean>> work = new ArrayList<>();
-      for (int lane = 0; lane < lanes; lane++) {
-        Packet.Hello hello = new Packet.Hello(session.id(), lane);
-        work.add(() -> runLane(route, session, hello));
-      }
-      try {
-        if (route.to() != hub()) hubReached.await();
-        boolean refused = false;
-        for (Future<Boolean> lane : Threads.POOL.invokeAll(work)) {
-          refused |= lane.state() != Future.State.SUCCESS || lane.resultNow();
-        }
+    try {
+      while (true) {
+        (route.to() == hub() ? toHub : toBanks).await();
         // A handshake costs kilobytes, so wrong keys must not be retried at full speed.
-        Thread.sleep(refused ? 10 * REDIAL_MILLIS : REDIAL_MILLIS);
-      } catch (InterruptedException e) {
-        session.close();
-        return;
+        Thread.sleep(runSession(route, lanes) ? 10 * REDIAL_MILLIS : REDIAL_MILLIS);
       }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns whether one end would not accept the other. */
+  private boolean runSession(LinkRequest.Dial route, int lanes) throws InterruptedException {
+    Peer peer = peers.apply(route.to());
+    Session session = peer.call();
+    List<Callable<Boolean>> work = new ArrayList<>();
+    for (int lane = 0; lane < lanes; lane++) {
+      Packet.Hello hello = new Packet.Hello(session.id(), lane);
+      work.add(() -> runLane(route, session, hello));
+    }
+    try {
+      return Threads.POOL.invokeAll(work).stream()
+          .anyMatch(lane -> lane.state() != Future.State.SUCCESS || lane.resultNow());
+    } finally {
+      peer.forget(session);
     }
   }
 
@@ -132,7 +155,6 @@ final class Connector implements AutoCloseable {
       session.onClose(socket::close);
       Connection connection = dial(route, socket, session);
       hello.writeTo(connection);
-      if (route.to() == hub()) hubReached.countDown();
       peers
           .apply(route.to())
           .attach(Credentials.nodeOf(connection.peer()), session)
@@ -165,7 +187,7 @@ final class Connector implements AutoCloseable {
     }
     meter.watch(socket, route.to(), session.id());
     Connection connection =
-        Connection.client(socket, credentials.consortiumContext(), Packet.PROTOCOL);
+        Connection.patientClient(socket, credentials.consortiumContext(), Packet.PROTOCOL);
     int answered = credentials.siteOf(connection.peer());
     if (answered != route.to()) {
       throw new SSLPeerUnverifiedException("site " + answered + " answered in its place");

@@ -17,8 +17,8 @@ import org.crosscut.net.tls.Credentials;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A voter's end of the links between sites. It connects from the start, but speaks and listens for
- * its site only while it is {@linkplain #setActive active}. No method waits for the network.
+ * A voter's end of the links between sites. It connects, speaks and listens for its site only while
+ * it is {@linkplain #setActive active}. No method waits for the network.
  */
 public final class Gateway implements AutoCloseable {
   private static final int MAX_QUEUED_EVENTS = 4096;
@@ -37,6 +37,7 @@ public final class Gateway implements AutoCloseable {
   private volatile SignalListener signalListener = (_, _) -> {};
 
   private boolean active;
+  private boolean banksAdmitted = true;
   private long term;
   private Stamp nextStamp = Stamp.FIRST;
   private @Nullable AttemptCourier courier;
@@ -98,6 +99,21 @@ public final class Gateway implements AutoCloseable {
     active = nowActive;
     term = nowTerm;
     peers.values().forEach(peer -> peer.setActive(nowActive, nowTerm));
+    admitBanks(banksAdmitted);
+  }
+
+  /** Says whether this node, while active, opens new sessions with banks. At first it does. */
+  public synchronized void admitBanks(boolean admitted) {
+    banksAdmitted = admitted;
+    connector.admit(active, active && admitted);
+  }
+
+  /**
+   * How long ago data came from the site for an attempt that was not over. That shows the link to
+   * work but not the sender to live, since its kernel may hold many seconds' worth.
+   */
+  public long millisSinceData(int site) {
+    return peer(site).mail().millisSinceChunk();
   }
 
   /** Whether the site has a leader that is connected and, if this node is active, answering. */
@@ -154,6 +170,7 @@ public final class Gateway implements AutoCloseable {
   public synchronized void close() {
     if (courier != null) courier.abort("the node is shutting down");
     active = false;
+    connector.admit(false, false);
     clock.shutdownNow();
     connector.close();
     peers.values().forEach(Peer::close);

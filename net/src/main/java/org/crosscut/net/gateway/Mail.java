@@ -3,6 +3,8 @@ package org.crosscut.net.gateway;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.crosscut.graph.Aborted;
 import org.crosscut.net.gateway.Packet.Chunk;
@@ -30,6 +32,7 @@ final class Mail {
   private Stamp oldestWanted = Stamp.FIRST;
   private @Nullable Outbox outbox;
   private Holding heldThere = NOTHING_HELD;
+  private @Nullable Long chunkNanos;
 
   /** The session whose lanes may take chunks, or null while the other site has no leader. */
   private @Nullable Object route;
@@ -102,6 +105,7 @@ final class Mail {
       inbox = new Inbox(stamp, chunk.position().term(), maxUnreadBytes, held);
       inboxes.put(stamp, inbox);
     }
+    chunkNanos = System.nanoTime();
     List<Inbox.Message> completed = inbox.accept(chunk);
     if (!completed.isEmpty() || inbox.failed()) notifyAll();
     return completed;
@@ -140,13 +144,29 @@ final class Mail {
     heldThere = holding;
   }
 
-  /** Waits until the session is the route and there is something to send. */
-  synchronized Chunk nextChunk(Object session) throws InterruptedException {
-    while (true) {
+  /**
+   * Waits until the session is the route and there is something to send. Returns null instead
+   * whenever the lane has {@code otherWork}, which it announces by {@link #wakeLanes}.
+   */
+  synchronized @Nullable Chunk nextChunk(Object session, BooleanSupplier otherWork)
+      throws InterruptedException {
+    while (!otherWork.getAsBoolean()) {
       Chunk chunk = route == session && outbox != null ? poll(outbox) : null;
       if (chunk != null) return chunk;
       wait();
     }
+    return null;
+  }
+
+  synchronized void wakeLanes() {
+    notifyAll();
+  }
+
+  /** How long ago a chunk came that was still wanted. */
+  synchronized long millisSinceChunk() {
+    return chunkNanos == null
+        ? Long.MAX_VALUE
+        : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - chunkNanos);
   }
 
   /** A body that cannot be had again ends its attempt, and not the session. */

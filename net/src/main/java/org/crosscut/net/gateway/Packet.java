@@ -10,14 +10,14 @@ import org.crosscut.graph.codec.FormatException;
 import org.crosscut.net.socket.Connection;
 
 /**
- * A frame between two sites, version 2. The fields below are the frame's head. Only signals and
+ * A frame between two sites, version 3. The fields below are the frame's head. Only signals and
  * chunks have a body.
  *
  * <pre>
  * Packet = Hello | State | Signal | Holding | Chunk
  * Hello   = 0:u8 session:u64 lane:varint               first on each lane, from the dialler
  * State   = 1:u8 active:u8 term:varint probe:u8 Position
- * Signal  = 2:u8
+ * Signal  = 2:u8 number:varint
  * Holding = 3:u8 round:varint count:varint Fingerprint{count}
  * Chunk   = 4:u8 Position Part
  * Part    = 0:u8 topic:string length:varint            a message, and its first bytes
@@ -29,10 +29,11 @@ import org.crosscut.net.socket.Connection;
  * </pre>
  *
  * <p>Lane 0 of a session carries all but chunks, so that nothing waits behind bulk data. Chunks
- * take any other lane and are put back in sequence by the receiver.
+ * take any other lane and are put back in sequence by the receiver. Signals may come by those lanes
+ * too.
  */
 sealed interface Packet {
-  String PROTOCOL = "crosscut-gateway/2";
+  String PROTOCOL = "crosscut-gateway/3";
   int MAX_BODY_BYTES = 1 << 20;
   int DIGEST_BYTES = 32;
 
@@ -51,15 +52,19 @@ sealed interface Packet {
    */
   record State(boolean active, long term, boolean probe, Position lacks) implements Packet {}
 
-  /** A small message that may be lost. */
-  record Signal(byte[] body) implements Packet {}
+  /** A small message that may be lost. A session numbers its signals from 1. */
+  record Signal(long number, byte[] body) implements Packet {}
 
   /** Bodies of this round that need not be sent again. */
   record Holding(long round, List<Fingerprint> bodies) implements Packet {}
 
   /** Part of a courier's message: {@code length} bytes of {@code bytes}, from {@code offset}. */
   record Chunk(Position position, Part part, byte[] bytes, int offset, int length)
-      implements Packet {}
+      implements Packet {
+    boolean isFull() {
+      return length == Outbox.CHUNK_BYTES;
+    }
+  }
 
   /** What a chunk's bytes are. */
   sealed interface Part {}
@@ -89,7 +94,7 @@ sealed interface Packet {
         out.writeByte(1).writeBoolean(state.active()).writeVarLong(state.term());
         write(out.writeBoolean(state.probe()), state.lacks());
       }
-      case Signal _ -> out.writeByte(2);
+      case Signal signal -> out.writeByte(2).writeVarLong(signal.number());
       case Holding holding -> {
         out.writeByte(3).writeVarLong(holding.round()).writeVarInt(holding.bodies().size());
         holding.bodies().forEach(body -> write(out, body));
@@ -119,7 +124,7 @@ sealed interface Packet {
         switch (kind) {
           case 0 -> new Hello(in.readLong(), in.readVarInt());
           case 1 -> new State(in.readBoolean(), in.readVarLong(), in.readBoolean(), position(in));
-          case 2 -> new Signal(body);
+          case 2 -> new Signal(in.readVarLong(), body);
           case 3 -> new Holding(in.readVarLong(), fingerprints(in));
           case 4 -> new Chunk(position(in), part(in), body, 0, body.length);
           default -> throw new FormatException("expected a packet kind below 5, found " + kind);

@@ -1,8 +1,11 @@
 package org.crosscut.net.gateway;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.crosscut.net.gateway.Packet.State;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,9 @@ final class Peer {
   private static final int PROBE_AFTER_TICKS = 1_500 / TICK_MILLIS;
   private static final int CLOSE_AFTER_TICKS = 5_000 / TICK_MILLIS;
 
+  /** A call waits for its voter to lead, unless the site has had no leader for this long. */
+  private static final int CALL_AGAIN_AFTER_TICKS = 10_000 / TICK_MILLIS;
+
   /**
    * A deposed leader steps down within seconds. One that keeps claiming a low term for this long,
    * unopposed, leads a site whose log was rebuilt.
@@ -36,6 +42,8 @@ final class Peer {
   private final Events events;
   private final Capture capture;
   private final Map<Session, Voter> voters = new HashMap<>();
+  private final Set<Session> calls = new HashSet<>();
+  private byte @Nullable [] unsentSignal;
   private boolean active;
   private long ownTerm;
   private long highestTerm;
@@ -64,6 +72,17 @@ final class Peer {
     return leader != null;
   }
 
+  /** A session for this node to dial. It is closed if this node stops leading before it is up. */
+  synchronized Session call() {
+    Session session = new Session(ThreadLocalRandom.current().nextLong(), this);
+    if (active) {
+      calls.add(session);
+    } else {
+      session.close();
+    }
+    return session;
+  }
+
   /** The session that a new lane belongs to. A new session replaces the node's earlier one. */
   synchronized Session attach(String node, long sessionId) {
     for (Session known : List.copyOf(voters.keySet())) {
@@ -78,6 +97,7 @@ final class Peer {
         .forEach((earlier, voter) -> {
           if (voter.node().equals(node)) forget(earlier);
         });
+    calls.remove(session);
     voters.put(session, new Voter(node, null));
     sendState(session, false);
     return session;
@@ -85,6 +105,7 @@ final class Peer {
 
   synchronized void forget(Session session) {
     session.close();
+    calls.remove(session);
     voters.remove(session);
     if (leader == session) loseLeader();
   }
@@ -92,14 +113,19 @@ final class Peer {
   synchronized void setActive(boolean nowActive, long term) {
     active = nowActive;
     ownTerm = term;
+    unsentSignal = null;
+    if (!active) List.copyOf(calls).forEach(this::forget);
     for (Session session : voters.keySet()) {
       session.resetSilence();
       sendState(session, false);
     }
   }
 
+  /** While the site has no leader, the newest signal waits for one. */
   synchronized void signal(byte[] body) {
-    if (active && leader != null) send(leader, new Packet.Signal(body));
+    if (!active) return;
+    unsentSignal = leader == null ? body : null;
+    if (leader != null) send(leader, leader.number(body));
   }
 
   /** Tells the other site which of its bodies are already here. */
@@ -122,8 +148,8 @@ final class Peer {
   }
 
   /**
-   * Probes the leader when it has been silent, or every voter when none is known to lead. Sessions
-   * between standbys carry nothing, and are left to TCP's keep-alive.
+   * Probes the leader when it has been silent, or every voter when none is known to lead. Other
+   * sessions and unanswered calls carry nothing, and are left to TCP's keep-alive.
    */
   synchronized void tick() {
     if (!active) return;
@@ -132,6 +158,10 @@ final class Peer {
       if (silence == PROBE_AFTER_TICKS) sendState(session, true);
       if (silence >= CLOSE_AFTER_TICKS) forget(session);
     }
+    for (Session call : List.copyOf(calls)) {
+      if (leader != null) call.resetSilence();
+      if (call.tick() >= CALL_AGAIN_AFTER_TICKS) forget(call);
+    }
     boolean claimed =
         voters.values().stream().anyMatch(voter -> voter.state() != null && voter.state().active());
     unopposedTicks = leader == null && claimed ? unopposedTicks + 1 : 0;
@@ -139,6 +169,7 @@ final class Peer {
   }
 
   synchronized void close() {
+    List.copyOf(calls).forEach(this::forget);
     List.copyOf(voters.keySet()).forEach(this::forget);
   }
 
@@ -152,7 +183,7 @@ final class Peer {
     } else if (from == leader && packet instanceof Packet.Holding holding) {
       mail.learn(holding);
     } else if (from == leader && active && packet instanceof Packet.Signal signal) {
-      events.signal(site, signal.body());
+      if (from.isNews(signal)) events.signal(site, signal.body());
     }
   }
 
@@ -168,6 +199,7 @@ final class Peer {
       leader = from;
       mail.reroute(from, state.lacks());
       announceHeldBodies();
+      if (unsentSignal != null) signal(unsentSignal);
     }
   }
 

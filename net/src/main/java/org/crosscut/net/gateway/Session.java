@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.crosscut.net.socket.Connection;
 import org.crosscut.net.socket.Threads;
 import org.slf4j.Logger;
@@ -19,11 +20,21 @@ final class Session {
   private static final int MAX_QUEUED_SIGNALS = 64;
   private static final int MAX_QUEUED_PACKETS = 1024;
 
+  /** Heartbeats are smaller than this, and the pieces of a file larger. */
+  private static final int MAX_REPEATED_BYTES = Outbox.CHUNK_BYTES / 8;
+
+  private interface Source {
+    Packet next() throws InterruptedException;
+  }
+
   private final long id;
   private final Peer peer;
   private final BlockingQueue<Packet> control = new LinkedBlockingQueue<>(MAX_QUEUED_PACKETS);
   private final List<Runnable> closers = new ArrayList<>();
   private final AtomicInteger silentTicks = new AtomicInteger();
+  private final AtomicLong signalsSent = new AtomicLong();
+  private final AtomicLong newestHeard = new AtomicLong();
+  private volatile Packet.Signal newestSignal = new Packet.Signal(0, new byte[0]);
   private boolean closed;
 
   Session(long id, Peer peer) {
@@ -33,6 +44,22 @@ final class Session {
 
   long id() {
     return id;
+  }
+
+  /** Numbers a signal of this session. Bulk lanes repeat it until there is a newer one. */
+  Packet.Signal number(byte[] body) {
+    Packet.Signal signal = new Packet.Signal(signalsSent.incrementAndGet(), body);
+    if (body.length <= MAX_REPEATED_BYTES) newestSignal = signal;
+    return signal;
+  }
+
+  Packet.Signal newestSignal() {
+    return newestSignal;
+  }
+
+  /** Notes a signal from the far end, and returns whether it is the latest yet. */
+  boolean isNews(Packet.Signal signal) {
+    return newestHeard.getAndAccumulate(signal.number(), Math::max) < signal.number();
   }
 
   /** Queues a packet for the control lane. Behind a stalled peer, signals are dropped. */
@@ -52,7 +79,9 @@ final class Session {
 
   /** Reads and writes one lane until the session ends. */
   void run(int lane, Connection connection) throws IOException {
-    var writer = Threads.POOL.submit(() -> writeAll(lane, connection));
+    BulkLane bulk = new BulkLane(this, peer.mail());
+    Source source = lane == CONTROL_LANE ? control::take : bulk::next;
+    var writer = Threads.POOL.submit(() -> writeAll(lane, source, connection));
     onClose(connection::close);
     onClose(() -> writer.cancel(true));
     try {
@@ -60,6 +89,7 @@ final class Session {
         Packet packet = Packet.readFrom(connection);
         resetSilence();
         peer.received(this, packet);
+        bulk.received(packet);
       }
     } finally {
       close();
@@ -82,12 +112,9 @@ final class Session {
     closers.clear();
   }
 
-  private void writeAll(int lane, Connection connection) {
+  private void writeAll(int lane, Source source, Connection connection) {
     try {
-      while (true) {
-        Packet packet = lane == CONTROL_LANE ? control.take() : peer.mail().nextChunk(this);
-        packet.writeTo(connection);
-      }
+      while (true) source.next().writeTo(connection);
     } catch (IOException | InterruptedException e) {
       LOG.debug("lane {} to site {} ended: {}", lane, peer.site(), e.toString());
     } finally {

@@ -33,7 +33,8 @@ public final class Connection implements AutoCloseable {
   private final DataInputStream in;
   private final DataOutputStream out;
 
-  private Connection(RawSocket socket, SSLContext context, String protocol, boolean client)
+  private Connection(
+      RawSocket socket, SSLContext context, String protocol, boolean client, int timeoutMillis)
       throws IOException {
     this.socket = socket;
     SSLSocket tls =
@@ -50,7 +51,7 @@ public final class Connection implements AutoCloseable {
     parameters.setApplicationProtocols(new String[] {protocol});
     parameters.setNeedClientAuth(true);
     tls.setSSLParameters(parameters);
-    socket.setSoTimeout(HANDSHAKE_TIMEOUT_MILLIS);
+    socket.setSoTimeout(timeoutMillis);
     tls.startHandshake();
     socket.setSoTimeout(0);
     if (!protocol.equals(tls.getApplicationProtocol())) {
@@ -64,13 +65,19 @@ public final class Connection implements AutoCloseable {
   /** Shakes hands on a socket that this node dialled. The caller checks {@link #peer}. */
   public static Connection client(RawSocket socket, SSLContext context, String protocol)
       throws IOException {
-    return new Connection(socket, context, protocol, true);
+    return new Connection(socket, context, protocol, true, HANDSHAKE_TIMEOUT_MILLIS);
+  }
+
+  /** As {@link #client}, but waits for the other end until the socket is closed. */
+  public static Connection patientClient(RawSocket socket, SSLContext context, String protocol)
+      throws IOException {
+    return new Connection(socket, context, protocol, true, 0);
   }
 
   /** Shakes hands on a socket that this node accepted. */
   public static Connection server(RawSocket socket, SSLContext context, String protocol)
       throws IOException {
-    return new Connection(socket, context, protocol, false);
+    return new Connection(socket, context, protocol, false, HANDSHAKE_TIMEOUT_MILLIS);
   }
 
   /** The other end's certificate, which the context's trust has accepted. */

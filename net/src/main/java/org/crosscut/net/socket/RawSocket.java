@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.function.LongConsumer;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,8 @@ public final class RawSocket extends Socket {
 
   /** TLS would otherwise make a system call for each 16 KB record, and two to read one. */
   private static final int BUFFER_BYTES = 64 << 10;
+
+  private static final int MAX_GREETING_BYTES = 8 << 10;
 
   private static final int KEEPALIVE_SECONDS = 3;
   private static final int KEEPALIVE_PROBES = 5;
@@ -59,6 +62,24 @@ public final class RawSocket extends Socket {
   public void chargeTo(LongConsumer sentTotal, LongConsumer receivedTotal) {
     sent.moveTo(sentTotal);
     received.moveTo(receivedTotal);
+  }
+
+  /**
+   * Whether the other end has sent no more than a greeting, and has not hung up. The greeting stays
+   * unread.
+   */
+  public boolean awaitsAnswer() throws IOException {
+    InputStream in = getInputStream();
+    in.mark(MAX_GREETING_BYTES);
+    setSoTimeout(1);
+    try {
+      in.readNBytes(MAX_GREETING_BYTES);
+      return false;
+    } catch (SocketTimeoutException e) {
+      in.reset();
+      setSoTimeout(0);
+      return true;
+    }
   }
 
   /** Writes bytes meant for the local link process, which never leave the site. */

@@ -2,6 +2,7 @@ package org.crosscut.net.gateway;
 
 import static org.crosscut.net.TestNetwork.await;
 import static org.crosscut.net.TestNetwork.randomBytes;
+import static org.crosscut.net.gateway.Sites.signalsAt;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -16,7 +17,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
 import org.crosscut.graph.Aborted;
 import org.crosscut.net.TestNetwork;
 import org.crosscut.net.link.LinkControl;
@@ -97,20 +97,44 @@ class GatewayTest {
   }
 
   @Test
-  void aRestartedBankSendsOtherBanksNothingUntilItReachesTheHub() throws Exception {
-    try (Sites sites = new Sites(folder, 0, 1, 1, 1, 1)) {
+  void aRestartedVoterSendsNothingUntilItLeadsAndThenOnlyWhereItIsAdmitted() throws Exception {
+    try (Sites sites = new Sites(folder, 0, 1, 2, 1, 1)) {
       LinkControl link = sites.control(Sites.TOKEN);
-      link.cut(3);
-      sites.restart(1);
-      Sites.awaitReachable(sites.leader(0), 1, false);
-      Sites.awaitReachable(sites.leader(2), 1, false);
-      long before = link.sent(1, 0) + link.sent(1, 2);
-      Sites.awaitReachable(sites.leader(0), 3, false);
-      assertEquals(before, link.sent(1, 0) + link.sent(1, 2));
+      sites.leader(1).close();
+      for (int site : List.of(0, 2, 3)) Sites.awaitReachable(sites.leader(site), 1, false);
+      long toBanks = link.sent(1, 0) + link.sent(1, 2);
+      long toHub = link.sent(1, 3);
+      Gateway restarted = sites.restart(1, 1);
+      // Noticing a cut takes five seconds, in which any handshake would have shown.
+      link.cut(2);
+      Sites.awaitReachable(sites.leader(0), 2, false);
+      link.heal(2);
+      assertEquals(toHub, link.sent(1, 3));
 
-      link.heal(3);
+      restarted.admitBanks(false);
+      restarted.setActive(true, 2);
+      Sites.awaitReachable(sites.leader(3), 1, true);
+      Sites.awaitReachable(sites.leader(0), 2, true);
+      assertEquals(toBanks, link.sent(1, 0) + link.sent(1, 2));
+
+      restarted.admitBanks(true);
       Sites.awaitReachable(sites.leader(0), 1, true);
       Sites.awaitReachable(sites.leader(2), 1, true);
+    }
+  }
+
+  @Test
+  void onlyDataForAnAttemptThatIsNotOverShowsThatALinkWorks() throws IOException {
+    try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1)) {
+      Gateway hub = sites.leader(1);
+      hub.release(1);
+      sites.leader(0).open(1, 1).send(1, "upload", UPLOAD);
+      await("it arrives", () -> hub.meter().received(0) > UPLOAD.length);
+      assertEquals(Long.MAX_VALUE, hub.millisSinceData(0));
+
+      sites.leader(0).open(2, 1).send(1, "upload", UPLOAD);
+      hub.open(2, 1).receive(0, "upload");
+      assertTrue(hub.millisSinceData(0) < Long.MAX_VALUE);
     }
   }
 
@@ -250,17 +274,10 @@ class GatewayTest {
   private static Gateway promote(Sites sites, Gateway witness) throws InterruptedException {
     BlockingQueue<byte[]> heard = signalsAt(witness);
     Gateway successor = sites.voter(0, 1);
-    Sites.awaitReachable(successor, 1, true);
     successor.setActive(true, 2);
     successor.signal(1, new byte[0]);
     heard.take();
     return successor;
-  }
-
-  private static BlockingQueue<byte[]> signalsAt(Gateway gateway) {
-    BlockingQueue<byte[]> heard = new LinkedBlockingQueue<>();
-    gateway.onSignal((_, body) -> heard.add(body));
-    return heard;
   }
 
   private static boolean sameCount(Sites sites, LinkControl link, int from, int to) {

@@ -106,7 +106,7 @@ class MailTest {
         () -> {
           throw new FormatException("damaged");
         });
-    FutureTask<Chunk> lane = new FutureTask<>(() -> mail.nextChunk(session));
+    FutureTask<Chunk> lane = new FutureTask<>(() -> mail.nextChunk(session, () -> false));
     Thread.ofPlatform().daemon().start(lane);
     assertNull(mail.receive(FIRST, "labels"));
     mail.open(SECOND, 1);
@@ -130,7 +130,7 @@ class MailTest {
         List.of(
             new Packet.Hello(-5, 2),
             new Packet.State(true, 9, false, position),
-            new Packet.Signal(none),
+            new Packet.Signal(300, none),
             new Packet.Holding(7, List.of(body, body)),
             new Chunk(position, new Packet.Opening("topic", 12), none, 0, 0),
             new Chunk(position, new Packet.Continuation(), none, 0, 0),

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.crosscut.net.TestNetwork;
 import org.crosscut.net.link.LinkConfig;
 import org.crosscut.net.link.LinkControl;
@@ -56,6 +58,12 @@ final class Sites implements AutoCloseable {
         "site " + site + " is reachable: " + reachable, () -> from.reachable(site) == reachable);
   }
 
+  static BlockingQueue<byte[]> signalsAt(Gateway gateway) {
+    BlockingQueue<byte[]> heard = new LinkedBlockingQueue<>();
+    gateway.onSignal((_, body) -> heard.add(body));
+    return heard;
+  }
+
   Gateway leader(int site) {
     return voter(site, 0);
   }
@@ -76,11 +84,11 @@ final class Sites implements AutoCloseable {
     return new LinkControl(runningLink().address(), token);
   }
 
-  /** Starts a site's leader again, at its old address. */
-  void restart(int site) throws IOException {
-    leader(site).close();
-    start(site, 0);
-    leader(site).setActive(true, 2);
+  /** Starts a voter again, at its old address. It does not lead. */
+  Gateway restart(int site, int voter) throws IOException {
+    voter(site, voter).close();
+    start(site, voter);
+    return voter(site, voter);
   }
 
   /** Breaks every connection and loses all that is in flight. */

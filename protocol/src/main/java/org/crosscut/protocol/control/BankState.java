@@ -33,9 +33,12 @@ public record BankState(
 
   @Override
   public long newestRoundOver() {
-    boolean publishing =
-        latest().filter(c -> c.attempt().equals(attempt) && !c.finished()).isPresent();
-    return attempt.round() - (open || publishing ? 1 : 0);
+    return attempt.round() - (open || publishing() ? 1 : 0);
+  }
+
+  /** Whether the newest attempt is served here, but the hub has yet to call its round over. */
+  boolean publishing() {
+    return latest().filter(c -> c.attempt().equals(attempt) && !c.finished()).isPresent();
   }
 
   @Override

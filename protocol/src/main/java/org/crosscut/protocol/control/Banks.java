@@ -4,16 +4,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /** What the hub's leader has heard from the banks. */
 final class Banks {
   private final int count;
   private final Hearing hearing;
+  private final IntToLongFunction millisSinceData;
   private final TreeMap<Integer, Report> newest = new TreeMap<>();
 
-  Banks(int count, long nowMillis) {
+  Banks(int count, IntToLongFunction millisSinceData, long nowMillis) {
     this.count = count;
+    this.millisSinceData = millisSinceData;
     this.hearing = new Hearing(count, nowMillis);
   }
 
@@ -55,12 +58,16 @@ final class Banks {
         .toList();
   }
 
-  /** The unreachable banks that have been silent for too long for a round to wait. */
+  /**
+   * The unreachable banks that have been silent for too long for a round to wait. It does wait for
+   * one whose data is arriving, since that data may be what keeps its heartbeats from passing.
+   */
   List<Integer> out(long nowMillis) {
     return IntStream.range(0, count)
         .filter(bank ->
             Math.max(hearing.silentMillis(bank, nowMillis), silenceAtPeers(bank, nowMillis))
                 > Timing.OUTAGE_MILLIS)
+        .filter(bank -> millisSinceData.applyAsLong(bank) > Timing.OUTAGE_MILLIS)
         .boxed()
         .toList();
   }

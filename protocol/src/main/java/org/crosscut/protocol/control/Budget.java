@@ -17,11 +17,11 @@ record Budget(List<String> banks, Tally tally) {
   /** For manifests, reports and heartbeats, if a silent bank is waited for as long as it may be. */
   private static final long COMMIT_BYTES_A_BANK = 24 << 10;
 
-  /** For the handshakes of a bank's voter that restarts. One of the hub's has twice the lanes. */
-  private static final long RESTART_BYTES_A_BANK = 12 << 10;
-
-  /** Room for these is left even if no voter is down. */
-  private static final int FEWEST_RESTARTS = 2;
+  /**
+   * For new leaders' handshakes. One of the hub's needs up to 12 KiB a bank, and a bank's 12 in
+   * all.
+   */
+  private static final long ELECTION_BYTES_A_BANK = 24 << 10;
 
   /** News of a round takes this long at most to cross a working link, so counts begin so early. */
   private static final long HEAD_START_MILLIS = 250;
@@ -45,10 +45,9 @@ record Budget(List<String> banks, Tally tally) {
         : Optional.of("the round needs %d bytes, and the bound is %d".formatted(needed, bound));
   }
 
-  /** For one bank to fetch the outcome again, as text, and for the absent voters to come back. */
-  long recoveryBytes(long outcomeBytes, int absentAtBanks, int absentAtHub) {
-    int restarts = Math.max(FEWEST_RESTARTS, absentAtBanks + 2 * absentAtHub);
-    return outcomeBytes * 3 / 2 + restarts * RESTART_BYTES_A_BANK * banks.size();
+  /** For one bank to fetch the outcome again, as text, and for new leaders to connect. */
+  long recoveryBytes(long outcomeBytes) {
+    return outcomeBytes * 3 / 2 + ELECTION_BYTES_A_BANK * banks.size();
   }
 
   Manifest.Bytes bytes(long bound) {

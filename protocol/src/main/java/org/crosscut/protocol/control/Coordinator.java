@@ -62,7 +62,7 @@ public final class Coordinator implements Decider<HubState> {
     this.keptClusterings = keptClusterings;
     this.effects = effects;
     this.clock = clock;
-    this.banks = new Banks(names.size(), nowMillis);
+    this.banks = new Banks(names.size(), effects::millisSinceData, nowMillis);
     this.budget = new Budget(names, effects.tally());
     this.directives =
         Stream.generate(() -> new Pacer(Timing.HEARTBEAT_MILLIS)).limit(names.size()).toList();
@@ -217,10 +217,7 @@ public final class Coordinator implements Decider<HubState> {
       }
       cuts.put(name, cut);
     }
-    int absent = prepared.values().stream().mapToInt(Report::absentVoters).sum();
-    long dueBytes =
-        effects.unsentBytes()
-            + budget.recoveryBytes(result.outcomeBytes(), absent, effects.absentVoters());
+    long dueBytes = effects.unsentBytes() + budget.recoveryBytes(result.outcomeBytes());
     Optional<String> over = budget.excess(spec, result.vertices(), dueBytes);
     if (over.isPresent()) {
       return refuse(attempt, over.get());

@@ -11,5 +11,10 @@ public interface Decider<S extends SiteState> {
   /** Acts on the committed state and all that was heard. Call it on any change, and often. */
   void step(S state, long nowMillis);
 
+  /** Whether this leader may spend bytes on new sessions with banks. */
+  default boolean admitsBanks(S state) {
+    return true;
+  }
+
   Health health(S state, long nowMillis);
 }

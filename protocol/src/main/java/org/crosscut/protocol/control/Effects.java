@@ -40,8 +40,8 @@ public interface Effects<E, R> {
   /** This node's count of the round's bytes, which it began before it led. */
   Tally tally();
 
-  /** How many of the site's voters do not answer, and so may restart at any moment. */
-  int absentVoters();
+  /** How long ago an attempt's data last came from the site; {@link Long#MAX_VALUE} if never. */
+  long millisSinceData(int site);
 
   /** The bytes that the computation has queued for other sites, and that have yet to leave. */
   long unsentBytes();

@@ -89,6 +89,15 @@ public final class Participant implements Decider<BankState> {
     }
   }
 
+  /**
+   * After the commit nothing can refuse a round for its bytes, and no bank needs another. A leader
+   * that finds labels prepared cannot yet know that there was no commit, and has nothing to send.
+   */
+  @Override
+  public boolean admitsBanks(BankState state) {
+    return !state.publishing() && (state.prepared() == null || state.tenure() == tenure);
+  }
+
   @Override
   public Health health(BankState state, long nowMillis) {
     TreeSet<Integer> unreachable = new TreeSet<>(silentBanks(nowMillis).keySet());
@@ -185,7 +194,7 @@ public final class Participant implements Decider<BankState> {
     Map<Integer, Long> silent = silentBanks(nowMillis);
     // A new leader has heard nobody yet, which is no news about them.
     silent.values().removeIf(millis -> millis <= Timing.UNREACHABLE_MILLIS);
-    // The hub is about to close its count, so a restarted voter's handshakes cannot wait.
+    // The hub is about to close its count, so a new leader's handshakes cannot wait.
     long lateBytes = state.open() ? 0 : effects.tally().traffic().total();
     Object gist =
         List.of(
@@ -211,7 +220,6 @@ public final class Participant implements Decider<BankState> {
             shared.latestAttempt(),
             shared.latest().map(Clustering::finished).orElse(false),
             silent,
-            effects.absentVoters(),
             countToTell(state, nowMillis)));
   }
 
@@ -232,7 +240,8 @@ public final class Participant implements Decider<BankState> {
     Map<Integer, Long> silent = new TreeMap<>();
     for (int peer = 0; peer < hub; peer++) {
       if (peer != bank && hearing.unreachable(peer, nowMillis)) {
-        silent.put(peer, hearing.silentMillis(peer, nowMillis));
+        silent.put(
+            peer, Math.min(hearing.silentMillis(peer, nowMillis), effects.millisSinceData(peer)));
       }
     }
     return silent;

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param served the attempt that made the newest clustering that all its live voters serve
  * @param servedFinished whether that clustering's times and bytes have been appended
  * @param silentMillis for each bank that it cannot hear, for how long
- * @param absentVoters how many of its voters do not answer
  * @param count of the round's bytes; between steps of the round, only the sessions that have grown
  */
 public record Report(
@@ -29,7 +28,6 @@ public record Report(
     AttemptId served,
     boolean servedFinished,
     Map<Integer, Long> silentMillis,
-    int absentVoters,
     Tally.@Nullable Count count)
     implements Signal {
 

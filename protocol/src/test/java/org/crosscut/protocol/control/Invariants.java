@@ -52,6 +52,12 @@ final class Invariants {
     deliveries.add(new Delivery(round, from, to, world.time.now(), forgotten));
   }
 
+  void elected(int site, boolean admitsBanks) {
+    boolean committed = world.hub.state.current() != null && world.hub.state.open().isEmpty();
+    assertFalse(
+        committed && site != world.hub.site && admitsBanks, "NoHandshakesWithBanksAfterTheCommit");
+  }
+
   void leaderLost(int site) {
     for (Delivery delivery : deliveries) {
       if (world.time.now() - delivery.atMillis <= Simulation.GOSSIP_MILLIS) {

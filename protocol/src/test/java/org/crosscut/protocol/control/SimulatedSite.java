@@ -50,6 +50,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
       Leader elected = newLeader();
       elected.tally.learn(standby.count(time.now()), time.now());
       leaders.add(elected);
+      world.invariants.elected(site, elected.decider().admitsBanks(state));
     }
   }
 
@@ -92,6 +93,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     private final Tally tally = new Tally(this::meter);
     private final Map<String, Map<Integer, String>> inbox = new HashMap<>();
     private final Map<String, Custody> outcomes = new HashMap<>();
+    private final Map<Integer, Long> dataMillis = new HashMap<>();
     S seen = state;
     boolean deposed;
     AttemptId computing = AttemptId.NONE;
@@ -200,8 +202,13 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     }
 
     @Override
-    public int absentVoters() {
-      return leaders.size() - 1;
+    public long millisSinceData(int from) {
+      Long last = dataMillis.get(from);
+      return last == null ? Long.MAX_VALUE : time.now() - last;
+    }
+
+    void receiveData(int from) {
+      dataMillis.put(from, time.now());
     }
 
     @Override
@@ -216,6 +223,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
           new Passage(time.now(), Traffic.Flow.at(site, to, session, Simulation.DATA_BYTES, 0));
       passages.add(passage);
       receiver.passages.add(passage);
+      receiver.receiveData(site);
     }
 
     private Traffic meter(long fromMillis) {

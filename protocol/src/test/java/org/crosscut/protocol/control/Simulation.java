@@ -22,6 +22,9 @@ final class Simulation {
   /** For each site, since when it has been cut off, or -1. */
   final long[] cutSince;
 
+  /** A site whose signals are all lost, or -1. */
+  int muted = -1;
+
   long tenures;
   private final List<SimulatedSite<?, ?, ?>> all = new ArrayList<>();
   private boolean stormy = true;
@@ -49,11 +52,7 @@ final class Simulation {
 
   /** A minute of faults, then calm, in which a round must publish everywhere. */
   void run() {
-    all.forEach(SimulatedSite::elect);
-    time.every(200, () -> all.forEach(SimulatedSite::tick));
-    time.every(GOSSIP_MILLIS, () -> all.forEach(SimulatedSite::gossip));
-    time.every(170, () -> banks.forEach(SimulatedBank::ingest));
-    time.every(500, invariants::nowAndThen);
+    start();
     time.every(time.between(500, 6000), this::fault);
     time.every(1300, () -> whileStormy(hub::request));
     time.runFor(60_000);
@@ -63,6 +62,21 @@ final class Simulation {
     hub.request();
     time.runFor(10_000);
     invariants.afterCalm(before + 1);
+  }
+
+  /** Lets the sites find each other, with no faults to come. */
+  void runCalmly() {
+    stormy = false;
+    start();
+    time.runFor(3_000);
+  }
+
+  private void start() {
+    all.forEach(SimulatedSite::elect);
+    time.every(200, () -> all.forEach(SimulatedSite::tick));
+    time.every(GOSSIP_MILLIS, () -> all.forEach(SimulatedSite::gossip));
+    time.every(170, () -> banks.forEach(SimulatedBank::ingest));
+    time.every(500, invariants::nowAndThen);
   }
 
   private void whileStormy(Runnable action) {
@@ -108,7 +122,7 @@ final class Simulation {
 
   void signal(int from, int to, Signal message) {
     invariants.sent(message);
-    for (int copies = linked(from, to) ? copies() : 0; copies > 0; copies--) {
+    for (int copies = linked(from, to) && from != muted ? copies() : 0; copies > 0; copies--) {
       time.after(
           delayMillis(125),
           () -> {

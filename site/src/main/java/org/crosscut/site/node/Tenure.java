@@ -157,10 +157,8 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   }
 
   @Override
-  public int absentVoters() {
-    List<String> down = crew.down();
-    return (int)
-        voter.node().config().voters().stream().filter(v -> down.contains(v.name())).count();
+  public long millisSinceData(int site) {
+    return voter.gateway().millisSinceData(site);
   }
 
   @Override

@@ -296,6 +296,8 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     S state = state();
     tally.end(state.newestRoundOver());
     if (leader != null) {
+      gateway.admitBanks(leader.decider.admitsBanks(state));
+      gateway.setActive(true, leader.tenure.term());
       List<String> down = leader.tenure.rollCall();
       Bulletin bulletin =
           new Bulletin(
@@ -322,14 +324,12 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
       LOG.info("no longer the leader");
       leading = null;
       before.tenure.end();
-
       gateway.setActive(false, before.tenure.term());
     }
     if (leads && leading == null) {
       LOG.info("the leader in term {}", term);
       Tenure<S, E, R> tenure = new Tenure<>(this, term);
       leading = new Leading<>(tenure, role.decider(tenure, nowMillis));
-      gateway.setActive(true, term);
     }
     return leading;
   }

@@ -13,6 +13,7 @@ import org.crosscut.site.NodeConfig;
 record MeterCheck(History history, Rounds rounds, Findings findings) {
   private static final long REPORT_BYTES_A_BANK = 24 << 10;
   private static final long RESTART_BYTES_A_BANK = 12 << 10;
+  private static final long ELECTION_BYTES_A_BANK = 24 << 10;
 
   /** A site is healed once its own voters agree, and its handshakes with others may lag. */
   private static final long HANDSHAKE_MILLIS = 3000;
@@ -49,6 +50,7 @@ record MeterCheck(History history, Rounds rounds, Findings findings) {
         atEnd.stream()
             .mapToInt(fault -> fault.nodes().size() * (fault.site().equals(NodeConfig.HUB) ? 2 : 1))
             .sum();
-    return history.plan().banks().size() * (REPORT_BYTES_A_BANK + restarts * RESTART_BYTES_A_BANK);
+    long handshakes = Math.min(restarts * RESTART_BYTES_A_BANK, ELECTION_BYTES_A_BANK);
+    return history.plan().banks().size() * (REPORT_BYTES_A_BANK + handshakes);
   }
 }

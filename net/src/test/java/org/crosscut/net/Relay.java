@@ -1,31 +1,48 @@
-package org.crosscut.net.raft;
+package org.crosscut.net;
 
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.crosscut.net.socket.Threads;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A loopback hop that can hold bytes back in silence, and deliver them late, as a partition does.
  */
-final class Relay implements AutoCloseable {
+public final class Relay implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 128, InetAddress.getLoopbackAddress());
   private final Supplier<InetSocketAddress> target;
   private final BooleanSupplier blocked;
+  private final List<AtomicLong> bytesOfConnections = new CopyOnWriteArrayList<>();
+  private volatile @Nullable AtomicLong starved;
 
-  Relay(Supplier<InetSocketAddress> target, BooleanSupplier blocked) throws IOException {
+  public Relay(Supplier<InetSocketAddress> target, BooleanSupplier blocked) throws IOException {
     this.target = target;
     this.blocked = blocked;
     var _ = Threads.POOL.submit(this::accept);
   }
 
-  InetSocketAddress address() {
+  public InetSocketAddress address() {
     return (InetSocketAddress) listener.getLocalSocketAddress();
+  }
+
+  /** Holds back the connection that has carried most, in both directions. */
+  public void starveBusiest() {
+    starved = Collections.max(bytesOfConnections, Comparator.comparingLong(AtomicLong::get));
+  }
+
+  public void starveNone() {
+    starved = null;
   }
 
   @Override
@@ -39,8 +56,10 @@ final class Relay implements AutoCloseable {
       Socket far = new Socket();
       try {
         far.connect(target.get());
-        var _ = Threads.POOL.submit(() -> pump(near, far));
-        var _ = Threads.POOL.submit(() -> pump(far, near));
+        AtomicLong bytes = new AtomicLong();
+        bytesOfConnections.add(bytes);
+        var _ = Threads.POOL.submit(() -> pump(near, far, bytes));
+        var _ = Threads.POOL.submit(() -> pump(far, near, bytes));
       } catch (IOException refused) {
         near.close();
         far.close();
@@ -48,13 +67,16 @@ final class Relay implements AutoCloseable {
     }
   }
 
-  private boolean pump(Socket from, Socket to) throws IOException {
+  private boolean pump(Socket from, Socket to, AtomicLong bytes) throws IOException {
     try (from;
         to) {
       to.setTcpNoDelay(true);
       byte[] buffer = new byte[1 << 16];
       for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
-        while (blocked.getAsBoolean() && !listener.isClosed()) LockSupport.parkNanos(2_000_000);
+        bytes.addAndGet(count);
+        while ((blocked.getAsBoolean() || bytes.equals(starved)) && !listener.isClosed()) {
+          LockSupport.parkNanos(2_000_000);
+        }
         to.getOutputStream().write(buffer, 0, count);
       }
       return true;

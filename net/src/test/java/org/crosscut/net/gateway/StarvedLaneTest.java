@@ -1,0 +1,64 @@
+package org.crosscut.net.gateway;
+
+import static org.crosscut.net.TestNetwork.ANY_PORT;
+import static org.crosscut.net.TestNetwork.randomBytes;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import org.crosscut.net.Relay;
+import org.crosscut.net.TestNetwork;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Behind a full queue, TCP can back the control lane off for many seconds while chunks flow. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class StarvedLaneTest {
+  private static final byte[] UPLOAD = randomBytes(1_000_000, 1);
+
+  /** More than any handshake, so that it shows which connection is the control lane. */
+  private static final byte[] MARKER = new byte[100_000];
+
+  @TempDir Path folder;
+
+  @Test
+  void signalsPassBothWaysAmongTheChunksAndAreHeardOnce() throws Exception {
+    TestNetwork network = new TestNetwork(folder, 1, 1);
+    try (Gateway hub = gateway(network, 1, ANY_PORT);
+        Relay relay = new Relay(hub::address, () -> false);
+        Gateway bank = gateway(network, 0, relay.address())) {
+      BlockingQueue<byte[]> atHub = Sites.signalsAt(hub);
+      BlockingQueue<byte[]> atBank = Sites.signalsAt(bank);
+      Sites.awaitReachable(bank, 1, true);
+      Sites.awaitReachable(hub, 0, true);
+      bank.signal(1, MARKER);
+      atHub.take();
+
+      relay.starveBusiest();
+      bank.signal(1, new byte[] {1});
+      hub.signal(0, new byte[] {2});
+      bank.open(1, 1).send(1, "upload", UPLOAD);
+      assertArrayEquals(new byte[] {1}, atHub.take());
+      assertArrayEquals(new byte[] {2}, atBank.take());
+      assertArrayEquals(UPLOAD, hub.open(1, 1).receive(0, "upload"));
+
+      relay.starveNone();
+      bank.signal(1, MARKER);
+      assertEquals(MARKER.length, atHub.take().length, "the first copy came late, and was dropped");
+    }
+  }
+
+  private static Gateway gateway(TestNetwork network, int site, InetSocketAddress hub)
+      throws IOException {
+    GatewayConfig config =
+        new GatewayConfig(ANY_PORT, List.of(List.of(ANY_PORT), List.of(hub)), null, null);
+    Gateway gateway = new Gateway(config, network.credentials(site, 0));
+    gateway.setActive(true, 1);
+    return gateway;
+  }
+}
