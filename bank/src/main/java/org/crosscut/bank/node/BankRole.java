@@ -9,6 +9,7 @@ import org.crosscut.graph.Team;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Snapshot;
+import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
@@ -100,13 +101,14 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   @Override
   public Decider<BankState> decider(
-      Tenure<BankState, BankEvent, Participant.Result> tenure, long nowMillis) {
+      Tenure<BankState, BankEvent, Participant.Result> tenure, FileStore files, long nowMillis) {
     return new Participant(
         config.siteNumber(),
         config.banks().size(),
         tenure.id(),
         config.policy().keptClusterings(),
         tenure,
+        new Handover(files, tenure, config.banks().size()),
         round -> ledger.snapshot(round).accounts().size(),
         nowMillis);
   }

@@ -1,6 +1,7 @@
 /**
  * A node of a bank. {@link org.crosscut.bank.node.BankNode} puts it together, {@link
  * org.crosscut.bank.node.BankRole} joins the ledger and the rounds in one log, and {@link
- * org.crosscut.bank.node.ShardSource} brings a cut's pairs to the workers.
+ * org.crosscut.bank.node.ShardSource} brings a cut's pairs to the workers. {@code Handover} stores
+ * the hub's outcome.
  */
 package org.crosscut.bank.node;

@@ -11,6 +11,7 @@ import org.crosscut.graph.Team;
 import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.hub.round.HubResult;
 import org.crosscut.hub.round.HubRound;
+import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Coordinator;
@@ -74,12 +75,13 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
 
   @Override
   public Decider<HubState> decider(
-      Tenure<HubState, HubEvent, Coordinator.Result> tenure, long nowMillis) {
+      Tenure<HubState, HubEvent, Coordinator.Result> tenure, FileStore files, long nowMillis) {
     return new Coordinator(
         config.banks(),
         tenure.id(),
         config.policy().keptClusterings(),
         tenure,
+        new OutcomeSupply(files, tenure),
         InstantSource.system(),
         nowMillis);
   }

@@ -36,10 +36,19 @@ public final class Coordinator implements Decider<HubState> {
       long outcomeBytes,
       Stored files) {}
 
+  /** The hub's stored outcomes. */
+  public interface Outcomes {
+    /**
+     * Answers a bank with a {@link Signal.Piece} of one, if it can be read. This does not block.
+     */
+    void supply(int bank, Signal.Fetch asked);
+  }
+
   private final List<String> names;
   private final long tenure;
   private final int keptClusterings;
   private final Effects<HubEvent, Result> effects;
+  private final Outcomes outcomes;
   private final InstantSource clock;
   private final Banks banks;
   private final Budget budget;
@@ -55,12 +64,14 @@ public final class Coordinator implements Decider<HubState> {
       long tenure,
       int keptClusterings,
       Effects<HubEvent, Result> effects,
+      Outcomes outcomes,
       InstantSource clock,
       long nowMillis) {
     this.names = names;
     this.tenure = tenure;
     this.keptClusterings = keptClusterings;
     this.effects = effects;
+    this.outcomes = outcomes;
     this.clock = clock;
     this.banks = new Banks(names.size(), effects::millisSinceData, nowMillis);
     this.budget = new Budget(names, effects.tally());
@@ -104,7 +115,7 @@ public final class Coordinator implements Decider<HubState> {
   private void supply(Clustering latest) {
     fetches.forEach((bank, fetch) -> {
       if (fetch.outcome().equals(latest.outcome())) {
-        effects.supply(bank, fetch);
+        outcomes.supply(bank, fetch);
       }
     });
   }

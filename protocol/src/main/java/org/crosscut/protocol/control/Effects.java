@@ -23,15 +23,6 @@ public interface Effects<E, R> {
 
   Work<R> work(AttemptId attempt);
 
-  /** How the storing of the outcome with this name stands at a bank. */
-  Custody custody(String outcome);
-
-  /** Begins to put an outcome on a majority of the site's disks. */
-  void store(byte[] outcome);
-
-  /** Answers a bank with a {@link Signal.Piece} of a stored file, if it can be read. */
-  void supply(int bank, Signal.Fetch asked);
-
   /**
    * The newest version of the site's state that each voter serves, or else marks its reads stale.
    */

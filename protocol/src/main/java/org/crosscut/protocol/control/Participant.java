@@ -18,11 +18,27 @@ public final class Participant implements Decider<BankState> {
   /** What a bank's computation yields. The cut's amount is exact. */
   public record Result(Manifest.Cut cut, Stored files) {}
 
+  /** Where the bank keeps what the hub has concluded. No method blocks. */
+  public interface Outcomes {
+    /** Stores the outcome of the attempt that has just begun, whenever it comes. */
+    void expect();
+
+    /** Begins to put an outcome that had to be fetched on a majority of the site's disks. */
+    void store(byte[] outcome);
+
+    /** How the storing of the outcome with this name stands. */
+    Custody custody(String outcome);
+
+    /** Frees what was kept to store again. */
+    void forget();
+  }
+
   private final int bank;
   private final int hub;
   private final long tenure;
   private final int keptClusterings;
   private final Effects<BankEvent, Result> effects;
+  private final Outcomes outcomes;
   private final LongUnaryOperator accountsAtCut;
   private final Hearing hearing;
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
@@ -42,6 +58,7 @@ public final class Participant implements Decider<BankState> {
       long tenure,
       int keptClusterings,
       Effects<BankEvent, Result> effects,
+      Outcomes outcomes,
       LongUnaryOperator accountsAtCut,
       long nowMillis) {
     this.bank = bank;
@@ -49,6 +66,7 @@ public final class Participant implements Decider<BankState> {
     this.tenure = tenure;
     this.keptClusterings = keptClusterings;
     this.effects = effects;
+    this.outcomes = outcomes;
     this.accountsAtCut = accountsAtCut;
     this.hearing = new Hearing(banks + 1, nowMillis);
   }
@@ -58,7 +76,7 @@ public final class Participant implements Decider<BankState> {
     if (site != hub) {
       hearing.heard(site, nowMillis);
     } else if (message instanceof Signal.Piece piece) {
-      download.accept(piece).ifPresent(effects::store);
+      download.accept(piece).ifPresent(outcomes::store);
     } else if (message instanceof Directive heard
         && (directive == null || heard.version() >= directive.version())) {
       hearing.heard(site, nowMillis);
@@ -119,11 +137,13 @@ public final class Participant implements Decider<BankState> {
       obtainOutcome(wanted.commit(), nowMillis);
     } else if (spec == null || !state.open()) {
       effects.stop();
+      outcomes.forget();
     } else if (state.tenure() == tenure
         && state.attempt().equals(wanted.attempt())
         && state.prepared() == null
         && effects.work(state.attempt()) instanceof Work.Idle) {
       effects.start(spec, state.attempt(), accountsAtCut.applyAsLong(spec.round()));
+      outcomes.expect();
     }
   }
 
@@ -132,7 +152,7 @@ public final class Participant implements Decider<BankState> {
     if (commit == null) {
       return;
     }
-    Custody custody = effects.custody(commit.outcome());
+    Custody custody = outcomes.custody(commit.outcome());
     if (custody == Custody.ABSENT || (custody == Custody.AWAITED && !commit.onItsWay())) {
       download.request(commit.outcome(), nowMillis).ifPresent(fetch -> effects.signal(hub, fetch));
     }
@@ -141,7 +161,7 @@ public final class Participant implements Decider<BankState> {
   private Optional<BankEvent> nextEvent(BankState state, Directive wanted) {
     Optional<Directive.Commit> commit = Optional.ofNullable(wanted.commit());
     if (state.owes(wanted.published())) {
-      return commit.filter(c -> effects.custody(c.outcome()) == Custody.STORED).map(this::served);
+      return commit.filter(c -> outcomes.custody(c.outcome()) == Custody.STORED).map(this::served);
     }
     long round = state.attempt().round();
     long newest = wanted.attempt().round();

@@ -46,9 +46,11 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
     return new BankLeader();
   }
 
-  private final class BankLeader extends Leader {
+  private final class BankLeader extends Leader implements Participant.Outcomes {
+    private final Map<String, Custody> outcomes = new HashMap<>();
     private final Participant participant =
-        new Participant(site, world.names.size(), tenure, 3, this, _ -> world.vertices, time.now());
+        new Participant(
+            site, world.names.size(), tenure, 3, this, this, _ -> world.vertices, time.now());
 
     @Override
     Decider<BankState> decider() {
@@ -72,6 +74,32 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
         work = new Work.Done<>(new Participant.Result(exact, files));
       } else if (outcome != null) {
         store(outcome.getBytes(UTF_8));
+      }
+    }
+
+    @Override
+    public void expect() {}
+
+    @Override
+    public void forget() {}
+
+    @Override
+    public Custody custody(String outcome) {
+      return outcomes.getOrDefault(
+          outcome, computing.equals(AttemptId.NONE) ? Custody.ABSENT : Custody.AWAITED);
+    }
+
+    @Override
+    public void store(byte[] bytes) {
+      String outcome = new String(bytes, UTF_8);
+      if (outcomes.putIfAbsent(outcome, Custody.STORING) == null) {
+        time.after(
+            world.delayMillis(30),
+            () -> {
+              stored.add(outcome);
+              outcomes.put(outcome, Custody.STORED);
+              tick();
+            });
       }
     }
 

@@ -1,6 +1,9 @@
 package org.crosscut.protocol.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.crosscut.graph.Method;
@@ -9,6 +12,8 @@ import org.crosscut.protocol.RoundSpec;
 
 /** A hub whose result is the list of the uploads that it merged. */
 final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.Result> {
+  int piecesSupplied;
+
   SimulatedHub(Simulation world) {
     super(world, world.names.size(), HubState.EMPTY);
   }
@@ -40,12 +45,13 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     return new HubLeader();
   }
 
-  private final class HubLeader extends Leader {
+  private final class HubLeader extends Leader implements Coordinator.Outcomes {
     private final Coordinator coordinator =
         new Coordinator(
             world.names,
             tenure,
             Integer.MAX_VALUE,
+            this,
             this,
             () -> Instant.ofEpochMilli(time.now()),
             time.now());
@@ -65,6 +71,15 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
       } else if (isAt("labelled") && mail(computing, "sums").size() == site) {
         conclude(uploads);
       }
+    }
+
+    @Override
+    public void supply(int bank, Signal.Fetch asked) {
+      byte[] file = asked.outcome().getBytes(UTF_8);
+      byte[] bytes =
+          Arrays.copyOfRange(file, asked.offset(), Math.min(file.length, asked.offset() + 20));
+      piecesSupplied++;
+      signal(bank, new Signal.Piece(asked, file.length, bytes));
     }
 
     private void sendToAll(String topic, String data) {

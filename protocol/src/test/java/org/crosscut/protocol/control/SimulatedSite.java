@@ -1,9 +1,6 @@
 package org.crosscut.protocol.control;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +24,6 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
   final Set<String> stored = new HashSet<>();
 
   private final Tally standby = new Tally(_ -> Traffic.NONE);
-  int piecesSupplied;
   S state;
 
   SimulatedSite(Simulation world, int site, S empty) {
@@ -92,7 +88,6 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     private final List<Passage> passages = new ArrayList<>();
     private final Tally tally = new Tally(this::meter);
     private final Map<String, Map<Integer, String>> inbox = new HashMap<>();
-    private final Map<String, Custody> outcomes = new HashMap<>();
     private final Map<Integer, Long> dataMillis = new HashMap<>();
     S seen = state;
     boolean deposed;
@@ -160,35 +155,6 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     @Override
     public Work<R> work(AttemptId attempt) {
       return attempt.equals(computing) ? work : new Work.Idle<>();
-    }
-
-    @Override
-    public Custody custody(String outcome) {
-      return outcomes.getOrDefault(
-          outcome, computing.equals(AttemptId.NONE) ? Custody.ABSENT : Custody.AWAITED);
-    }
-
-    @Override
-    public void store(byte[] bytes) {
-      String outcome = new String(bytes, UTF_8);
-      if (outcomes.putIfAbsent(outcome, Custody.STORING) == null) {
-        time.after(
-            world.delayMillis(30),
-            () -> {
-              stored.add(outcome);
-              outcomes.put(outcome, Custody.STORED);
-              tick();
-            });
-      }
-    }
-
-    @Override
-    public void supply(int bank, Signal.Fetch asked) {
-      byte[] file = asked.outcome().getBytes(UTF_8);
-      byte[] bytes =
-          Arrays.copyOfRange(file, asked.offset(), Math.min(file.length, asked.offset() + 20));
-      piecesSupplied++;
-      signal(bank, new Signal.Piece(asked, file.length, bytes));
     }
 
     @Override

@@ -37,6 +37,10 @@ final class Job<R> {
     return attempt;
   }
 
+  AttemptCourier courier() {
+    return courier;
+  }
+
   synchronized Work<R> work() {
     return work;
   }

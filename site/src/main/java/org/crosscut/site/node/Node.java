@@ -60,7 +60,7 @@ public final class Node implements AutoCloseable {
   }
 
   /** Milliseconds on a clock that never jumps. */
-  static long monotonicMillis() {
+  public static long monotonicMillis() {
     return System.nanoTime() / 1_000_000;
   }
 

@@ -3,6 +3,7 @@ package org.crosscut.site.node;
 import org.crosscut.graph.Progress;
 import org.crosscut.graph.Team;
 import org.crosscut.net.raft.Machine;
+import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Decider;
@@ -21,7 +22,8 @@ public interface Role<S extends SiteState, E, R> extends Machine {
   /** The log entry that {@link #apply} turns back into the event. */
   byte[] entry(E event);
 
-  Decider<S> decider(Tenure<S, E, R> tenure, long nowMillis);
+  /** The logic of a new leader, with whatever effects only its kind of site has. */
+  Decider<S> decider(Tenure<S, E, R> tenure, FileStore files, long nowMillis);
 
   /** How many workers would help on a graph of this many accounts. */
   int usefulWorkers(long accounts);

@@ -329,7 +329,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     if (leads && leading == null) {
       LOG.info("the leader in term {}", term);
       Tenure<S, E, R> tenure = new Tenure<>(this, term);
-      leading = new Leading<>(tenure, role.decider(tenure, nowMillis));
+      leading = new Leading<>(tenure, role.decider(tenure, files, nowMillis));
     }
     return leading;
   }

@@ -1,11 +1,16 @@
-package org.crosscut.site.node;
+package org.crosscut.bank.node;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.crosscut.net.files.ContentName;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.store.FileStore;
+import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.control.Custody;
+import org.crosscut.protocol.control.Participant;
+import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.protocol.wire.Parcels;
+import org.crosscut.site.node.Node;
+import org.crosscut.site.node.Tenure;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * Stores the hub's outcome at a bank. That happens as it arrives, beside the hub's own storing and
  * commit, so it is usually done when the news of the commit comes.
  */
-final class Handover {
+final class Handover implements Participant.Outcomes {
   private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
   private static final long RETRY_MILLIS = 1000;
 
@@ -22,7 +27,8 @@ final class Handover {
   private static final long STORED_FOR_MILLIS = 30_000;
 
   private final FileStore files;
-  private final Runnable wake;
+  private final Tenure<?, ?, ?> tenure;
+  private final int hub;
   private CompletableFuture<?> awaited = CompletableFuture.allOf();
   private @Nullable Put put;
 
@@ -42,26 +48,37 @@ final class Handover {
     }
   }
 
-  Handover(FileStore files, Runnable wake) {
+  Handover(FileStore files, Tenure<?, ?, ?> tenure, int hub) {
     this.files = files;
-    this.wake = wake;
+    this.tenure = tenure;
+    this.hub = hub;
   }
 
-  /** Stores what the source gives, unless it throws because its attempt is over. */
-  synchronized void await(Supplier<byte[]> source) {
-    awaited = CompletableFuture.supplyAsync(source, Threads.POOL).thenAccept(this::store);
+  @Override
+  public synchronized void expect() {
+    Courier courier = new Parcels(tenure.courier());
+    awaited =
+        CompletableFuture.supplyAsync(() -> courier.receive(hub, Outcome.TOPIC), Threads.POOL)
+            .thenAccept(this::put);
   }
 
-  synchronized void store(byte[] outcome) {
+  @Override
+  public void store(byte[] outcome) {
+    LOG.info("fetched an outcome that this bank had missed");
+    put(outcome);
+  }
+
+  private synchronized void put(byte[] outcome) {
     put = new Put(files, outcome);
     var _ =
         put.result.whenComplete((_, failure) -> {
           if (failure != null) LOG.warn("the outcome is not yet stored: {}", failure.getMessage());
-          wake.run();
+          tenure.wake();
         });
   }
 
-  synchronized Custody custody(String outcome) {
+  @Override
+  public synchronized Custody custody(String outcome) {
     Put last = put;
     if (last == null || !last.name.equals(outcome)) {
       return awaited.isDone() ? Custody.ABSENT : Custody.AWAITED;
@@ -71,13 +88,14 @@ final class Handover {
     }
     boolean stored = !last.result.isCompletedExceptionally();
     if (Node.monotonicMillis() - last.endedMillis > (stored ? STORED_FOR_MILLIS : RETRY_MILLIS)) {
-      store(last.content);
+      put(last.content);
       return Custody.STORING;
     }
     return stored ? Custody.STORED : Custody.STORING;
   }
 
-  synchronized void forget() {
+  @Override
+  public synchronized void forget() {
     put = null;
   }
 }
