@@ -3,6 +3,7 @@ package org.crosscut.ledger;
 import java.util.Objects;
 import org.crosscut.graph.codec.Packed;
 import org.crosscut.ledger.store.Dictionary;
+import org.crosscut.ledger.store.Visitor;
 
 /**
  * The accounts that a bank knew at a cut, numbered from 0 in order of first appearance: its own,
@@ -35,8 +36,7 @@ public final class Accounts implements NameSource {
     for (int id : ids) {
       Objects.checkIndex(id, size);
     }
-    dictionary.forEach(
-        ids, (place, record, length) -> visitor.visit(place, record, BANK_BYTES, length));
+    dictionary.forEach(ids, BANK_BYTES, visitor);
   }
 
   /** The account's number, or -1. */

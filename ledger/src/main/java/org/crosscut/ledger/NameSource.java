@@ -7,17 +7,12 @@ import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.crosscut.graph.HashOrder;
 import org.crosscut.graph.Parallel;
+import org.crosscut.ledger.store.Visitor;
 
 /** Accounts' names by number. They are asked for in batches, from several threads. */
 @FunctionalInterface
 public interface NameSource {
-  /** Hears of one of several names: its place among them, and its UTF-8, which may not be kept. */
-  @FunctionalInterface
-  interface Visitor {
-    void visit(int place, byte[] bytes, int from, int to);
-  }
-
-  /** Visits the given accounts' names, in order. */
+  /** Visits the given accounts' names, as UTF-8, in order. */
   void forEach(int[] accounts, Visitor visitor);
 
   default byte[] name(int account) {

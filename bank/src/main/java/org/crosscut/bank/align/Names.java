@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.crosscut.ledger.Accounts;
 import org.crosscut.ledger.NameSource;
+import org.crosscut.ledger.store.Visitor;
 
 /**
  * Accounts' names by id: a dictionary id, or {@code ~i} for {@code lacking.get(i)}.
@@ -13,6 +14,10 @@ import org.crosscut.ledger.NameSource;
 public record Names(Accounts accounts, List<byte[]> lacking) implements NameSource {
   @Override
   public void forEach(int[] ids, Visitor visitor) {
+    if (lacking.isEmpty()) {
+      accounts.forEach(ids, visitor);
+      return;
+    }
     for (int from = 0, to = 0; from < ids.length; from = ++to) {
       while (to < ids.length && ids[to] >= 0) to++;
       int first = from;

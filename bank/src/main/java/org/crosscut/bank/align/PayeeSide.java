@@ -26,6 +26,8 @@ final class PayeeSide {
   /** The accounts that a peer pays: dictionary ids, and the names that the dictionary lacks. */
   record Payees(BitSet known, List<byte[]> lacking) {}
 
+  private static final int SPARE_BITS = 5;
+
   private final Courier courier;
   private final int peer;
   private final Directory directory;
@@ -95,14 +97,22 @@ final class PayeeSide {
   /** Returns the entries of the payees that are lacking here, unless the table is too small. */
   private Optional<LongSet> mend(Tokens tokens, Sketch sketch, int filterBits) {
     if (filterBits > 0) guessByFilter(tokens, sketch.prefixes(), filterBits);
-    tokens.forEach((id, token) -> {
-      if (known.get(id)) sketch.table().toggle(token);
-    });
+    tokens.forEachIn(known, (_, token) -> sketch.table().toggle(token));
     LongSet difference = sketch.table().peelInPlace();
     if (difference == null) return Optional.empty();
-    tokens.forEach((id, token) -> {
-      if (difference.remove(DifferenceTable.entry(token))) known.flip(id);
-    });
+    // Few tokens pass this, and the rest are spared a look-up.
+    int bits =
+        Math.min(
+            Request.PREFIX_BITS,
+            SPARE_BITS + Integer.SIZE - Integer.numberOfLeadingZeros(difference.size()));
+    BitSet prefixes = new BitSet(1 << bits);
+    difference.forEach(entry -> prefixes.set(Tokens.prefix(entry, bits)));
+    tokens.forEachWithPrefixIn(
+        prefixes,
+        bits,
+        (id, token) -> {
+          if (difference.remove(DifferenceTable.entry(token))) known.flip(id);
+        });
     return Optional.of(difference);
   }
 
@@ -110,9 +120,7 @@ final class PayeeSide {
     BitSet filter = new BitSet(1 << bits);
     Arrays.stream(prefixes).forEach(filter::set);
     known.clear();
-    tokens.forEach((id, token) -> {
-      if (filter.get(Tokens.prefix(token, bits))) known.set(id);
-    });
+    tokens.forEachWithPrefixIn(filter, bits, (id, _) -> known.set(id));
   }
 
   private void addNames(Request request) {

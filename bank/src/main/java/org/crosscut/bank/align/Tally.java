@@ -3,6 +3,7 @@ package org.crosscut.bank.align;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.crosscut.ledger.NameSource;
+import org.crosscut.ledger.store.Visitor;
 
 /**
  * A few hundred bytes that tell whether two sets of keyed hashes are equal and, if not, about how
@@ -19,7 +20,7 @@ record Tally(long sum, int[] counts) {
     KeyedHash hasher = new KeyedHash(key);
     long[] sum = new long[1];
     int[] counts = new int[BUCKETS];
-    NameSource.Visitor add =
+    Visitor add =
         (_, bytes, from, to) -> {
           long hash = hasher.hash(bytes, from, to);
           sum[0] += hash;

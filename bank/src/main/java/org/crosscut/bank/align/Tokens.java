@@ -2,8 +2,11 @@ package org.crosscut.bank.align;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.crosscut.graph.Column;
 import org.crosscut.graph.Hashing;
 
@@ -21,12 +24,35 @@ record Tokens(Column ids, IntFunction<long[]> orderHashes, long pairSeed) {
   }
 
   void forEach(Visitor visitor) {
+    forEachOf((slice, _) -> IntStream.range(0, slice.length).toArray(), visitor);
+  }
+
+  /** As {@link #forEach}, for the members of a set. */
+  void forEachIn(BitSet set, Visitor visitor) {
+    long[] words = set.toLongArray();
+    forEachOf((slice, _) -> Bits.placesOfMembers(words, slice), visitor);
+  }
+
+  /** As {@link #forEach}, for the tokens whose prefixes of this many bits are in a set. */
+  void forEachWithPrefixIn(BitSet prefixes, int bits, Visitor visitor) {
+    long[] words = prefixes.toLongArray();
+    forEachOf(
+        (_, tokens) -> {
+          int[] leading = new int[tokens.length];
+          Arrays.setAll(leading, i -> prefix(tokens[i], bits));
+          return Bits.placesOfMembers(words, leading);
+        },
+        visitor);
+  }
+
+  /** Choosing from a whole slice at once spares each token a branch that would be a guess. */
+  private void forEachOf(BiFunction<int[], long[], int[]> chosenPlaces, Visitor visitor) {
     for (int number = 0; number < ids.slices().size(); number++) {
       int[] slice = ids.slices().get(number);
       long[] hashes = orderHashes.apply(number);
-      for (int i = 0; i < slice.length; i++) {
-        visitor.visit(slice[i], Hashing.mix(pairSeed, hashes[i]));
-      }
+      long[] tokens = new long[hashes.length];
+      for (int i = 0; i < tokens.length; i++) tokens[i] = Hashing.mix(pairSeed, hashes[i]);
+      for (int i : chosenPlaces.apply(slice, tokens)) visitor.visit(slice[i], tokens[i]);
     }
   }
 

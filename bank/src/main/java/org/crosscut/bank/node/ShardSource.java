@@ -3,7 +3,6 @@ package org.crosscut.bank.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.crosscut.graph.Aborted;
 import org.crosscut.graph.EdgeList;
@@ -12,6 +11,7 @@ import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.graph.codec.FormatException;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Shards;
+import org.crosscut.net.rpc.Rpc;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.node.Node;
@@ -22,13 +22,12 @@ final class ShardSource {
   private static final String METHOD = "bank.shard";
   private static final Duration FETCH_LIMIT = Duration.ofSeconds(60);
 
-  /** Bounds the memory that a hundred workers can make one voter use. */
-  private static final int MOST_SERVED_AT_ONCE = 8;
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final long MOST_UNSENT_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   private record Local(Ledger ledger, Consumer<Throwable> onDamage) {}
 
   private final Node node;
-  private final Semaphore serving = new Semaphore(MOST_SERVED_AT_ONCE);
   private volatile @Nullable Local local;
 
   ShardSource(Node node) {
@@ -39,18 +38,12 @@ final class ShardSource {
   void serve(Ledger ledger, Consumer<Throwable> onDamage) {
     Local here = new Local(ledger, onDamage);
     local = here;
-    node.rpc()
-        .handle(
-            METHOD,
-            (_, body) -> {
-              ByteReader request = new ByteReader(body);
-              serving.acquireUninterruptibly();
-              try {
-                return read(here, request.readVarLong(), request.readVarInt());
-              } finally {
-                serving.release();
-              }
-            });
+    Rpc.Handler reader =
+        (_, body) -> {
+          ByteReader request = new ByteReader(body);
+          return read(here, request.readVarLong(), request.readVarInt());
+        };
+    node.rpc().handle(METHOD, new Throttle(reader, MOST_UNSENT_BYTES, PATIENCE));
   }
 
   EdgeList pairs(RoundSpec spec, int shard) {

@@ -30,11 +30,8 @@ public final class Dictionary {
   /** So many that a live batch never waits for a helper, which a round may be starving. */
   private static final int RECORDS_A_TASK = 8192;
 
-  /** Hears of one of several records. The buffer is used again for the next. */
-  @FunctionalInterface
-  public interface Visitor {
-    void visit(int place, byte[] buffer, int length);
-  }
+  /** Room for a stage of records of the usual length. */
+  private static final int BYTES_A_RECORD = 24;
 
   private final int keyBytes;
 
@@ -42,7 +39,7 @@ public final class Dictionary {
   private final long seed = ThreadLocalRandom.current().nextLong();
 
   /** For the thread that adds. */
-  private final byte[] ownBuffer = Page.newBuffer();
+  private final byte[] ownBuffer = new byte[Page.ROOM];
 
   private volatile Page[] pages = new Page[0];
   private Index index = new Index(0, this::hashes);
@@ -89,9 +86,17 @@ public final class Dictionary {
         count,
         RECORDS_A_TASK,
         (from, to) -> {
-          for (int first = from; first < to; first += RECORDS_A_STAGE) {
-            guessAll(source, ranges, first, Math.min(first + RECORDS_A_STAGE, to), ids);
-          }
+          int[] guesses = guessAll(source, ranges, from, to);
+          Arrays.fill(ids, from, to, -1);
+          forEach(
+              guesses,
+              0,
+              (place, buffer, start, end) -> {
+                int i = from + place;
+                if (sameKey(buffer, start, end, source, ranges[2 * i], ranges[2 * i + 1])) {
+                  ids[i] = guesses[place];
+                }
+              });
         });
     for (int i = 0; i < count; i++) {
       if (ids[i] < 0) {
@@ -101,50 +106,53 @@ public final class Dictionary {
     return ids;
   }
 
-  /** Gives each record its number, or -1 if it is not the first that the index offers. */
-  private void guessAll(byte[] source, int[] ranges, int from, int to, int[] ids) {
-    long[] hashes = new long[to - from];
-    for (int i = from; i < to; i++) {
-      hashes[i - from] = hash(source, ranges[2 * i], ranges[2 * i + 1]);
-    }
-    prefetched = index.touch(hashes);
-    for (int i = from; i < to; i++) {
-      ids[i] = index.find(hashes[i - from], _ -> true);
-    }
-    touch(ids, from, to);
-    byte[] buffer = Page.newBuffer();
-    for (int i = from; i < to; i++) {
-      if (ids[i] >= 0 && !hasKey(ids[i], source, ranges[2 * i], ranges[2 * i + 1], buffer)) {
-        ids[i] = -1;
+  /** For each record, the first that the index offers, or else record 0 if there is one. */
+  private int[] guessAll(byte[] source, int[] ranges, int from, int to) {
+    int[] guesses = new int[size == 0 ? 0 : to - from];
+    for (int first = 0; first < guesses.length; first += RECORDS_A_STAGE) {
+      long[] hashes = new long[Math.min(RECORDS_A_STAGE, guesses.length - first)];
+      for (int i = 0, at = 2 * (from + first); i < hashes.length; i++, at += 2) {
+        hashes[i] = hash(source, ranges[at], ranges[at + 1]);
+      }
+      prefetched = index.touch(hashes);
+      for (int i = 0; i < hashes.length; i++) {
+        guesses[first + i] = Math.max(0, index.find(hashes[i], _ -> true));
       }
     }
+    return guesses;
   }
 
   /** The number of the record with this key among the first {@code limit}, or -1. */
   public int find(byte[] key, int limit) {
-    byte[] buffer = Page.newBuffer();
+    byte[] buffer = new byte[Page.ROOM];
     return index.find(
         hash(key, 0, key.length), id -> id < limit && hasKey(id, key, 0, key.length, buffer));
   }
 
   /** A copy of a record, less its first {@code skip} bytes. */
   public byte[] get(int id, int skip) {
-    byte[] buffer = Page.newBuffer();
-    return Arrays.copyOfRange(buffer, skip, pageOf(id).copy(id, buffer));
+    byte[] buffer = new byte[Page.ROOM];
+    return Arrays.copyOfRange(buffer, skip, pageOf(id).copy(id, buffer, 0));
   }
 
   public int firstByte(int id) {
     return pageOf(id).firstByte(id);
   }
 
-  /** Visits the given records, in order. */
-  public void forEach(int[] ids, Visitor visitor) {
-    byte[] buffer = Page.newBuffer();
-    for (int first = 0; first < ids.length; first += RECORDS_A_STAGE) {
-      int end = Math.min(first + RECORDS_A_STAGE, ids.length);
-      touch(ids, first, end);
-      for (int i = first; i < end; i++) {
-        visitor.visit(i, buffer, pageOf(ids[i]).copy(ids[i], buffer));
+  /** Visits the given records in order, less their first {@code skip} bytes. */
+  public void forEach(int[] ids, int skip, Visitor visitor) {
+    int stage = Math.min(ids.length, RECORDS_A_STAGE);
+    byte[] buffer = new byte[stage * BYTES_A_RECORD + Page.ROOM];
+    int[] starts = new int[stage + 1];
+    Page[] known = pages;
+    for (int first = 0, count; first < ids.length; first += count) {
+      int most = Math.min(stage, ids.length - first);
+      for (count = 0; count < most && starts[count] + Page.ROOM <= buffer.length; count++) {
+        int id = ids[first + count];
+        starts[count + 1] = known[id >>> Page.RECORD_BITS].copy(id, buffer, starts[count]);
+      }
+      for (int i = 0; i < count; i++) {
+        visitor.visit(first + i, buffer, starts[i] + skip, starts[i + 1]);
       }
     }
   }
@@ -181,23 +189,17 @@ public final class Dictionary {
     }
   }
 
-  private void touch(int[] ids, int from, int to) {
-    Page[] known = pages;
-    int sum = 0;
-    for (int i = from; i < to; i++) {
-      sum += ids[i] < 0 ? 0 : known[ids[i] >>> Page.RECORD_BITS].firstByte(ids[i]);
-    }
-    prefetched = sum;
+  private boolean hasKey(int id, byte[] source, int from, int to, byte[] buffer) {
+    return sameKey(buffer, 0, pageOf(id).copy(id, buffer, 0), source, from, to);
   }
 
-  private boolean hasKey(int id, byte[] source, int from, int to, byte[] buffer) {
-    int length = pageOf(id).copy(id, buffer);
-    return Arrays.equals(buffer, 0, keyEnd(0, length), source, from, keyEnd(from, to));
+  private boolean sameKey(byte[] one, int start, int end, byte[] other, int from, int to) {
+    return Arrays.equals(one, start, keyEnd(start, end), other, from, keyEnd(from, to));
   }
 
   private long[] hashes(int[] ids) {
     long[] hashes = new long[ids.length];
-    forEach(ids, (i, record, length) -> hashes[i] = hash(record, 0, length));
+    forEach(ids, 0, (i, buffer, from, to) -> hashes[i] = hash(buffer, from, to));
     return hashes;
   }
 

@@ -38,12 +38,17 @@ final class Page {
   private static final int MOST_RECORD_BYTES =
       (1 << Long.SIZE - STEM_SHIFT - RECORD_BITS) - STEM_HEAD;
 
+  /** The most bytes that {@link #copy} writes. */
+  static final int ROOM = MOST_RECORD_BYTES + Long.BYTES;
+
   private static final int REMEMBERED_STEMS = 1 << 15;
 
   /** Where a record's stem begins, above its digits, the last of which is lowest. */
   private final long[] cells = new long[RECORDS];
 
+  /** They are read eight bytes at a time, so that many more follow the last. */
   private volatile byte[] stems = new byte[0];
+
   private int stemsEnd;
 
   /** Until the page is full, where a stem with each hash began last. A miss costs only room. */
@@ -81,7 +86,7 @@ final class Page {
     }
     cells[size++] = (long) stem(source, from, stemEnd, to - from) << STEM_SHIFT | digits;
     if (size == RECORDS) {
-      stems = Arrays.copyOf(stems, stemsEnd);
+      stems = Arrays.copyOf(stems, stemsEnd + Long.BYTES);
       recentStems = new int[0];
     }
   }
@@ -102,8 +107,8 @@ final class Page {
     }
     start = stemsEnd;
     stemsEnd += STEM_HEAD + to - from;
-    if (stemsEnd > stems.length) {
-      stems = Arrays.copyOf(stems, 2 * stemsEnd);
+    if (stemsEnd + Long.BYTES > stems.length) {
+      stems = Arrays.copyOf(stems, 2 * stemsEnd + Long.BYTES);
     }
     stems[start] = (byte) (to - from);
     stems[start + 1] = (byte) recordLength;
@@ -121,24 +126,29 @@ final class Page {
     return stems[(int) (cells[id & (RECORDS - 1)] >>> STEM_SHIFT) + STEM_HEAD] & 0xff;
   }
 
-  /** Writes a record at the start of a {@link #newBuffer}, and returns its length. */
-  int copy(int id, byte[] into) {
+  /** Writes a record where there is {@link #ROOM} for one, and returns where it ends. */
+  int copy(int id, byte[] into, int at) {
     long cell = cells[id & (RECORDS - 1)];
     byte[] known = stems;
     int start = (int) (cell >>> STEM_SHIFT);
     int stemLength = known[start] & 0xff;
-    int length = known[start + 1] & 0xff;
-    System.arraycopy(known, start + STEM_HEAD, into, 0, stemLength);
-    int end = length;
-    if (end - stemLength >= Long.BYTES) {
+    int recordEnd = at + (known[start + 1] & 0xff);
+    int done = 0;
+    do {
+      Packed.LONGS.set(into, at + done, (long) Packed.LONGS.get(known, start + STEM_HEAD + done));
+      done += Long.BYTES;
+    } while (done < stemLength);
+    int stemEnd = at + stemLength;
+    int end = recordEnd;
+    if (end - stemEnd >= Long.BYTES) {
       end -= Long.BYTES;
       Packed.LONGS.set(into, end, eightDigits((int) cell));
       cell >>>= Integer.SIZE;
     }
-    for (; end > stemLength; cell >>>= DIGIT_BITS) {
+    for (; end > stemEnd; cell >>>= DIGIT_BITS) {
       into[--end] = (byte) ('0' + (cell & 0xf));
     }
-    return length;
+    return recordEnd;
   }
 
   /** Spreads each half byte to a byte of text. */
@@ -150,17 +160,13 @@ final class Page {
     return Long.reverseBytes(spread | 0x3030303030303030L);
   }
 
-  static byte[] newBuffer() {
-    return new byte[MOST_RECORD_BYTES];
-  }
-
   /** A file that holds all the records so far. */
   Path save(Scratch scratch) throws IOException {
     if (file == null || savedSize != size) {
       ByteWriter out = new ByteWriter(16 * size);
-      byte[] record = newBuffer();
+      byte[] record = new byte[ROOM];
       for (int id = 0; id < size; id++) {
-        int length = copy(id, record);
+        int length = copy(id, record, 0);
         out.writeVarInt(length).writeRaw(record, 0, length);
       }
       deleteFile();

@@ -41,6 +41,9 @@ public final class Rpc implements AutoCloseable {
   /** Answers calls. It runs on the connection's own thread, so it may block. */
   public interface Handler {
     byte[] handle(String from, byte[] body) throws Exception;
+
+    /** Hears that a reply of this handler's has been written, or never will be. */
+    default void replied(byte[] reply) {}
   }
 
   /** Takes the messages of {@link Channel#post}. */
@@ -219,7 +222,12 @@ public final class Rpc implements AutoCloseable {
     RpcHead head = RpcHead.decode(frame.head());
     if (head.kind() == RpcHead.Kind.CALL) {
       Connection.Frame answer = answer(from, head.name(), frame.body());
-      connection.write(answer.head(), answer.body());
+      try {
+        connection.write(answer.head(), answer.body());
+      } finally {
+        Handler called = handlers.get(head.name());
+        if (called != null) called.replied(answer.body());
+      }
       return;
     }
     PostHandler handler =
