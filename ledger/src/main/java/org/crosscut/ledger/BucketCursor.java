@@ -4,23 +4,24 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.IntFunction;
-import org.crosscut.graph.codec.ByteReader;
 
 /** Looks names up in a {@link LabelTable}. In the table's order, it reads each bucket only once. */
 final class BucketCursor {
   private final int buckets;
-  private final IntFunction<byte[]> blockOfBucket;
+  private final IntFunction<Bucket> open;
   private final LongArrayList hashes = new LongArrayList();
-  private final IntArrayList offsets = new IntArrayList();
+  private final IntArrayList nameFrom = new IntArrayList();
+  private final IntArrayList nameTo = new IntArrayList();
+  private final IntArrayList clusters = new IntArrayList();
   private int bucket = -1;
-  private byte[] block = new byte[0];
+  private byte[] names = new byte[0];
 
   /** Where to look first. Two tables mostly list the same names in the same order. */
   private int likely;
 
-  BucketCursor(int buckets, IntFunction<byte[]> blockOfBucket) {
+  BucketCursor(int buckets, IntFunction<Bucket> open) {
     this.buckets = buckets;
-    this.blockOfBucket = blockOfBucket;
+    this.open = open;
   }
 
   /** The cluster of the account whose name is the given range, or -1. */
@@ -29,14 +30,10 @@ final class BucketCursor {
     moveTo(Buckets.bucketOf(hash, buckets));
     for (int tried = 0; tried < hashes.size(); tried++) {
       int entry = likely + tried - (likely + tried < hashes.size() ? 0 : hashes.size());
-      if (hashes.getLong(entry) == hash) {
-        ByteReader in = new ByteReader(block, offsets.getInt(entry), block.length);
-        int length = in.readVarInt();
-        in.skip(length);
-        if (Arrays.equals(block, in.position() - length, in.position(), bytes, from, to)) {
-          likely = entry + 1;
-          return in.readVarInt();
-        }
+      if (hashes.getLong(entry) == hash
+          && Arrays.equals(names, nameFrom.getInt(entry), nameTo.getInt(entry), bytes, from, to)) {
+        likely = entry + 1;
+        return clusters.getInt(entry);
       }
     }
     return -1;
@@ -47,17 +44,18 @@ final class BucketCursor {
       return;
     }
     bucket = wanted;
-    block = blockOfBucket.apply(bucket);
     likely = 0;
     hashes.clear();
-    offsets.clear();
-    for (ByteReader in = new ByteReader(block); in.remaining() > 0; ) {
-      offsets.add(in.position());
-      int length = in.readVarInt();
-      in.skip(length);
-      hashes.add(Buckets.hash(block, in.position() - length, in.position()));
-      in.readVarInt();
-      in.readVarInt();
+    nameFrom.clear();
+    nameTo.clear();
+    clusters.clear();
+    Bucket accounts = open.apply(bucket);
+    names = accounts.names();
+    while (accounts.next()) {
+      hashes.add(Buckets.hash(names, accounts.nameFrom(), accounts.nameTo()));
+      nameFrom.add(accounts.nameFrom());
+      nameTo.add(accounts.nameTo());
+      clusters.add(accounts.cluster());
     }
   }
 }

@@ -86,6 +86,11 @@ final class Buckets {
     return stretches.size() * bucketsAStretch;
   }
 
+  /** Each stretch's names, which stay in the depot until they are asked for. */
+  List<Supplier<byte[]>> names() {
+    return stretches.stream().<Supplier<byte[]>>map(stretch -> () -> stretch.get().names).toList();
+  }
+
   /** What the task makes of each few stretches, in order. It runs on several threads. */
   <T> List<T> map(Function<List<Stretch>, T> task) {
     return Parallel.mapRanges(
@@ -95,10 +100,10 @@ final class Buckets {
   }
 
   /** Each account's cluster in a table with the given buckets, or -1. Both are read in order. */
-  int[] clustersIn(int tableBuckets, IntFunction<byte[]> block) {
+  int[] clustersIn(int tableBuckets, IntFunction<Bucket> open) {
     int[] clusters = new int[accounts];
     map(some -> {
-      BucketCursor cursor = new BucketCursor(tableBuckets, block);
+      BucketCursor cursor = new BucketCursor(tableBuckets, open);
       for (Stretch stretch : some) {
         ByteReader in = new ByteReader(stretch.names);
         for (int account : stretch.accounts) {

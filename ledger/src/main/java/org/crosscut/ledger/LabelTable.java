@@ -22,15 +22,20 @@ import org.crosscut.ledger.store.BlockFile;
 
 /**
  * One bank's part of a clustering, readable with nothing but its own bytes. Safe for any thread.
- * Version 2 is a {@link BlockFile}:
+ * Version 3 is a {@link BlockFile}:
  *
  * <pre>
- * LabelTable = Header Bucket{buckets} Ring{candidates}        one block each
+ * LabelTable = Names{buckets} Labels{buckets} Ring{candidates} Header        one block each
+ * Names      = name:bytes*                           the bucket is {@link Buckets#bucketOf}
+ * Labels     = Label*                                one for each of the bucket's names
+ * Ring       = count:varint (name:bytes Label){count} (from:varint to:varint weight:f32)*
  * Header     = round:varint size:varint buckets:varint candidates:ints    ascending
- * Bucket     = Label*                                         chosen by {@link Buckets#bucketOf}
- * Ring       = count:varint Label{count} (from:varint to:varint weight:f32)*
- * Label      = name:bytes cluster:varint candidatePlusOne:varint
+ * Label      = cluster:varint candidatePlusOne:varint
  * </pre>
+ *
+ * <p>The names come first, as they are most of the file and are known long before the labels.
+ * Version 2 is {@code Header Bucket{buckets} Ring{candidates}}, where a bucket has each name and
+ * then its label.
  *
  * <p>The order depends on the names alone, so a table gives away nothing about pseudonyms.
  */
@@ -38,7 +43,8 @@ public final class LabelTable {
   public static final int NO_CANDIDATE = -1;
 
   static final String FORMAT = "crosscut.labels";
-  static final int VERSION = 2;
+  static final int VERSION = 3;
+  private static final int INTERLEAVED_VERSION = 2;
 
   /** An account's cluster, and its ring candidate or {@link #NO_CANDIDATE}. */
   public record Label(String account, int cluster, int candidate) {}
@@ -50,14 +56,16 @@ public final class LabelTable {
   public record Ring(List<Label> members, List<Pair> pairs) {}
 
   private final BlockFile blocks;
+  private final boolean interleaved;
   private final long round;
   private final int size;
   private final int buckets;
   private final int[] candidates;
 
   private LabelTable(MemorySegment bytes) {
-    blocks = new BlockFile(FORMAT, VERSION, bytes);
-    ByteReader header = new ByteReader(blocks.block(0));
+    interleaved = BlockFile.version(FORMAT, bytes) == INTERLEAVED_VERSION;
+    blocks = new BlockFile(FORMAT, interleaved ? INTERLEAVED_VERSION : VERSION, bytes);
+    ByteReader header = new ByteReader(blocks.block(interleaved ? 0 : blocks.count() - 1));
     round = header.readVarLong();
     size = header.readVarInt();
     buckets = header.readVarInt();
@@ -109,7 +117,7 @@ public final class LabelTable {
 
   /** {@link #clusterOf} for each of the draft's accounts. */
   public int[] clustersOf(LabelTableWriter draft) {
-    return draft.buckets().clustersIn(buckets, bucket -> blocks.block(1 + bucket));
+    return draft.buckets().clustersIn(buckets, this::bucket);
   }
 
   /** Empty if the candidate has no member at this bank. */
@@ -118,9 +126,10 @@ public final class LabelTable {
     List<Pair> pairs = new ArrayList<>();
     int place = Arrays.binarySearch(candidates, candidate);
     if (place >= 0) {
-      ByteReader in = new ByteReader(blocks.block(1 + buckets + place));
+      ByteReader in =
+          new ByteReader(blocks.block((interleaved ? 1 + buckets : 2 * buckets) + place));
       for (int left = in.readVarInt(); left > 0; left--) {
-        members.add(readLabel(in, in.readString()));
+        members.add(new Label(in.readString(), in.readVarInt(), in.readVarInt() - 1));
       }
       while (in.remaining() > 0) {
         pairs.add(new Pair(in.readVarInt(), in.readVarInt(), in.readFloat()));
@@ -130,10 +139,9 @@ public final class LabelTable {
   }
 
   public void forEach(Consumer<Label> action) {
-    for (int bucket = 0; bucket < buckets; bucket++) {
-      ByteReader in = new ByteReader(blocks.block(1 + bucket));
-      while (in.remaining() > 0) {
-        action.accept(readLabel(in, in.readString()));
+    for (int number = 0; number < buckets; number++) {
+      for (Bucket bucket = bucket(number); bucket.next(); ) {
+        action.accept(bucket.label());
       }
     }
   }
@@ -153,28 +161,18 @@ public final class LabelTable {
   }
 
   private Optional<Label> find(byte[] name) {
-    byte[] bucket = blocks.block(1 + Buckets.bucketOf(Buckets.hash(name, 0, name.length), buckets));
-    ByteReader in = new ByteReader(bucket);
-    return seek(bucket, in, name)
-        ? Optional.of(readLabel(in, new String(name, UTF_8)))
-        : Optional.empty();
-  }
-
-  /** Whether the bucket has the name. If so, its reader is left just after that name. */
-  private static boolean seek(byte[] bucket, ByteReader in, byte[] name) {
-    while (in.remaining() > 0) {
-      int length = in.readVarInt();
-      in.skip(length);
-      if (Arrays.equals(bucket, in.position() - length, in.position(), name, 0, name.length)) {
-        return true;
+    Bucket bucket = bucket(Buckets.bucketOf(Buckets.hash(name, 0, name.length), buckets));
+    while (bucket.next()) {
+      if (bucket.isNamed(name)) {
+        return Optional.of(bucket.label());
       }
-      in.readVarInt();
-      in.readVarInt();
     }
-    return false;
+    return Optional.empty();
   }
 
-  private static Label readLabel(ByteReader in, String account) {
-    return new Label(account, in.readVarInt(), in.readVarInt() - 1);
+  private Bucket bucket(int number) {
+    return interleaved
+        ? new Bucket(blocks.block(1 + number))
+        : new Bucket(blocks.block(number), blocks.block(buckets + number));
   }
 }

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.crosscut.graph.Depot;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.codec.ByteReader;
@@ -31,10 +30,32 @@ public final class LabelTableWriter {
 
   private final Buckets buckets;
   private final Depot depot;
+  private final List<BlockFile.Index> indexOfNames;
 
   LabelTableWriter(int count, NameSource names, Depot depot) {
     this.buckets = new Buckets(count, names, depot);
     this.depot = depot;
+    this.indexOfNames =
+        buckets.map(some -> some.stream().map(LabelTableWriter::indexOfNames).toList()).stream()
+            .flatMap(List::stream)
+            .toList();
+  }
+
+  private static BlockFile.Index indexOfNames(Buckets.Stretch stretch) {
+    ByteReader names = new ByteReader(stretch.names());
+    int[] ends = new int[stretch.sizes().length];
+    for (int bucket = 0; bucket < ends.length; bucket++) {
+      for (int left = stretch.sizes()[bucket]; left > 0; left--) {
+        names.skip(names.readVarInt());
+      }
+      ends[bucket] = names.position();
+    }
+    return BlockFile.Index.of(stretch.names(), ends);
+  }
+
+  /** The pieces with which the table begins, whatever the labels. */
+  public List<byte[]> beginning() {
+    return Depot.view(buckets.names());
   }
 
   Buckets buckets() {
@@ -59,15 +80,17 @@ public final class LabelTableWriter {
     Map<Integer, List<Pair>> pairs = pairs(rings, candidate, ringPairs);
     ByteWriter header = new ByteWriter().writeVarLong(round).writeVarInt(buckets.accounts());
     header.writeVarInt(buckets.count()).writeInts(new IntArrayList(rings.keySet()).toIntArray());
-    pieces.addFirst(piece(header.toArray()));
     rings.forEach((ring, members) ->
         pieces.add(piece(ring(members, cluster, pairs.getOrDefault(ring, List.of())))));
-    byte[] ending =
-        BlockFile.ending(
-            LabelTable.FORMAT, LabelTable.VERSION, pieces.stream().map(Piece::index).toList());
-    return Depot.view(
-        Stream.concat(pieces.stream().map(Piece::blocks), Stream.of(Depot.HEAP.put(ending)))
-            .toList());
+    pieces.add(piece(header.toArray()));
+    List<BlockFile.Index> index = new ArrayList<>(indexOfNames);
+    List<Supplier<byte[]>> file = new ArrayList<>(buckets.names());
+    for (Piece piece : pieces) {
+      index.add(piece.index);
+      file.add(piece.blocks);
+    }
+    file.add(Depot.HEAP.put(BlockFile.ending(LabelTable.FORMAT, LabelTable.VERSION, index)));
+    return Depot.view(file);
   }
 
   private Piece labels(List<Buckets.Stretch> stretches, int[] cluster, Int2IntMap candidate) {
@@ -87,7 +110,7 @@ public final class LabelTableWriter {
           int length = names.readVarInt();
           int from = names.position();
           names.skip(length);
-          writeLabel(stretch.names(), from, from + length, clusters[next], ring, out);
+          writeLabel(clusters[next], ring, out);
           if (ring != LabelTable.NO_CANDIDATE) {
             members.add(
                 new Member(
@@ -130,8 +153,7 @@ public final class LabelTableWriter {
   private static byte[] ring(List<Member> members, int[] cluster, List<Pair> pairs) {
     ByteWriter out = new ByteWriter().writeVarInt(members.size());
     for (Member member : members) {
-      writeLabel(
-          member.name, 0, member.name.length, cluster[member.account], member.candidate, out);
+      writeLabel(cluster[member.account], member.candidate, out.writeBytes(member.name));
     }
     pairs.stream()
         .sorted(
@@ -143,9 +165,7 @@ public final class LabelTableWriter {
     return out.toArray();
   }
 
-  private static void writeLabel(
-      byte[] name, int from, int to, int cluster, int candidate, ByteWriter out) {
-    out.writeVarInt(to - from).writeRaw(name, from, to);
+  private static void writeLabel(int cluster, int candidate, ByteWriter out) {
     out.writeVarInt(cluster).writeVarInt(candidate + 1);
   }
 }

@@ -14,7 +14,7 @@
  * org.crosscut.ledger.Accounts}, and {@link org.crosscut.ledger.Shards} that any worker can turn
  * into edges under a {@link org.crosscut.graph.Weighting}. The result is kept as a {@link
  * org.crosscut.ledger.LabelTable}, whose writer sorts names into {@code Buckets} and reads the last
- * table beside them with a {@code BucketCursor}.
+ * table beside them with a {@code BucketCursor}, one {@code Bucket} at a time.
  *
  * <p>{@link org.crosscut.ledger.LocalLedger} joins intake and ledger with no log between them.
  */

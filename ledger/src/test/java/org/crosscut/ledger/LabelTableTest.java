@@ -3,6 +3,7 @@ package org.crosscut.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import de.siegmar.fastcsv.reader.CsvReader;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -105,6 +107,16 @@ class LabelTableTest {
     assertEquals(
         Set.copyOf(labels.stream().map(l -> List.of("a", l.account(), "" + l.cluster())).toList()),
         Set.copyOf(rows));
+  }
+
+  @Test
+  void mostOfATableIsKnownBeforeItsLabels() {
+    List<Label> labels = labels(5000);
+    LabelTableWriter draft = draft(5000, n -> labels.get(n).account().getBytes(UTF_8));
+    byte[] beginning = Packed.join(draft.beginning().toArray(byte[][]::new));
+    byte[] whole = encode(labels, new EdgeList());
+    assertArrayEquals(beginning, Arrays.copyOf(whole, beginning.length));
+    assertTrue(2 * beginning.length > whole.length);
   }
 
   @Test

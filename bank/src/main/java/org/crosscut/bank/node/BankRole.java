@@ -153,6 +153,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
                 work.shards(),
                 secret,
                 previous,
+                voter::beginLabels,
                 depots.of(spec.round(), snapshot.accounts().size()),
                 progress);
     Long windowStart = config.policy().window() == null ? null : snapshot.windowStart();

@@ -1,5 +1,7 @@
 package org.crosscut.bank.round;
 
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.crosscut.bank.align.Aligner;
@@ -44,6 +46,7 @@ public final class BankRound {
    *
    * @param shards decodes one shard of the snapshot; called from several threads
    * @param secret the bank's lasting secret, from which each round's pseudonyms follow
+   * @param tableBegun is given the beginning of the label table while the hub solves
    * @param depot must keep what it is given until the round is over
    */
   public synchronized BankResult lead(
@@ -53,6 +56,7 @@ public final class BankRound {
       IntFunction<EdgeList> shards,
       byte[] secret,
       @Nullable LabelTable previous,
+      Consumer<List<byte[]>> tableBegun,
       Depot depot,
       Progress progress) {
     team.renew(attemptTeam);
@@ -93,7 +97,9 @@ public final class BankRound {
     }
 
     progress.stage("solve at hub");
-    return new Closing(built, post, grouping, seated.namesByRow(), previous).lead(progress);
+    Closing closing = new Closing(built, post, grouping, seated.namesByRow(), previous);
+    tableBegun.accept(closing.beginningOfTable());
+    return closing.lead(progress);
   }
 
   /** Runs one attempt as any other rank. */

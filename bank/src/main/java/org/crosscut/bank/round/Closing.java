@@ -51,6 +51,10 @@ final class Closing {
     audit = spec.audit() ? AuditPseudonyms.encode(rows, sentAs, nameOfRow::name) : null;
   }
 
+  List<byte[]> beginningOfTable() {
+    return draft.beginning();
+  }
+
   /**
    * As rank 0. The bank's own labels are final a trip before its sums can be, as those need the
    * peers' changes. So the rings are scored, and the label table is made, during that trip.

@@ -157,6 +157,7 @@ public final class InProcessRound {
               shards,
               secret,
               previousLabels.apply(bank),
+              _ -> {},
               depot,
               progress.apply(bank)));
     } else {

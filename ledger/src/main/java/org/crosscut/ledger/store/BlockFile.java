@@ -35,9 +35,9 @@ public final class BlockFile {
   public BlockFile(String name, int version, MemorySegment bytes) {
     this.name = name;
     this.bytes = bytes;
-    long indexEnd = bytes.byteSize() - Integer.BYTES;
-    long indexStart = indexEnd - new ByteReader(copy(indexEnd, bytes.byteSize())).readInt();
-    ByteReader index = Envelope.read(name, version, copy(indexStart, indexEnd));
+    byte[] sealed = sealedIndex(name, bytes);
+    long indexStart = bytes.byteSize() - Integer.BYTES - sealed.length;
+    ByteReader index = Envelope.read(name, version, sealed);
     checksums = new int[index.readVarInt()];
     starts = new long[checksums.length + 1];
     for (int block = 0; block < checksums.length; block++) {
@@ -49,6 +49,17 @@ public final class BlockFile {
           "%s should hold %d bytes of blocks, found %d"
               .formatted(name, starts[checksums.length], indexStart));
     }
+  }
+
+  /** The version that a file claims, for a reader of several. */
+  public static int version(String name, MemorySegment bytes) {
+    return Envelope.version(sealedIndex(name, bytes));
+  }
+
+  private static byte[] sealedIndex(String name, MemorySegment bytes) {
+    long end = bytes.byteSize() - Integer.BYTES;
+    int length = new ByteReader(copy(name, bytes, end, bytes.byteSize())).readInt();
+    return copy(name, bytes, end - length, end);
   }
 
   /** The part of an index that lists some consecutive blocks. */
@@ -98,14 +109,14 @@ public final class BlockFile {
   }
 
   public byte[] block(int number) {
-    byte[] block = copy(starts[number], starts[number + 1]);
+    byte[] block = copy(name, bytes, starts[number], starts[number + 1]);
     if (checksum(block, 0, block.length) != checksums[number]) {
       throw new FormatException(name + " is damaged: block " + number + " fails its checksum");
     }
     return block;
   }
 
-  private byte[] copy(long from, long to) {
+  private static byte[] copy(String name, MemorySegment bytes, long from, long to) {
     if (from < 0 || from > to) {
       throw new FormatException(name + " is damaged or cut short: its index is missing");
     }

@@ -64,7 +64,7 @@ public final class FileCopy {
    */
   public void fetch(String peer, String name, Path target, BooleanSupplier cancelled)
       throws IOException {
-    Path partial = target.resolveSibling(target.getFileName() + ".part");
+    Path partial = partial(target);
     try (RandomAccessFile out = new RandomAccessFile(partial.toFile(), "rw")) {
       out.seek(out.length());
       for (int length = PIECE_BYTES; length == PIECE_BYTES; ) {
@@ -82,6 +82,11 @@ public final class FileCopy {
       throw new IOException("the copy of " + name + " from " + peer + " is damaged");
     }
     Disk.publish(partial, target);
+  }
+
+  /** Where a copy grows. A fetch goes on from whatever is there. */
+  public static Path partial(Path target) {
+    return target.resolveSibling(target.getFileName() + ".part");
   }
 
   private CompletableFuture<byte[]> requestPiece(String peer, String name, long offset) {

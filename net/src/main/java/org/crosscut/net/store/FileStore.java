@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -37,6 +38,8 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * store.has    replies with one byte if the callee has no copy or a damaged one, and otherwise with none
  * store.pull   returns once the callee has a durable copy of the caller's file
+ * store.begin  as store.pull, for the beginning of a file to come
+ * store.finish as store.pull, going on from that beginning
  * </pre>
  */
 public final class FileStore implements AutoCloseable {
@@ -65,6 +68,9 @@ public final class FileStore implements AutoCloseable {
           Thread.ofPlatform().daemon().name("file-store").factory());
   private volatile @Nullable Set<String> retained;
 
+  /** The beginning of a file to come. It is kept until that has come, or another has begun. */
+  private final AtomicReference<@Nullable String> begun = new AtomicReference<>();
+
   /** Opens a voter's store, with a minute of grace for files that are not retained. */
   public FileStore(Path folder, String self, List<String> voters, Rpc rpc) throws IOException {
     this(folder, self, voters, rpc, DEFAULT_GRACE);
@@ -80,12 +86,9 @@ public final class FileStore implements AutoCloseable {
     majority = voters.size() / 2 + 1;
     copy = new FileCopy(rpc, "store", (_, name) -> fileOf(name), this::condemn);
     rpc.handle("store.has", (_, name) -> offers(fileOf(new String(name, UTF_8))) ? DONE : LACKED);
-    rpc.handle(
-        "store.pull",
-        (peer, name) -> {
-          save(new String(name, UTF_8), pullFrom(peer));
-          return DONE;
-        });
+    handleCopy("store.pull", this::pull);
+    handleCopy("store.begin", this::pullBeginning);
+    handleCopy("store.finish", this::pullRest);
     long periodNanos = Math.min(grace.toNanos(), TimeUnit.SECONDS.toNanos(1));
     var _ = sweeper.scheduleWithFixedDelay(this::sweep, 0, periodNanos, TimeUnit.NANOSECONDS);
   }
@@ -101,18 +104,46 @@ public final class FileStore implements AutoCloseable {
 
   /** The same, for content in pieces, of which only one need be in memory at a time. */
   public String put(List<byte[]> content) {
+    return share("store.pull", saveHere(content));
+  }
+
+  /**
+   * Starts to copy the first pieces of a file to the other voters, and does not wait for them. That
+   * only makes {@link #finish} quicker.
+   */
+  public void begin(List<byte[]> beginning) {
+    if (others.isEmpty()) return;
+    String name = saveHere(beginning);
+    begun.set(name);
+    askOthers("store.begin", name, copyTimeout(name), 0, (_, _) -> true);
+  }
+
+  /** As {@link #put}, for the whole of the content that was last begun. */
+  public String finish(List<byte[]> content) {
+    String name = share("store.finish", saveHere(content));
+    begun.set(null);
+    return name;
+  }
+
+  private String saveHere(List<byte[]> content) {
     String name = ContentName.of(content);
     try {
       save(name, (_, file) -> Disk.write(file, content));
     } catch (IOException e) {
       throw new Unavailable("cannot store a file: " + e.getMessage(), e);
     }
-    long bytes = fileOf(name).toFile().length();
-    Duration timeout = CALL_TIMEOUT.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
-    if (!askOthers("store.pull", name, timeout, majority - 1, (_, _) -> true)) {
+    return name;
+  }
+
+  private String share(String method, String name) {
+    if (!askOthers(method, name, copyTimeout(name), majority - 1, (_, _) -> true)) {
       throw new Unavailable("cannot store a file on a majority of voters");
     }
     return name;
+  }
+
+  private Duration copyTimeout(String name) {
+    return CALL_TIMEOUT.plusSeconds(fileOf(name).toFile().length() / SLOWEST_BYTES_PER_SECOND);
   }
 
   /**
@@ -177,8 +208,44 @@ public final class FileStore implements AutoCloseable {
     void write(String name, Path file) throws IOException;
   }
 
-  private Writer pullFrom(String peer) {
-    return (name, file) -> copy.fetch(peer, name, file, sweeper::isShutdown);
+  private interface Copier {
+    void copy(String peer, String name) throws IOException;
+  }
+
+  private void handleCopy(String method, Copier copier) {
+    rpc.handle(
+        method,
+        (peer, name) -> {
+          copier.copy(peer, ContentName.check(new String(name, UTF_8)));
+          return DONE;
+        });
+  }
+
+  private void pull(String peer, String name) throws IOException {
+    save(name, (_, file) -> copy.fetch(peer, name, file, sweeper::isShutdown));
+  }
+
+  private void pullBeginning(String peer, String name) throws IOException {
+    begun.set(name);
+    pull(peer, name);
+  }
+
+  /** A beginning that is missing, or is another file's, only costs a copy of the whole. */
+  private void pullRest(String peer, String name) throws IOException {
+    String beginning = begun.getAndSet(null);
+    if (beginning != null && !holds(name)) {
+      try {
+        Path file = fileOf(beginning);
+        synchronized (lockOf(file)) {
+          verified.remove(file);
+          Files.move(file, FileCopy.partial(fileOf(name)));
+        }
+        pull(peer, name);
+      } catch (IOException e) {
+        LOG.info("copying {} from its start: {}", name, e.toString());
+      }
+    }
+    pull(peer, name);
   }
 
   private void save(String name, Writer writer) throws IOException {
@@ -193,7 +260,7 @@ public final class FileStore implements AutoCloseable {
 
   private boolean tryPull(String peer, String name) {
     try {
-      save(name, pullFrom(peer));
+      pull(peer, name);
       return true;
     } catch (IOException e) {
       LOG.warn("{}", e.getMessage());
@@ -249,7 +316,8 @@ public final class FileStore implements AutoCloseable {
       List<Path> files = Disk.list(folder);
       unwantedSinceNanos.keySet().retainAll(Set.copyOf(files));
       for (Path file : files) {
-        if (names.contains(nameOf(file))) unwantedSinceNanos.remove(file);
+        boolean wanted = names.contains(nameOf(file)) || nameOf(file).equals(begun.get());
+        if (wanted) unwantedSinceNanos.remove(file);
         else deleteAfterGrace(file);
       }
     } catch (IOException e) {

@@ -140,12 +140,17 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     return role.rounds().get();
   }
 
+  /** Sends the other voters the pieces with which the labels for {@link #store} will begin. */
+  public void beginLabels(List<byte[]> beginning) {
+    files.begin(beginning);
+  }
+
   /** Puts a clustering's files on a majority of the site's disks. */
   public Stored store(
       byte @Nullable [] outcome, @Nullable List<byte[]> labels, byte @Nullable [] audit) {
     return new Stored(
         outcome == null ? null : files.put(outcome),
-        labels == null ? null : files.put(labels),
+        labels == null ? null : files.finish(labels),
         audit == null ? null : files.put(audit));
   }
 
