@@ -51,7 +51,7 @@ record Jvm(Kind kind, boolean small, int processes, int computing, List<String> 
     command.add("-Xms" + leastHeapMib() + "m");
     boolean crowded = CORES < AMPLE_CORES * computing;
     if (small || crowded) {
-      command.add("-D" + ProcessMain.CROWDED_PROPERTY + "=true");
+      command.add("-D" + Preparation.CROWDED_PROPERTY + "=true");
     }
     if (crowded && kind == Kind.BANK) {
       // A pause begins only when every running thread has had a core, and clients wait meanwhile.

@@ -4,10 +4,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import org.crosscut.bank.node.BankNode;
-import org.crosscut.client.inprocess.Rehearsal;
 import org.crosscut.hub.node.HubNode;
 import org.crosscut.site.NodeConfig;
-import org.crosscut.site.node.Heap;
 import org.crosscut.site.node.Node;
 import org.slf4j.LoggerFactory;
 
@@ -15,15 +13,6 @@ import org.slf4j.LoggerFactory;
 public final class ProcessMain {
   /** Set on a process that must end when its standard input does, as when its parent dies. */
   static final String OWNED_PROPERTY = "crosscut.owned";
-
-  /** Set on a node that should not prepare for large rounds until its data calls for it. */
-  static final String CROWDED_PROPERTY = "crosscut.crowded";
-
-  /**
-   * The hub learns a graph's size only as the round starts. The uploads of a graph that needs more
-   * than this take long enough for it to map the rest.
-   */
-  private static final long HUB_HEAP_BYTES = 1536L << 20;
 
   private ProcessMain() {}
 
@@ -51,16 +40,8 @@ public final class ProcessMain {
     NodeConfig config = NodeConfig.read(configFile);
     boolean hub = config.site().equals(NodeConfig.HUB);
     Node node = hub ? HubNode.start(config) : BankNode.start(config);
-    node.onceComputing(() -> prepare(node, hub));
+    Preparation.schedule(node);
     return node;
-  }
-
-  private static void prepare(Node node, boolean hub) {
-    boolean crowded = Boolean.getBoolean(CROWDED_PROPERTY);
-    if (hub && !crowded) {
-      Heap.reserve(HUB_HEAP_BYTES);
-    }
-    Rehearsal.schedule(hub, node.path("rehearsal"), () -> !crowded || node.expectsLargeRounds());
   }
 
   private static void serve(AutoCloseable service) throws InterruptedException {

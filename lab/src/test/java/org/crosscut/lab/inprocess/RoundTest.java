@@ -269,8 +269,17 @@ class RoundTest {
 
   @Test
   void aRehearsalLeavesNothingBehind() {
-    Rehearsal.run(false, folder.resolve("rehearsal"));
+    new Rehearsal(false, true).run(folder.resolve("rehearsal"));
     assertFalse(Files.exists(folder.resolve("rehearsal")));
+  }
+
+  @Test
+  void anInterruptedRehearsalStopsAndLeavesNothingBehind() {
+    Path scratch = folder.resolve("rehearsal");
+    Thread.currentThread().interrupt();
+    assertThrows(RuntimeException.class, () -> new Rehearsal(true, false).run(scratch));
+    assertTrue(Thread.interrupted());
+    assertFalse(Files.exists(scratch));
   }
 
   private static void assertTableIsTrue(Dataset data, Result result) {

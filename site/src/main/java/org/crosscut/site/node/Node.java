@@ -34,6 +34,7 @@ public final class Node implements AutoCloseable {
   private final Mesh mesh;
   private final Lineup lineup;
   private final CompletableFuture<Void> chosen = new CompletableFuture<>();
+  private final CompletableFuture<Void> engaged = new CompletableFuture<>();
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private final Map<CompletableFuture<byte[]>, String> longCalls = new ConcurrentHashMap<>();
   private volatile List<String> down = List.of();
@@ -115,6 +116,20 @@ public final class Node implements AutoCloseable {
 
   void expectToCompute() {
     chosen.complete(null);
+  }
+
+  /** Whether this site's rounds may be shared among several nodes. */
+  public boolean sharesRounds() {
+    return lineup.mostRanks() > 1;
+  }
+
+  /** Runs a short task as this node begins to compute its first round. */
+  public void onceInRound(Runnable task) {
+    engaged.thenRun(task);
+  }
+
+  void enterRound() {
+    engaged.complete(null);
   }
 
   /** Whether a round here may be a large one. Only a node with a ledger can rule that out. */

@@ -51,6 +51,7 @@ public final class Worker<T> {
   /** The round's computation, begun if this is its first attempt here. */
   public synchronized T computation(RoundSpec spec) {
     if (computation == null || round != spec.round()) {
+      node.enterRound();
       round = spec.round();
       computation = begin.apply(spec);
     }

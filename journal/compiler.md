@@ -1,0 +1,59 @@
+# What the compiler cost a first round
+
+With the [rehearsal](messages.md#the-first-round-was-three-times-the-second) in place, a first round still took a second more than
+a later one, and that second was the whole distance to half of Leiden's time.
+
+## How we knew
+
+The JVM's logs of compilation and deoptimization, cut to the first round of the stand-in, showed 40 deoptimizations in a bank and 96 at
+the hub. Nearly all were branches that the rehearsal's small graph had never taken: a carry in the range coder, a row too long for the
+short table, the parallel branch of every loop. Each sends a hot method back to profiled code, on all cores at once. The hub also compiled 300
+methods in mid-round that had never become hot in the rehearsal.
+
+## Options
+
+`bench round --nights 1` on an otherwise idle machine, three runs each on fresh seeds, alternately within each table. Seconds,
+with the median CPU seconds behind them.
+
+| | First round | Later round |
+|---|---|---|
+| As it was | 6.73, 6.21, 6.20; 128 | 5.38, 5.09, 5.24; 106 |
+| **Compile untaken branches too** | 5.45, 5.45, 5.67; 104 | 5.17, 4.97, 5.11; 99 |
+| Rehearse the parallel loops as well | 5.99, 5.88, 5.78; 116 | 5.50, 5.18, 5.12; 105 |
+| That, and four times the graph at the hub | 6.04, 5.63, 6.34; 122 | 5.02, 4.78, 5.06; 100 |
+
+A better rehearsal chases branches one at a time, and the next graph has others. Not speculating removes them all, and we could measure
+no cost to warm code. We had [tried it before](speed.md#bottlenecks-in-the-order-found) and seen nothing, in one run, while page faults
+cost three times as much.
+
+Then on top of that. All rows but the first also rehearse the parallel loops.
+
+| | First round | Later round |
+|---|---|---|
+| Nothing more | 6.47, 5.30, 5.40; 103 | 5.93, 4.93, 5.33; 109 |
+| **Thresholds times 0.15 in the round's packages** | 5.38, 4.84, 5.39; 98 | 5.02, 4.60, 5.09; 90 |
+| Twice the graph at the hub | 5.83, 5.36, 5.51; 104 | 5.18, 4.95, 5.00; 97 |
+| No safepoint polls in counted loops | 5.58, 5.36, 5.45; 99 | 5.14, 4.92, 5.19; 99 |
+| No loop unrolling | 5.86, 5.16, 5.48; 101 | 5.41, 5.07, 5.07; 98 |
+| Eight threads a node | 6.84, 5.84, 6.05; 95 | 6.40, 5.49, 5.80; 91 |
+
+Lower thresholds had the least time in every pair, though only their CPU time is clearly outside the spread. They cost about 20 CPU-seconds
+more at the start. Compiling early used to mean more deoptimizations, so this depends on the first change.
+
+We expected polls and unrolling to matter, since most rows have about ten entries. They did not. Eight threads slowed the hub, as they must, and
+took up to a tenth off the banks' stage, where nine processes share the cores. A lopsided graph needs all of them for one bank, so that stayed.
+
+## Hosts with one core
+
+Such a node did not rehearse at all, and its first round on the stand-in took 51 s against 22. But a real node is idle for hours before that round.
+It now rehearses at the first lull, at the lowest priority, and gives up if a round begins. A node that will share rounds also rehearses on two ranks.
+
+Ten nodes that each saw one core, side by side on a busy machine, one run each, in CPU seconds:
+
+| | Before the ingest | First round | Second | Third |
+|---|--:|--:|--:|--:|
+| No rehearsal | 51 | 118 | 77 | 66 |
+| **Rehearsal** | 179 | 84 | 73 | 65 |
+
+With the lower thresholds, under a heavier load, the same pair gave 162, 102, 90 and 123, 98, 80. The load changed too much to say
+whether those thresholds help or harm on one core.
