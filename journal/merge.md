@@ -76,11 +76,48 @@ arithmetic on the measured prices, and were not raced.
 A byte between machines costs about 20 ns of a core, far more than packing it. So ints go in the bits that their range needs, or as
 gaps if they ascend. That, varints in sums, and sending changed labels as gaps took the solver's votes on 32 ranks from 478 MB to 122.
 
+## Memory that followed the graph
+
+**Problem.** The projection to 400 million accounts gave the hub's voters 12 GiB, four times their peak at 100 million.
+Most of that peak was not data: every hub node maps 1.5 GiB of heap when it starts, and voters held a share of the rows.
+But reading the code showed four things that did grow.
+
+| What | At 400 million accounts | Now (d779ec6) |
+|---|---|---|
+| One worker decoded a bank's whole roster | About five numbers for each of 44 million accounts | Pages of 524,288 pseudonyms, dealt round the workers |
+| Nothing slowed the banks to the gateway's pace. Nine links bring 225 MB/s, and one core passes on about 50. | Gigabytes unread, and a failed attempt | A bank stays three windows of 16 MiB ahead |
+| The gateway gathered all ghosts' labels, and then copied them into messages | 0.6 GB, twice | Each list leaves when it is whole |
+| With groups, it decoded every group's size | A number for each group, twice | The ranks that own the groups do |
+
+A page of the roster must give rows without the pages before it.
+
+| Option | Verdict |
+|---|---|
+| Keep the format, and sum each block's counts across pages | Two more exchanges, each of pages times blocks. Not built. |
+| Code each peer's list apart | By arithmetic, 9 more bytes a vertex where six banks pay each account. Not built. |
+| **List only the paid accounts: their rows as a set, and each one's block** | Needs no other page, and tells the hub less |
+
+I expected the stand-in's rosters to fall from 5.3 MB to 3.8. They fell to 4.46, which is 1.6% of a round's bytes.
+
+## Sending before measuring
+
+Banks measured their error with the links idle, and then idled while the uploads travelled. On the stand-in, none of
+72 samples needed a repair.
+
+| Option | Verdict |
+|---|---|
+| Merge and solve the unmeasured samples, and make a new attempt if one fails | Hides all of the measuring, but a repair would cost every site an attempt. Not built. |
+| The hub decodes them, and replaces a bank's pages if it must | A second state for each upload, in first attempts and in later ones. Not built. |
+| **The parts wait unread at the hub until the index names them** (475508e) | The hub's logic is unchanged. The index's hash had only to leave the errors out. |
+
+Only the windows that need no leave can wait there, so this hides at most 2 s of a link. A repair wastes those bytes, so
+small shares and smooth ones, which are repaired most, still measure first.
+
 ## Not done
 
-- **Every upload still passes through the gateway**, in and out. It holds only the parts that it has not yet passed on, and a
-  bounded store for retries, but its time does not shrink with workers. Links that end at workers would need their own meter.
+- **Every upload still passes through the gateway**, in and out. At 33 million accounts that is 9 s of one core on the
+  rented machines, of which the banks' uneven finishing hides a part. The other two voters could take a third each, but
+  would need sessions, a store for retries and a way out when a bank reaches only the leader.
 - **Ranks are balanced by rows.** Those with a bank's first rows have halos up to 1.5 times the others', though the same number of
   entries. The hub learns that only from the pages, after it has dealt them out.
-- **The roster could leave before sampling.** It is an eighth of an upload, or 23 ms of the stand-in's.
 - **An audit** is still one array of at most 2 GiB.
