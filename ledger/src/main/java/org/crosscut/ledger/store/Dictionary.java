@@ -132,7 +132,7 @@ public final class Dictionary {
   /** A copy of a record, less its first {@code skip} bytes. */
   public byte[] get(int id, int skip) {
     byte[] buffer = new byte[Page.ROOM];
-    return Arrays.copyOfRange(buffer, skip, pageOf(id).copy(id, buffer, 0));
+    return Arrays.copyOfRange(buffer, skip, copy(id, buffer));
   }
 
   public int firstByte(int id) {
@@ -144,12 +144,16 @@ public final class Dictionary {
     int stage = Math.min(ids.length, RECORDS_A_STAGE);
     byte[] buffer = new byte[stage * BYTES_A_RECORD + Page.ROOM];
     int[] starts = new int[stage + 1];
+    long[] cells = new long[stage];
     Page[] known = pages;
     for (int first = 0, count; first < ids.length; first += count) {
       int most = Math.min(stage, ids.length - first);
+      for (int i = 0; i < most; i++) {
+        cells[i] = known[ids[first + i] >>> Page.RECORD_BITS].cell(ids[first + i]);
+      }
       for (count = 0; count < most && starts[count] + Page.ROOM <= buffer.length; count++) {
-        int id = ids[first + count];
-        starts[count + 1] = known[id >>> Page.RECORD_BITS].copy(id, buffer, starts[count]);
+        Page page = known[ids[first + count] >>> Page.RECORD_BITS];
+        starts[count + 1] = page.copy(cells[count], buffer, starts[count]);
       }
       for (int i = 0; i < count; i++) {
         visitor.visit(first + i, buffer, starts[i] + skip, starts[i + 1]);
@@ -189,8 +193,13 @@ public final class Dictionary {
     }
   }
 
+  private int copy(int id, byte[] buffer) {
+    Page page = pageOf(id);
+    return page.copy(page.cell(id), buffer, 0);
+  }
+
   private boolean hasKey(int id, byte[] source, int from, int to, byte[] buffer) {
-    return sameKey(buffer, 0, pageOf(id).copy(id, buffer, 0), source, from, to);
+    return sameKey(buffer, 0, copy(id, buffer), source, from, to);
   }
 
   private boolean sameKey(byte[] one, int start, int end, byte[] other, int from, int to) {

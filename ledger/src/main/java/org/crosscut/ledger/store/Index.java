@@ -6,19 +6,22 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 
 /**
- * From a hash to the numbers of the records that may have it, in about six bytes a record.
+ * From a hash to the numbers of the records that may have it, in about six bytes a record once they
+ * are many.
  *
  * <p>It is split into stripes, each an open-addressed table. They grow one at a time and at
- * different moments, so no addition rehashes much and the whole is always about 70% full. A slot is
- * 0, or a record's number plus one below as many bits of its hash as that leaves room for. A stripe
- * that grows therefore asks for its records' hashes again.
+ * different moments, so no addition rehashes much and the whole is then always about 70% full. A
+ * slot is 0, or a record's number plus one below as many bits of its hash as that leaves room for.
+ * A stripe that grows therefore asks for its records' hashes again.
  *
  * <p>One thread adds, and any may look up the records that it has been told of.
  */
 final class Index {
   private static final int STRIPE_BITS = 10;
   private static final int FIRST_SLOTS = 16;
-  private static final double FULLEST = 0.85;
+
+  /** Shorter stripes, for up to about 20 million records, trade room for speed. */
+  private static final int TIGHT_SLOTS = 1 << 15;
 
   private final AtomicReferenceArray<int[]> stripes = new AtomicReferenceArray<>(1 << STRIPE_BITS);
   private final int[] sizes = new int[1 << STRIPE_BITS];
@@ -28,8 +31,8 @@ final class Index {
   Index(int expected, Function<int[], long[]> hashesOf) {
     this.hashesOf = hashesOf;
     for (int stripe = 0; stripe < sizes.length; stripe++) {
-      int length = FIRST_SLOTS + stripe % (FIRST_SLOTS / 2);
-      while (length * FULLEST < expected >> STRIPE_BITS) {
+      int length = FIRST_SLOTS + stripe % FIRST_SLOTS;
+      while (capacity(length) < expected >> STRIPE_BITS) {
         length = grown(length);
       }
       stripes.set(stripe, new int[length]);
@@ -64,7 +67,7 @@ final class Index {
     int stripe = stripeOf(hash);
     int[] slots = stripes.get(stripe);
     sizes[stripe]++;
-    while (sizes[stripe] > slots.length * FULLEST || id >= numberMask(slots.length)) {
+    while (sizes[stripe] > capacity(slots.length) || id >= numberMask(slots.length)) {
       slots = grow(slots);
       stripes.set(stripe, slots);
     }
@@ -96,7 +99,11 @@ final class Index {
   }
 
   private static int grown(int length) {
-    return length + length / 2;
+    return length + (length < TIGHT_SLOTS ? length : length / 2);
+  }
+
+  private static int capacity(int length) {
+    return length - (length < TIGHT_SLOTS ? length / 3 : length / 7);
   }
 
   /** Enough bits to number as many records as all stripes of this length would hold. */

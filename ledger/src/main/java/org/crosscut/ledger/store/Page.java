@@ -123,12 +123,16 @@ final class Page {
 
   /** A record's first byte, which is always in its stem. */
   int firstByte(int id) {
-    return stems[(int) (cells[id & (RECORDS - 1)] >>> STEM_SHIFT) + STEM_HEAD] & 0xff;
+    return stems[(int) (cell(id) >>> STEM_SHIFT) + STEM_HEAD] & 0xff;
+  }
+
+  /** What {@link #copy} needs to know of a record. */
+  long cell(int id) {
+    return cells[id & (RECORDS - 1)];
   }
 
   /** Writes a record where there is {@link #ROOM} for one, and returns where it ends. */
-  int copy(int id, byte[] into, int at) {
-    long cell = cells[id & (RECORDS - 1)];
+  int copy(long cell, byte[] into, int at) {
     byte[] known = stems;
     int start = (int) (cell >>> STEM_SHIFT);
     int stemLength = known[start] & 0xff;
@@ -166,7 +170,7 @@ final class Page {
       ByteWriter out = new ByteWriter(16 * size);
       byte[] record = new byte[ROOM];
       for (int id = 0; id < size; id++) {
-        int length = copy(id, record, 0);
+        int length = copy(cell(id), record, 0);
         out.writeVarInt(length).writeRaw(record, 0, length);
       }
       deleteFile();
