@@ -81,7 +81,8 @@ class SurvivalTest {
     List<String> before = leaderOf("bank1").team();
     assertEquals(1, before.size());
     assertNotEquals(leaderOf("bank1").node(), before.getFirst());
-    assertEquals(3, leaderOf("bank0").team().size());
+    assertEquals(2, leaderOf("bank0").team().size());
+    assertEquals(3, leaderOf("hub").team().size());
 
     // With its bank cut off from a peer, the round cannot end before the captain is paused.
     cluster.link().cut("bank0");

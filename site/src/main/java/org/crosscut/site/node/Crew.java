@@ -187,15 +187,15 @@ final class Crew {
     return nowMillis - toldSinceMillis > Lease.MILLIS ? Math.max(served, toldVersion) : served;
   }
 
-  /** A team of up to {@code size} nodes that are prompt and have caught up, by rank. */
-  synchronized List<String> pick(int size, long round) throws InterruptedException {
+  /** A team of nodes that are prompt and have caught up, by rank. */
+  synchronized List<String> pick(int usefulWorkers, long round) throws InterruptedException {
     while (mates.stream().anyMatch(mate -> mate.undecided(Node.monotonicMillis()))) {
       wait(BULLETIN_MILLIS);
     }
     long now = Node.monotonicMillis();
     List<Member> fit =
         members(mate -> mate.prompt(now) && !mate.catchingUp && mate.unfitInRound != round);
-    picked = node.lineup().team(fit, members(mate -> mate.prepared), size);
+    picked = node.lineup().team(fit, members(mate -> mate.prepared), usefulWorkers);
     return picked;
   }
 

@@ -53,7 +53,7 @@ final class Job<R> {
 
   private Work<R> compute(long term, String team, RoundSpec spec, Crew crew, long accounts) {
     try {
-      List<String> picked = crew.pick(voter.workers(accounts), spec.round());
+      List<String> picked = crew.pick(voter.role().usefulWorkers(accounts), spec.round());
       var assignment = new Worker.Assignment(term, team, picked, spec);
       assign(assignment);
       var orders =

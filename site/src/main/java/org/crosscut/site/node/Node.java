@@ -54,7 +54,7 @@ public final class Node implements AutoCloseable {
                             Member::name, m -> new InetSocketAddress(m.host(), m.rpcPort()))),
                 credentials));
     mesh = new Mesh(rpc);
-    lineup = new Lineup(config.members(), config.self());
+    lineup = new Lineup(config.members(), config.self(), !config.site().equals(NodeConfig.HUB));
     if (lineup.indispensable()) {
       expectToCompute();
     }
@@ -120,7 +120,7 @@ public final class Node implements AutoCloseable {
 
   /** Whether this site's rounds may be shared among several nodes. */
   public boolean sharesRounds() {
-    return lineup.mostRanks() > 1;
+    return lineup.ranks(Integer.MAX_VALUE) > 1;
   }
 
   /** Runs a short task as this node begins to compute its first round. */

@@ -219,15 +219,9 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
         .join();
   }
 
-  /** How many nodes should share a round on this many accounts. */
-  int workers(long accounts) {
-    Lineup lineup = node.lineup();
-    return Math.clamp(role.usefulWorkers(accounts), lineup.votersMachines(), lineup.mostRanks());
-  }
-
-  /** This node's share of the heap for such a round. */
+  /** This node's share of the heap for a round on this many accounts. */
   public long heapBytes(long accounts) {
-    return role.heapBytes(accounts) / workers(accounts);
+    return role.heapBytes(accounts) / node.lineup().ranks(role.usefulWorkers(accounts));
   }
 
   void wake() {

@@ -23,8 +23,8 @@ class LineupTest {
 
   @Test
   void onOneMachineOneFollowerComputesAndAPreparedOneComesFirst() {
-    Lineup lineup = new Lineup(List.of(A, B, C), A);
-    assertEquals(1, lineup.mostRanks());
+    Lineup lineup = new Lineup(List.of(A, B, C), A, true);
+    assertEquals(1, lineup.ranks(9));
     assertFalse(lineup.indispensable());
     assertEquals(List.of("b"), lineup.team(List.of(B, C), List.of(), 3));
     assertEquals(List.of("c"), lineup.team(List.of(B, C), List.of(C), 3));
@@ -36,10 +36,23 @@ class LineupTest {
   void votersOnMachinesOfTheirOwnAllComputeUnderTheLeader() {
     Member d = voter("d", "two", null);
     Member e = voter("e", "one", "another");
-    Lineup lineup = new Lineup(List.of(A, d, e), d);
-    assertEquals(3, lineup.votersMachines());
+    Lineup lineup = new Lineup(List.of(A, d, e), d, false);
+    assertEquals(3, lineup.ranks(1));
     assertTrue(lineup.indispensable());
     assertEquals(List.of("d", "a", "e"), lineup.team(List.of(A, e), List.of(A, e), 3));
+  }
+
+  @Test
+  void aLeaderWithClientsComputesOnlyWhileAFollowerIsMissing() {
+    Member d = voter("d", "two", null);
+    Member e = voter("e", "three", null);
+    Lineup lineup = new Lineup(List.of(A, d, e), d, true);
+    assertEquals(2, lineup.ranks(1));
+    assertEquals(2, lineup.ranks(9));
+    assertEquals(List.of("a", "e"), lineup.team(List.of(A, e), List.of(), 2));
+    assertEquals(List.of("d", "e"), lineup.team(List.of(e), List.of(), 2));
+    assertEquals(List.of("d", "a", "e"), lineup.team(List.of(A, e), List.of(), 10));
+    assertEquals(1, new Lineup(List.of(d), d, true).ranks(9));
   }
 
   @Test
@@ -47,7 +60,7 @@ class LineupTest {
     Member d = voter("d", "two", null);
     List<Member> others = new ArrayList<>(List.of(d));
     IntStream.range(0, 16).forEach(n -> others.add(new Member("w" + n, "w", null, false, 1, 2, 3)));
-    Lineup lineup = new Lineup(Stream.concat(Stream.of(A), others.stream()).toList(), A);
+    Lineup lineup = new Lineup(Stream.concat(Stream.of(A), others.stream()).toList(), A, true);
     assertEquals(List.of("a", "w0", "w1"), lineup.team(others, List.of(d), 3));
     assertEquals(List.of("a", "d", "w0"), lineup.team(others.subList(0, 16), List.of(d), 3));
   }
@@ -58,9 +71,9 @@ class LineupTest {
     Member d = voter("d", "two", null);
     Member e = voter("e", "two", null);
     List<Member> members = List.of(worker, A, B, d, e);
-    Lineup lineup = new Lineup(members, A);
-    assertEquals(3, lineup.mostRanks());
-    assertTrue(new Lineup(members, worker).indispensable());
+    Lineup lineup = new Lineup(members, A, true);
+    assertEquals(3, lineup.ranks(9));
+    assertTrue(new Lineup(members, worker, true).indispensable());
     assertEquals(List.of("b", "w", "e"), lineup.team(List.of(worker, B, d, e), List.of(e), 9));
     assertEquals(List.of("a", "w"), lineup.team(List.of(worker, d, e), List.of(), 2));
   }
