@@ -26,15 +26,26 @@ public final class EdgeList {
   }
 
   public void add(int u, int v, float w) {
-    if (size == from.length) {
-      int capacity = Math.addExact(size, size / 2 + 16);
+    makeRoom(1);
+    addIf(1, u, v, w);
+  }
+
+  /** Makes room for so many more edges. */
+  public void makeRoom(int more) {
+    if (more > from.length - size) {
+      int capacity = Math.addExact(size, size / 2 + more + 16);
       from = Arrays.copyOf(from, capacity);
       to = Arrays.copyOf(to, capacity);
       weight = Arrays.copyOf(weight, capacity);
     }
+  }
+
+  /** Adds the edge if the flag is one and not if it is zero, without a branch. It needs room. */
+  public void addIf(int flag, int u, int v, float w) {
     from[size] = u;
     to[size] = v;
-    weight[size++] = w;
+    weight[size] = w;
+    size += flag;
   }
 
   public int size() {

@@ -10,8 +10,7 @@ import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
 
 /**
- * The vertices of a bank's share. Within each of its {@link Runs} they stand in the order of their
- * {@link Badges}.
+ * The vertices of a bank's share. Within each of its {@link Runs} they stand in {@link DegreeOrder}.
  *
  * @param vertex for each of this rank's places, its vertex, or -1 if it has no edge
  */
@@ -42,7 +41,8 @@ record Numbering(int[] vertex, Runs runs) {
         });
     Partition runs =
         new Partition(starts(team, run, Math.multiplyExact(banks + 1, blocks.count())));
-    return new Numbering(RunSort.vertices(team, badge, run, runs), new Runs(banks, runs));
+    DegreeOrder order = new DegreeOrder(team, badge, degree);
+    return new Numbering(RunSort.vertices(team, order, run, runs), new Runs(banks, runs));
   }
 
   /** This rank's own accounts in each neighbourhood. */

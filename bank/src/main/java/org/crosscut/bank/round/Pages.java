@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class Pages {
   private static final int STEP_BITS = 16;
   private static final int ROW_SHIFT = STEP_BITS + Integer.SIZE;
-  private static final int EDGES_A_SLICE = 1 << 17;
 
   private Pages() {}
 
@@ -32,7 +31,7 @@ final class Pages {
    * At rank 0, all pages in order. The edges are between the share's slots, and are used up. {@code
    * seating} is null except at rank 0. Collective.
    */
-  static List<byte[]> encode(Graph share, EdgeList edges, @Nullable Seating seating, Depot depot) {
+  static List<byte[]> encode(Graph share, List<EdgeList> edges, @Nullable Seating seating, Depot depot) {
     Team team = share.team();
     int[] seat =
         Tables.toSlots(share, (seating == null ? Column.EMPTY : seating.seatOfVertex())::range);
@@ -52,37 +51,32 @@ final class Pages {
   }
 
   /** For each rank: where each of its pages begins, where the last one ends, and then the edges. */
-  private static long[][] deal(EdgeList edges, int[] seat, Partition coders) {
-    int[][] next = new int[Math.ceilDiv(edges.size(), EDGES_A_SLICE)][coders.total()];
-    Parallel.forRange(
-        edges.size(),
-        EDGES_A_SLICE,
-        (from, to) -> seatAndCount(edges, from, to, seat, next[from / EDGES_A_SLICE]));
+  private static long[][] deal(List<EdgeList> lists, int[] seat, Partition coders) {
+    int[][] next = new int[lists.size()][coders.total()];
+    Parallel.forEach(lists.size(), i -> seatAndCount(lists.get(i), seat, next[i]));
     long[][] messages = new long[coders.ranks()][];
     long[][] messageOfPage = new long[coders.total()][];
     for (int rank = 0; rank < messages.length; rank++) {
       messages[rank] = emptyMessage(coders.first(rank), coders.count(rank), next);
       Arrays.fill(messageOfPage, coders.first(rank), coders.first(rank + 1), messages[rank]);
     }
-    Parallel.forRange(
-        edges.size(),
-        EDGES_A_SLICE,
-        (from, to) -> {
-          int[] cursor = next[from / EDGES_A_SLICE];
-          for (int i = from; i < to; i++) {
-            int page = edges.from()[i] >>> EdgePage.ROW_BITS;
-            messageOfPage[page][cursor[page]++] =
-                (long) (edges.from()[i] % EdgePage.ROWS) << ROW_SHIFT
-                    | (long) edges.to()[i] << STEP_BITS
-                    | (char) WeightCode.step(edges.weight()[i]);
-          }
-        });
+    Parallel.forEach(lists.size(), i -> deal(lists.get(i), next[i], messageOfPage));
     return messages;
   }
 
+  private static void deal(EdgeList edges, int[] cursor, long[][] messageOfPage) {
+    for (int i = 0; i < edges.size(); i++) {
+      int page = edges.from()[i] >>> EdgePage.ROW_BITS;
+      messageOfPage[page][cursor[page]++] =
+          (long) (edges.from()[i] % EdgePage.ROWS) << ROW_SHIFT
+              | (long) edges.to()[i] << STEP_BITS
+              | (char) WeightCode.step(edges.weight()[i]);
+    }
+  }
+
   /** Turns each edge to run from its lower seat to its higher. */
-  private static void seatAndCount(EdgeList edges, int from, int to, int[] seat, int[] byPage) {
-    for (int i = from; i < to; i++) {
+  private static void seatAndCount(EdgeList edges, int[] seat, int[] byPage) {
+    for (int i = 0; i < edges.size(); i++) {
       int a = seat[edges.from()[i]];
       int b = seat[edges.to()[i]];
       edges.from()[i] = Math.min(a, b);
@@ -91,13 +85,13 @@ final class Pages {
     }
   }
 
-  /** Also turns the slices' counts for these pages into where their edges go. */
-  private static long[] emptyMessage(int firstPage, int pages, int[][] bySlice) {
+  /** Also turns the lists' counts for these pages into where their edges go. */
+  private static long[] emptyMessage(int firstPage, int pages, int[][] byList) {
     long[] starts = new long[pages + 1];
     int end = starts.length;
     for (int i = 0; i < pages; i++) {
       starts[i] = end;
-      end = Counts.toStartsInPlace(bySlice, firstPage + i, end);
+      end = Counts.toStartsInPlace(byList, firstPage + i, end);
     }
     starts[pages] = end;
     return Arrays.copyOf(starts, end);

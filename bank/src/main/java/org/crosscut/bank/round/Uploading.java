@@ -33,7 +33,7 @@ final class Uploading {
   }
 
   /** Collective. */
-  void sendAhead(EdgeList unmeasured) {
+  void sendAhead(List<EdgeList> unmeasured) {
     ahead = seal(unmeasured);
     partsSent = post == null ? 0 : post.uploadAhead(ahead);
   }
@@ -59,7 +59,7 @@ final class Uploading {
     Objects.requireNonNull(post).upload(upload, partsSent);
   }
 
-  private Upload.Sealed seal(EdgeList edges) {
+  private Upload.Sealed seal(List<EdgeList> edges) {
     if (post == null) {
       Pages.encode(share, edges, null, Depot.HEAP);
       return ELSEWHERE;

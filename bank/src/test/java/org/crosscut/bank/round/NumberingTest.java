@@ -29,7 +29,7 @@ class NumberingTest {
   private final int[] label = random.ints(PLACES).map(Integer::numberOfTrailingZeros).toArray();
 
   @Test
-  void anyTeamNumbersByBlockThenSideThenBadge() {
+  void anyTeamNumbersByBlockThenSideThenDegreeThenBadge() {
     List<Integer> expected = plainOrder();
     for (int ranks : new int[] {1, 2, 7}) {
       Partition places = Partition.even(PLACES, ranks);
@@ -71,6 +71,7 @@ class NumberingTest {
             Comparator.<Integer>comparingInt(p -> size[label[p]] < 16 ? -PLACES : -size[label[p]])
                 .thenComparingInt(p -> size[label[p]] < 16 ? 0 : label[p])
                 .thenComparingInt(p -> Badges.side(badge[p]))
+                .thenComparingInt(p -> degree[p])
                 .thenComparing(p -> badge[p], Long::compareUnsigned))
         .toList();
   }

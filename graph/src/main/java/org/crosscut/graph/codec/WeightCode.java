@@ -15,6 +15,7 @@ public final class WeightCode {
 
   private static final int QUARTER_SHIFT = 21;
 
+  private static final int SIGNIFICAND_MASK = 0x007fffff;
   private static final float[] WEIGHTS = new float[MAX_STEP - MIN_STEP + 1];
 
   /** The significands at which rounding moves on to the next step. */
@@ -29,7 +30,24 @@ public final class WeightCode {
     }
   }
 
+  // The tables' first octave as constants: each midpoint, and by how much the bits rise there.
+  private static final int FIRST_MIDPOINT = MIDPOINTS[0];
+  private static final int SECOND_MIDPOINT = MIDPOINTS[1];
+  private static final int THIRD_MIDPOINT = MIDPOINTS[2];
+  private static final int FOURTH_MIDPOINT = MIDPOINTS[3];
+  private static final int FIRST_RISE = bits(1) - bits(0);
+  private static final int SECOND_RISE = bits(2) - bits(1);
+  private static final int THIRD_RISE = bits(3) - bits(2);
+  private static final int FOURTH_RISE = bits(4) - bits(3);
+
+  private static final int LOWEST_BITS = bits(MIN_STEP);
+  private static final int HIGHEST_BITS = bits(MAX_STEP);
+
   private WeightCode() {}
+
+  private static int bits(int step) {
+    return Float.floatToRawIntBits(weight(step));
+  }
 
   /** The nearest step to a positive weight. One beyond the scale gets the step at its end. */
   public static int step(float weight) {
@@ -44,7 +62,7 @@ public final class WeightCode {
   }
 
   private static int significand(float weight) {
-    return Float.floatToRawIntBits(weight) & 0x007fffff;
+    return Float.floatToRawIntBits(weight) & SIGNIFICAND_MASK;
   }
 
   /** The weight of a step from {@link #MIN_STEP} to {@link #MAX_STEP}. */
@@ -55,5 +73,19 @@ public final class WeightCode {
   /** The weight as it will be decoded. */
   public static float round(float weight) {
     return weight(step(weight));
+  }
+
+  /**
+   * The same on a weight's bits, with no table and no branch, so that a loop can use vector
+   * instructions. What is not positive becomes the lowest step.
+   */
+  public static int roundBits(int bits) {
+    int within = Math.min(Math.max(bits, LOWEST_BITS), HIGHEST_BITS);
+    int significand = within & SIGNIFICAND_MASK;
+    return (within - significand)
+        + ((FIRST_MIDPOINT - 1 - significand) >> 31 & FIRST_RISE)
+        + ((SECOND_MIDPOINT - 1 - significand) >> 31 & SECOND_RISE)
+        + ((THIRD_MIDPOINT - 1 - significand) >> 31 & THIRD_RISE)
+        + ((FOURTH_MIDPOINT - 1 - significand) >> 31 & FOURTH_RISE);
   }
 }

@@ -48,4 +48,15 @@ public interface Kernel {
 
   /** The squared Euclidean distance between a row of one block and a row of another. */
   float squareDistance(float[] a, int aRow, float[] b, int bRow);
+
+  /**
+   * Sets {@code into[i]} to the squared distance between a row and row {@code others[i]}, from
+   * {@code from} up to {@code to}. It may do the same for up to {@code WIDTH - 1} places more.
+   */
+  default void squareDistances(
+      float[] block, int row, int[] others, int from, int to, float[] into) {
+    for (int i = from; i < to; i++) {
+      into[i] = squareDistance(block, row, block, others[i]);
+    }
+  }
 }

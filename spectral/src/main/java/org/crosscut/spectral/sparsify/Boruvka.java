@@ -30,7 +30,9 @@ final class Boruvka {
   private static final int BELOW_NOISE_SHIFT = 5;
 
   private final Graph share;
-  private final char[] variance;
+
+  /** By entry, how much it is preferred. None is zero. */
+  private final char[] key;
 
   /** That noise in a mean row, as a sum of two briefs. */
   private final int noise;
@@ -47,7 +49,7 @@ final class Boruvka {
   /** {@code variance} is that of {@link SlowModes#acrossEdges}. Collective. */
   Boruvka(Graph share, char[] variance) {
     this.share = share;
-    this.variance = variance;
+    this.key = new char[share.entries()];
     double entries = Collectives.sum(share.team(), (long) share.entries());
     double meanRow = (entries + 1) / (share.partition().total() + 1);
     this.noise = 2 * Magnitudes.brief(1) + Magnitudes.step(NOISE_IN_A_ROW / meanRow);
@@ -55,6 +57,7 @@ final class Boruvka {
     this.forest = new Forest(share);
     this.set = new int[share.slots()];
     this.best = new long[share.owned()];
+    Sweep.rows(share, (from, to) -> rank(new Strip(share, from, to), variance));
   }
 
   /** Runs all rounds. Collective. */
@@ -122,10 +125,9 @@ final class Boruvka {
 
   /** A choice of an entry. Rows are in global order, so the last entry has the highest name. */
   private long bestEntry(int v) {
-    float[] weight = share.weight();
     long top = Sets.NO_CHOICE;
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
-      top = larger(top, ranked(weight[e], variance[e], e));
+      top = larger(top, choice(e, e));
     }
     return top;
   }
@@ -154,14 +156,30 @@ final class Boruvka {
 
   private long bestLeaving(int v) {
     int[] target = share.target();
-    float[] weight = share.weight();
     int near = set[v];
     long top = Sets.NO_CHOICE;
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       int far = set[target[e]];
-      top = larger(top, ranked(weight[e], variance[e], far) & (-(far ^ near) >> 31));
+      top = larger(top, choice(e, far) & (-(far ^ near) >> 31));
     }
     return top;
+  }
+
+  private long choice(int e, int tieBreak) {
+    return (long) key[e] << Integer.SIZE | tieBreak;
+  }
+
+  private void rank(Strip strip, char[] variance) {
+    float[] weight = strip.newFloats();
+    int[] bits = strip.newInts();
+    int[] brief = strip.newInts();
+    while (strip.next()) {
+      strip.read(share.weight(), weight);
+      strip.asBits(weight, bits);
+      strip.read(variance, brief);
+      rankInPlace(strip.size(), brief, bits);
+      strip.write(bits, key);
+    }
   }
 
   /**
@@ -169,11 +187,13 @@ final class Boruvka {
    * light edge between heavy vertices hardly vary, whatever cut lies between them. So a variance
    * below the noise earns little, or that edge would be taken before far heavier ones.
    */
-  private long ranked(float weight, char variance, int tieBreak) {
-    int level = Magnitudes.level(weight);
-    int belowNoise = Math.max(0, noise - level - variance);
-    int credited = variance + belowNoise - (belowNoise >> BELOW_NOISE_SHIFT);
-    return (long) (KEY_BIAS + level - credited) << Integer.SIZE | tieBreak;
+  private void rankInPlace(int size, int[] variance, int[] weightBits) {
+    for (int i = 0; i < size; i++) {
+      int level = Magnitudes.levelOfBits(weightBits[i]);
+      int belowNoise = Math.max(0, noise - level - variance[i]);
+      int credited = variance[i] + belowNoise - (belowNoise >> BELOW_NOISE_SHIFT);
+      weightBits[i] = (KEY_BIAS + level - credited) >> 1;
+    }
   }
 
   /** Without a branch, which the first few entries of every row would mispredict. */
@@ -187,7 +207,7 @@ final class Boruvka {
       int v = rows.getInt(i);
       if (best[v] == choice[set[v]] && taken[set[v]]) {
         int e = share.start()[v];
-        while (ranked(share.weight()[e], variance[e], set[share.target()[e]]) != best[v]) {
+        while (choice(e, set[share.target()[e]]) != best[v]) {
           e++;
         }
         forest.add(v, e);

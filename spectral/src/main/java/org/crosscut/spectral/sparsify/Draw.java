@@ -1,11 +1,11 @@
 package org.crosscut.spectral.sparsify;
 
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
-import org.crosscut.graph.Parallel;
 import org.crosscut.spectral.components.Components;
 
 /**
@@ -58,14 +58,14 @@ final class Draw {
    * @return the number of pairs that were sampled by the cross-bank bound
    */
   long finish(double limit) {
-    List<EdgeList> boundary = Sweep.map(share, this::decideBoundary);
-    double bounded = Parallel.sum(share.owned(), Sweep.GRAIN, this::boundedPairs);
+    LongAdder bounded = new LongAdder();
+    List<EdgeList> boundary = Sweep.map(share, (from, to) -> decideBoundary(from, to, bounded));
     Twins.copyInPlace(share, quantum, boundary);
     kept.tallyAll();
     add(Sweep.map(share, (from, to) -> topUp(from, to, SHORTFALL_IN_LIMITS * limit)));
     int[] component = Components.of(share.withWeights(quantum));
     add(Sweep.map(share, (from, to) -> reconnect(from, to, component)));
-    return Collectives.sum(share.team(), (long) bounded);
+    return Collectives.sum(share.team(), bounded.sum());
   }
 
   private void add(List<EdgeList> chosen) {
@@ -74,121 +74,147 @@ final class Draw {
 
   /** Both ends see for themselves which edges stay whole, so only raised ones are listed. */
   private EdgeList decideInner(int from, int to) {
-    EdgeList raised = new EdgeList((to - from) / 2);
-    float[] rate = new float[Sweep.longestRow(share, from, to)];
-    int[] places = new int[rate.length];
-    Walk walk = new Walk();
-    for (int v = from; v < to; v++) {
-      if (!rates.isGhost(v)) {
-        rates.ofInnerEdges(v, rate, places);
-        decide(v, rate, places, walk, raised);
-      }
+    Decider decider = new Decider(from, to);
+    EdgeRates.Inner inner = rates.new Inner(decider.strip);
+    while (decider.strip.next()) {
+      inner.write(decider.rate);
+      decider.keepHeavy();
+      decider.raiseLight();
     }
-    return raised;
+    return decider.chosen;
   }
 
   /** Lists every kept edge, as the payers have dropped them all. */
-  private EdgeList decideBoundary(int from, int to) {
-    EdgeList chosen = new EdgeList((to - from) / 2);
-    float[] rate = new float[Sweep.longestRow(share, from, to)];
-    int[] places = new int[rate.length];
-    Walk walk = new Walk();
-    for (int v = from; v < to; v++) {
-      if (rates.isGhost(v)) {
-        rates.ofRow(v, rate, places);
-        decide(v, rate, places, walk, chosen);
-        for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
-          if (quantum[e] > 0) {
-            chosen.add(v, e, quantum[e]);
-          }
+  private EdgeList decideBoundary(int from, int to, LongAdder bounded) {
+    Decider decider = new Decider(from, to);
+    for (int first = from, end = from; first < to; first = end) {
+      while (end < to && rates.isGhost(end) == rates.isGhost(first)) {
+        end++;
+      }
+      decider.strip.restart(first, rates.isGhost(first) ? end : first);
+      while (decider.strip.next()) {
+        decider.rateOneByOne();
+        decider.keepHeavy();
+        bounded.add(decider.listHeavy());
+        decider.raiseLight();
+      }
+    }
+    return decider.chosen;
+  }
+
+  /** Decides the edges of a run of rows, a strip at a time. */
+  private final class Decider {
+    private final Strip strip;
+    private final float[] rate;
+    private final float[] whole;
+
+    /** For the light edges that this end decides, and zero for all others. */
+    private final float[] probability;
+
+    private final Walk walk = new Walk();
+    private final EdgeList chosen;
+
+    Decider(int from, int to) {
+      this.strip = new Strip(share, from, to);
+      this.rate = strip.newFloats();
+      this.whole = strip.newFloats();
+      this.probability = strip.newFloats();
+      this.chosen = new EdgeList(to - from);
+    }
+
+    void rateOneByOne() {
+      for (int v = strip.firstRow(); v < strip.endRow(); v++) {
+        for (int i = strip.from(v), to = strip.to(v); i < to; i++) {
+          rate[i] = rates.of(v, strip.first() + i);
         }
       }
     }
-    return chosen;
-  }
 
-  /**
-   * Keeps the edges that are heavy enough to stay whole, and drops the others. Lists the places in
-   * the row of the lighter ones that this end decides, and returns their number.
-   */
-  private int keepHeavy(int v, float[] rate, int[] places) {
-    float[] weight = share.weight();
-    int count = 0;
-    for (int first = share.start()[v], end = share.start()[v + 1], e = first; e < end; e++) {
-      float size = Math.abs(rate[e - first]);
-      int light = Magnitudes.oneIfBelow(weight[e] * size, 1);
-      quantum[e] =
-          Magnitudes.times(1 - light, 1 / size + LEAST_QUANTUM * weight[e] + Float.MIN_VALUE);
-      places[count] = e - first;
-      count += light & Magnitudes.oneIfPlus(rate[e - first]);
+    /** Keeps the edges that are heavy enough to stay whole, and drops the others. */
+    void keepHeavy() {
+      strip.read(share.weight(), probability);
+      flagHeavy(strip.size(), probability, rate, whole);
+      splitInPlace(strip.size(), rate, probability, whole);
+      strip.write(whole, quantum);
     }
-    return count;
-  }
 
-  private void decide(int v, float[] rate, int[] places, Walk walk, EdgeList raised) {
-    walk.restart(Hashing.mix(seed, share.globalId(v)));
-    for (int i = 0, count = keepHeavy(v, rate, places); i < count; i++) {
-      int e = share.start()[v] + places[i];
-      if (walk.picks(share.weight()[e] * rate[places[i]])) {
-        raised.add(v, e, 1 / rate[places[i]]);
+    /** Returns how many of the other edges are sampled on the strength of a peer's class. */
+    int listHeavy() {
+      int bounded = 0;
+      for (int v = strip.firstRow(); v < strip.endRow(); v++) {
+        for (int e = strip.first() + strip.from(v); e < strip.first() + strip.to(v); e++) {
+          if (quantum[e] > 0) {
+            chosen.add(v, e, quantum[e]);
+          } else if (rates.restsOnPeer(v, share.target()[e], e)) {
+            bounded++;
+          }
+        }
+      }
+      return bounded;
+    }
+
+    void raiseLight() {
+      for (int v = strip.firstRow(); v < strip.endRow(); v++) {
+        if (strip.begins(v)) {
+          walk.restart(Hashing.mix(seed, share.globalId(v)));
+        }
+        int to = strip.to(v);
+        for (int i = strip.from(v); (i = walk.next(probability, i, to)) < to; i++) {
+          chosen.add(v, strip.first() + i, 1 / rate[i]);
+        }
       }
     }
   }
 
-  /** To be called while only the edges that stay whole are kept. */
-  private double boundedPairs(int from, int to) {
-    long pairs = 0;
-    for (int v = from; v < to; v++) {
-      pairs += rates.isVouchedFor(v) ? boundedPairs(v) : 0;
+  /** One for an edge that stays whole, and zero for any other. */
+  private static void flagHeavy(int size, float[] weight, float[] rate, float[] heavy) {
+    for (int i = 0; i < size; i++) {
+      heavy[i] = (float) (int) Math.min(weight[i] * Math.abs(rate[i]), 1);
     }
-    return (double) pairs;
   }
 
-  private int boundedPairs(int ghost) {
-    int pairs = 0;
-    for (int e = share.start()[ghost]; e < share.start()[ghost + 1]; e++) {
-      pairs += quantum[e] == 0 && rates.restsOnPeer(ghost, share.target()[e], e) ? 1 : 0;
+  /** Turns the weights into probabilities, and the flags into quanta. */
+  private static void splitInPlace(int size, float[] rate, float[] weight, float[] heavy) {
+    for (int i = 0; i < size; i++) {
+      float flag = heavy[i];
+      float least = LEAST_QUANTUM * weight[i] + Float.MIN_VALUE;
+      heavy[i] = flag * (Math.min(1 / Math.abs(rate[i]), weight[i]) + least);
+      weight[i] = Math.max(0, Math.min(weight[i] * rate[i], 1) - flag);
     }
-    return pairs;
   }
 
   private EdgeList topUp(int from, int to, double shortfall) {
     EdgeList added = new EdgeList();
-    float[] rate = new float[Sweep.longestRow(share, from, to)];
-    int[] scratch = new int[rate.length];
     Walk walk = new Walk();
     for (int v = from; v < to; v++) {
       double tolerated = shortfall / resistances.local(v);
-      if (!rates.isVouchedFor(v) && kept.missing(v) > tolerated) {
-        rates.ofRow(v, rate, scratch);
-        topUp(v, rate, kept.missing(v) - tolerated / 2, walk, added);
+      if (kept.missing(v) > tolerated && !rates.isGhost(v)) {
+        topUp(v, kept.missing(v) - tolerated / 2, walk, added);
       }
     }
     return added;
   }
 
   /** Keeps more of the edges that the neighbours dropped, so no two ends add the same one. */
-  private void topUp(int v, float[] rate, double wanted, Walk walk, EdgeList added) {
+  private void topUp(int v, double wanted, Walk walk, EdgeList added) {
     int first = share.start()[v];
-    int length = share.start()[v + 1] - first;
+    float[] probability = new float[share.start()[v + 1] - first];
     double available = 0;
-    for (int i = 0; i < length; i++) {
-      available += addable(first + i, rate[i]);
-    }
-    double part = Math.min(1, wanted / available);
-    walk.restart(Hashing.mix(seed, share.globalId(v), 1));
-    for (int i = 0; i < length; i++) {
-      float weight = addable(first + i, rate[i]);
-      if (weight > 0 && walk.picks(part * weight * -rate[i])) {
-        added.add(v, first + i, -1 / rate[i]);
+    for (int i = 0; i < probability.length; i++) {
+      int e = first + i;
+      if (quantum[e] == 0 && !rates.decides(v, share.target()[e])) {
+        available += share.weight()[e];
+        probability[i] = share.weight()[e] * -rates.of(v, e);
       }
     }
-  }
-
-  /** The entry's weight if its far end decided and dropped it, and else zero. */
-  private float addable(int e, float rate) {
-    int settled = Magnitudes.oneIfPlus(rate) | Magnitudes.oneIfBelow(0, quantum[e]);
-    return Magnitudes.times(1 - settled, share.weight()[e]);
+    float part = (float) Math.min(1, wanted / available);
+    for (int i = 0; i < probability.length; i++) {
+      probability[i] *= part;
+    }
+    walk.restart(Hashing.mix(seed, share.globalId(v), 1));
+    for (int i = 0; (i = walk.next(probability, i, probability.length)) < probability.length; i++) {
+      added.add(v, first + i, -1 / rates.of(v, first + i));
+    }
   }
 
   /** Restores the edges of the spanning forest between components that the sample has parted. */

@@ -72,6 +72,10 @@ final class ErrorProbe {
     return Math.abs(sides.get(side).ritz().ratio());
   }
 
+  double[] errors() {
+    return new double[] {error(0), error(1)};
+  }
+
   /**
    * The best vectors after one more step of the power method, which takes no pass and reaches a hop
    * farther. They have a number for each side of each owned vertex, and replace the next trial.
@@ -81,9 +85,14 @@ final class ErrorProbe {
       double ratio = sides.get(side).ritz().ratio();
       float gain = ratio == 0 ? 0 : (float) (1 / ratio);
       float[] best = sides.get(side).best();
-      for (int v = 0; v < best.length; v++) {
-        trials[v * SIDES + side] = best[v] + gain * trials[v * SIDES + side];
-      }
+      int offset = side;
+      Sweep.rows(
+          share,
+          (from, to) -> {
+            for (int v = from; v < to; v++) {
+              trials[v * SIDES + offset] = best[v] + gain * trials[v * SIDES + offset];
+            }
+          });
     }
     return trials;
   }

@@ -2,7 +2,10 @@ package org.crosscut.spectral.sparsify;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Indices;
+import org.crosscut.graph.Parallel;
 
 /**
  * Nested sets of a share's vertices, as far as this rank sees them. The last round's are the
@@ -12,15 +15,24 @@ import org.crosscut.graph.Graph;
  * @param parents for each round and set, its number in the next round
  */
 record Hierarchy(int[] firstSet, List<Sets> rounds, List<int[]> parents) {
+  /** The same sets, to be weighed again. */
+  Hierarchy unweighed() {
+    return new Hierarchy(firstSet, rounds.stream().map(Sets::unweighed).toList(), parents);
+  }
+
+  /** Gives every set its cut, volume and entries. Collective. */
+  void weigh(Graph share, Locality locality) {
+    weigh(share, Indices.where(share.owned(), _ -> true), locality::degree);
+  }
 
   /**
-   * Gives every set its cut, volume and entries. Only positive weights are added, so nothing
-   * cancels: a cut of 1e-15 is found as surely as any other. Collective.
+   * Gives every set what some rows have of its cut, volume and entries. Only positive weights are
+   * added, so nothing cancels: a cut of 1e-15 is found as surely as any other. Collective.
    */
-  void weigh(Graph share, Locality locality) {
+  void weigh(Graph graph, int[] rows, IntToDoubleFunction volume) {
     Sets first = rounds.getFirst();
-    for (int v = 0; v < share.owned(); v++) {
-      first.add(firstSet[v], 0, locality.degree(v), share.start()[v + 1] - share.start()[v]);
+    for (int v : rows) {
+      first.add(firstSet[v], 0, volume.applyAsDouble(v), graph.start()[v + 1] - graph.start()[v]);
     }
     for (int round = 1; round < rounds.size(); round++) {
       Sets below = rounds.get(round - 1);
@@ -33,9 +45,9 @@ record Hierarchy(int[] firstSet, List<Sets> rounds, List<int[]> parents) {
     int[] ancestor = new int[first.count()];
     Arrays.setAll(ancestor, set -> set);
     for (int round = 0; round < rounds.size() - 1; ) {
-      round += new Paths(share, this, round, ancestor).addCuts();
+      round += new Paths(graph, this, round, ancestor).addCuts(rows);
     }
-    Sets.total(share.team(), rounds);
+    Sets.total(graph.team(), rounds);
   }
 
   /**
@@ -78,14 +90,15 @@ record Hierarchy(int[] firstSet, List<Sets> rounds, List<int[]> parents) {
     }
 
     /** Returns the number of rounds done. */
-    int addCuts() {
+    int addCuts(int[] rows) {
       int width = rounds.size() + 1;
       double[] ofFirstSet = new double[Math.multiplyExact(pathOfFirstSet.length, width)];
-      int v = 0;
-      for (float[] ofRow : Sweep.map(share, this::sumRows)) {
-        for (int at = 0; at < ofRow.length; at += width, v++) {
+      int i = 0;
+      for (float[] ofRow :
+          Parallel.mapRanges(rows.length, Sweep.GRAIN, (from, to) -> sumRows(rows, from, to))) {
+        for (int at = 0; at < ofRow.length; at += width, i++) {
           for (int apart = 1; apart < width; apart++) {
-            ofFirstSet[firstSet[v] * width + apart] += ofRow[at + apart];
+            ofFirstSet[firstSet[rows[i]] * width + apart] += ofRow[at + apart];
           }
         }
       }
@@ -101,11 +114,11 @@ record Hierarchy(int[] firstSet, List<Sets> rounds, List<int[]> parents) {
     }
 
     /** For each row, its weight by the number of rounds in which the ends are apart. */
-    private float[] sumRows(int from, int to) {
+    private float[] sumRows(int[] rows, int from, int to) {
       int width = rounds.size() + 1;
       float[] sums = new float[(to - from) * width];
-      for (int v = from; v < to; v++) {
-        sumRow(v, sums, (v - from) * width);
+      for (int i = from; i < to; i++) {
+        sumRow(rows[i], sums, (i - from) * width);
       }
       return sums;
     }

@@ -44,9 +44,6 @@ final class KeptWeights {
   private final float[] missing;
   private final float[] room;
 
-  /** For each run of rows, how many kept edges have their lower end in it. */
-  private List<Integer> edgesOfRun = List.of();
-
   KeptWeights(Graph share, Resistances resistances, EdgeRates rates, Budget budget) {
     this.share = share;
     this.rates = rates;
@@ -107,8 +104,11 @@ final class KeptWeights {
     room[v] = rates.isVouchedFor(v) ? 0 : movable;
   }
 
-  /** Fits the degrees, then rounds to the weight code. Collective. */
-  void fitAndRoundInPlace() {
+  /**
+   * Fits the degrees, then rounds to the weight code. Returns the kept edges whose lower end this
+   * rank owns: by slot, and in row order. Collective.
+   */
+  List<EdgeList> fitAndRoundInPlace() {
     float[] pull = new float[share.slots()];
     float[] spare = new float[share.slots()];
     for (int sweep = 0; sweep < FIT_SWEEPS; sweep++) {
@@ -127,7 +127,7 @@ final class KeptWeights {
       spare = before;
     }
     float[] last = pull;
-    edgesOfRun = Sweep.map(share, (from, to) -> apply(from, to, last));
+    return Sweep.map(share, (from, to) -> apply(from, to, last));
   }
 
   /** What the neighbours' pulls add to a vertex's degree. */
@@ -145,70 +145,63 @@ final class KeptWeights {
     return Math.clamp(pull + DAMPING * (wanted - pull), -MAX_PULL, MAX_PULL);
   }
 
-  private int apply(int from, int to, float[] pull) {
-    int[] kept = new int[Sweep.longestRow(share, from, to)];
-    int upward = 0;
-    for (int v = from; v < to; v++) {
-      upward += apply(v, kept, findKept(v, kept), pull);
+  private EdgeList apply(int from, int to, float[] pull) {
+    Strip strip = new Strip(share, from, to);
+    float[] weight = strip.newFloats();
+    float[] quantum = strip.newFloats();
+    float[] nearPull = strip.newFloats();
+    float[] farPull = strip.newFloats();
+    int[] bits = strip.newInts();
+    int[] flags = strip.newInts();
+    EdgeList edges = new EdgeList((share.start()[to] - share.start()[from]) / 5);
+    while (strip.next()) {
+      strip.read(share.weight(), weight);
+      strip.read(byEntry, quantum);
+      strip.near(pull, nearPull);
+      strip.far(pull, farPull);
+      moveInPlace(strip.size(), quantum, nearPull, farPull, weight);
+      strip.asBits(weight, bits);
+      strip.asBits(quantum, flags);
+      roundInPlace(strip.size(), bits);
+      dropInPlace(strip.size(), bits, flags);
+      strip.asFloats(bits, weight);
+      strip.write(weight, byEntry);
+      list(strip, flags, edges);
     }
-    return upward;
-  }
-
-  /** Returns how many of the entries lead to a higher id. */
-  private int apply(int v, int[] entries, int count, float[] pull) {
-    int id = share.globalId(v);
-    int upward = 0;
-    for (int i = 0; i < count; i++) {
-      int e = entries[i];
-      int u = share.target()[e];
-      float weight = Magnitudes.max(share.weight()[e], byEntry[e]);
-      float moved = weight + byEntry[e] * (pull[v] + pull[u]);
-      byEntry[e] = WeightCode.round(Magnitudes.max(moved, LEAST_PART * weight + Float.MIN_VALUE));
-      upward += (id - share.globalId(u)) >>> 31;
-    }
-    return upward;
-  }
-
-  /** Lists a row's kept entries without a branch for each, and returns their number. */
-  private int findKept(int v, int[] into) {
-    int count = 0;
-    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
-      into[count] = e;
-      count += Magnitudes.oneIfBelow(0, byEntry[e]);
-    }
-    return count;
-  }
-
-  /** After the fit, the kept edges whose lower end this rank owns: by slot, and in row order. */
-  EdgeList edges() {
-    int[] offset = new int[edgesOfRun.size() + 1];
-    for (int run = 0; run < edgesOfRun.size(); run++) {
-      offset[run + 1] = offset[run] + edgesOfRun.get(run);
-    }
-    int size = offset[edgesOfRun.size()];
-    EdgeList edges = new EdgeList(new int[size], new int[size], new float[size], size);
-    Sweep.rows(
-        share,
-        (from, to) -> {
-          int[] kept = new int[Sweep.longestRow(share, from, to)];
-          for (int v = from, next = offset[from / Sweep.GRAIN]; v < to; v++) {
-            next = list(v, kept, findKept(v, kept), edges, next);
-          }
-        });
     return edges;
   }
 
-  /** Writes the entries that lead to a higher id from place {@code at}, and returns the next. */
-  private int list(int v, int[] entries, int count, EdgeList edges, int at) {
-    int first = count;
-    while (first > 0 && share.globalId(share.target()[entries[first - 1]]) > share.globalId(v)) {
-      first--;
+  private static void moveInPlace(
+      int size, float[] quantum, float[] nearPull, float[] farPull, float[] weight) {
+    for (int i = 0; i < size; i++) {
+      float raised = Math.max(weight[i], quantum[i]);
+      weight[i] = Math.max(raised + quantum[i] * (nearPull[i] + farPull[i]), LEAST_PART * raised);
     }
-    for (int i = first; i < count; i++) {
-      edges.from()[at + i - first] = v;
-      edges.to()[at + i - first] = share.target()[entries[i]];
-      edges.weight()[at + i - first] = byEntry[entries[i]];
+  }
+
+  private static void roundInPlace(int size, int[] bits) {
+    for (int i = 0; i < size; i++) {
+      bits[i] = WeightCode.roundBits(bits[i]);
     }
-    return at + count - first;
+  }
+
+  /** Zeroes the weights that have no quantum, and leaves a flag of one for the others. */
+  private static void dropInPlace(int size, int[] weight, int[] quantum) {
+    for (int i = 0; i < size; i++) {
+      int flag = Math.min(quantum[i], 1);
+      weight[i] &= -flag;
+      quantum[i] = flag;
+    }
+  }
+
+  private void list(Strip strip, int[] flags, EdgeList edges) {
+    edges.makeRoom(strip.size());
+    for (int v = strip.firstRow(); v < strip.endRow(); v++) {
+      int id = share.globalId(v);
+      for (int i = strip.from(v), to = strip.to(v); i < to; i++) {
+        int u = share.target()[strip.first() + i];
+        edges.addIf(flags[i] & (id - share.globalId(u)) >>> 31, v, u, byEntry[strip.first() + i]);
+      }
+    }
   }
 }

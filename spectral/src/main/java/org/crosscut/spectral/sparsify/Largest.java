@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify;
 import java.util.function.IntUnaryOperator;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Parallel;
 
 /** Selects the vertices with the largest values over a whole team, by one histogram. */
 final class Largest {
@@ -13,28 +14,34 @@ final class Largest {
   private static final int TOP = Magnitudes.level(0x1p24f) >>> DROPPED_BITS;
 
   private static final int BINS = 4096;
+  private static final int GRAIN = 1 << 16;
 
   private Largest() {}
 
   /**
    * For each list of values by owned vertex, the least value whose vertices and those above it fit
-   * the budget. Collective.
+   * its budget. Collective.
    */
-  static float[] thresholds(Graph graph, float[][] values, IntUnaryOperator cost, long budget) {
-    long[] costOfBin = new long[values.length * BINS];
-    for (int list = 0; list < values.length; list++) {
-      for (int v = 0; v < graph.owned(); v++) {
-        int depth = TOP - (Magnitudes.level(values[list][v]) >>> DROPPED_BITS);
-        costOfBin[list * BINS + Math.clamp(depth, 0, BINS - 1)] += cost.applyAsInt(v);
-      }
-    }
-    costOfBin = Collectives.sum(graph.team(), costOfBin);
+  static float[] thresholds(Graph graph, float[][] values, IntUnaryOperator cost, long... budget) {
+    Parallel.RangeSums histogram =
+        (from, to, into) -> {
+          for (int v = from; v < to; v++) {
+            int costOfVertex = cost.applyAsInt(v);
+            for (int list = 0; list < values.length; list++) {
+              int depth = TOP - (Magnitudes.level(values[list][v]) >>> DROPPED_BITS);
+              into[list * BINS + Math.clamp(depth, 0, BINS - 1)] += costOfVertex;
+            }
+          }
+        };
+    double[] costOfBin =
+        Collectives.sum(
+            graph.team(), Parallel.sums(graph.owned(), GRAIN, values.length * BINS, histogram));
     float[] least = new float[values.length];
     for (int list = 0; list < values.length; list++) {
       int depth = 0;
-      for (long spent = 0; depth < BINS - 2; depth++) {
+      for (double spent = 0; depth < BINS - 2; depth++) {
         spent += costOfBin[list * BINS + depth + 1];
-        if (spent > budget) {
+        if (spent > budget[list]) {
           break;
         }
       }

@@ -22,17 +22,26 @@ final class Magnitudes {
 
   /** What is not a number becomes infinite. */
   static char brief(float magnitude) {
-    int rounded = (bits(magnitude) & Integer.MAX_VALUE) + (1 << (DROPPED_BITS - 1));
-    return (char) Math.min(rounded >>> DROPPED_BITS, INFINITE);
+    return (char) briefOfBits(bits(magnitude));
+  }
+
+  static int briefOfBits(int bits) {
+    int rounded = (bits & Integer.MAX_VALUE) + (1 << (DROPPED_BITS - 1));
+    return Math.min(rounded >>> DROPPED_BITS, INFINITE);
   }
 
   static float value(int brief) {
-    return Float.intBitsToFloat(brief << DROPPED_BITS);
+    return Float.intBitsToFloat(bitsOf(brief));
   }
 
-  /** One magnitude over another, from their briefs. Its errors average out. */
-  static float ratio(int brief, int divisor) {
-    return value(Math.max(0, ONE - MEAN_SHORTFALL + brief - divisor));
+  /** The bits of its value. */
+  static int bitsOf(int brief) {
+    return brief << DROPPED_BITS;
+  }
+
+  /** The brief of one magnitude over another. Its errors average out. */
+  static int ratio(int brief, int divisor) {
+    return Math.max(0, ONE - MEAN_SHORTFALL + brief - divisor);
   }
 
   /** What to add to a brief to multiply it by a factor. */
@@ -40,9 +49,20 @@ final class Magnitudes {
     return (int) Math.round(AN_OCTAVE * StrictMath.log(factor) / StrictMath.log(2));
   }
 
+  /** The same to within 1%, for the price of a few multiplications. */
+  static int quickStep(float factor) {
+    int brief = brief(factor);
+    int part = brief % AN_OCTAVE;
+    return brief - ONE + (6 * MEAN_SHORTFALL * part * (AN_OCTAVE - part) >> Character.SIZE);
+  }
+
   /** The brief, rounded down. */
   static int level(float magnitude) {
-    return bits(magnitude) >>> DROPPED_BITS;
+    return levelOfBits(bits(magnitude));
+  }
+
+  static int levelOfBits(int bits) {
+    return bits >>> DROPPED_BITS;
   }
 
   static float max(float a, float b) {

@@ -2,17 +2,23 @@ package org.crosscut.spectral.sparsify;
 
 import static org.crosscut.spectral.sparsify.ErrorProbe.SIDES;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Hashing;
 
 /**
  * Measures a sample, and says how to repair a failure. An {@link ErrorProbe} starts from the {@link
  * Suspects} and takes a few steps on the whole share. It then takes many on the {@link Region}
  * where its vectors have gathered, which cost little and no superstep.
  *
- * <p>No star shows a fault that is spread over many vertices. Where such a fault is likely, the
- * probe stays on the whole share for long enough to find it from noise.
+ * <p>No star shows a fault that is spread over many vertices. That of a weak set shows in the
+ * {@link KeptCuts}. Where others are likely, the probe stays on the whole share for long enough to
+ * find them from noise. Otherwise they can only be in a few remote or {@linkplain Noise noisy} rows,
+ * and another probe searches those for as long.
  */
 final class Measurement {
   /** Enough for the vectors to spread three hops from each suspect. */
@@ -23,14 +29,12 @@ final class Measurement {
 
   private static final int NARROW_STEPS = 40;
 
-  /** Searching a share with at most this many entries costs too little to skip. */
-  private static final long SMALL_ENTRIES = 1_500_000;
-
   /** Where the typical row errs by more, in limits, many rows together may pass the limit. */
-  private static final double NOISY_ERROR = 0.25;
+  private static final double NOISY_ERROR = 0.24;
 
-  /** A share with more of its entries in remote rows has many small communities, or is smooth. */
-  private static final double MOST_REMOTE_PART = 0.15;
+  // The parts of the entries that are searched in any case, as the most remote and the noisiest.
+  private static final double LEAST_REMOTE_PART = 0.05;
+  private static final double NOISIEST_PART = 0.03;
 
   /** The typical row's error that leaves room for the worst one, in limits. */
   private static final double TYPICAL_AIM = 0.27;
@@ -58,39 +62,52 @@ final class Measurement {
   private final Graph share;
   private final double limit;
   private final double typicalError;
-  private final ErrorProbe wide;
-  private final Region region;
-  private final ErrorProbe narrow;
 
-  /** By side, what the probe of the region found. */
-  private final double[] narrowErrors;
+  private final List<Search> searches = new ArrayList<>();
 
-  /** {@code remotePart} is that of {@link Resistances#remotePart}. Collective. */
-  Measurement(Comparison comparison, double limit, double remotePart, long seed) {
+  /**
+   * What one part of the measurement found.
+   *
+   * @param error by side, and the same on every rank
+   * @param energy for a side, its witness's by owned vertex of the share; collective
+   */
+  private record Search(double[] error, IntFunction<double[]> energy) {}
+
+  /** Collective. */
+  Measurement(Comparison comparison, double limit, Remoteness remoteness, WeakCuts weak, long seed) {
     this.share = comparison.exact();
     this.limit = limit;
-    Suspects suspects = new Suspects(comparison, limit);
-    this.typicalError = suspects.typicalError();
-    this.wide = new ErrorProbe(comparison, suspects.start(seed));
-    boolean starsSuffice =
-        typicalError <= NOISY_ERROR * limit && isLargeAndPlain(share, remotePart);
+    float[][] stars = Stars.errors(comparison, limit);
+    Noise noise = new Noise(share, stars, limit);
+    this.typicalError = noise.typical();
+    boolean starsSuffice = typicalError <= NOISY_ERROR * limit && remoteness.isLargeAndPlain();
+    ErrorProbe wide = new ErrorProbe(comparison, Suspects.start(comparison, stars, seed));
     wide.run(starsSuffice ? SPREADING_STEPS : SEARCHING_STEPS);
-    this.region = Region.around(comparison, wide.ahead());
-    this.narrow = new ErrorProbe(region.comparison(), region.start());
-    narrow.run(NARROW_STEPS);
-    this.narrowErrors =
-        Collectives.broadcast(share.team(), new double[] {narrow.error(0), narrow.error(1)});
+    searches.add(new Search(wide.errors(), wide::energy));
+    search(Region.around(comparison, wide.ahead()), NARROW_STEPS);
+    KeptCuts cuts = new KeptCuts(comparison, weak);
+    searches.add(new Search(cuts.errors(), side -> cuts.blame(side, limit)));
+    if (starsSuffice) {
+      float[][] doubts = {remoteness.ratio(), noise.around()};
+      long[] entries = {
+        Math.max(remoteness.remoteEntries(), (long) (LEAST_REMOTE_PART * remoteness.entries())),
+        (long) (NOISIEST_PART * remoteness.entries())
+      };
+      float[] start = Suspects.start(comparison, remoteness, cuts, limit, Hashing.mix(seed, 0));
+      search(Region.of(comparison, doubts, entries, start), SEARCHING_STEPS);
+    }
   }
 
-  /** Such a share's faults are local, and its first sample seldom has one. Collective. */
-  static boolean isLargeAndPlain(Graph share, double remotePart) {
-    return remotePart <= MOST_REMOTE_PART
-        && Collectives.sum(share.team(), (long) share.entries()) > SMALL_ENTRIES;
+  private void search(Region region, int steps) {
+    ErrorProbe probe = new ErrorProbe(region.comparison(), region.start());
+    probe.run(steps);
+    double[] errors = Collectives.broadcast(share.team(), probe.errors());
+    searches.add(new Search(errors, side -> region.spread(probe.energy(side), share)));
   }
 
   /** The size of the largest error found: side 0 is downward, side 1 upward. */
   double error(int side) {
-    return Math.max(wide.error(side), narrowErrors[side]);
+    return searches.stream().mapToDouble(search -> search.error[side]).reduce(0, Math::max);
   }
 
   double error() {
@@ -127,8 +144,8 @@ final class Measurement {
 
   /** Raises the vertices that carry a witness, and returns their part of its energy. Collective. */
   private double blameInPlace(int side, float[] factor) {
-    double[] energy =
-        wide.error(side) > limit ? wide.energy(side) : region.spread(narrow.energy(side), share);
+    Search failed = searches.stream().filter(s -> s.error[side] > limit).findFirst().orElseThrow();
+    double[] energy = failed.energy.apply(side);
     double blamed = 0;
     for (int v = 0; v < energy.length; v++) {
       if (energy[v] > BLAME / share.partition().total()) {

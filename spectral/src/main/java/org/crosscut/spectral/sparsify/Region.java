@@ -4,17 +4,21 @@ import static org.crosscut.spectral.sparsify.ErrorProbe.SIDES;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Indices;
+import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
 
 /**
- * The small part of a share on which a probe's vectors have gathered, as a comparison of its own at
- * rank 0. All other vertices are held at zero, so a witness here is one for the whole share.
+ * A small part of a share, as a comparison of its own. All other vertices are held at zero, so a
+ * witness here is one for the whole share.
  *
- * @param ids the global id of each vertex
- * @param start the probe's vectors there
+ * @param ids the global id in the share of each owned vertex
+ * @param start the values that a probe starts from there
  */
 record Region(Comparison comparison, int[] ids, float[] start) {
   /** The entries in the rows of either side's part. It holds the suspects and a few hops more. */
@@ -23,29 +27,47 @@ record Region(Comparison comparison, int[] ids, float[] start) {
   /** A longer row counts as this long, so that one vast row does not shut out all below it. */
   private static final int LONGEST_ROW = ENTRIES_A_SIDE / 16;
 
-  /** Empty except at rank 0. Collective. */
+  /** What is written of a vertex besides its entries, and of each entry. */
+  private static final int VERTEX_FIELDS = 6;
+
+  private static final int ENTRY_FIELDS = 3;
+  private static final int GRAIN = 1 << 10;
+
+  /** Where a probe's vectors have gathered. Rank 0 holds all of it, as a team of one. Collective. */
   static Region around(Comparison whole, float[] witnesses) {
     Graph share = whole.exact();
-    int[] vertices = select(whole, witnesses);
-    int first = Partition.ofCounts(share.team(), vertices.length).first(share.team().rank());
-    int[] place = new int[share.slots()];
-    for (int i = 0; i < vertices.length; i++) {
-      place[vertices[i]] = first + i + 1;
-    }
-    share.refreshChanged(place, changed -> Arrays.stream(vertices).forEach(changed));
-    IntArrayList rows = new IntArrayList();
-    for (int v : vertices) {
-      write(whole, v, place, witnesses, rows);
-    }
-    int count = (int) Collectives.sum(share.team(), (long) vertices.length);
-    return read(
-        Collectives.gather(share.team(), rows.toIntArray()), share.team().rank() == 0 ? count : 0);
+    float[][] mass = new float[SIDES][share.owned()];
+    Sweep.rows(
+        share,
+        (from, to) -> {
+          for (int side = 0; side < SIDES; side++) {
+            for (int v = from; v < to; v++) {
+              float x = witnesses[v * SIDES + side];
+              mass[side][v] = whole.diagonal()[v] * x * x;
+            }
+          }
+        });
+    int[] vertices = select(share, mass, ENTRIES_A_SIDE, ENTRIES_A_SIDE);
+    Partition places = Partition.ofCounts(share.team(), vertices.length);
+    int[] rows = Collectives.gather(share.team(), write(whole, vertices, places, witnesses));
+    return read(rows, Team.SOLO, Partition.even(share.team().rank() == 0 ? places.total() : 0, 1));
   }
 
-  /** Rank 0's values for the region's vertices, by owned vertex of the share. Collective. */
+  /**
+   * The rows that score highest on either of two lists, up to so many entries for each. Every rank
+   * keeps its own. Collective.
+   */
+  static Region of(Comparison whole, float[][] scores, long[] entries, float[] start) {
+    Graph share = whole.exact();
+    int[] vertices = select(share, scores, entries);
+    Partition places = Partition.ofCounts(share.team(), vertices.length);
+    return read(write(whole, vertices, places, start), share.team(), places);
+  }
+
+  /** Values for the region's vertices, by owned vertex of the share. Collective. */
   double[] spread(double[] values, Graph share) {
-    int[] everyId = Collectives.broadcast(share.team(), ids);
-    double[] everyValue = Collectives.broadcast(share.team(), values);
+    int[] everyId = Collectives.allGather(share.team(), ids);
+    double[] everyValue = Collectives.allGather(share.team(), values);
     double[] byVertex = new double[share.owned()];
     for (int i = 0; i < everyId.length; i++) {
       if (share.partition().owner(everyId[i]) == share.team().rank()) {
@@ -55,26 +77,33 @@ record Region(Comparison comparison, int[] ids, float[] start) {
     return byVertex;
   }
 
-  private static int[] select(Comparison whole, float[] witnesses) {
+  private static int[] select(Graph share, float[][] scores, long... entries) {
+    IntUnaryOperator length = v -> Math.min(LONGEST_ROW, share.start()[v + 1] - share.start()[v]);
+    float[] least = Largest.thresholds(share, scores, length, entries);
+    return Indices.where(share.owned(), v -> scores[0][v] >= least[0] || scores[1][v] >= least[1]);
+  }
+
+  private static int[] write(Comparison whole, int[] vertices, Partition places, float[] x) {
     Graph share = whole.exact();
-    float[][] mass = new float[SIDES][share.owned()];
-    for (int side = 0; side < SIDES; side++) {
-      for (int v = 0; v < share.owned(); v++) {
-        float x = witnesses[v * SIDES + side];
-        mass[side][v] = whole.diagonal()[v] * x * x;
-      }
+    int[] place = new int[share.slots()];
+    for (int i = 0, first = places.first(share.team().rank()); i < vertices.length; i++) {
+      place[vertices[i]] = first + i + 1;
     }
-    int[] start = share.start();
-    float[] least =
-        Largest.thresholds(
-            share, mass, v -> Math.min(LONGEST_ROW, start[v + 1] - start[v]), ENTRIES_A_SIDE);
-    IntArrayList vertices = new IntArrayList();
-    for (int v = 0; v < share.owned(); v++) {
-      if (mass[0][v] >= least[0] || mass[1][v] >= least[1]) {
-        vertices.add(v);
-      }
-    }
-    return vertices.toIntArray();
+    share.refreshChanged(place, changed -> Arrays.stream(vertices).forEach(changed));
+    List<IntArrayList> parts =
+        Parallel.mapRanges(
+            vertices.length,
+            GRAIN,
+            (from, to) -> {
+              IntArrayList rows = new IntArrayList(4 * VERTEX_FIELDS * (to - from));
+              for (int i = from; i < to; i++) {
+                write(whole, vertices[i], place, x, rows);
+              }
+              return rows;
+            });
+    IntArrayList rows = new IntArrayList(parts.stream().mapToInt(IntArrayList::size).sum());
+    parts.forEach(rows::addAll);
+    return Arrays.copyOf(rows.elements(), rows.size());
   }
 
   /**
@@ -85,12 +114,10 @@ record Region(Comparison comparison, int[] ids, float[] start) {
     Graph share = whole.exact();
     int header = rows.size();
     rows.add(0);
-    int inside = 0;
     float ground = whole.ground()[v];
     float groundChange = 0;
     for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
       if (place[share.target()[e]] > 0) {
-        inside++;
         rows.add(place[share.target()[e]] - 1);
         rows.add(Float.floatToRawIntBits(share.weight()[e]));
         rows.add(Float.floatToRawIntBits(whole.kept()[e]));
@@ -99,15 +126,16 @@ record Region(Comparison comparison, int[] ids, float[] start) {
         groundChange += whole.kept()[e] - share.weight()[e];
       }
     }
-    rows.set(header, inside);
+    rows.set(header, (rows.size() - header - 1) / ENTRY_FIELDS);
     rows.add(share.globalId(v));
     for (float number : new float[] {ground, groundChange, x[v * SIDES], x[v * SIDES + 1]}) {
       rows.add(Float.floatToRawIntBits(number));
     }
   }
 
-  private static Region read(int[] rows, int count) {
-    int entries = (rows.length - 6 * count) / 3;
+  private static Region read(int[] rows, Team team, Partition places) {
+    int count = places.count(team.rank());
+    int entries = (rows.length - VERTEX_FIELDS * count) / ENTRY_FIELDS;
     int[] start = new int[count + 1];
     int[] target = new int[entries];
     float[] weight = new float[entries];
@@ -129,7 +157,10 @@ record Region(Comparison comparison, int[] ids, float[] start) {
       x[v * SIDES] = Float.intBitsToFloat(rows[at++]);
       x[v * SIDES + 1] = Float.intBitsToFloat(rows[at++]);
     }
-    Graph graph = Graph.ofRows(Team.SOLO, Partition.even(count, 1), start, target, weight);
-    return new Region(Comparison.grounded(graph, kept, ground, groundChange), ids, x);
+    Graph graph = Graph.ofRows(team, places, start, target, weight);
+    return new Region(
+        Comparison.grounded(graph, kept, ground, groundChange),
+        ids,
+        Arrays.copyOf(x, graph.slots() * SIDES));
   }
 }

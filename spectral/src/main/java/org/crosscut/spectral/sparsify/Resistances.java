@@ -1,8 +1,6 @@
 package org.crosscut.spectral.sparsify;
 
-import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
 
 /**
  * A share's effective resistances, split into a local part that belongs to a vertex and a slow part
@@ -46,26 +44,6 @@ record Resistances(
 
   float local(int slot) {
     return locality.local(slot);
-  }
-
-  /**
-   * The part of the entries that are in rows of which slow modes and weak cuts ask clearly more
-   * than the local resistance does. Collective.
-   */
-  double remotePart(Graph share, Budget budget) {
-    Parallel.RangeSum remote =
-        (from, to) -> {
-          double entries = 0;
-          for (int v = from; v < to; v++) {
-            if (budget.slow() * toBulk[v] > 2 * budget.single() * local(v)) {
-              entries += share.start()[v + 1] - share.start()[v];
-            }
-          }
-          return entries;
-        };
-    double[] here = {Parallel.sum(share.owned(), Sweep.GRAIN, remote), share.entries()};
-    double[] sums = Collectives.sum(share.team(), here);
-    return sums[0] / Math.max(1, sums[1]);
   }
 
   /** What slow modes and weak cuts add between the ends of entry e. */

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify;
 
+import java.util.List;
 import org.crosscut.graph.EdgeList;
 
 /**
@@ -13,4 +14,4 @@ import org.crosscut.graph.EdgeList;
  *     peer's resistance class. The measurement takes that class on trust.
  * @param repairs how many samples were measured and rejected before this one
  */
-public record Sample(EdgeList kept, double error, long boundedEdges, int repairs) {}
+public record Sample(List<EdgeList> kept, double error, long boundedEdges, int repairs) {}

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
@@ -13,7 +14,7 @@ public final class Sampling {
   private static final int MAX_REPAIRS = 30;
 
   private final Prepared prepared;
-  private final double remotePart;
+  private final Remoteness remoteness;
   private final EdgeRates rates;
   private final KeptWeights kept;
   private final Draw draw;
@@ -24,7 +25,7 @@ public final class Sampling {
     Resistances resistances = prepared.resistances();
     Budget budget = prepared.budget();
     this.prepared = prepared;
-    this.remotePart = resistances.remotePart(share, budget);
+    this.remoteness = Remoteness.of(share, resistances, budget);
     this.rates = EdgeRates.of(share, resistances, prepared.ghostBank(), budget);
     this.kept = new KeptWeights(share, resistances, rates, budget);
     this.draw = new Draw(share, resistances, rates, kept, prepared.seed());
@@ -41,7 +42,7 @@ public final class Sampling {
    *     pass. Unless there is a repair, they are the result's. It is called on all ranks or none
    * @throws Refusal on every rank, if no repair brings the error within the limit
    */
-  public Sample finish(byte[] ghostClasses, Consumer<EdgeList> ahead) {
+  public Sample finish(byte[] ghostClasses, Consumer<List<EdgeList>> ahead) {
     Graph share = prepared.share();
     Budget budget = prepared.budget();
     CrossBankBound bound =
@@ -55,20 +56,23 @@ public final class Sampling {
     rates.vouchInPlace(bound);
     // For the measurement, a ghost's class stands for the rest of its edges, at its own bank.
     float[] ground = new float[share.owned()];
-    for (int v = 0; v < ground.length; v++) {
-      ground[v] = 1 / bound.vouched(v);
-    }
+    Sweep.rows(
+        share,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            ground[v] = 1 / bound.vouched(v);
+          }
+        });
     for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
       long boundedEdges = draw.finish(budget.limit());
-      kept.fitAndRoundInPlace();
-      EdgeList edges = kept.edges();
-      if (repairs == 0 && Measurement.isLargeAndPlain(share, remotePart)) {
+      List<EdgeList> edges = kept.fitAndRoundInPlace();
+      if (repairs == 0 && remoteness.isLargeAndPlain()) {
         ahead.accept(edges);
       }
       Comparison comparison = Comparison.of(share, kept.byEntry(), ground);
+      long seed = Hashing.mix(prepared.seed(), -1, repairs);
       Measurement measurement =
-          new Measurement(
-              comparison, budget.limit(), remotePart, Hashing.mix(prepared.seed(), -1, repairs));
+          new Measurement(comparison, budget.limit(), remoteness, prepared.resistances().cuts(), seed);
       if (measurement.passed()) {
         return new Sample(edges, measurement.error(), boundedEdges, repairs);
       }

@@ -69,6 +69,13 @@ final class Sets {
     return new Sets(graph, distinct.ids());
   }
 
+  /** The same sets with nothing added to them. They must have been joined. */
+  Sets unweighed() {
+    Sets copy = new Sets(graph, names);
+    System.arraycopy(seenBy, 0, copy.seenBy, 0, seenBy.length);
+    return copy;
+  }
+
   int count() {
     return names.length;
   }

@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify;
 import java.util.Arrays;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Indices;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Parallel;
 import org.crosscut.spectral.kernel.Kernel;
@@ -33,6 +34,8 @@ final class SlowModes {
   /** Nothing damps this noise, which is about 1% of a vertex's distance from the mean. */
   private static final int RESULT_BITS = 7;
 
+  private static final int WIDTH_STEP = Magnitudes.step(WIDTH);
+
   private final Graph share;
   private final Locality locality;
 
@@ -51,7 +54,7 @@ final class SlowModes {
     // The skeleton's halo is a part of the share's, so one block has room for either.
     float[] block = new float[Math.multiplyExact(share.slots(), WIDTH)];
     long[] codes = new long[share.team().size() == 1 ? 0 : share.slots()];
-    int[] rows = occupiedRows(skeleton);
+    int[] rows = Indices.where(share.owned(), v -> skeleton.start()[v] < skeleton.start()[v + 1]);
     filter(skeleton, rows, locality, block, codes, Hashing.mix(seed, 1));
     CoarseRows.roundAndRefresh(share, rows, block, codes, RESULT_BITS);
     Sweep.slots(
@@ -91,16 +94,6 @@ final class SlowModes {
     }
   }
 
-  private static int[] occupiedRows(Graph graph) {
-    int[] rows = new int[graph.owned() + 1];
-    int count = 0;
-    for (int v = 0; v < graph.owned(); v++) {
-      rows[count] = v;
-      count += (graph.start()[v] - graph.start()[v + 1]) >>> 31;
-    }
-    return Arrays.copyOf(rows, count);
-  }
-
   /**
    * Variance 1/degree at each vertex would give every mode the same expected amplitude. A heavy
    * pair gets less, by the part of its degree that leads anywhere: its local resistance already
@@ -132,20 +125,39 @@ final class SlowModes {
    */
   char[] acrossEdges() {
     char[] variance = new char[share.entries()];
-    Sweep.rows(
-        share,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            acrossRow(v, variance);
-          }
-        });
+    Sweep.rows(share, (from, to) -> acrossRows(new Strip(share, from, to), variance));
     return variance;
   }
 
-  private void acrossRow(int v, char[] variance) {
-    int[] target = share.target();
-    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
-      variance[e] = Magnitudes.brief(variance(v, block, target[e]));
+  private void acrossRows(Strip strip, char[] variance) {
+    int[] others = strip.newInts();
+    int[] brief = strip.newInts();
+    float[] distance = strip.newFloats();
+    while (strip.next()) {
+      strip.read(share.target(), others);
+      distances(strip, others, distance);
+      strip.asBits(distance, brief);
+      meanBriefsInPlace(strip.size(), brief);
+      strip.write(brief, variance);
+    }
+  }
+
+  private void distances(Strip strip, int[] others, float[] distance) {
+    for (int v = strip.firstRow(); v < strip.endRow(); v++) {
+      if (locality.isLeaf(v)) {
+        Arrays.fill(distance, strip.from(v), strip.to(v), Float.POSITIVE_INFINITY);
+      } else {
+        Kernel.FASTEST.squareDistances(block, v, others, strip.from(v), strip.to(v), distance);
+      }
+    }
+  }
+
+  /** From the bits of sums over the columns to the briefs of their means. */
+  private static void meanBriefsInPlace(int size, int[] bits) {
+    for (int i = 0; i < size; i++) {
+      int brief = Magnitudes.briefOfBits(bits[i]);
+      int isFinite = (brief - Magnitudes.INFINITE) >> 31;
+      bits[i] = Math.max(0, brief - (isFinite & WIDTH_STEP));
     }
   }
 

@@ -8,12 +8,35 @@ import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
 
-/** Writes what one end has decided about an edge to both of its entries, on whatever ranks. */
+/**
+ * Writes what one end has decided about an edge to both of its entries, on whatever ranks.
+ *
+ * <p>The far entry is found by a binary search. One search waits for its cache misses one at a
+ * time, so a batch of them advances in step. One thread uses an instance.
+ */
 final class Twins {
   /** An edge travels as its far end, its near end and its value. */
   private static final int FIELDS = 3;
 
-  private Twins() {}
+  /** Few enough searches that what they touch stays in the cache. */
+  private static final int BATCH = 64;
+
+  private final Graph graph;
+  private final float[] byEntry;
+  private final boolean[] touched;
+
+  // By search: the entries that are left, the global id sought, and the value to write.
+  private final int[] low = new int[BATCH];
+  private final int[] span = new int[BATCH];
+  private final int[] sought = new int[BATCH];
+  private final float[] value = new float[BATCH];
+  private int searches;
+
+  private Twins(Graph graph, float[] byEntry, boolean[] touched) {
+    this.graph = graph;
+    this.byEntry = byEntry;
+    this.touched = touched;
+  }
 
   /**
    * Collective.
@@ -23,38 +46,70 @@ final class Twins {
    */
   static boolean[] copyInPlace(Graph graph, float[] byEntry, List<EdgeList> decided) {
     boolean[] touched = new boolean[graph.owned()];
-    Parallel.forEach(decided.size(), i -> writeHere(graph, byEntry, decided.get(i), touched));
-    if (graph.team().size() == 1) {
-      return touched;
+    Parallel.forEach(decided.size(), i -> new Twins(graph, byEntry, touched).write(decided.get(i)));
+    if (graph.team().size() > 1) {
+      int[][] arrived = Collectives.exchange(graph.team(), messages(graph, decided));
+      Parallel.forEach(arrived.length, i -> new Twins(graph, byEntry, touched).write(arrived[i]));
     }
-    int[][] arrived = Collectives.exchange(graph.team(), messages(graph, decided));
-    Parallel.forEach(
-        arrived.length,
-        rank -> {
-          int[] message = arrived[rank];
-          for (int at = 0; at < message.length; at += FIELDS) {
-            int v = message[at] - graph.first();
-            byEntry[find(graph, v, message[at + 1])] = Float.intBitsToFloat(message[at + 2]);
-            touched[v] = true;
-          }
-        });
     return touched;
   }
 
-  private static void writeHere(Graph graph, float[] byEntry, EdgeList edges, boolean[] touched) {
+  private void write(EdgeList edges) {
     for (int i = 0; i < edges.size(); i++) {
-      if (i % Prefetch.ROWS == 0) {
-        Prefetch.farRows(graph, edges.to(), i, Math.min(edges.size(), i + Prefetch.ROWS));
-      }
       int v = edges.from()[i];
       int u = graph.target()[edges.to()[i]];
       byEntry[edges.to()[i]] = edges.weight()[i];
       touched[v] = true;
       if (u < graph.owned()) {
-        byEntry[find(graph, u, graph.globalId(v))] = edges.weight()[i];
-        touched[u] = true;
+        seek(u, graph.first() + v, edges.weight()[i]);
       }
     }
+    finishBatch();
+  }
+
+  private void write(int[] message) {
+    for (int at = 0; at < message.length; at += FIELDS) {
+      seek(message[at] - graph.first(), message[at + 1], Float.intBitsToFloat(message[at + 2]));
+    }
+    finishBatch();
+  }
+
+  private void seek(int row, int id, float newValue) {
+    touched[row] = true;
+    low[searches] = graph.start()[row];
+    span[searches] = graph.start()[row + 1] - graph.start()[row];
+    sought[searches] = id;
+    value[searches++] = newValue;
+    if (searches == BATCH) {
+      finishBatch();
+    }
+  }
+
+  private void finishBatch() {
+    int[] open = new int[searches];
+    Arrays.setAll(open, i -> i);
+    for (int count = searches; count > 0; ) {
+      count = halve(open, count);
+    }
+    for (int i = 0; i < searches; i++) {
+      byEntry[low[i]] = value[i];
+    }
+    searches = 0;
+  }
+
+  /** Takes a step of each open search, without a branch. Returns how many remain open. */
+  private int halve(int[] open, int count) {
+    int[] target = graph.target();
+    int left = 0;
+    for (int k = 0; k < count; k++) {
+      int i = open[k];
+      int half = span[i] >> 1;
+      low[i] += half & ~((sought[i] - graph.globalId(target[low[i] + half])) >> 31);
+      span[i] -= half;
+      open[left] = i;
+      left += (1 - span[i]) >>> 31;
+    }
+    return left;
   }
 
   private static int[][] messages(Graph graph, List<EdgeList> decided) {
@@ -72,14 +127,5 @@ final class Twins {
       }
     }
     return Arrays.stream(messages).map(IntArrayList::toIntArray).toArray(int[][]::new);
-  }
-
-  /** The entry of v's row that leads to a global id, by a binary search without branches. */
-  private static int find(Graph graph, int v, int id) {
-    int low = graph.start()[v];
-    for (int span = graph.start()[v + 1] - low; span > 1; span -= span / 2) {
-      low += span / 2 & ~((id - graph.globalId(graph.target()[low + span / 2])) >> 31);
-    }
-    return low;
   }
 }

@@ -29,10 +29,24 @@ final class Walk {
     due = Hashing.unit(rowSeed);
   }
 
-  /** Whether the next item is picked. Its probability is below one. */
-  boolean picks(double probability) {
-    filled += probability;
-    return filled > due && settle(probability);
+  /**
+   * Passes the items from {@code from} on, up to the first that is picked. Returns its place, or
+   * {@code to} if there is none. Each probability is below one.
+   */
+  int next(float[] probability, int from, int to) {
+    double sum = filled;
+    for (int i = from; i < to; i++) {
+      sum += probability[i];
+      if (sum > due) {
+        filled = sum;
+        if (settle(probability[i])) {
+          return i;
+        }
+        sum = filled;
+      }
+    }
+    filled = sum;
+    return to;
   }
 
   private boolean settle(double probability) {

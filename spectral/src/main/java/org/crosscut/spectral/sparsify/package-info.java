@@ -9,16 +9,17 @@
  *
  * <p>From the {@link org.crosscut.spectral.sparsify.Prepared} share, a {@link
  * org.crosscut.spectral.sparsify.Sampling} then loops. {@code Draw} samples edges, by a {@code
- * Walk} along each row, at the {@code EdgeRates} that the {@code Budget} allows, thinning boundary
- * edges by the {@code CrossBankBound}, and {@code Twins} (with {@code Prefetch}) tells each edge's
- * other end. {@code KeptWeights} fits and rounds the weights. Where a {@code Measurement} finds
- * them too far off, the rates go up and the loop runs again. The result is a {@link
- * org.crosscut.spectral.sparsify.Sample}.
+ * Walk} along each row, at the {@code EdgeRates} that the {@code Budget} allows. Those follow the
+ * {@code Prices} of an edge's {@code Ends}, and at the boundary the {@code CrossBankBound}. {@code
+ * Twins} tells each edge's other end, and {@code KeptWeights} fits and rounds the weights. Where a
+ * {@code Measurement} finds them too far off, the rates go up and the loop runs again. The result
+ * is a {@link org.crosscut.spectral.sparsify.Sample}.
  *
- * <p>A measurement is of a {@code Comparison}. It starts from the {@code Suspects}, and runs an
- * {@code ErrorProbe} (a {@code Climb} for each side, with its {@code RitzStep}) on the share and on
- * a {@code Region} of it; {@code Largest} selects both.
+ * <p>A measurement is of a {@code Comparison}. It sums the {@code KeptCuts}, scores the {@code
+ * Stars} and the {@code Noise} around them, and starts from the {@code Suspects}. It runs an {@code
+ * ErrorProbe} (a {@code Climb} for each side, with its {@code RitzStep}) on the share and on a
+ * {@code Region} or two of it; {@code Largest} selects those.
  *
- * <p>{@code Sweep} and {@code Magnitudes} are how all of these loop over rows.
+ * <p>{@code Sweep}, {@code Strip} and {@code Magnitudes} are how all of these loop over rows.
  */
 package org.crosscut.spectral.sparsify;

@@ -61,6 +61,17 @@ class KernelTest {
     assertEquals(scalar.squareDistance(a, 2, b, 5), vector.squareDistance(a, 2, b, 5), 1e-4);
   }
 
+  @Test
+  void manyDistancesAreTheSingleOnesBitForBit() {
+    float[] block = draw(50 * Kernel.WIDTH);
+    int[] others = random.ints(32, 0, 50).toArray();
+    float[] found = new float[others.length];
+    vector.squareDistances(block, 7, others, 3, 22, found);
+    for (int i = 0; i < 22; i++) {
+      assertEquals(i < 3 ? 0 : vector.squareDistance(block, 7, block, others[i]), found[i]);
+    }
+  }
+
   /** A block of two rows, each with one value throughout. */
   private static float[] rows(float first, float second) {
     float[] block = new float[2 * Kernel.WIDTH];

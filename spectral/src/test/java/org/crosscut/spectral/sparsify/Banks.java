@@ -122,11 +122,14 @@ final class Banks {
               });
       samples.add(byRank.getFirst());
       for (int rank = 0; rank < ranks; rank++) {
-        EdgeList edges = byRank.get(rank).kept();
         Graph graph = parts.get(rank).graph;
-        Arrays.setAll(edges.from(), i -> share.account[graph.globalId(edges.from()[i])]);
-        Arrays.setAll(edges.to(), i -> share.account[graph.globalId(edges.to()[i])]);
-        kept.add(edges);
+        for (EdgeList edges : byRank.get(rank).kept()) {
+          for (int i = 0; i < edges.size(); i++) {
+            edges.from()[i] = share.account[graph.globalId(edges.from()[i])];
+            edges.to()[i] = share.account[graph.globalId(edges.to()[i])];
+          }
+          kept.add(edges);
+        }
       }
     }
     return new Merged(

@@ -22,7 +22,7 @@ class ErrorProbeTest {
         reweighted(
             graph, (low, high) -> 50 + (int) (100 * Hashing.unit(Hashing.mix(1, low, high))));
     Comparison comparison = compare(graph, noisy);
-    ErrorProbe probe = new ErrorProbe(comparison, new Suspects(comparison, 0.44).start(1));
+    ErrorProbe probe = new ErrorProbe(comparison, Suspects.start(comparison, Stars.errors(comparison, 0.44), 1));
     probe.run(80);
     ExactRange range = ExactRange.of(graph, graph.withWeights(noisy));
     assertEquals(1 - range.low(), probe.error(0), 0.01);
@@ -45,7 +45,7 @@ class ErrorProbeTest {
             graph,
             (low, high) ->
                 low == bad || high == bad ? 50 : Hashing.mix(1, low, high) > 0 ? 80 : 120);
-    Measurement measurement = new Measurement(compare(graph, noisy), 0.44, 0, 1);
+    Measurement measurement = MeasurementTest.measure(compare(graph, noisy));
     assertFalse(measurement.passed());
     float[] raises = measurement.raises(0);
     assertTrue(raises[bad] > 1);

@@ -56,9 +56,15 @@ class MeasurementTest {
     assertTrue(truth > LIMIT && truth < 0.6, "the planted error is " + truth);
     for (int ranks : new int[] {1, 3}) {
       List<Double> found =
-          LocalTeams.run(ranks, team -> new Measurement(compare(team, fault), LIMIT, 0, 1).error());
+          LocalTeams.run(ranks, team -> measure(compare(team, fault)).error());
       assertEquals(truth, found.getLast(), 0.015, ranks + " ranks");
     }
+  }
+
+  static Measurement measure(Comparison comparison) {
+    Resistances resistances = Resistances.estimate(comparison.exact(), 1);
+    Remoteness remoteness = Remoteness.of(comparison.exact(), resistances, Budget.of(0.5, 1));
+    return new Measurement(comparison, LIMIT, remoteness, resistances.cuts(), 1);
   }
 
   private static Comparison compare(Team team, Fault fault) {

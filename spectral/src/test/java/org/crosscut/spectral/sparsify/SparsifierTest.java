@@ -102,14 +102,17 @@ class SparsifierTest {
     assertEquals(0, new Banks(12_000, edges, v -> 0).sparsify(0.5, 1, 2).repairs());
   }
 
+  /** About one sample in 150 needs a repair. With rows that pick in step, all of them do. */
   @Test
-  void aCliqueOfEqualWeightsNeedsNoRepairAndFewEdges() {
-    for (int seed = 0; seed < 8; seed++) {
-      Banks.Merged merged =
-          new Banks(80, clique(new EdgeList(), 0, 80, 1), v -> 0).sparsify(0.5, seed, 1);
-      assertEquals(0, merged.repairs());
+  void aCliqueOfEqualWeightsSeldomNeedsARepairAndKeepsFewEdges() {
+    Banks banks = new Banks(80, clique(new EdgeList(), 0, 80, 1), v -> 0);
+    int repairs = 0;
+    for (int seed = 0; seed < 400; seed++) {
+      Banks.Merged merged = banks.sparsify(0.5, seed, 1);
+      repairs += merged.repairs();
       assertTrue(merged.graph().entries() / 2 < 12 * 80);
     }
+    assertTrue(repairs <= 8, repairs + " repairs");
   }
 
   @Test
@@ -125,7 +128,7 @@ class SparsifierTest {
     Graph graph = HardCase.EQUAL_AMOUNTS.build(1).whole();
     Sample sample = sampleAlone(graph, new Budget(0.44, 1, 2, 2, 1, 1));
     assertTrue(sample.repairs() > 0);
-    Graph thinned = Graph.build(Team.SOLO, graph.partition(), List.of(sample.kept()));
+    Graph thinned = Graph.build(Team.SOLO, graph.partition(), sample.kept());
     assertEquals(ExactRange.of(graph, thinned).error(), sample.error(), 0.03);
     assertTrue(sample.error() <= 0.44);
   }

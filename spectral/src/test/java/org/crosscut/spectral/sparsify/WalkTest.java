@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Arrays;
 import java.util.Random;
 import org.crosscut.graph.Hashing;
 import org.junit.jupiter.api.Test;
@@ -12,14 +13,18 @@ class WalkTest {
 
   @Test
   void eachItemHasItsProbabilityAndTheCountIsAlwaysWithinOne() {
-    double[] probability = new Random(1).doubles(40).map(p -> p * p).toArray();
+    float[] probability = new float[40];
+    Random random = new Random(1);
+    for (int i = 0; i < probability.length; i++) {
+      probability[i] = (float) Math.pow(random.nextDouble(), 2);
+    }
     int[] picks = new int[probability.length];
     Walk walk = new Walk();
     for (int row = 0; row < ROWS; row++) {
       walk.restart(Hashing.mix(1, row));
       double surplus = 0;
       for (int i = 0; i < picks.length; i++) {
-        int picked = walk.picks(probability[i]) ? 1 : 0;
+        int picked = walk.next(probability, i, i + 1) == i ? 1 : 0;
         picks[i] += picked;
         surplus += picked - probability[i];
         assertTrue(Math.abs(surplus) < 1);
@@ -32,13 +37,15 @@ class WalkTest {
 
   @Test
   void onePickSaysNothingOfTheNextUnits() {
+    float[] quarters = new float[8];
+    Arrays.fill(quarters, 0.25f);
     int both = 0;
     Walk walk = new Walk();
     for (int row = 0; row < ROWS; row++) {
       walk.restart(Hashing.mix(2, row));
       int firsts = 0;
-      for (int i = 0; i < 8; i++) {
-        firsts += walk.picks(0.25) && i % 4 == 0 ? 1 : 0;
+      for (int i = 0; (i = walk.next(quarters, i, 8)) < 8; i++) {
+        firsts += i % 4 == 0 ? 1 : 0;
       }
       both += firsts / 2;
     }
