@@ -1,62 +1,35 @@
 package org.crosscut.spectral.kernel;
 
-import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
-
-/**
- * Arithmetic on <em>blocks</em>: flat arrays with one row of {@link #WIDTH} floats for each slot of
- * a graph.
- */
+/** Arithmetic on {@link Block}s. Every implementation gives the same bits. */
 public interface Kernel {
-  /** A constant width leaves few instructions between loads, so that many misses overlap. */
-  int WIDTH = 8;
-
   /** The Vector API kernel, or the scalar one in a JVM started without that module. */
   Kernel FASTEST =
       ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
           ? new VectorKernel()
           : new ScalarKernel();
 
+  /** A sparse matrix in compressed rows. Its row i belongs to row {@code vertex[i]} of a block. */
+  record Matrix(int[] vertex, int[] start, int[] target, float[] weight) {}
+
   /**
    * The coefficients of one term of a three-term recurrence, such as Chebyshev's.
    *
-   * @param neighbours multiplies the scaled sum over a vertex's neighbours in the current block
+   * @param neighbours multiplies the matrix's product with the current block
    * @param current multiplies the vertex's own row in the current block
    * @param previous multiplies its row in the block that is being overwritten
    */
   record Step(float neighbours, float current, float previous) {}
 
   /**
-   * With A the adjacency matrix, sets {@code y[v] = neighbours * scale * (A x)[v] + current * x[v]
-   * + previous * y[v]}. The blocks are distinct, {@code y} is finite, and the halo rows of {@code
-   * x} are fresh.
+   * For the matrix's row i, sets {@code y = neighbours * A x +
+   * current * x + previous * y}. The blocks are distinct and finite.
    */
-  void stepRowInPlace(Graph graph, int v, float scale, Step step, float[] x, float[] y);
-
-  /** Steps the listed rows on all cores, each with its entry of {@code rowScale}. */
-  default void stepInPlace(
-      Graph graph, int[] rows, float[] rowScale, Step step, float[] x, float[] y) {
-    Parallel.forRange(
-        rows.length,
-        1 << 12,
-        (from, to) -> {
-          for (int i = from; i < to; i++) {
-            stepRowInPlace(graph, rows[i], rowScale[rows[i]], step, x, y);
-          }
-        });
-  }
-
-  /** The squared Euclidean distance between a row of one block and a row of another. */
-  float squareDistance(float[] a, int aRow, float[] b, int bRow);
+  void stepRowInPlace(Matrix matrix, int i, Step step, int[] x, int[] y);
 
   /**
-   * Sets {@code into[i]} to the squared distance between a row and row {@code others[i]}, from
-   * {@code from} up to {@code to}. It may do the same for up to {@code WIDTH - 1} places more.
+   * For each place from {@code from} up to {@code to}, the squared distance between one row and row
+   * {@code others[place]}. It is left in {@link Block#INTS} parts, from {@code parts[place * INTS]}
+   * on.
    */
-  default void squareDistances(
-      float[] block, int row, int[] others, int from, int to, float[] into) {
-    for (int i = from; i < to; i++) {
-      into[i] = squareDistance(block, row, block, others[i]);
-    }
-  }
+  void squareDistances(int[] block, int row, int[] others, int from, int to, float[] parts);
 }

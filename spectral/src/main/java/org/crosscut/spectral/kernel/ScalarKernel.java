@@ -1,30 +1,41 @@
 package org.crosscut.spectral.kernel;
 
-import org.crosscut.graph.Graph;
+import static org.crosscut.spectral.kernel.Block.INTS;
+import static org.crosscut.spectral.kernel.Block.WIDTH;
 
 /** Plain loops that say what each operation means. */
 final class ScalarKernel implements Kernel {
   @Override
-  public void stepRowInPlace(Graph graph, int v, float scale, Step step, float[] x, float[] y) {
-    int[] target = graph.target();
-    float[] weight = graph.weight();
+  public void stepRowInPlace(Matrix matrix, int i, Step step, int[] x, int[] y) {
+    float[] sum = new float[WIDTH];
+    for (int e = matrix.start()[i]; e < matrix.start()[i + 1]; e++) {
+      addRow(x, matrix.target()[e], matrix.weight()[e], sum);
+    }
     for (int column = 0; column < WIDTH; column++) {
-      float sum = 0;
-      for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {
-        sum += weight[e] * x[target[e] * WIDTH + column];
-      }
-      int at = v * WIDTH + column;
-      y[at] = step.neighbours() * scale * sum + step.current() * x[at] + step.previous() * y[at];
+      sum[column] *= step.neighbours();
+    }
+    addRow(x, matrix.vertex()[i], step.current(), sum);
+    addRow(y, matrix.vertex()[i], step.previous(), sum);
+    Block.set(y, matrix.vertex()[i], sum);
+  }
+
+  private static void addRow(int[] block, int row, float factor, float[] sum) {
+    float[] numbers = new float[WIDTH];
+    Block.get(block, row, numbers);
+    for (int column = 0; column < WIDTH; column++) {
+      sum[column] += numbers[column] * factor;
     }
   }
 
   @Override
-  public float squareDistance(float[] a, int aRow, float[] b, int bRow) {
-    float sum = 0;
-    for (int column = 0; column < WIDTH; column++) {
-      float difference = a[aRow * WIDTH + column] - b[bRow * WIDTH + column];
-      sum += difference * difference;
+  public void squareDistances(int[] block, int row, int[] others, int from, int to, float[] parts) {
+    float[] gap = new float[WIDTH];
+    for (int place = from; place < to; place++) {
+      Block.get(block, others[place], gap);
+      addRow(block, row, -1, gap);
+      for (int i = 0; i < INTS; i++) {
+        parts[place * INTS + i] = gap[i] * gap[i] + gap[INTS + i] * gap[INTS + i];
+      }
     }
-    return sum;
   }
 }

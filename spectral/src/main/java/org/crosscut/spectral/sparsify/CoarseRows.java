@@ -1,9 +1,10 @@
 package org.crosscut.spectral.sparsify;
 
-import static org.crosscut.spectral.kernel.Kernel.WIDTH;
+import static org.crosscut.spectral.kernel.Block.WIDTH;
 
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
+import org.crosscut.spectral.kernel.Block;
 
 /**
  * Refreshes the halo of a block with a few bits for each number. Between ranks a byte costs as much
@@ -13,10 +14,10 @@ import org.crosscut.graph.Parallel;
  * of 2<sup>bits</sup> even steps across that range.
  */
 final class CoarseRows {
-  private final float[] block;
+  private final int[] block;
   private final int bits;
 
-  private CoarseRows(float[] block, int bits) {
+  private CoarseRows(int[] block, int bits) {
     this.block = block;
     this.bits = bits;
   }
@@ -28,7 +29,7 @@ final class CoarseRows {
    * @param codes room for a number a slot
    * @param bits at most 7
    */
-  static void refresh(Graph graph, int[] rows, float[] block, long[] codes, int bits) {
+  static void refresh(Graph graph, int[] rows, int[] block, long[] codes, int bits) {
     if (graph.team().size() == 1) {
       return;
     }
@@ -37,8 +38,10 @@ final class CoarseRows {
         rows.length,
         Sweep.GRAIN,
         (from, to) -> {
+          float[] row = new float[WIDTH];
           for (int i = from; i < to; i++) {
-            codes[rows[i]] = coarse.encode(rows[i]);
+            Block.get(block, rows[i], row);
+            codes[rows[i]] = coarse.encode(row);
           }
         });
     graph.refresh(codes, 1 + bits * WIDTH / Byte.SIZE);
@@ -46,23 +49,23 @@ final class CoarseRows {
   }
 
   /** Also rounds the owned rows, so that all ranks see one and the same block. Collective. */
-  static void roundAndRefresh(Graph graph, int[] rows, float[] block, long[] codes, int bits) {
+  static void roundAndRefresh(Graph graph, int[] rows, int[] block, long[] codes, int bits) {
     refresh(graph, rows, block, codes, bits);
     if (graph.team().size() > 1) {
       new CoarseRows(block, bits).decode(codes, 0, graph.owned());
     }
   }
 
-  private long encode(int slot) {
+  private long encode(float[] row) {
     float largest = 0;
     for (int column = 0; column < WIDTH; column++) {
-      largest = Magnitudes.max(largest, Math.abs(block[slot * WIDTH + column]));
+      largest = Magnitudes.max(largest, Math.abs(row[column]));
     }
     int exponent = Math.max(Magnitudes.level(largest) / Magnitudes.AN_OCTAVE, bits);
     float step = step(exponent);
     long code = 0;
     for (int column = WIDTH - 1; column >= 0; column--) {
-      int level = (int) (block[slot * WIDTH + column] / step + (1 << (bits - 1)));
+      int level = (int) (row[column] / step + (1 << (bits - 1)));
       code = code << bits | Math.min(level, (1 << bits) - 1);
     }
     return code << Byte.SIZE | exponent;
@@ -73,18 +76,20 @@ final class CoarseRows {
         end - first,
         Sweep.GRAIN,
         (from, to) -> {
+          float[] row = new float[WIDTH];
           for (int slot = first + from; slot < first + to; slot++) {
-            decode(codes[slot], slot);
+            decode(codes[slot], row);
+            Block.set(block, slot, row);
           }
         });
   }
 
-  private void decode(long code, int slot) {
+  private void decode(long code, float[] row) {
     float step = step((int) code & 0xff);
     float middle = ((1 << bits) - 1) / 2f;
     for (int column = 0; column < WIDTH; column++) {
       int level = (int) (code >>> (Byte.SIZE + bits * column)) & ((1 << bits) - 1);
-      block[slot * WIDTH + column] = (level - middle) * step;
+      row[column] = (level - middle) * step;
     }
   }
 

@@ -6,6 +6,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.Indices;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Parallel;
+import org.crosscut.spectral.kernel.Block;
 import org.crosscut.spectral.kernel.Kernel;
 
 /**
@@ -17,7 +18,7 @@ import org.crosscut.spectral.kernel.Kernel;
  * on the share's {@link Skeleton}.
  */
 final class SlowModes {
-  private static final int WIDTH = Kernel.WIDTH;
+  private static final int WIDTH = Block.WIDTH;
 
   /** Enough to leave about 0.4% of the amplitude of a damped mode. */
   private static final int STEPS = 9;
@@ -39,10 +40,10 @@ final class SlowModes {
   private final Graph share;
   private final Locality locality;
 
-  /** By slot. A leaf has no values of its own, and its first is infinite. */
-  private final float[] block;
+  /** By slot. A leaf has no values of its own, and gets infinite ones. */
+  private final int[] block;
 
-  private SlowModes(Graph share, Locality locality, float[] block) {
+  private SlowModes(Graph share, Locality locality, int[] block) {
     this.share = share;
     this.locality = locality;
     this.block = block;
@@ -50,30 +51,36 @@ final class SlowModes {
 
   /** Collective. */
   static SlowModes find(Graph share, Locality locality, long seed) {
-    Graph skeleton = Skeleton.of(share, locality, Hashing.mix(seed, 0));
+    Skeleton skeleton = new Skeleton(share, locality, Hashing.mix(seed, 0));
     // The skeleton's halo is a part of the share's, so one block has room for either.
-    float[] block = new float[Math.multiplyExact(share.slots(), WIDTH)];
+    int[] block = Block.ofRows(share.slots());
     long[] codes = new long[share.team().size() == 1 ? 0 : share.slots()];
-    int[] rows = Indices.where(share.owned(), v -> skeleton.start()[v] < skeleton.start()[v + 1]);
-    filter(skeleton, rows, locality, block, codes, Hashing.mix(seed, 1));
-    CoarseRows.roundAndRefresh(share, rows, block, codes, RESULT_BITS);
-    Sweep.slots(
-        share,
-        (from, to) -> {
-          for (int slot = from; slot < to; slot++) {
-            block[slot * WIDTH] += locality.isLeaf(slot) ? Float.POSITIVE_INFINITY : 0;
-          }
-        });
-    return new SlowModes(share, locality, block);
+    int[] occupied = Indices.where(share.owned(), v -> skeleton.degree(v) > 0);
+    filter(skeleton, occupied, locality, block, codes, Hashing.mix(seed, 1));
+    CoarseRows.roundAndRefresh(share, occupied, block, codes, RESULT_BITS);
+    SlowModes modes = new SlowModes(share, locality, block);
+    Sweep.slots(share, modes::markLeaves);
+    return modes;
+  }
+
+  private void markLeaves(int from, int to) {
+    float[] infinite = new float[WIDTH];
+    Arrays.fill(infinite, Float.POSITIVE_INFINITY);
+    for (int slot = from; slot < to; slot++) {
+      if (locality.isLeaf(slot)) {
+        Block.set(block, slot, infinite);
+      }
+    }
   }
 
   private static void filter(
-      Graph graph, int[] rows, Locality locality, float[] result, long[] codes, long seed) {
-    float[] inverseDegree = new float[graph.owned()];
-    float[] spare = new float[graph.slots() * WIDTH];
-    float[] current = STEPS % 2 == 0 ? result : spare;
-    float[] previous = STEPS % 2 == 0 ? spare : result;
-    fillWithNoise(graph, locality, rows, current, inverseDegree, seed);
+      Skeleton skeleton, int[] occupied, Locality locality, int[] result, long[] codes, long seed) {
+    Graph graph = skeleton.halo();
+    Kernel.Matrix walk = skeleton.walk();
+    int[] spare = Block.ofRows(graph.slots());
+    int[] current = STEPS % 2 == 0 ? result : spare;
+    int[] previous = STEPS % 2 == 0 ? spare : result;
+    fillWithNoise(skeleton, locality, occupied, current, seed);
     double centre = -CUTOFF / 2;
     double radius = 1 - CUTOFF / 2;
     double top = (1 - centre) / radius;
@@ -85,12 +92,22 @@ final class SlowModes {
       double gain = twice * next / radius;
       Kernel.Step term =
           new Kernel.Step((float) gain, (float) (-gain * centre), (float) (-next * ratio));
-      CoarseRows.refresh(graph, rows, current, codes, STEP_BITS);
-      Kernel.FASTEST.stepInPlace(graph, rows, inverseDegree, term, current, previous);
-      float[] stepped = previous;
-      previous = current;
-      current = stepped;
+      CoarseRows.refresh(graph, occupied, current, codes, STEP_BITS);
+      int[] x = current;
+      int[] y = previous;
+      Sweep.rows(graph, (from, to) -> step(walk, from, to, term, x, y));
+      previous = x;
+      current = y;
       ratio = next;
+    }
+  }
+
+  /** The vertices of empty rows stay at zero. */
+  private static void step(Kernel.Matrix walk, int from, int to, Kernel.Step term, int[] x, int[] y) {
+    for (int i = from; i < to; i++) {
+      if (walk.start()[i] < walk.start()[i + 1]) {
+        Kernel.FASTEST.stepRowInPlace(walk, i, term, x, y);
+      }
     }
   }
 
@@ -100,21 +117,22 @@ final class SlowModes {
    * counts it.
    */
   private static void fillWithNoise(
-      Graph graph, Locality locality, int[] rows, float[] block, float[] inverseDegree, long seed) {
-    double[] degree = graph.degrees();
+      Skeleton skeleton, Locality locality, int[] occupied, int[] block, long seed) {
     Parallel.forRange(
-        rows.length,
+        occupied.length,
         Sweep.GRAIN,
         (from, to) -> {
+          float[] row = new float[WIDTH];
           for (int i = from; i < to; i++) {
-            int v = rows[i];
-            inverseDegree[v] = (float) (1 / degree[v]);
-            double free = Math.min(1, inverseDegree[v] / locality.local(v));
-            float scale = (float) Math.sqrt(3 * free * inverseDegree[v]) / 128;
-            long bits = Hashing.mix(seed, graph.globalId(v));
+            int v = occupied[i];
+            double inverseDegree = 1.0 / skeleton.degree(v);
+            double free = Math.min(1, inverseDegree / locality.local(v));
+            float scale = (float) Math.sqrt(3 * free * inverseDegree) / 128;
+            long bits = Hashing.mix(seed, skeleton.halo().globalId(v));
             for (int column = 0; column < WIDTH; column++) {
-              block[v * WIDTH + column] = ((byte) (bits >> Byte.SIZE * column) + 0.5f) * scale;
+              row[column] = ((byte) (bits >> Byte.SIZE * column) + 0.5f) * scale;
             }
+            Block.set(block, v, row);
           }
         });
   }
@@ -133,22 +151,23 @@ final class SlowModes {
     int[] others = strip.newInts();
     int[] brief = strip.newInts();
     float[] distance = strip.newFloats();
+    float[] parts = new float[distance.length * Block.INTS];
     while (strip.next()) {
       strip.read(share.target(), others);
-      distances(strip, others, distance);
+      for (int v = strip.firstRow(); v < strip.endRow(); v++) {
+        Kernel.FASTEST.squareDistances(block, v, others, strip.from(v), strip.to(v), parts);
+      }
+      addParts(strip.size(), parts, distance);
       strip.asBits(distance, brief);
       meanBriefsInPlace(strip.size(), brief);
       strip.write(brief, variance);
     }
   }
 
-  private void distances(Strip strip, int[] others, float[] distance) {
-    for (int v = strip.firstRow(); v < strip.endRow(); v++) {
-      if (locality.isLeaf(v)) {
-        Arrays.fill(distance, strip.from(v), strip.to(v), Float.POSITIVE_INFINITY);
-      } else {
-        Kernel.FASTEST.squareDistances(block, v, others, strip.from(v), strip.to(v), distance);
-      }
+  private static void addParts(int size, float[] parts, float[] sums) {
+    for (int i = 0; i < size; i++) {
+      int at = i * Block.INTS;
+      sums[i] = (parts[at] + parts[at + 1]) + (parts[at + 2] + parts[at + 3]);
     }
   }
 
@@ -163,39 +182,42 @@ final class SlowModes {
 
   /** For each owned vertex, the variance of its difference from a weighted mean. Collective. */
   float[] fromMean(float[] weight) {
+    Parallel.RangeSums weighted = (from, to, into) -> addRows(weight, from, to, into);
     double[] sums =
-        Parallel.sums(
-            share.owned(),
-            Sweep.GRAIN,
-            WIDTH + 1,
-            (from, to, into) -> {
-              for (int v = from; v < to; v++) {
-                if (!locality.isLeaf(v)) {
-                  for (int column = 0; column < WIDTH; column++) {
-                    into[column] += (double) weight[v] * block[v * WIDTH + column];
-                  }
-                  into[WIDTH] += weight[v];
-                }
-              }
-            });
-    sums = Collectives.sum(share.team(), sums);
+        Collectives.sum(share.team(), Parallel.sums(share.owned(), Sweep.GRAIN, WIDTH + 1, weighted));
     float[] mean = new float[WIDTH];
     for (int column = 0; column < WIDTH && sums[WIDTH] > 0; column++) {
       mean[column] = (float) (sums[column] / sums[WIDTH]);
     }
     float[] variance = new float[share.owned()];
-    Sweep.rows(
-        share,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            variance[v] =
-                variance(locality.isLeaf(v) ? share.target()[share.start()[v]] : v, mean, 0);
-          }
-        });
+    Sweep.rows(share, (from, to) -> variances(mean, from, to, variance));
     return variance;
   }
 
-  private float variance(int slot, float[] other, int row) {
-    return Kernel.FASTEST.squareDistance(block, slot, other, row) / WIDTH;
+  /** The last sum is of the weights. */
+  private void addRows(float[] weight, int from, int to, double[] sums) {
+    float[] row = new float[WIDTH];
+    for (int v = from; v < to; v++) {
+      if (!locality.isLeaf(v)) {
+        Block.get(block, v, row);
+        for (int column = 0; column < WIDTH; column++) {
+          sums[column] += (double) weight[v] * row[column];
+        }
+        sums[WIDTH] += weight[v];
+      }
+    }
+  }
+
+  /** A leaf has its neighbour's. */
+  private void variances(float[] mean, int from, int to, float[] variance) {
+    float[] row = new float[WIDTH];
+    for (int v = from; v < to; v++) {
+      Block.get(block, locality.isLeaf(v) ? share.target()[share.start()[v]] : v, row);
+      float sum = 0;
+      for (int column = 0; column < WIDTH; column++) {
+        sum += (row[column] - mean[column]) * (row[column] - mean[column]);
+      }
+      variance[v] = sum / WIDTH;
+    }
   }
 }

@@ -20,9 +20,6 @@ final class Strip {
   /** Eight columns fit the first-level cache. */
   private static final int MOST_ENTRIES = 1 << 10;
 
-  /** Room at the end of a column, for a kernel that works in groups. */
-  private static final int SPARE = 16;
-
   private final int[] start;
   private final int[] target;
   private final int capacity;
@@ -36,7 +33,7 @@ final class Strip {
   Strip(Graph graph, int from, int to) {
     this.start = graph.start();
     this.target = graph.target();
-    this.capacity = Math.min(MOST_ENTRIES, start[to] - start[from]) + SPARE;
+    this.capacity = Math.min(MOST_ENTRIES, start[to] - start[from]);
     restart(from, to);
   }
 

@@ -5,16 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.crosscut.graph.EdgeList;
-import org.crosscut.graph.Graph;
-import org.crosscut.graph.Partition;
-import org.crosscut.graph.Team;
 import org.junit.jupiter.api.Test;
 
 class KernelTest {
+  private static final int ROWS = 101;
+
   private final Kernel scalar = new ScalarKernel();
   private final Kernel vector = new VectorKernel();
   private final Random random = new Random(1);
@@ -25,58 +22,78 @@ class KernelTest {
   }
 
   @Test
+  void aBlockKeepsEachColumnToItsStatedError() {
+    float[] row = draw(Block.WIDTH);
+    int[] block = Block.ofRows(2);
+    Block.set(block, 1, row);
+    float[] read = new float[Block.WIDTH];
+    Block.get(block, 1, read);
+    for (int column = 0; column < Block.WIDTH; column++) {
+      assertEquals(1, read[column] / row[column], 0.004);
+    }
+  }
+
+  @Test
   void aStepFollowsItsFormula() {
-    EdgeList edges = new EdgeList();
-    edges.add(0, 1, 2);
-    Graph pair = Graph.build(Team.SOLO, Partition.even(2, 1), List.of(edges));
-    float[] y = rows(100, 200);
-    Kernel.Step step = new Kernel.Step(3, 10, -1);
-    scalar.stepInPlace(pair, new int[] {0, 1}, new float[] {1, 0.5f}, step, rows(5, 7), y);
+    Kernel.Matrix pair =
+        new Kernel.Matrix(
+            new int[] {1, 0}, new int[] {0, 1, 2}, new int[] {0, 1}, new float[] {1, 2});
+    int[] y = rows(100, 200);
+    for (int i = 0; i < 2; i++) {
+      scalar.stepRowInPlace(pair, i, new Kernel.Step(3, 10, -1), rows(5, 7), y);
+    }
     assertArrayEquals(rows(3 * 14 + 50 - 100, 3 * 5 + 70 - 200), y);
   }
 
   @Test
+  void aDistanceFollowsItsFormula() {
+    float[] parts = new float[Block.INTS];
+    scalar.squareDistances(rows(5, 8), 0, new int[] {1}, 0, 1, parts);
+    assertEquals(Block.WIDTH * 9, parts[0] + parts[1] + parts[2] + parts[3]);
+  }
+
+  @Test
   void stepsAgreeBitForBit() {
-    int n = 101;
-    EdgeList edges = new EdgeList();
-    for (int i = 0; i < 300; i++) {
-      edges.add(random.nextInt(n), random.nextInt(n), 0.1f + random.nextFloat());
-    }
-    Graph graph = Graph.build(Team.SOLO, Partition.even(n, 1), List.of(edges));
-    float[] scale = draw(n);
-    float[] x = draw(n * Kernel.WIDTH);
-    float[] expected = draw(n * Kernel.WIDTH);
-    float[] found = expected.clone();
+    int[] start = random.ints(ROWS + 1, 0, 600).sorted().toArray();
+    int[] vertex = IntStream.range(0, ROWS).map(i -> 7 * i % ROWS).toArray();
+    Kernel.Matrix matrix =
+        new Kernel.Matrix(vertex, start, random.ints(600, 0, ROWS).toArray(), draw(600));
+    int[] x = block();
+    int[] expected = block();
+    int[] found = expected.clone();
     Kernel.Step step = new Kernel.Step(1.7f, 0.3f, -0.9f);
-    int[] rows = IntStream.range(0, n).filter(v -> v % 7 != 0).toArray();
-    scalar.stepInPlace(graph, rows, scale, step, x, expected);
-    vector.stepInPlace(graph, rows, scale, step, x, found);
+    for (int i = 3; i < ROWS; i++) {
+      scalar.stepRowInPlace(matrix, i, step, x, expected);
+      vector.stepRowInPlace(matrix, i, step, x, found);
+    }
     assertArrayEquals(expected, found);
   }
 
   @Test
-  void distancesAgree() {
-    float[] a = draw(3 * Kernel.WIDTH);
-    float[] b = draw(6 * Kernel.WIDTH);
-    assertEquals(scalar.squareDistance(a, 2, b, 5), vector.squareDistance(a, 2, b, 5), 1e-4);
-  }
-
-  @Test
-  void manyDistancesAreTheSingleOnesBitForBit() {
-    float[] block = draw(50 * Kernel.WIDTH);
-    int[] others = random.ints(32, 0, 50).toArray();
-    float[] found = new float[others.length];
+  void distancesAgreeBitForBit() {
+    int[] block = block();
+    int[] others = random.ints(32, 0, ROWS).toArray();
+    float[] expected = new float[others.length * Block.INTS];
+    float[] found = expected.clone();
+    scalar.squareDistances(block, 7, others, 3, 22, expected);
     vector.squareDistances(block, 7, others, 3, 22, found);
-    for (int i = 0; i < 22; i++) {
-      assertEquals(i < 3 ? 0 : vector.squareDistance(block, 7, block, others[i]), found[i]);
-    }
+    assertArrayEquals(expected, found);
   }
 
   /** A block of two rows, each with one value throughout. */
-  private static float[] rows(float first, float second) {
-    float[] block = new float[2 * Kernel.WIDTH];
-    Arrays.fill(block, first);
-    Arrays.fill(block, Kernel.WIDTH, block.length, second);
+  private static int[] rows(float... values) {
+    int[] block = Block.ofRows(values.length);
+    float[] row = new float[Block.WIDTH];
+    for (int v = 0; v < values.length; v++) {
+      Arrays.fill(row, values[v]);
+      Block.set(block, v, row);
+    }
+    return block;
+  }
+
+  private int[] block() {
+    int[] block = Block.ofRows(ROWS);
+    IntStream.range(0, ROWS).forEach(v -> Block.set(block, v, draw(Block.WIDTH)));
     return block;
   }
 

@@ -1,9 +1,8 @@
 package org.crosscut.spectral.sparsify;
 
-import static org.crosscut.spectral.kernel.Kernel.WIDTH;
+import static org.crosscut.spectral.kernel.Block.WIDTH;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.graph.EdgeList;
@@ -11,6 +10,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.LocalTeams;
 import org.crosscut.graph.Partition;
+import org.crosscut.spectral.kernel.Block;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,15 +29,20 @@ class CoarseRowsTest {
               Partition halves = Partition.even(VERTICES, 2);
               Graph graph =
                   Graph.build(team, halves, team.rank() == 0 ? List.of(edges) : List.of());
-              float[] block = new float[graph.slots() * WIDTH];
-              for (int i = 0; i < graph.owned() * WIDTH; i++) {
-                block[i] = exact(graph.first() * WIDTH + i);
+              int[] block = Block.ofRows(graph.slots());
+              float[] row = new float[WIDTH];
+              for (int v = 0; v < graph.owned(); v++) {
+                for (int column = 0; column < WIDTH; column++) {
+                  row[column] = exact(graph.globalId(v) * WIDTH + column);
+                }
+                Block.set(block, v, row);
               }
               int[] rows = IntStream.range(0, graph.owned()).toArray();
               CoarseRows.roundAndRefresh(graph, rows, block, new long[graph.slots()], bits);
-              float[] ordered = Arrays.copyOf(block, block.length);
+              float[] ordered = new float[VERTICES * WIDTH];
               for (int slot = 0; slot < graph.slots(); slot++) {
-                System.arraycopy(block, slot * WIDTH, ordered, graph.globalId(slot) * WIDTH, WIDTH);
+                Block.get(block, slot, row);
+                System.arraycopy(row, 0, ordered, graph.globalId(slot) * WIDTH, WIDTH);
               }
               return ordered;
             });
@@ -47,8 +52,9 @@ class CoarseRowsTest {
     }
   }
 
+  /** With no more bits than a block keeps. */
   private static float exact(int place) {
-    return scale(place) * (float) (2 * Hashing.unit(Hashing.mix(1, place)) - 1);
+    return scale(place) * ((byte) Hashing.mix(1, place) + 0.5f) / 128;
   }
 
   private static float scale(int place) {

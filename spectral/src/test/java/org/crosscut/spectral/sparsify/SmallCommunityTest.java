@@ -30,7 +30,7 @@ class SmallCommunityTest {
 
   enum Fault {
     /** Its few edges to the rest have lost half of their weight. */
-    LOST_CUT(1, 0.5f, 11, 1),
+    LOST_CUT(1, 0.5f, 9, 1),
 
     /** The same where those edges are so light that no probe would find it. */
     LOST_FAINT_CUT(1, 0.5f, 4, 1e-3f),
