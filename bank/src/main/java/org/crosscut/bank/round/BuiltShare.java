@@ -35,7 +35,7 @@ record BuiltShare(Share share, Payments payments, Places places) {
     }
     PayerRows payers = read.link(team, places);
     int[] degree = payers.degrees();
-    int[] neighbourhood = Neighbourhoods.find(payers.rows(), badge, degree);
+    int[] neighbourhood = Neighbourhoods.find(payers, badge, degree);
     Numbering numbering = Numbering.of(team, banks, badge, degree, neighbourhood);
     Payments payments = payers.renumberInPlace(numbering.vertex());
     Graph graph = Graph.build(team, numbering.balance(team, degree), List.of(payments.edges()));

@@ -5,7 +5,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Indices;
 import org.crosscut.graph.Parallel;
+import org.crosscut.graph.Remote;
 
 /**
  * Finds sets of a bank's accounts that mostly pay each other, by label propagation (Raghavan,
@@ -53,12 +55,9 @@ final class Neighbourhoods {
     this.voted = new boolean[rows.owned()];
   }
 
-  /**
-   * A label for each owned slot. Collective.
-   *
-   * @param rows a {@link PayerRows}' rows
-   */
-  static int[] find(Graph rows, long[] badge, int[] degree) {
+  /** A label for each owned slot. Collective. */
+  static int[] find(PayerRows payers, long[] badge, int[] degree) {
+    Graph rows = payers.rows();
     Neighbourhoods search = new Neighbourhoods(rows, badge, degree);
     for (int step = 0; step < SWEEPS * PHASES; step++) {
       List<int[]> moves = search.move(step % PHASES);
@@ -67,7 +66,7 @@ final class Neighbourhoods {
         rows.refreshChanged(search.label, mark -> moves.forEach(pairs -> movers(pairs, mark)));
       }
     }
-    search.joinPayers();
+    search.join(payers.lowestPayer(search.label, NONE));
     return search.label;
   }
 
@@ -122,19 +121,24 @@ final class Neighbourhoods {
     return moves.toIntArray();
   }
 
-  private void joinPayers() {
-    int[] start = rows.start();
-    int[] target = rows.target();
-    int[] lowest = new int[rows.slots()];
-    Arrays.fill(lowest, NONE);
+  /** Most accounts have voted, so other ranks are told only about those that have not. */
+  private void join(int[] lowest) {
+    int[] isLeft = new int[rows.slots()];
     for (int v = 0; v < rows.owned(); v++) {
-      for (int e = start[v]; e < start[v + 1]; e++) {
-        lowest[target[e]] = Math.min(lowest[target[e]], label[v]);
-      }
+      isLeft[v] = voted[v] ? 0 : 1;
     }
-    rows.combineHaloIntoOwners(lowest, Math::min);
-    for (int v = 0; v < rows.owned(); v++) {
-      label[v] = voted[v] || lowest[v] == NONE ? label[v] : lowest[v];
-    }
+    rows.refresh(isLeft);
+    int[] left = Indices.where(rows.slots() - rows.owned(), i -> isLeft[rows.owned() + i] > 0);
+    int[] ids = Arrays.stream(left).map(i -> rows.globalId(rows.owned() + i)).toArray();
+    int[] labels = Arrays.stream(left).map(i -> lowest[rows.owned() + i]).toArray();
+    new Remote(rows.team(), rows.partition(), ids).combineInto(lowest, labels, Math::min);
+    Parallel.forRange(
+        rows.owned(),
+        GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            label[v] = voted[v] || lowest[v] == NONE ? label[v] : lowest[v];
+          }
+        });
   }
 }

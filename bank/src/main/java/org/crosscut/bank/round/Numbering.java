@@ -10,7 +10,8 @@ import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
 
 /**
- * The vertices of a bank's share. Within each of its {@link Runs} they stand in {@link DegreeOrder}.
+ * The vertices of a bank's share. Within each of its {@link Runs} they stand in {@link
+ * DegreeOrder}.
  *
  * @param vertex for each of this rank's places, its vertex, or -1 if it has no edge
  */
@@ -18,7 +19,7 @@ record Numbering(int[] vertex, Runs runs) {
   private static final int GRAIN = 1 << 15;
 
   /** In edges: a vertex has its vectors, and is sent to the ranks that read it. */
-  private static final int COST_OF_VERTEX = 4;
+  static final int COST_OF_VERTEX = 4;
 
   /** The edges of block 0 mostly end on other ranks. */
   private static final int COST_IN_REST = 2;

@@ -31,7 +31,8 @@ final class Pages {
    * At rank 0, all pages in order. The edges are between the share's slots, and are used up. {@code
    * seating} is null except at rank 0. Collective.
    */
-  static List<byte[]> encode(Graph share, List<EdgeList> edges, @Nullable Seating seating, Depot depot) {
+  static List<byte[]> encode(
+      Graph share, List<EdgeList> edges, @Nullable Seating seating, Depot depot) {
     Team team = share.team();
     int[] seat =
         Tables.toSlots(share, (seating == null ? Column.EMPTY : seating.seatOfVertex())::range);

@@ -2,6 +2,7 @@ package org.crosscut.bank.round;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntBinaryOperator;
 import java.util.function.IntFunction;
 import org.crosscut.bank.rings.Payments;
 import org.crosscut.graph.Counts;
@@ -20,6 +21,12 @@ import org.crosscut.ledger.Snapshot;
  */
 record PayerRows(Graph rows) {
   private static final int GRAIN = 1 << 17;
+  private static final int MOST_TABLES = 4;
+
+  /** Folds some rows into a table by slot. */
+  private interface Scatter {
+    void rows(int from, int to, int[] bySlot);
+  }
 
   /** Rows whose payees are still places, and not yet slots. */
   record Unlinked(int[] start, int[] payee, float[] weight) {
@@ -58,15 +65,59 @@ record PayerRows(Graph rows) {
 
   /** For each owned slot, the number of pairs in which it pays or is paid. Collective. */
   int[] degrees() {
-    int[] degree = new int[rows.slots()];
-    for (int payee : rows.target()) {
-      degree[payee]++;
-    }
+    int[] degree = toPayees(0, Integer::sum, this::count);
     rows.combineHaloIntoOwners(degree, Integer::sum);
     for (int v = 0; v < rows.owned(); v++) {
       degree[v] += rows.start()[v + 1] - rows.start()[v];
     }
     return degree;
+  }
+
+  private void count(int from, int to, int[] bySlot) {
+    int[] payee = rows.target();
+    for (int e = rows.start()[from], end = rows.start()[to]; e < end; e++) {
+      bySlot[payee[e]]++;
+    }
+  }
+
+  /** For each slot, the lowest label among this rank's rows that pay it, or else {@code none}. */
+  int[] lowestPayer(int[] label, int none) {
+    return toPayees(none, Math::min, (from, to, lowest) -> lower(label, from, to, lowest));
+  }
+
+  private void lower(int[] label, int from, int to, int[] lowest) {
+    int[] payee = rows.target();
+    for (int v = from; v < to; v++) {
+      for (int e = rows.start()[v], end = rows.start()[v + 1]; e < end; e++) {
+        lowest[payee[e]] = Math.min(lowest[payee[e]], label[v]);
+      }
+    }
+  }
+
+  /** Each of a few threads scatters into a table of its own, and the tables are then combined. */
+  private int[] toPayees(int identity, IntBinaryOperator combine, Scatter scatter) {
+    Partition parts = Partition.even(rows.owned(), Math.min(MOST_TABLES, Parallel.threads()));
+    List<int[]> tables =
+        Parallel.map(
+            parts.ranks(),
+            part -> {
+              int[] table = new int[rows.slots()];
+              Arrays.fill(table, identity);
+              scatter.rows(parts.first(part), parts.first(part + 1), table);
+              return table;
+            });
+    int[] total = tables.getFirst();
+    for (int[] table : tables.subList(1, tables.size())) {
+      Parallel.forRange(
+          total.length,
+          GRAIN,
+          (from, to) -> {
+            for (int slot = from; slot < to; slot++) {
+              total[slot] = combine.applyAsInt(total[slot], table[slot]);
+            }
+          });
+    }
+    return total;
   }
 
   /** Uses the rows up. {@code vertexOfPlace} is for the owned places. Collective. */

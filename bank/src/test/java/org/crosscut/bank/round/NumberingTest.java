@@ -1,12 +1,12 @@
 package org.crosscut.bank.round;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.graph.LocalTeams;
 import org.crosscut.graph.Partition;
@@ -49,7 +49,15 @@ class NumberingTest {
             .getFirst();
     assertEquals(0, share.count(0));
     assertEquals(plainOrder().size(), share.total());
-    assertTrue(Math.abs(share.count(2) - share.count(39)) < share.count(2) / 10, share.toString());
+    List<Integer> order = plainOrder();
+    IntUnaryOperator cost =
+        rank ->
+            order.subList(share.first(rank), share.first(rank + 1)).stream()
+                .mapToInt(p -> degree[p] + Numbering.COST_OF_VERTEX)
+                .sum();
+    for (int rank = 3; rank <= 40; rank++) {
+      assertEquals(cost.applyAsInt(2), cost.applyAsInt(rank), cost.applyAsInt(2) / 10.0);
+    }
   }
 
   private Numbering number(Team team, Partition places) {

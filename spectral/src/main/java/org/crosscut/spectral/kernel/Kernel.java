@@ -21,8 +21,8 @@ public interface Kernel {
   record Step(float neighbours, float current, float previous) {}
 
   /**
-   * For the matrix's row i, sets {@code y = neighbours * A x +
-   * current * x + previous * y}. The blocks are distinct and finite.
+   * For the matrix's row i, sets {@code y = neighbours * A x + current * x + previous * y}. The
+   * blocks are distinct and finite.
    */
   void stepRowInPlace(Matrix matrix, int i, Step step, int[] x, int[] y);
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Parallel;
 
 /**
  * Bor&#367;vka's algorithm, which gives a spanning forest and a {@link Hierarchy}: its trees after
@@ -74,7 +75,9 @@ final class Boruvka {
       long[] choice = new long[sets.count()];
       Arrays.setAll(choice, choices::get);
       Sets.Joined joined = sets.join(choice, pointers);
-      leaders.forEach(rows -> markTakenEdges(rows, choice, joined.taken()));
+      forest.addAll(
+          Parallel.map(
+              leaders.size(), i -> markTakenEdges(leaders.get(i), choice, joined.taken())));
       growing = Collectives.sum(share.team(), (long) joined.growing());
       int[] parent = joined.root();
       rounds.add(sets);
@@ -114,13 +117,19 @@ final class Boruvka {
           }
         });
     System.arraycopy(pointers.roots(members, partners), 0, set, 0, share.owned());
-    for (int v = 0; v < share.owned(); v++) {
-      if (set[v] != members[v]) {
-        forest.add(v, (int) best[v]);
-      }
-    }
+    forest.addAll(Sweep.map(share, this::markFirstEdges));
     share.refresh(set);
     return Sets.numberInPlace(share, set);
+  }
+
+  private IntArrayList markFirstEdges(int from, int to) {
+    IntArrayList others = new IntArrayList();
+    for (int v = from; v < to; v++) {
+      if (set[v] != share.globalId(v)) {
+        forest.mark(v, (int) best[v], others);
+      }
+    }
+    return others;
   }
 
   /** A choice of an entry. Rows are in global order, so the last entry has the highest name. */
@@ -202,7 +211,8 @@ final class Boruvka {
     return a - (shortfall & shortfall >> (Long.SIZE - 1));
   }
 
-  private void markTakenEdges(IntArrayList rows, long[] choice, boolean[] taken) {
+  private IntArrayList markTakenEdges(IntArrayList rows, long[] choice, boolean[] taken) {
+    IntArrayList others = new IntArrayList();
     for (int i = 0; i < rows.size(); i++) {
       int v = rows.getInt(i);
       if (best[v] == choice[set[v]] && taken[set[v]]) {
@@ -210,8 +220,9 @@ final class Boruvka {
         while (choice(e, set[share.target()[e]]) != best[v]) {
           e++;
         }
-        forest.add(v, e);
+        forest.mark(v, e, others);
       }
     }
+    return others;
   }
 }

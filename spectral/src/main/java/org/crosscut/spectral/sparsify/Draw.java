@@ -64,7 +64,7 @@ final class Draw {
     kept.tallyAll();
     add(Sweep.map(share, (from, to) -> topUp(from, to, SHORTFALL_IN_LIMITS * limit)));
     int[] component = Components.of(share.withWeights(quantum));
-    add(Sweep.map(share, (from, to) -> reconnect(from, to, component)));
+    add(resistances.forest().select((v, e) -> reconnects(v, e, component)));
     return Collectives.sum(share.team(), bounded.sum());
   }
 
@@ -217,21 +217,10 @@ final class Draw {
     }
   }
 
-  /** Restores the edges of the spanning forest between components that the sample has parted. */
-  private EdgeList reconnect(int from, int to, int[] component) {
-    EdgeList restored = new EdgeList();
-    Forest forest = resistances.forest();
-    for (int v = from, e = forest.next(share.start()[from]); e < share.start()[to]; ) {
-      while (share.start()[v + 1] <= e) {
-        v++;
-      }
-      int u = share.target()[e];
-      if (quantum[e] == 0 && component[u] != component[v] && !mayFallOff(v, u, e)) {
-        restored.add(v, e, share.weight()[e]);
-      }
-      e = forest.next(e + 1);
-    }
-    return restored;
+  /** Whether an edge of the spanning forest joins components that the sample has parted. */
+  private boolean reconnects(int v, int e, int[] component) {
+    int u = share.target()[e];
+    return component[u] != component[v] && !mayFallOff(v, u, e);
   }
 
   /** A ghost that joins nothing in the forest stays connected through its own bank's bulk. */

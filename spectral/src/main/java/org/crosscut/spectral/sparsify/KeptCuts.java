@@ -15,22 +15,29 @@ final class KeptCuts {
   /** The probe finds the faults of a set with a higher conductance. */
   private static final double MOST_CONDUCTANCE = 0.15;
 
+  /** A cut that weighs as much as this many of its set's edges averages out. */
+  private static final double MOST_CUT_EDGES = 1000;
+
   private final Graph share;
   private final Hierarchy exact;
 
   /** The owned vertices of weak sets. */
   private final int[] members;
 
-  /** By round and set, the relative change of its indicator's energy; zero unless all its rows were read. */
+  /**
+   * By round and set, the relative change of its indicator's energy; zero unless all its rows were
+   * read.
+   */
   private final List<double[]> change = new ArrayList<>();
 
   private final double[] errors;
 
-  /** Collective. */
-  KeptCuts(Comparison comparison, WeakCuts cuts) {
+  /** {@code exact} has been weighed, and the share has so many entries. Collective. */
+  KeptCuts(Comparison comparison, Hierarchy exact, long entries) {
     this.share = comparison.exact();
-    this.exact = cuts.hierarchy();
-    this.members = Indices.where(share.owned(), v -> cuts.isInSetBelow(v, MOST_CONDUCTANCE));
+    this.exact = exact;
+    boolean[] isInWeakSet = inWeakSets(exact, entries);
+    this.members = Indices.where(share.owned(), v -> isInWeakSet[exact.firstSet()[v]]);
     // A set's volume stands for its ground here.
     Hierarchy kept = exact.unweighed();
     kept.weigh(share.withWeights(comparison.kept()), members, v -> comparison.ground()[v]);
@@ -46,6 +53,26 @@ final class KeptCuts {
       change.add(ofSet);
     }
     this.errors = Collectives.reduce(share.team(), extremes(), Math::max);
+  }
+
+  /** By set of the first round, whether it or a set above it is weak and not the bulk. */
+  private static boolean[] inWeakSets(Hierarchy hierarchy, long entries) {
+    boolean[] above = new boolean[0];
+    for (int round = hierarchy.rounds().size() - 1; round >= 0; round--) {
+      Sets sets = hierarchy.rounds().get(round);
+      boolean[] weak = new boolean[sets.count()];
+      for (int set = 0; set < weak.length; set++) {
+        double conductance = sets.cut(set) / sets.volume(set);
+        weak[set] =
+            (above.length > 0 && above[hierarchy.parents().get(round)[set]])
+                || (conductance > 0
+                    && conductance < MOST_CONDUCTANCE
+                    && conductance * sets.entries(set) < MOST_CUT_EDGES
+                    && 2 * sets.entries(set) <= entries);
+      }
+      above = weak;
+    }
+    return above;
   }
 
   /** By side, the size of the largest error. */

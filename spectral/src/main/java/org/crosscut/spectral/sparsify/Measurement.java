@@ -17,8 +17,8 @@ import org.crosscut.graph.Hashing;
  *
  * <p>No star shows a fault that is spread over many vertices. That of a weak set shows in the
  * {@link KeptCuts}. Where others are likely, the probe stays on the whole share for long enough to
- * find them from noise. Otherwise they can only be in a few remote or {@linkplain Noise noisy} rows,
- * and another probe searches those for as long.
+ * find them from noise. Otherwise they can only be in a few remote or {@linkplain Noise noisy}
+ * rows, and another probe searches those for as long.
  */
 final class Measurement {
   /** Enough for the vectors to spread three hops from each suspect. */
@@ -74,7 +74,8 @@ final class Measurement {
   private record Search(double[] error, IntFunction<double[]> energy) {}
 
   /** Collective. */
-  Measurement(Comparison comparison, double limit, Remoteness remoteness, WeakCuts weak, long seed) {
+  Measurement(
+      Comparison comparison, double limit, Remoteness remoteness, Hierarchy sets, long seed) {
     this.share = comparison.exact();
     this.limit = limit;
     float[][] stars = Stars.errors(comparison, limit);
@@ -85,7 +86,7 @@ final class Measurement {
     wide.run(starsSuffice ? SPREADING_STEPS : SEARCHING_STEPS);
     searches.add(new Search(wide.errors(), wide::energy));
     search(Region.around(comparison, wide.ahead()), NARROW_STEPS);
-    KeptCuts cuts = new KeptCuts(comparison, weak);
+    KeptCuts cuts = new KeptCuts(comparison, sets, remoteness.entries());
     searches.add(new Search(cuts.errors(), side -> cuts.blame(side, limit)));
     if (starsSuffice) {
       float[][] doubts = {remoteness.ratio(), noise.around()};

@@ -82,6 +82,7 @@ final class Noise {
     }
     sums[0] += low;
     sums[1] += high;
-    around[v] = step * Math.min(low, high) / (share.start()[v + 1] - share.start()[v] + QUIET_STARS);
+    around[v] =
+        step * Math.min(low, high) / (share.start()[v + 1] - share.start()[v] + QUIET_STARS);
   }
 }

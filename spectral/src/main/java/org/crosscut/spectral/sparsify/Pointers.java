@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Distinct;
+import org.crosscut.graph.Indices;
+import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
 
@@ -13,7 +15,9 @@ import org.crosscut.graph.Team;
  */
 final class Pointers {
   /** So few pointers are cheaper to send to every rank than to follow in several supersteps. */
-  private static final int FEW = 1 << 17;
+  private static final int FEW = 1 << 15;
+
+  private static final int GRAIN = 1 << 14;
 
   private final Team team;
   private final Partition partition;
@@ -59,53 +63,71 @@ final class Pointers {
 
   /** The same as {@link #roots}, for any number of members. */
   int[] follow(int[] members, int[] partners) {
-    for (int i = 0; i < members.length; i++) {
-      pointer[members[i] - first] = partners[i];
-    }
+    point(members, partners);
     int[] beyond = lookUp(partners, ask(partners));
-    for (int i = 0; i < members.length; i++) {
-      boolean mutual = beyond[i] == members[i];
-      pointer[members[i] - first] = mutual ? ~Math.min(members[i], partners[i]) : beyond[i];
-    }
+    Parallel.forRange(
+        members.length,
+        GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
+            boolean mutual = beyond[i] == members[i];
+            pointer[members[i] - first] = mutual ? ~Math.min(members[i], partners[i]) : beyond[i];
+          }
+        });
     for (int[] pending = followHere(members); ; pending = followHere(pending)) {
       int[] ancestors = select(pending, 0);
       Questions questions = ask(ancestors);
       if (!questions.anywhere) {
         return select(members, -1);
       }
-      beyond = lookUp(ancestors, questions);
-      for (int i = 0; i < pending.length; i++) {
-        pointer[pending[i] - first] = beyond[i];
-      }
+      point(pending, lookUp(ancestors, questions));
     }
   }
 
-  private int[] select(int[] members, int flip) {
-    int[] selected = new int[members.length];
-    for (int i = 0; i < members.length; i++) {
-      selected[i] = pointer[members[i] - first] ^ flip;
-    }
+  private void point(int[] members, int[] ancestors) {
+    Parallel.forRange(
+        members.length,
+        GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
+            pointer[members[i] - first] = ancestors[i];
+          }
+        });
+  }
+
+  /** The pointers of those that are here, with some bits flipped. */
+  private int[] select(int[] ids, int flip) {
+    int[] selected = new int[ids.length];
+    Parallel.forRange(
+        ids.length,
+        GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
+            selected[i] = isHere(ids[i]) ? pointer[ids[i] - first] ^ flip : 0;
+          }
+        });
     return selected;
   }
 
   /** Shortens the paths within this rank, and returns the members whose paths leave it. */
   private int[] followHere(int[] members) {
-    int[] pending = new int[members.length];
-    int count = 0;
-    for (int member : members) {
-      int end = member;
-      while (isHere(end)) {
-        end = pointer[end - first];
-      }
-      for (int at = member; at != end; ) {
-        int next = pointer[at - first];
-        pointer[at - first] = end;
-        at = next;
-      }
-      pending[count] = member;
-      count += ~end >>> 31;
+    int[] pending = Indices.where(members.length, i -> shorten(members[i]) >= 0);
+    Arrays.setAll(pending, i -> members[pending[i]]);
+    return pending;
+  }
+
+  /** Returns where the path ends. Threads that race here all write that same end. */
+  private int shorten(int member) {
+    int end = member;
+    while (isHere(end)) {
+      end = pointer[end - first];
     }
-    return Arrays.copyOf(pending, count);
+    for (int at = member; at != end; ) {
+      int next = pointer[at - first];
+      pointer[at - first] = end;
+      at = next;
+    }
+    return end;
   }
 
   /** The pointers of the vertices that this rank has asked about. */
@@ -117,14 +139,10 @@ final class Pointers {
     }
     answers = Collectives.exchange(team, answers);
     int[] next = new int[answers.length];
-    int[] found = new int[ids.length];
-    for (int i = 0; i < ids.length; i++) {
-      if (isHere(ids[i])) {
-        found[i] = pointer[ids[i] - first];
-      } else {
-        int rank = partition.owner(ids[i]);
-        found[i] = answers[rank][next[rank]++];
-      }
+    int[] found = select(ids, 0);
+    for (int i : questions.elsewhere) {
+      int rank = partition.owner(ids[i]);
+      found[i] = answers[rank][next[rank]++];
     }
     return found;
   }
@@ -136,15 +154,16 @@ final class Pointers {
   /**
    * What the other ranks ask of this one. A message ends with the number of its sender's questions
    * to all ranks, so that knowing when to stop takes no superstep of its own.
+   *
+   * @param elsewhere the places in this rank's list of the ids that it has asked others about
    */
-  private record Questions(int[][] byRank, boolean anywhere) {}
+  private record Questions(int[][] byRank, boolean anywhere, int[] elsewhere) {}
 
   private Questions ask(int[] ids) {
     int[] count = new int[partition.ranks()];
-    for (int id : ids) {
-      if (!isHere(id)) {
-        count[partition.owner(id)]++;
-      }
+    int[] elsewhere = Indices.where(ids.length, i -> !isHere(ids[i]));
+    for (int i : elsewhere) {
+      count[partition.owner(ids[i])]++;
     }
     int[][] messages = new int[count.length][];
     for (int rank = 0; rank < count.length; rank++) {
@@ -152,13 +171,12 @@ final class Pointers {
       messages[rank][count[rank]] = ids.length;
       count[rank] = 0;
     }
-    for (int id : ids) {
-      if (!isHere(id)) {
-        int rank = partition.owner(id);
-        messages[rank][count[rank]++] = id;
-      }
+    for (int i : elsewhere) {
+      int rank = partition.owner(ids[i]);
+      messages[rank][count[rank]++] = ids[i];
     }
     int[][] arrived = Collectives.exchange(team, messages);
-    return new Questions(arrived, Arrays.stream(arrived).anyMatch(m -> m[m.length - 1] > 0));
+    return new Questions(
+        arrived, Arrays.stream(arrived).anyMatch(m -> m[m.length - 1] > 0), elsewhere);
   }
 }

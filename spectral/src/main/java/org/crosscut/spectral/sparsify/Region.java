@@ -33,7 +33,9 @@ record Region(Comparison comparison, int[] ids, float[] start) {
   private static final int ENTRY_FIELDS = 3;
   private static final int GRAIN = 1 << 10;
 
-  /** Where a probe's vectors have gathered. Rank 0 holds all of it, as a team of one. Collective. */
+  /**
+   * Where a probe's vectors have gathered. Rank 0 holds all of it, as a team of one. Collective.
+   */
   static Region around(Comparison whole, float[] witnesses) {
     Graph share = whole.exact();
     float[][] mass = new float[SIDES][share.owned()];

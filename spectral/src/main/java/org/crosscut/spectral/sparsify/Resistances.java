@@ -11,14 +11,20 @@ import org.crosscut.graph.Graph;
  * @param variance by entry: the brief of its ends' variance in the slow modes
  */
 record Resistances(
-    Locality locality, float[] toBulk, char[] variance, WeakCuts cuts, Forest forest) {
+    Locality locality,
+    float[] toBulk,
+    char[] variance,
+    Hierarchy hierarchy,
+    WeakCuts cuts,
+    Forest forest) {
   /** Collective. */
   static Resistances estimate(Graph share, long seed) {
     Locality locality = new Locality(share);
     SlowModes modes = SlowModes.find(share, locality, seed);
     char[] variance = modes.acrossEdges();
     Boruvka boruvka = new Boruvka(share, variance);
-    WeakCuts cuts = new WeakCuts(share, locality, boruvka.run());
+    Hierarchy hierarchy = boruvka.run();
+    WeakCuts cuts = new WeakCuts(share, locality, hierarchy);
 
     float[] toBulk = new float[share.slots()];
     float[] conductance = new float[share.owned()];
@@ -39,7 +45,7 @@ record Resistances(
           }
         });
     share.roundAndRefresh(toBulk, 1);
-    return new Resistances(locality, toBulk, variance, cuts, boruvka.forest());
+    return new Resistances(locality, toBulk, variance, hierarchy, cuts, boruvka.forest());
   }
 
   float local(int slot) {

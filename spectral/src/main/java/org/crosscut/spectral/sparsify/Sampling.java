@@ -72,7 +72,8 @@ public final class Sampling {
       Comparison comparison = Comparison.of(share, kept.byEntry(), ground);
       long seed = Hashing.mix(prepared.seed(), -1, repairs);
       Measurement measurement =
-          new Measurement(comparison, budget.limit(), remoteness, prepared.resistances().cuts(), seed);
+          new Measurement(
+              comparison, budget.limit(), remoteness, prepared.resistances().hierarchy(), seed);
       if (measurement.passed()) {
         return new Sample(edges, measurement.error(), boundedEdges, repairs);
       }

@@ -7,6 +7,7 @@ import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Distinct;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Team;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
@@ -63,9 +64,14 @@ final class Sets {
   /** The sets that have these names, which may repeat. Each name is replaced by its number. */
   static Sets numberInPlace(Graph graph, int[] names) {
     Distinct distinct = Distinct.of(names, graph.partition().total());
-    for (int i = 0; i < names.length; i++) {
-      names[i] = distinct.numberOf(names[i]);
-    }
+    Parallel.forRange(
+        names.length,
+        Sweep.GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
+            names[i] = distinct.numberOf(names[i]);
+          }
+        });
     return new Sets(graph, distinct.ids());
   }
 

@@ -53,8 +53,7 @@ final class Skeleton {
     int[] target = new int[Counts.toStartsInPlace(firstOfRun)];
     float[] weight = new float[target.length];
     Kernel.Matrix matrix = new Kernel.Matrix(vertex, start, target, weight);
-    Parallel.forEach(
-        runs.size(), i -> layOut(runs.get(i), i * Sweep.GRAIN, firstOfRun[i], matrix));
+    Parallel.forEach(runs.size(), i -> layOut(runs.get(i), i * Sweep.GRAIN, firstOfRun[i], matrix));
     this.rows = Graph.ofRows(share.team(), share.partition(), start, target, weight);
   }
 

@@ -3,8 +3,8 @@ package org.crosscut.spectral.sparsify;
 import java.util.Arrays;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Indices;
 import org.crosscut.graph.Hashing;
+import org.crosscut.graph.Indices;
 import org.crosscut.graph.Parallel;
 import org.crosscut.spectral.kernel.Block;
 import org.crosscut.spectral.kernel.Kernel;
@@ -103,7 +103,8 @@ final class SlowModes {
   }
 
   /** The vertices of empty rows stay at zero. */
-  private static void step(Kernel.Matrix walk, int from, int to, Kernel.Step term, int[] x, int[] y) {
+  private static void step(
+      Kernel.Matrix walk, int from, int to, Kernel.Step term, int[] x, int[] y) {
     for (int i = from; i < to; i++) {
       if (walk.start()[i] < walk.start()[i + 1]) {
         Kernel.FASTEST.stepRowInPlace(walk, i, term, x, y);
@@ -184,7 +185,8 @@ final class SlowModes {
   float[] fromMean(float[] weight) {
     Parallel.RangeSums weighted = (from, to, into) -> addRows(weight, from, to, into);
     double[] sums =
-        Collectives.sum(share.team(), Parallel.sums(share.owned(), Sweep.GRAIN, WIDTH + 1, weighted));
+        Collectives.sum(
+            share.team(), Parallel.sums(share.owned(), Sweep.GRAIN, WIDTH + 1, weighted));
     float[] mean = new float[WIDTH];
     for (int column = 0; column < WIDTH && sums[WIDTH] > 0; column++) {
       mean[column] = (float) (sums[column] / sums[WIDTH]);

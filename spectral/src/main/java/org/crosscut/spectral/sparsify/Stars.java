@@ -123,7 +123,8 @@ final class Stars {
   private void energies(float[] ofEdge, float[] ofFarEnd) {
     for (int i = 0, size = strip.size(); i < size; i++) {
       float value = follower[i];
-      energy[i] = ofEdge[i] * ((1 - value) * (1 - value)) + (ofFarEnd[i] - ofEdge[i]) * (value * value);
+      energy[i] =
+          ofEdge[i] * ((1 - value) * (1 - value)) + (ofFarEnd[i] - ofEdge[i]) * (value * value);
     }
   }
 }

@@ -54,7 +54,8 @@ final class Suspects {
    */
   static float[] start(
       Comparison comparison, Remoteness remoteness, KeptCuts cuts, double limit, long seed) {
-    float[] start = underNoise(comparison, seed, (_, v) -> Math.min(MOST_LIFT, remoteness.ratio()[v]));
+    float[] start =
+        underNoise(comparison, seed, (_, v) -> Math.min(MOST_LIFT, remoteness.ratio()[v]));
     for (int side = 0; side < SIDES; side++) {
       if (cuts.errors()[side] > SUSPECT_CUT * limit) {
         for (int v : cuts.beyond(side, SUSPECT_CUT * limit)) {

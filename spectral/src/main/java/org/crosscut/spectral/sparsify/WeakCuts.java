@@ -74,7 +74,6 @@ final class WeakCuts {
   }
 
   private final Locality locality;
-  private final Hierarchy hierarchy;
   private final int[] firstSet;
   private final long allEntries;
   private final List<Level> levels = new ArrayList<>();
@@ -85,7 +84,6 @@ final class WeakCuts {
   /** Collective. */
   WeakCuts(Graph share, Locality locality, Hierarchy hierarchy) {
     this.locality = locality;
-    this.hierarchy = hierarchy;
     this.firstSet = hierarchy.firstSet();
     this.allEntries = Collectives.sum(share.team(), (long) share.entries());
     hierarchy.weigh(share, locality);
@@ -147,10 +145,6 @@ final class WeakCuts {
     return (float) (part / cut);
   }
 
-  Hierarchy hierarchy() {
-    return hierarchy;
-  }
-
   /** The slow resistance between two neighbours, given their variance in the slow modes. */
   float between(int v, int u, float variance) {
     float weakest = 0;
@@ -172,11 +166,6 @@ final class WeakCuts {
    */
   float toBulk(int slot) {
     return worst.toBulk[firstSet[slot]];
-  }
-
-  /** Whether a set other than the bulk holds the vertex, and has less than this conductance. */
-  boolean isInSetBelow(int slot, double conductance) {
-    return worst.slowness[firstSet[slot]] > SLOWNESS_A_HOP / conductance;
   }
 
   /** The factor from a vertex's variance about the mean to a resistance. */

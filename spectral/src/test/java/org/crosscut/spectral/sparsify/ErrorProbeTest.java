@@ -22,7 +22,8 @@ class ErrorProbeTest {
         reweighted(
             graph, (low, high) -> 50 + (int) (100 * Hashing.unit(Hashing.mix(1, low, high))));
     Comparison comparison = compare(graph, noisy);
-    ErrorProbe probe = new ErrorProbe(comparison, Suspects.start(comparison, Stars.errors(comparison, 0.44), 1));
+    ErrorProbe probe =
+        new ErrorProbe(comparison, Suspects.start(comparison, Stars.errors(comparison, 0.44), 1));
     probe.run(80);
     ExactRange range = ExactRange.of(graph, graph.withWeights(noisy));
     assertEquals(1 - range.low(), probe.error(0), 0.01);

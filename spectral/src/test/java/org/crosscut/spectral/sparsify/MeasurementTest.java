@@ -55,8 +55,7 @@ class MeasurementTest {
     double truth = fault == Fault.HEAVY_PAIR ? 0.5 : Math.max(probe.error(0), probe.error(1));
     assertTrue(truth > LIMIT && truth < 0.6, "the planted error is " + truth);
     for (int ranks : new int[] {1, 3}) {
-      List<Double> found =
-          LocalTeams.run(ranks, team -> measure(compare(team, fault)).error());
+      List<Double> found = LocalTeams.run(ranks, team -> measure(compare(team, fault)).error());
       assertEquals(truth, found.getLast(), 0.015, ranks + " ranks");
     }
   }
@@ -64,7 +63,7 @@ class MeasurementTest {
   static Measurement measure(Comparison comparison) {
     Resistances resistances = Resistances.estimate(comparison.exact(), 1);
     Remoteness remoteness = Remoteness.of(comparison.exact(), resistances, Budget.of(0.5, 1));
-    return new Measurement(comparison, LIMIT, remoteness, resistances.cuts(), 1);
+    return new Measurement(comparison, LIMIT, remoteness, resistances.hierarchy(), 1);
   }
 
   private static Comparison compare(Team team, Fault fault) {

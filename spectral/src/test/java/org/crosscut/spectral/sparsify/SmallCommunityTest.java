@@ -62,8 +62,7 @@ class SmallCommunityTest {
 
   private static boolean measure(Comparison comparison, double truth) {
     Graph graph = comparison.exact();
-    Measurement measurement =
-        MeasurementTest.measure(comparison);
+    Measurement measurement = MeasurementTest.measure(comparison);
     assertEquals(truth, measurement.error(), 0.02);
     float[] raises = measurement.raises(0);
     long blamed =
