@@ -2,6 +2,7 @@ package org.crosscut.hub.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -76,6 +77,8 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   @Override
   public Decider<HubState> decider(
       Tenure<HubState, HubEvent, Coordinator.Result> tenure, FileStore files, long nowMillis) {
+    // There is no round 0. A first entry loads the log's code, which a request would wait for.
+    tenure.propose(new HubEvent.Refused(0, "", Instant.EPOCH));
     return new Coordinator(
         config.banks(),
         tenure.id(),

@@ -26,6 +26,7 @@ import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Decider;
+import org.crosscut.protocol.control.DryRun;
 import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.control.SiteState;
 import org.crosscut.protocol.control.Stored;
@@ -82,6 +83,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   /** Starts a voter that closes with the node. */
   public static <S extends SiteState, E, R> Voter<S, E, R> start(
       Node node, Worker<?> worker, Role<S, E, R> role) throws IOException {
+    Threads.POOL.execute(DryRun::run);
     Voter<S, E, R> voter = node.own(new Voter<>(node, worker, role));
     role.rounds().onChange(voter::onChange);
     voter.gateway.onSignal(voter::receive);
