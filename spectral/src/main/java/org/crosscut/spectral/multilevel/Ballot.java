@@ -1,7 +1,5 @@
 package org.crosscut.spectral.multilevel;
 
-import static org.crosscut.spectral.multilevel.Plurality.OFFSET;
-
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -24,16 +22,19 @@ final class Ballot {
   static final int TURNS_A_SWEEP = 2;
 
   /** A vertex whose region has this share of its votes does not vote again in the same series. */
-  private static final float FIRM_SHARE = 0.6f;
+  private static final double FIRM_SHARE = 0.6;
 
-  private static final int WORDS_A_TASK = Integer.getInteger("wt",32);
+  /** Added to a label, this makes an index of {@link Regions#FREE} and {@link Regions#OUT} too. */
+  private static final int OFFSET = -Regions.FREE;
+
+  private static final int WORDS_A_TASK = 64;
 
   private final Graph graph;
   private final int[] label;
   private final int closed;
   private final int regions;
 
-  /** By label plus {@link Plurality#OFFSET}; zero for those that get no votes. */
+  /** By label plus {@link #OFFSET}; zero for those that get no votes. */
   private final float[] appeal;
 
   private final long[] free;
@@ -90,8 +91,12 @@ final class Ballot {
         (from, to) -> {
           Teller idle = tellers.poll();
           Teller teller = idle == null ? new Teller() : idle;
-          teller.count(from, to, salt, side, everyone);
-tellers.add(teller);
+          for (int word = from; word < to; word++) {
+            long hash = Hashing.mix(salt, word);
+            long voters = free[word] | (everyone ? unsettled[word] & (hash ^ side) : 0);
+            moving[word] = teller.count(word, voters, hash);
+          }
+          tellers.add(teller);
         });
     return Collectives.sum(graph.team(), collectChanges());
   }
@@ -136,42 +141,83 @@ tellers.add(teller);
     }
   }
 
-  /** One thread's scratch space. */
-  private final class Teller implements Plurality.Verdicts {
-    /** Indexed like {@link #appeal}, with the number of moves last. */
+  /** One thread's scratch space. Its arrays by region are indexed like {@link #appeal}. */
+  private final class Teller {
     private final int[] change = new int[OFFSET + regions + 1];
 
-    private final int[] voters = new int[WORDS_A_TASK * Long.SIZE];
-    private final Plurality plurality = new Plurality(graph, label, appeal, Plurality.HAS_VECTORS);
+    /** A region's votes as a float, above the stamp of the voter who cast them: never cleared. */
+    private final long[] votes = new long[OFFSET + regions];
 
-    void count(int fromWord, int toWord, long salt, long side, boolean everyone) {
-      int count = 0;
-      for (int word = fromWord; word < toWord; word++) {
-        long due = everyone ? unsettled[word] & (Hashing.mix(salt, word) ^ side) : 0;
-        for (long bits = free[word] | due; bits != 0; bits &= bits - 1) {
-          voters[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        }
-        moving[word] = 0;
+    private final Neighbours neighbours = new Neighbours(graph);
+    private int stamp;
+
+    /** Returns those of one word's voters that would move. */
+    long count(int word, long voters, long hash) {
+      if (voters == 0) {
+        return 0;
       }
-      plurality.count(voters, count, (int) salt, this);
-      for (int word = fromWord; word < toWord; word++) {
-        change[OFFSET + regions] += Long.bitCount(moving[word]);
+      int first = word * Long.SIZE;
+      neighbours.clear();
+      for (long bits = voters; bits != 0; bits &= bits - 1) {
+        neighbours.addRow(first + Long.numberOfTrailingZeros(bits));
       }
+      int[] heard = neighbours.lookUp(label);
+      int from = 0;
+      long moves = 0;
+      long firm = 0;
+      for (long bits = voters; bits != 0; bits &= bits - 1) {
+        int v = first + Long.numberOfTrailingZeros(bits);
+        int to = from + graph.start()[v + 1] - graph.start()[v];
+        int outcome = vote(v, heard, from, to, (int) Long.rotateLeft(hash, v));
+        from = to;
+        int differs = choice[v] == label[v] ? 0 : 1;
+        change[OFFSET + label[v]] -= differs;
+        change[OFFSET + choice[v]] += differs;
+        moves |= (long) differs << v;
+        firm |= (long) (outcome & ~differs) << v;
+      }
+      unsettled[word] &= ~firm;
+      change[OFFSET + regions] += Long.bitCount(moves);
+      return moves;
     }
 
-    /** Each test here would be a guess as a branch, so each is a sign bit. */
-    @Override
-    public void accept(int v, int winner, float won, float all) {
-      int own = label[v];
-      int heard = -Float.floatToRawIntBits(won) >> 31;
-      int differs = (winner ^ own) & heard;
-      int moves = (differs | -differs) >>> 31;
-      int firm = ~Float.floatToRawIntBits(won - FIRM_SHARE * all) >>> 31 & heard & ~moves;
-      choice[v] = own ^ differs;
-      change[OFFSET + own] -= moves;
-      change[OFFSET + choice[v]] += moves;
-      moving[v >> 6] |= (long) moves << v;
-      unsettled[v >> 6] &= ~((long) firm << v);
+    /**
+     * Leaves the winner in {@link #choice}, and returns 1 if it has a firm share. Equal amounts tie
+     * often; the hash keeps ties from always going to the same regions.
+     */
+    private int vote(int v, int[] heard, int from, int to, int hash) {
+      if (++stamp == 0) {
+        Arrays.fill(votes, 0);
+      }
+      float[] weight = neighbours.weights();
+      float all = 0;
+      long best = 0;
+      for (int e = from; e < to; e++) {
+        int region = OFFSET + heard[e];
+        float vote = weight[e];
+        float sum = votesFor(region) + vote;
+        votes[region] = above(sum, stamp);
+        all += vote;
+        long behind = above(sum * appeal[region], region ^ hash) - best;
+        best += behind & ~(behind >> 63);
+      }
+      if (best >>> Integer.SIZE == 0) {
+        choice[v] = label[v];
+        return 0;
+      }
+      int winner = (int) best ^ hash;
+      choice[v] = winner - OFFSET;
+      return votesFor(winner) >= FIRM_SHARE * all ? 1 : 0;
     }
+
+    /** Zero if they are another voter's, without a branch that would be a guess. */
+    private float votesFor(int region) {
+      int stale = (int) votes[region] ^ stamp;
+      return Float.intBitsToFloat((int) (votes[region] >>> 32) & ~((stale | -stale) >> 31));
+    }
+  }
+
+  private static long above(float value, int low) {
+    return (long) Float.floatToRawIntBits(value) << 32 | Integer.toUnsignedLong(low);
   }
 }
