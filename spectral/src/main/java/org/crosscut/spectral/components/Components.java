@@ -18,6 +18,12 @@ public record Components(int[] root, int giant) {
   /** The edges of each vertex that are tried first; enough to reveal a giant component. */
   private static final int SAMPLED_EDGES = 2;
 
+  /**
+   * The middle of a row is near its vertex, and in the cache. Only one vertex in this many samples
+   * the start of its row, which leads far away.
+   */
+  private static final int VERTICES_A_FAR_EDGE = 16;
+
   /** For each slot, the lowest global id in its component. Collective. */
   public static int[] of(Graph graph) {
     return find(graph).root;
@@ -34,13 +40,20 @@ public record Components(int[] root, int giant) {
   /** Sutton, Ben-Nun and Barak's Afforest, which never reads most of a giant component's edges. */
   private static Components withinRank(Graph graph) {
     int owned = graph.owned();
+    int[] start = graph.start();
     DisjointSets sets = new DisjointSets(owned);
     Parallel.forRange(
         owned,
         GRAIN,
         (from, to) -> {
           for (int v = from; v < to; v++) {
-            link(graph, sets, v, SAMPLED_EDGES);
+            int middle = (start[v] + start[v + 1] - 1) >> 1;
+            link(
+                graph,
+                sets,
+                v,
+                Math.max(start[v], v % VERTICES_A_FAR_EDGE == 0 ? 0 : middle),
+                SAMPLED_EDGES);
           }
         });
     int common = commonRoot(sets, owned);
@@ -51,7 +64,7 @@ public record Components(int[] root, int giant) {
         GRAIN,
         (from, to) -> {
           for (int i = from; i < to; i++) {
-            link(graph, sets, outside[i], Integer.MAX_VALUE);
+            link(graph, sets, outside[i], start[outside[i]], Integer.MAX_VALUE);
           }
         });
     int[] root = new int[graph.slots()];
@@ -66,11 +79,11 @@ public record Components(int[] root, int giant) {
     return new Components(root, graph.first() + commonRoot(sets, owned));
   }
 
-  /** Joins the vertex to this many of its neighbours on this rank. */
-  private static void link(Graph graph, DisjointSets sets, int vertex, int most) {
+  /** Joins the vertex to this many of its neighbours on this rank, from an entry of its row on. */
+  private static void link(Graph graph, DisjointSets sets, int vertex, int first, int most) {
     int[] target = graph.target();
     int end = graph.start()[vertex + 1];
-    for (int e = graph.start()[vertex], linked = 0; e < end && linked < most; e++) {
+    for (int e = first, linked = 0; e < end && linked < most; e++) {
       if (target[e] < graph.owned() && graph.weight()[e] > 0) {
         sets.union(vertex, target[e]);
         linked++;

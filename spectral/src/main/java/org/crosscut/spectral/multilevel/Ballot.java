@@ -9,6 +9,7 @@ import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Hashing;
 import org.crosscut.graph.Parallel;
+import org.crosscut.spectral.refine.Neighbours;
 
 /**
  * A series of turns of voting in {@link Regions}. A turn first {@linkplain #poll polls} the

@@ -25,7 +25,25 @@ final class Communities {
 
   private static final double LEAST_SHARE_OF_USUAL = 0.8;
 
+  /** A piece cuts more than this: half of a community without structure cuts over a half. */
+  private static final double WHOLE_CONDUCTANCE = 0.3;
+
+  /** Below this share of the mean accounts, a cluster may owe its conductance to one payment. */
+  private static final double SMALL_SHARE = 0.05;
+
   private Communities() {}
+
+  /**
+   * Whether the true weights show each cluster to be a community, so that votes need not be summed.
+   */
+  static boolean areAllWhole(Aggregates nodes, Numbering clusters) {
+    Assignment totals = new Assignment(nodes, clusters.number(), clusters.count());
+    double small = SMALL_SHARE * nodes.allAccounts() / clusters.count();
+    return IntStream.range(0, clusters.count())
+        .allMatch(c ->
+            totals.conductance(c)
+                < (totals.accounts(c) < small ? UNDOUBTED_CONDUCTANCE : WHOLE_CONDUCTANCE));
+  }
 
   /**
    * Each node's community, below k.

@@ -10,6 +10,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
+import org.crosscut.spectral.refine.Neighbours;
 import org.crosscut.spectral.refine.Tally;
 
 /**
@@ -32,7 +33,7 @@ final class Contraction {
   private static final int FULL_ROWS_A_NODE = 4;
 
   private static final int NODES_A_TASK = 32;
-  private static final int ENTRIES_A_BATCH = 512;
+  private static final int ROWS_A_BATCH = 64;
 
   /** Adds one vertex of the finer graph to its node's totals. */
   interface Summand {
@@ -80,12 +81,13 @@ final class Contraction {
         0,
         count,
         (node, sums, neighbours, rows) -> {
-          for (int at = members.start()[node]; at < members.start()[node + 1]; at++) {
-            summand.add(members.index()[at], sums);
-            neighbours.addRow(members.index()[at]);
-            if (neighbours.size() > ENTRIES_A_BATCH || at + 1 == members.start()[node + 1]) {
-              sums.addTotal(NodeRow.VOLUME, sums.addEdges(neighbours, label, count));
+          for (int at = members.start()[node]; at < members.start()[node + 1]; at += ROWS_A_BATCH) {
+            int end = Math.min(at + ROWS_A_BATCH, members.start()[node + 1]);
+            neighbours.addRows(members.index(), at, end);
+            for (int i = at; i < end; i++) {
+              summand.add(members.index()[i], sums);
             }
+            sums.addTotal(NodeRow.VOLUME, sums.addEdges(neighbours, label, count));
           }
           if (members.size(node) > 0) {
             double share = Math.min(1, (double) FULL_ROWS_A_NODE * members.size(node) / size[node]);

@@ -162,19 +162,26 @@ final class Drafts {
     CoarseClusters found =
         team.rank() == 0 ? CoarseClusters.of(nodes, core.groups(), k) : CoarseClusters.NONE;
     int[] cluster = Collectives.broadcast(team, found.clusters().number());
-    // Processors would make their clusters look weak, and trees would make pieces look whole.
-    int[] heard = cluster.clone();
-    Arrays.fill(heard, heard.length - regions.processorCount(), heard.length, -1);
-    Aggregates clusters = Aggregates.of(votes, Vertices.relabel(core.label(), heard), k, accounts);
+    boolean whole = team.rank() == 0 && Communities.areAllWhole(nodes, found.clusters());
     int[] community =
-        Collectives.broadcast(
-            team,
-            team.rank() == 0
-                ? Communities.of(nodes, core.groups(), found.clusters(), clusters)
-                : new int[0]);
+        Collectives.max(team, whole ? 1L : 0L) > 0 ? cluster : communities(regions, nodes, cluster);
     boolean[] used = new boolean[k];
     Arrays.stream(community).forEach(label -> used[label] = true);
     Merit merit = Merit.share(team, () -> Merit.of(nodes, community, k, found.capped()));
     return new Draft(node, cluster, community, Indices.where(k, label -> !used[label]), merit);
+  }
+
+  /** By node. Only rank 0 has the nodes. */
+  private int[] communities(Regions regions, Aggregates nodes, int[] cluster) {
+    // Processors would make their clusters look weak, and trees would make pieces look whole.
+    int[] heard = cluster.clone();
+    Arrays.fill(heard, heard.length - regions.processorCount(), heard.length, -1);
+    Aggregates clusters = Aggregates.of(votes, Vertices.relabel(core.label(), heard), k, accounts);
+    Team team = graph.team();
+    return Collectives.broadcast(
+        team,
+        team.rank() == 0
+            ? Communities.of(nodes, core.groups(), new Numbering(cluster, k), clusters)
+            : new int[0]);
   }
 }

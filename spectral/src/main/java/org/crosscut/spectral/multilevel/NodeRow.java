@@ -2,6 +2,7 @@ package org.crosscut.spectral.multilevel;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import org.crosscut.spectral.refine.Neighbours;
 import org.crosscut.spectral.refine.Tally;
 
 /**

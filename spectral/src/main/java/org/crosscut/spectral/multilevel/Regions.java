@@ -38,6 +38,15 @@ final class Regions {
 
   private static final double SIZABLE_SHARE_OF_CLUSTER = 0.125;
   private static final double SIZABLE_REGIONS_A_CLUSTER = 1.1;
+
+  /**
+   * Up to this many vertices a cluster, a graph too large for several drafts only lets regions
+   * meet.
+   */
+  private static final int SMALL_CLUSTER = 4000;
+
+  private static final int LARGE_GRAPH = 400_000;
+
   private static final int RESEEDING_FACTOR = 4;
   private static final int GRAIN = 1 << 16;
 
@@ -54,6 +63,10 @@ final class Regions {
   private static final double UNLIMITED = Double.POSITIVE_INFINITY;
   private static final Series START = new Series(2, 0, 3, 16);
   private static final Series GROW = new Series(8, 0.1, 3, 16);
+
+  /** In a small community, regions are pure enough to merge as soon as they have met. */
+  private static final Series MEET = new Series(8, 0.5, 3, 16);
+
   private static final Series FILL = new Series(2, 0, UNLIMITED, 16);
   private static final Series PURIFY = new Series(10, 0.01, 1.5, UNLIMITED);
 
@@ -114,7 +127,7 @@ final class Regions {
       plant(seedShare);
       vote(START);
       mark(busy, FREE);
-      voteWithoutProcessors(GROW);
+      voteWithoutProcessors(vertices > LARGE_GRAPH && vertices / k < SMALL_CLUSTER ? MEET : GROW);
       vote(FILL);
     }
     // Labels spread slowly along chains and across geography, so what is left is seeded again.

@@ -21,8 +21,7 @@
  * </ol>
  *
  * <p>{@code Contraction} and {@code NodeRow} sum a graph into aggregates at rank 0. {@code
- * Numbering}, {@code Members}, {@code Neighbours} and {@code Vertices} are the steps' shared arrays
- * and loops.
+ * Numbering}, {@code Members} and {@code Vertices} are the steps' shared arrays and loops.
  *
  * <p>{@link org.crosscut.spectral.multilevel.BankRegions} runs steps 3 to 5 at a bank, for a round
  * with groups.

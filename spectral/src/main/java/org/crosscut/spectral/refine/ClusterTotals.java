@@ -23,7 +23,8 @@ public final class ClusterTotals {
   static final int CUT = 2;
   static final int FIELDS = 3;
   private static final int VERSION = 1;
-  private static final int CHUNKS = 64;
+  private static final int CHUNKS = 256;
+  private static final int ROWS_A_BATCH = 128;
 
   /** {@link #FIELDS} numbers a cluster. */
   private final double[] values;
@@ -39,23 +40,41 @@ public final class ClusterTotals {
    * @param label by slot
    */
   public static ClusterTotals measure(Graph graph, int[] accounts, int[] label, int k) {
+    return measure(graph, accounts, label, k, (_, _, _) -> {});
+  }
+
+  /** Hears of each vertex that is measured. Several threads call it. */
+  interface Listener {
+    void measured(int v, double degree, double cut);
+  }
+
+  static ClusterTotals measure(Graph graph, int[] accounts, int[] label, int k, Listener listener) {
     int[] start = graph.start();
-    int[] target = graph.target();
-    float[] weight = graph.weight();
     Parallel.RangeSums rows =
         (from, to, into) -> {
-          for (int v = from; v < to; v++) {
-            int own = label[v];
-            if (own >= 0 && own < k) {
-              double volume = 0;
-              double cut = 0;
-              for (int e = start[v]; e < start[v + 1]; e++) {
-                volume += weight[e];
-                cut += weight[e] - ifSame(own, label[target[e]], weight[e]);
+          Neighbours neighbours = new Neighbours(graph);
+          for (int first = from; first < to; first += ROWS_A_BATCH) {
+            int end = Math.min(first + ROWS_A_BATCH, to);
+            neighbours.clear();
+            neighbours.addRows(first, end);
+            int[] other = neighbours.lookUp(label);
+            float[] weight = neighbours.weights();
+            for (int v = first; v < end; v++) {
+              int own = label[v];
+              if (own >= 0 && own < k) {
+                double volume = 0;
+                double cut = 0;
+                for (int e = start[v] - start[first], last = start[v + 1] - start[first];
+                    e < last;
+                    e++) {
+                  volume += weight[e];
+                  cut += weight[e] - ifSame(own, other[e], weight[e]);
+                }
+                into[FIELDS * own + ACCOUNTS] += accounts[v];
+                into[FIELDS * own + VOLUME] += volume;
+                into[FIELDS * own + CUT] += cut;
+                listener.measured(v, volume, cut);
               }
-              into[FIELDS * own + ACCOUNTS] += accounts[v];
-              into[FIELDS * own + VOLUME] += volume;
-              into[FIELDS * own + CUT] += cut;
             }
           }
         };

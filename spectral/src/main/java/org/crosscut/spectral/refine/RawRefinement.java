@@ -28,7 +28,8 @@ public final class RawRefinement {
     for (int v = 0; v < held.length; v++) {
       held[v] = isOwn.test(v) ? hold[v] : Holds.PINNED;
     }
-    return new Refinement(share, ones(share), label, held, totals, FEWEST_TO_JOIN)
+    return new Refinement(
+            share, ones(share), label, held, new boolean[held.length], totals, FEWEST_TO_JOIN)
         .run(SWEEPS, seed);
   }
 

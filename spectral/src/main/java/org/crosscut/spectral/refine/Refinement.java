@@ -49,6 +49,7 @@ public final class Refinement {
 
   private static final double WEAK_CONDUCTANCE = 0.65;
   private static final int TURNS = 2;
+  private static final int ROWS_A_BATCH = 64;
   private static final int GRAIN = 1 << 12;
 
   private final Graph graph;
@@ -74,6 +75,7 @@ public final class Refinement {
       int[] accounts,
       int[] label,
       byte[] hold,
+      boolean[] firm,
       ClusterTotals totals,
       int fewestToJoin) {
     this.graph = graph;
@@ -82,7 +84,7 @@ public final class Refinement {
     this.firstLabel = label;
     this.hold = hold;
     this.label = label.clone();
-    this.firm = new boolean[graph.owned()];
+    this.firm = firm;
     this.k = totals.k();
     this.tallies = new Tally.Pool(k);
     this.totals = totals;
@@ -98,8 +100,15 @@ public final class Refinement {
    */
   public static int[] refine(
       Graph graph, int[] accounts, int[] label, int k, int sweeps, long seed) {
-    ClusterTotals totals = ClusterTotals.measure(graph, accounts, label, k);
-    return new Refinement(graph, accounts, label, Holds.pins(graph, label, k), totals, 0)
+    boolean[] firm = new boolean[graph.owned()];
+    ClusterTotals totals =
+        ClusterTotals.measure(
+            graph,
+            accounts,
+            label,
+            k,
+            (v, degree, cut) -> firm[v] = degree - cut >= FIRM_SHARE * degree);
+    return new Refinement(graph, accounts, label, Holds.pins(graph, label, k), firm, totals, 0)
         .run(sweeps, seed);
   }
 
@@ -132,15 +141,24 @@ public final class Refinement {
     try (Tally weights = tallies.take();
         Tally evidence = tallies.take()) {
       Judge judge = new Judge(weights, evidence);
+      int[] due = new int[ROWS_A_BATCH];
+      int count = 0;
       for (int v = from; v < to; v++) {
-        if (!firm[v]
-            && (Hashing.mix(salt, graph.first() + v) & (TURNS - 1)) == turn
-            && isLoose(v)) {
-          judge.examine(v);
+        due[count] = v;
+        count += firm[v] ? 0 : isDue(v, salt, turn);
+        if (count == due.length || v + 1 == to) {
+          judge.hear(due, count);
+          count = 0;
         }
       }
       return judge.moves;
     }
+  }
+
+  /** 1 if the vertex may move in this turn, else 0. */
+  private int isDue(int v, long salt, int turn) {
+    int inTurn = (int) (Hashing.mix(salt, graph.first() + v) ^ ~turn) & 1;
+    return hold[v] != Holds.PINNED && isCluster(label[v]) ? inTurn : 0;
   }
 
   private boolean isCluster(int id) {
@@ -151,23 +169,6 @@ public final class Refinement {
   private boolean isDwindling(int cluster) {
     return totals.cut(cluster) > WEAK_CONDUCTANCE * totals.volume(cluster)
         && 2 * totals.accounts(cluster) < meanAccounts;
-  }
-
-  private boolean isLoose(int v) {
-    int own = label[v];
-    if (hold[v] == Holds.PINNED || !isCluster(own)) {
-      return false;
-    }
-    int[] target = graph.target();
-    float[] weight = graph.weight();
-    float degree = 0;
-    float inside = 0;
-    for (int e = graph.start()[v], end = graph.start()[v + 1]; e < end; e++) {
-      degree += weight[e];
-      inside += ClusterTotals.ifSame(own, label[target[e]], weight[e]);
-    }
-    firm[v] = inside >= FIRM_SHARE * degree;
-    return inside < SETTLED_SHARE * degree;
   }
 
   /**
@@ -201,6 +202,7 @@ public final class Refinement {
   /** One chunk's scratch space, and the moves that it has chosen. */
   private final class Judge {
     private final List<Move> moves = new ArrayList<>();
+    private final Neighbours neighbours = new Neighbours(graph);
     private final Tally weights;
     private final Tally evidence;
     private double degree;
@@ -211,8 +213,36 @@ public final class Refinement {
       this.evidence = evidence;
     }
 
-    void examine(int v) {
-      count(v);
+    /** Examines those of the first {@code count} vertices that are not settled. */
+    void hear(int[] vertices, int count) {
+      neighbours.clear();
+      neighbours.addRows(vertices, 0, count);
+      int[] heard = neighbours.lookUp(label);
+      for (int i = 0, from = 0; i < count; i++) {
+        int v = vertices[i];
+        int to = from + graph.start()[v + 1] - graph.start()[v];
+        if (isLoose(v, heard, from, to)) {
+          count(v, heard, from, to);
+          examine(v);
+        }
+        from = to;
+      }
+    }
+
+    private boolean isLoose(int v, int[] heard, int from, int to) {
+      float[] weight = neighbours.weights();
+      int own = label[v];
+      float all = 0;
+      float inside = 0;
+      for (int e = from; e < to; e++) {
+        all += weight[e];
+        inside += ClusterTotals.ifSame(own, heard[e], weight[e]);
+      }
+      firm[v] = inside >= FIRM_SHARE * all;
+      return inside < SETTLED_SHARE * all;
+    }
+
+    private void examine(int v) {
       int own = label[v];
       if (degree > MOST_SHARE_OF_CLUSTER * totals.volume(own) || isDwindling(own)) {
         return;
@@ -242,14 +272,14 @@ public final class Refinement {
           || evidence.sum(other) > RIVAL_SHARE * evidence.sum(own);
     }
 
-    private void count(int v) {
+    private void count(int v, int[] heard, int from, int to) {
       weights.clear();
       evidence.clear();
       degree = 0;
       allEvidence = 0;
-      for (int e = graph.start()[v], end = graph.start()[v + 1]; e < end; e++) {
-        float weight = graph.weight()[e];
-        add(label[graph.target()[e]], weight, (float) Math.sqrt(weight));
+      for (int e = from; e < to; e++) {
+        float weight = neighbours.weights()[e];
+        add(heard[e], weight, (float) Math.sqrt(weight));
       }
       double unseen = Holds.ratio(hold[v]);
       add(firstLabel[v], unseen * degree, unseen * allEvidence);

@@ -9,6 +9,7 @@
  *       org.crosscut.spectral.refine.Holds}: what the hub tells a bank about the rest of the graph.
  *   <li>{@link org.crosscut.spectral.refine.Tally}: one vertex's edges, summed by neighbours'
  *       label.
+ *   <li>{@link org.crosscut.spectral.refine.Neighbours}: the labels around a batch of vertices.
  * </ul>
  */
 package org.crosscut.spectral.refine;
