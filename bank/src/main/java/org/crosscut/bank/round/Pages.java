@@ -102,21 +102,11 @@ final class Pages {
   private static EdgePage collect(long[][] messages, int page, int index, int rows) {
     int firstRow = index * EdgePage.ROWS;
     int[] start = new int[Math.min(EdgePage.ROWS, rows - firstRow) + 1];
-    for (long[] message : messages) {
-      for (int i = (int) message[page]; i < message[page + 1]; i++) {
-        start[(int) (message[i] >>> ROW_SHIFT)]++;
-      }
-    }
-    long[] keys = new long[Counts.toStartsInPlace(start)];
-    int[] next = start.clone();
-    for (long[] message : messages) {
-      for (int i = (int) message[page]; i < message[page + 1]; i++) {
-        keys[next[(int) (message[i] >>> ROW_SHIFT)]++] = message[i];
-      }
-    }
-    for (int row = 0; row + 1 < start.length; row++) {
-      Arrays.sort(keys, start[row], start[row + 1]);
-    }
+    List<Counts.Range> ranges =
+        Arrays.stream(messages)
+            .map(message -> new Counts.Range(message, (int) message[page], (int) message[page + 1]))
+            .toList();
+    long[] keys = Counts.sortByRow(ranges, ROW_SHIFT, start);
     int[] target = new int[keys.length];
     int[] step = new int[keys.length];
     for (int e = 0; e < keys.length; e++) {

@@ -26,7 +26,6 @@ final class FarEntries {
   private static final long PAID = 1L << STEP_BITS;
   private static final int NEIGHBOUR_SHIFT = STEP_BITS + 1;
   private static final int ROW_SHIFT = NEIGHBOUR_SHIFT + Integer.SIZE - 1;
-  private static final int INSERTION_SORT_LIMIT = 32;
 
   /** Entries by strip: those of strip {@code firstStrip + i} begin at {@code starts[i]}. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -171,25 +170,11 @@ final class FarEntries {
 
   /** The entries of one of this rank's strips, ascending. */
   long[] sorted(int strip, int rows) {
-    int[] next = new int[rows];
-    for (Batch batch : batches) {
-      for (int i = batch.start(strip), end = batch.start(strip + 1); i < end; i++) {
-        next[row(batch.entries[i])]++;
-      }
-    }
-    long[] sorted = new long[Counts.toStartsInPlace(next)];
-    for (Batch batch : batches) {
-      for (int i = batch.start(strip), end = batch.start(strip + 1); i < end; i++) {
-        sorted[next[row(batch.entries[i])]++] = batch.entries[i];
-      }
-    }
-    for (int row = 0, begin = 0; row < rows; begin = next[row++]) {
-      if (next[row] - begin > INSERTION_SORT_LIMIT) {
-        Arrays.sort(sorted, begin, next[row]);
-      }
-    }
-    // No entry moves further than its short row.
-    Counts.finishSortInPlace(sorted);
-    return sorted;
+    List<Counts.Range> ranges =
+        batches.stream()
+            .map(batch ->
+                new Counts.Range(batch.entries, batch.start(strip), batch.start(strip + 1)))
+            .toList();
+    return Counts.sortByRow(ranges, ROW_SHIFT, new int[rows + 1]);
   }
 }
