@@ -2,7 +2,6 @@ package org.crosscut.bank.align;
 
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -105,8 +104,8 @@ final class PayeeSide {
         Math.min(
             Request.PREFIX_BITS,
             SPARE_BITS + Integer.SIZE - Integer.numberOfLeadingZeros(difference.size()));
-    BitSet prefixes = new BitSet(1 << bits);
-    difference.forEach(entry -> prefixes.set(Tokens.prefix(entry, bits)));
+    int[] prefixes =
+        difference.longStream().mapToInt(entry -> Tokens.prefix(entry, bits)).toArray();
     tokens.forEachWithPrefixIn(
         prefixes,
         bits,
@@ -117,10 +116,8 @@ final class PayeeSide {
   }
 
   private void guessByFilter(Tokens tokens, int[] prefixes, int bits) {
-    BitSet filter = new BitSet(1 << bits);
-    Arrays.stream(prefixes).forEach(filter::set);
     known.clear();
-    tokens.forEachWithPrefixIn(filter, bits, (id, _) -> known.set(id));
+    tokens.forEachWithPrefixIn(prefixes, bits, (id, _) -> known.set(id));
   }
 
   private void addNames(Request request) {

@@ -33,9 +33,10 @@ record Tokens(Column ids, IntFunction<long[]> orderHashes, long pairSeed) {
     forEachOf((slice, _) -> Bits.placesOfMembers(words, slice), visitor);
   }
 
-  /** As {@link #forEach}, for the tokens whose prefixes of this many bits are in a set. */
-  void forEachWithPrefixIn(BitSet prefixes, int bits, Visitor visitor) {
-    long[] words = prefixes.toLongArray();
+  /** As {@link #forEach}, for the tokens whose leading {@code bits} are among the prefixes. */
+  void forEachWithPrefixIn(int[] prefixes, int bits, Visitor visitor) {
+    long[] words = new long[Math.ceilDiv(1 << bits, Long.SIZE)];
+    for (int prefix : prefixes) words[prefix / Long.SIZE] |= 1L << prefix;
     forEachOf(
         (_, tokens) -> {
           int[] leading = new int[tokens.length];
