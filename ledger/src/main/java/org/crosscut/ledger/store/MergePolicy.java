@@ -20,6 +20,8 @@ final class MergePolicy {
   /** Segments below this size all count as the lowest tier. */
   private static final long SMALL_SEGMENT_SUMS = 1 << 16;
 
+  private static final double GROWTH_BETWEEN_SAMPLES = 1.02;
+
   private static final int SAMPLE_SUMS = 1 << 15;
 
   /** Odd, so the walk meets every partition, and it alternates between their two halves. */
@@ -54,14 +56,23 @@ final class MergePolicy {
     if (segments.size() < 2 || sizes.getSum() <= TOLERATED_REPETITION * sizes.getMax()) {
       return false;
     }
+    // A sample is whole partitions, which in a large store dwarf one memtable.
+    long sampled = segments.stream().mapToLong(segment -> segment.sampledAmong).max().orElse(0);
+    if (sizes.getSum() < GROWTH_BETWEEN_SAMPLES * sampled) {
+      return false;
+    }
     long stored = 0;
     long distinct = 0;
     // Both halves are always sampled, as they may hold different kinds of key.
     for (int step = 0; step < PairStore.PARTITIONS && (step < 2 || stored < SAMPLE_SUMS); step++) {
       Sums sums = new Sums(Segment.runs(segments, step * SAMPLE_STRIDE % PairStore.PARTITIONS));
       stored += sums.sizeBound();
-      distinct += Run.size(sums.toRun());
+      while (sums.next()) {
+        distinct += sums.count() != 0 || sums.amount().signum() != 0 ? 1 : 0;
+      }
     }
-    return stored > TOLERATED_REPETITION * distinct;
+    boolean repetitive = stored > TOLERATED_REPETITION * distinct;
+    segments.forEach(segment -> segment.sampledAmong = repetitive ? 0 : sizes.getSum());
+    return repetitive;
   }
 }

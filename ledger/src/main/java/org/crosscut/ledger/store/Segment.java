@@ -26,6 +26,9 @@ final class Segment {
   private static final int VERSION = 1;
   private static final int WRITE_BUFFER_BYTES = 1 << 18;
 
+  /** How many sums there were in all when the merging thread last found few repeats. */
+  long sampledAmong;
+
   private final Path file;
   private @Nullable Memtable unsorted;
   private @Nullable Arena mapping;
