@@ -22,8 +22,7 @@ with the median CPU seconds behind them.
 | Rehearse the parallel loops as well | 5.99, 5.88, 5.78; 116 | 5.50, 5.18, 5.12; 105 |
 | That, and four times the graph at the hub | 6.04, 5.63, 6.34; 122 | 5.02, 4.78, 5.06; 100 |
 
-A better rehearsal chases branches one at a time, and the next graph has others. Not speculating removes them all, and we could measure
-no cost to warm code. We had [tried it before](speed.md#bottlenecks-in-the-order-found) and seen nothing, in one run, while page faults
+A better rehearsal chases branches one at a time, and the next graph has others. Not speculating removes them all. We had [tried it before](speed.md#bottlenecks-in-the-order-found) and seen nothing, in one run, while page faults
 cost three times as much.
 
 Then on top of that. All rows but the first also rehearse the parallel loops.
@@ -42,6 +41,22 @@ more at the start. Compiling early used to mean more deoptimizations, so this de
 
 We expected polls and unrolling to matter, since most rows have about ten entries. They did not. Eight threads slowed the hub, as they must, and
 took up to a tenth off the banks' stage, where nine processes share the cores. A lopsided graph needs all of them for one bank, so that stayed.
+
+## What it costs warm code
+
+We first thought that it cost nothing. But a bank's loops, timed alone on a busy machine, took 15% longer: the trap limit also stops the compiler
+from lifting range checks out of loops. Collecting no branch counts (`-XX:-C1ProfileBranches`) should prune no branch and keep that lifting, so we raced it at `e1027d4`:
+
+| | First round | Later round |
+|---|---|---|
+| **No traps** | 5.68, 4.90, 4.84; 91 | 5.15, 4.58, 4.58; 86 |
+| No branch counts | 5.51, 5.28, 5.20; 105 | 4.74, 4.59, 4.57; 87 |
+| No branch counts and fewer type profiles | 5.45, 5.22, 5.30; 105 | 4.46, 4.40, 4.49; 85 |
+| The usual speculation | 6.34, 6.02, 5.39; 116 | 4.80, 4.49, 4.54; 88 |
+
+The host was short of CPU during the first run of each row. A whole later round loses 1% to 3% without traps, and a first one gains 6% to 19%, so they stay off.
+
+A bank's rehearsal alone takes 5 s and 28 CPU-seconds, 19 of them in the compiler. We suspected the hub's code, which it has to run twice, but that is under a tenth.
 
 ## Hosts with one core
 
