@@ -8,24 +8,27 @@ import org.crosscut.net.gateway.Packet.Signal;
  *
  * <p>Bulk data keeps a link's queue full. The control lane has one packet in flight, so each loss
  * doubles its wait, while a busy lane mends its losses within a round trip. A lane that has carried
- * a full chunk, in either direction, therefore repeats the session's newest signal.
+ * a full chunk, in either direction, therefore repeats the session's newest signal. On a slow link,
+ * only the first takes chunks.
  */
 final class BulkLane {
+  private final boolean spare;
   private final Session session;
   private final Mail mail;
   private volatile boolean busy;
   private volatile long repeated;
 
-  BulkLane(Session session, Mail mail) {
+  BulkLane(int lane, Session session, Mail mail) {
+    this.spare = lane > Session.CONTROL_LANE + 1;
     this.session = session;
     this.mail = mail;
   }
 
   /** Waits for something to write. */
   Packet next() throws InterruptedException {
-    Chunk chunk = mail.nextChunk(session, this::owesRepeat);
+    Chunk chunk = mail.nextChunk(session, this::takesChunks, this::owesRepeat);
     if (chunk != null) {
-      if (chunk.isFull()) busy = true;
+      if (chunk.isFull()) carriedFullChunk();
       return chunk;
     }
     Signal signal = session.newestSignal();
@@ -36,9 +39,18 @@ final class BulkLane {
 
   void received(Packet packet) {
     if (packet instanceof Chunk chunk && chunk.isFull()) {
-      busy = true;
+      carriedFullChunk();
       if (owesRepeat()) mail.wakeLanes();
     }
+  }
+
+  private void carriedFullChunk() {
+    busy = true;
+    if (session.pace().passed(System.nanoTime() / 1_000_000)) mail.wakeLanes();
+  }
+
+  private boolean takesChunks() {
+    return !(spare && session.pace().isSlow());
   }
 
   private boolean owesRepeat() {
