@@ -113,7 +113,9 @@ public final class Participant implements Decider<BankState> {
    */
   @Override
   public boolean admitsBanks(BankState state) {
-    return !state.publishing() && (state.prepared() == null || state.tenure() == tenure);
+    boolean mayBeCommitted =
+        state.publishing() || (state.prepared() != null && state.tenure() != tenure);
+    return !mayBeCommitted || (directive != null && directive.count() == null);
   }
 
   @Override
