@@ -13,11 +13,12 @@ import org.crosscut.graph.codec.Packed;
  * <pre>
  * Message = Batch*
  * Batch   = bytes:varint count:varint Edge{count}
- * Edge    = fromGap:zigzag span:zigzag weight:f32
+ * Edge    = head:zigzag [fromGap:zigzag] weight:f32
  * </pre>
  *
- * <p>{@code fromGap} counts from the batch's last {@code from}, and {@code span} from this one to
- * {@code to}. Lists mostly go row by row and neighbours mostly have near ids, so both are short.
+ * <p>{@code head} is twice the span from {@code from} to {@code to}, and one more if {@code from}
+ * differs from the batch's last; {@code fromGap} then says by how much. Lists mostly go row by row
+ * and neighbours mostly have near ids, so an edge's ends mostly take two bytes.
  */
 final class EdgeRouter {
   private static final int EDGES_A_SLICE = 1 << 18;
@@ -70,8 +71,9 @@ final class EdgeRouter {
     int count = batch.readVarInt();
     EdgeList edges = new EdgeList(count);
     for (int i = 0, from = 0; i < count; i++) {
-      from += (int) batch.readSignedVarLong();
-      edges.add(from, from + (int) batch.readSignedVarLong(), batch.readFloat());
+      long head = batch.readSignedVarLong();
+      from += (head & 1) == 0 ? 0 : (int) batch.readSignedVarLong();
+      edges.add(from, from + (int) (head >> 1), batch.readFloat());
     }
     return edges;
   }
@@ -82,7 +84,11 @@ final class EdgeRouter {
     private int lastFrom;
 
     void add(int from, int to, float weight) {
-      edges.writeSignedVarLong(from - lastFrom).writeSignedVarLong(to - from).writeFloat(weight);
+      edges.writeSignedVarLong(2L * (to - from) + (from == lastFrom ? 0 : 1));
+      if (from != lastFrom) {
+        edges.writeSignedVarLong(from - lastFrom);
+      }
+      edges.writeFloat(weight);
       lastFrom = from;
       count++;
     }

@@ -1,5 +1,6 @@
 package org.crosscut.graph;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -8,6 +9,8 @@ import java.util.BitSet;
 import java.util.function.IntBinaryOperator;
 import org.crosscut.graph.codec.ByteReader;
 import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.graph.codec.Narrow;
+import org.crosscut.graph.codec.Packed;
 
 /**
  * A standing plan for reading, or folding into, the values of a fixed list of global ids, wherever
@@ -82,7 +85,10 @@ public final class Remote {
         });
   }
 
-  /** A message has a varint for each changed id's gap from the last, and one for its value. */
+  /**
+   * A message has the changed ids' {@link Narrow} values, and then a varint for each one's gap from
+   * the last.
+   */
   void fetchChanged(int[] owned, BitSet changed, int[] into, int offset) {
     long[] marks = Arrays.copyOf(changed.toLongArray(), Math.ceilDiv(owned.length, Long.SIZE));
     byte[][] messages = new byte[served.length][];
@@ -94,21 +100,24 @@ public final class Remote {
   }
 
   private static byte[] packChanged(int[] ids, int[] owned, long[] marks) {
-    ByteWriter out = new ByteWriter();
+    ByteWriter gaps = new ByteWriter();
+    IntArrayList values = new IntArrayList();
     for (int i = 0, last = 0; i < ids.length; i++) {
       if ((marks[ids[i] >>> 6] & 1L << ids[i]) != 0) {
-        out.writeVarInt(i - last).writeSignedVarLong(owned[ids[i]]);
+        gaps.writeVarInt(i - last);
+        values.add(owned[ids[i]]);
         last = i;
       }
     }
-    return out.toArray();
+    return Packed.join(Narrow.of(values.elements(), 0, values.size()), gaps.toArray());
   }
 
   private static void unpackChanged(int[] places, byte[] message, int[] into, int offset) {
-    ByteReader in = new ByteReader(message);
-    for (int i = 0; in.remaining() > 0; ) {
-      i += in.readVarInt();
-      into[offset + places[i]] = (int) in.readSignedVarLong();
+    ByteReader gaps = new ByteReader(message, Narrow.length(message), message.length);
+    int i = 0;
+    for (int value : Narrow.ints(message)) {
+      i += gaps.readVarInt();
+      into[offset + places[i]] = value;
     }
   }
 

@@ -25,7 +25,7 @@ final class Ballots {
   private final int[] start = new int[MOST_VOTERS + 1];
   private int[] votes = new int[0];
 
-  /** Open addressing. An entry is a count above {@code NONE - label}, or zero. */
+  /** Open addressing. An entry is a count above a label, or zero. */
   private long[] table = new long[0];
 
   Ballots(Graph rows, int[] label) {
@@ -70,7 +70,7 @@ final class Ballots {
   }
 
   /**
-   * The commonest label on one ballot of the batch, and among those the lowest; {@code NONE} only
+   * The commonest label on one ballot of the batch, and among those the highest; {@code NONE} only
    * if there is no other. {@code likely} is tried first, and does not change the result.
    */
   int winner(int ballot, int likely) {
@@ -80,7 +80,7 @@ final class Ballots {
     for (int i = from; i < start[ballot + 1]; i++) {
       int vote = votes[i];
       votes[to] = vote;
-      to += (vote - NONE) >>> 31;
+      to += (NONE - vote) >>> 31;
       others += -(vote ^ likely) >>> 31;
     }
     int forLikely = start[ballot + 1] - from - others;
@@ -94,7 +94,7 @@ final class Ballots {
     }
     long best = 0;
     for (int i = from; i < to; i++) {
-      int key = NONE - votes[i];
+      int key = votes[i];
       int place = key & (places - 1);
       while (Math.min((int) table[place], (int) table[place] ^ key) != 0) {
         place = (place + 1) & (places - 1);
@@ -103,6 +103,6 @@ final class Ballots {
       best = Math.max(best, table[place]);
     }
     Arrays.fill(table, 0, places, 0);
-    return NONE - (int) best;
+    return (int) best;
   }
 }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Indices;
 import org.crosscut.graph.Parallel;
@@ -18,15 +19,23 @@ import org.crosscut.graph.Remote;
  * then joins one of its payers. Nothing depends on how the accounts are numbered or dealt to ranks.
  */
 final class Neighbourhoods {
-  /** The label of an account that has none yet. */
-  static final int NONE = Integer.MAX_VALUE;
+  /** The label of an account that has none. Any other is larger, and wins a tie. */
+  static final int NONE = 0;
 
   private static final int SWEEPS = 3;
 
   /** A sweep moves a third of the accounts at a time, so that news travels within it. */
   private static final int PHASES = 3;
 
-  private static final int TAG_BITS_IN_LABEL = 24;
+  /** A first label has its account's degree in quarter octaves, up to this, above random bits. */
+  private static final int BUSIEST = 63;
+
+  /** Labels are most of what travels here, so they have only as many bits as tell blocks apart. */
+  private static final int ACCOUNTS_A_TAG = 16;
+
+  private static final int FEWEST_TAG_BITS = 12;
+  private static final int MOST_TAG_BITS = 24;
+
   private static final int GRAIN = 1 << 14;
 
   private final Graph rows;
@@ -38,6 +47,7 @@ final class Neighbourhoods {
   private final boolean[] voted;
 
   private Neighbourhoods(Graph rows, long[] badge, int[] degree) {
+    int tagBits = tagBits(rows, degree);
     this.rows = rows;
     this.phase = new byte[rows.owned()];
     this.label = new int[rows.slots()];
@@ -47,7 +57,7 @@ final class Neighbourhoods {
         (from, to) -> {
           for (int v = from; v < to; v++) {
             int tag = Badges.tag(badge[v]);
-            label[v] = firstLabel(tag, degree[v]);
+            label[v] = firstLabel(tag, tagBits, degree[v]);
             phase[v] = (byte) (rows.start()[v + 1] > rows.start()[v] ? tag % PHASES : PHASES);
           }
         });
@@ -66,17 +76,28 @@ final class Neighbourhoods {
         rows.refreshChanged(search.label, mark -> moves.forEach(pairs -> movers(pairs, mark)));
       }
     }
-    search.join(payers.lowestPayer(search.label, NONE));
+    search.join(payers.highestPayer(search.label));
     return search.label;
   }
 
-  /** Lower for a busier account. Two may begin with one label, which does no harm. */
-  private static int firstLabel(int tag, int degree) {
+  /** It follows the accounts that have edges, as mirrors add others. Collective. */
+  private static int tagBits(Graph rows, int[] degree) {
+    long here = 0;
+    for (int v = 0; v < rows.owned(); v++) {
+      here += Math.min(1, degree[v]);
+    }
+    long accounts = Collectives.sum(rows.team(), here);
+    int bits = Long.SIZE - Long.numberOfLeadingZeros(accounts / ACCOUNTS_A_TAG);
+    return Math.clamp(bits, FEWEST_TAG_BITS, MOST_TAG_BITS);
+  }
+
+  /** Higher for a busier account. Two may begin with one label, which does little harm. */
+  private static int firstLabel(int tag, int tagBits, int degree) {
     if (tag < 0 || degree == 0) {
       return NONE;
     }
     int quarterOctaves = (Float.floatToRawIntBits(degree) - Float.floatToRawIntBits(1)) >>> 21;
-    return (Byte.MAX_VALUE - 1 - quarterOctaves) << TAG_BITS_IN_LABEL | tag >>> 7;
+    return Math.min(1 + quarterOctaves, BUSIEST) << tagBits | tag >>> (Integer.SIZE - 1 - tagBits);
   }
 
   /** Lets one phase's accounts vote, and then moves them. Returns lists of slots and new labels. */
@@ -122,7 +143,7 @@ final class Neighbourhoods {
   }
 
   /** Most accounts have voted, so other ranks are told only about those that have not. */
-  private void join(int[] lowest) {
+  private void join(int[] highest) {
     int[] isLeft = new int[rows.slots()];
     for (int v = 0; v < rows.owned(); v++) {
       isLeft[v] = voted[v] ? 0 : 1;
@@ -130,14 +151,14 @@ final class Neighbourhoods {
     rows.refresh(isLeft);
     int[] left = Indices.where(rows.slots() - rows.owned(), i -> isLeft[rows.owned() + i] > 0);
     int[] ids = Arrays.stream(left).map(i -> rows.globalId(rows.owned() + i)).toArray();
-    int[] labels = Arrays.stream(left).map(i -> lowest[rows.owned() + i]).toArray();
-    new Remote(rows.team(), rows.partition(), ids).combineInto(lowest, labels, Math::min);
+    int[] labels = Arrays.stream(left).map(i -> highest[rows.owned() + i]).toArray();
+    new Remote(rows.team(), rows.partition(), ids).combineInto(highest, labels, Math::max);
     Parallel.forRange(
         rows.owned(),
         GRAIN,
         (from, to) -> {
           for (int v = from; v < to; v++) {
-            label[v] = voted[v] || lowest[v] == NONE ? label[v] : lowest[v];
+            label[v] = voted[v] || highest[v] == NONE ? label[v] : highest[v];
           }
         });
   }

@@ -65,7 +65,7 @@ record PayerRows(Graph rows) {
 
   /** For each owned slot, the number of pairs in which it pays or is paid. Collective. */
   int[] degrees() {
-    int[] degree = toPayees(0, Integer::sum, this::count);
+    int[] degree = toPayees(Integer::sum, this::count);
     rows.combineHaloIntoOwners(degree, Integer::sum);
     for (int v = 0; v < rows.owned(); v++) {
       degree[v] += rows.start()[v + 1] - rows.start()[v];
@@ -80,29 +80,28 @@ record PayerRows(Graph rows) {
     }
   }
 
-  /** For each slot, the lowest label among this rank's rows that pay it, or else {@code none}. */
-  int[] lowestPayer(int[] label, int none) {
-    return toPayees(none, Math::min, (from, to, lowest) -> lower(label, from, to, lowest));
+  /** For each slot, the highest label among this rank's rows that pay it, or else zero. */
+  int[] highestPayer(int[] label) {
+    return toPayees(Math::max, (from, to, highest) -> raise(label, from, to, highest));
   }
 
-  private void lower(int[] label, int from, int to, int[] lowest) {
+  private void raise(int[] label, int from, int to, int[] highest) {
     int[] payee = rows.target();
     for (int v = from; v < to; v++) {
       for (int e = rows.start()[v], end = rows.start()[v + 1]; e < end; e++) {
-        lowest[payee[e]] = Math.min(lowest[payee[e]], label[v]);
+        highest[payee[e]] = Math.max(highest[payee[e]], label[v]);
       }
     }
   }
 
   /** Each of a few threads scatters into a table of its own, and the tables are then combined. */
-  private int[] toPayees(int identity, IntBinaryOperator combine, Scatter scatter) {
+  private int[] toPayees(IntBinaryOperator combine, Scatter scatter) {
     Partition parts = Partition.even(rows.owned(), Math.min(MOST_TABLES, Parallel.threads()));
     List<int[]> tables =
         Parallel.map(
             parts.ranks(),
             part -> {
               int[] table = new int[rows.slots()];
-              Arrays.fill(table, identity);
               scatter.rows(parts.first(part), parts.first(part + 1), table);
               return table;
             });

@@ -38,8 +38,7 @@ public final class Narrow {
     int width = Math.min(plainWidth, Integer.SIZE - Integer.numberOfLeadingZeros(gapBits));
     boolean gaps = width < plainWidth;
     int base = gaps ? values[from] : least;
-    long words = (long) (to - from) * width / Integer.SIZE + 1;
-    byte[] bytes = new byte[Math.toIntExact(HEADER_BYTES + words * Integer.BYTES)];
+    byte[] bytes = new byte[length(to - from, width)];
     ByteBuffer out = Packed.view(bytes).putInt(to - from).putInt(base);
     out.put((byte) width).put((byte) (gaps ? 1 : 0));
     long pending = 0;
@@ -55,6 +54,16 @@ public final class Narrow {
     }
     out.putInt((int) pending);
     return bytes;
+  }
+
+  /** The bytes that packed values take at the start of a message. */
+  public static int length(byte[] message) {
+    return length(Packed.view(message).getInt(), message[2 * Integer.BYTES]);
+  }
+
+  private static int length(int count, int width) {
+    long words = (long) count * width / Integer.SIZE + 1;
+    return Math.toIntExact(HEADER_BYTES + words * Integer.BYTES);
   }
 
   /** The values of all the messages, end to end. */

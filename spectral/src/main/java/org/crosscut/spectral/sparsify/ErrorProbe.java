@@ -127,6 +127,7 @@ final class ErrorProbe {
   private void multiply(int v) {
     int[] target = share.target();
     float[] weight = share.weight();
+    float[] kept = this.kept;
     float[] x = trials;
     float low = x[v * SIDES];
     float high = x[v * SIDES + 1];
@@ -139,10 +140,10 @@ final class ErrorProbe {
       float lowDrop = low - x[at];
       float highDrop = high - x[at + 1];
       float change = kept[e] - weight[e];
-      exactLow += weight[e] * lowDrop;
-      exactHigh += weight[e] * highDrop;
-      errorLow += change * lowDrop;
-      errorHigh += change * highDrop;
+      exactLow = Math.fma(weight[e], lowDrop, exactLow);
+      exactHigh = Math.fma(weight[e], highDrop, exactHigh);
+      errorLow = Math.fma(change, lowDrop, errorLow);
+      errorHigh = Math.fma(change, highDrop, errorHigh);
     }
     down.trial().set(v, low, exactLow, errorLow);
     up.trial().set(v, high, exactHigh, errorHigh);

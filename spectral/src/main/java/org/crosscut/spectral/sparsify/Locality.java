@@ -30,14 +30,7 @@ final class Locality {
           }
         });
     share.refresh(parts);
-    Sweep.rows(
-        share,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            int edges = Math.max(1, share.start()[v + 1] - share.start()[v]);
-            figures[v] = pair(1 / conductance(v), (float) (degree[v] / edges));
-          }
-        });
+    Sweep.rows(share, this::describe);
     share.refresh(figures);
   }
 
@@ -72,21 +65,64 @@ final class Locality {
     parts[v] = pair(Float.intBitsToFloat(heaviest), (float) rest);
   }
 
+  private void describe(int from, int to) {
+    float[] conductance = conductances(from, to);
+    for (int v = from; v < to; v++) {
+      int edges = Math.max(1, share.start()[v + 1] - share.start()[v]);
+      figures[v] = pair(1 / conductance[v - from], (float) (degree[v] / edges));
+    }
+  }
+
   /**
    * Each edge in series with the rest of its far end's edges, and all of those in parallel. Unlike
    * the degree, this gives no credit for an edge to a leaf or within a heavy pair. The centre of a
    * lone star has no such route, and gets an infinite resistance.
    */
-  private float conductance(int v) {
-    int[] target = share.target();
-    float[] weight = share.weight();
-    float conductance = 0;
-    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
-      int far = parts[target[e]];
-      float onward = second(far) + (first(far) - Magnitudes.value(Magnitudes.brief(weight[e])));
-      conductance += weight[e] * (onward / (onward + weight[e]));
+  private float[] conductances(int from, int to) {
+    Strip strip = new Strip(share, from, to);
+    int[] far = strip.newInts();
+    int[] bits = strip.newInts();
+    float[] weight = strip.newFloats();
+    float[] rounded = strip.newFloats();
+    float[] heaviest = strip.newFloats();
+    float[] rest = strip.newFloats();
+    float[] sums = new float[to - from];
+    while (strip.next()) {
+      strip.read(share.weight(), weight);
+      strip.asBits(weight, bits);
+      roundInPlace(strip.size(), bits);
+      strip.asFloats(bits, rounded);
+      strip.far(parts, far);
+      unpackInPlace(strip.size(), far, bits);
+      strip.asFloats(far, heaviest);
+      strip.asFloats(bits, rest);
+      putInSeriesInPlace(strip.size(), rounded, heaviest, rest, weight);
+      strip.addByRow(weight, sums, from);
     }
-    return conductance;
+    return sums;
+  }
+
+  /** As the heaviest edge was, so that taking an edge from itself leaves nothing. */
+  private static void roundInPlace(int size, int[] bits) {
+    for (int i = 0; i < size; i++) {
+      bits[i] = Magnitudes.bitsOf(Magnitudes.briefOfBits(bits[i]));
+    }
+  }
+
+  /** Leaves the bits of each pair's first number, and writes those of its second. */
+  private static void unpackInPlace(int size, int[] pairs, int[] second) {
+    for (int i = 0; i < size; i++) {
+      second[i] = Magnitudes.bitsOf(pairs[i] & Character.MAX_VALUE);
+      pairs[i] = Magnitudes.bitsOf(pairs[i] >>> Character.SIZE);
+    }
+  }
+
+  private static void putInSeriesInPlace(
+      int size, float[] rounded, float[] heaviest, float[] rest, float[] weight) {
+    for (int i = 0; i < size; i++) {
+      float onward = rest[i] + (heaviest[i] - rounded[i]);
+      weight[i] *= onward / (onward + weight[i]);
+    }
   }
 
   private static int pair(float first, float second) {

@@ -102,11 +102,19 @@ final class SlowModes {
     }
   }
 
-  /** The vertices of empty rows stay at zero. */
+  /** A run's empty rows come first, and their vertices stay at zero. */
   private static void step(
       Kernel.Matrix walk, int from, int to, Kernel.Step term, int[] x, int[] y) {
-    for (int i = from; i < to; i++) {
-      if (walk.start()[i] < walk.start()[i + 1]) {
+    int[] start = walk.start();
+    int first = from;
+    while (first < to && start[first + 1] == start[from]) {
+      first++;
+    }
+    for (; first < to; first += Prefetch.ROWS) {
+      int end = Math.min(to, first + Prefetch.ROWS);
+      Prefetch.rows(x, Block.INTS, walk.target(), start[first], start[end]);
+      Prefetch.rows(y, Block.INTS, walk.vertex(), first, end);
+      for (int i = first; i < end; i++) {
         Kernel.FASTEST.stepRowInPlace(walk, i, term, x, y);
       }
     }
@@ -155,6 +163,7 @@ final class SlowModes {
     float[] parts = new float[distance.length * Block.INTS];
     while (strip.next()) {
       strip.read(share.target(), others);
+      Prefetch.rows(block, Block.INTS, others, 0, strip.size());
       for (int v = strip.firstRow(); v < strip.endRow(); v++) {
         Kernel.FASTEST.squareDistances(block, v, others, strip.from(v), strip.to(v), parts);
       }

@@ -11,25 +11,22 @@ import org.crosscut.graph.Parallel;
 /**
  * Writes what one end has decided about an edge to both of its entries, on whatever ranks.
  *
- * <p>The far entry is found by a binary search. One search waits for its cache misses one at a
- * time, so a batch of them advances in step. One thread uses an instance.
+ * <p>The far entries are found by binary searches, in batches so that their cache misses overlap.
+ * One thread uses an instance.
  */
 final class Twins {
   /** An edge travels as its far end, its near end and its value. */
   private static final int FIELDS = 3;
 
-  /** Few enough searches that what they touch stays in the cache. */
-  private static final int BATCH = 64;
-
   private final Graph graph;
   private final float[] byEntry;
   private final boolean[] touched;
 
-  // By search: the entries that are left, the global id sought, and the value to write.
-  private final int[] low = new int[BATCH];
-  private final int[] span = new int[BATCH];
-  private final int[] sought = new int[BATCH];
-  private final float[] value = new float[BATCH];
+  // By search: the row's first entry and length, the global id sought, and the value to write.
+  private final int[] low = new int[Prefetch.ROWS];
+  private final int[] span = new int[Prefetch.ROWS];
+  private final int[] sought = new int[Prefetch.ROWS];
+  private final float[] value = new float[Prefetch.ROWS];
   private int searches;
 
   private Twins(Graph graph, float[] byEntry, boolean[] touched) {
@@ -80,16 +77,15 @@ final class Twins {
     span[searches] = graph.start()[row + 1] - graph.start()[row];
     sought[searches] = id;
     value[searches++] = newValue;
-    if (searches == BATCH) {
+    if (searches == Prefetch.ROWS) {
       finishBatch();
     }
   }
 
   private void finishBatch() {
-    int[] open = new int[searches];
-    Arrays.setAll(open, i -> i);
-    for (int count = searches; count > 0; ) {
-      count = halve(open, count);
+    Prefetch.spans(graph.target(), low, span, searches);
+    for (int i = 0; i < searches; i++) {
+      low[i] = find(low[i], span[i], sought[i]);
     }
     for (int i = 0; i < searches; i++) {
       byEntry[low[i]] = value[i];
@@ -97,19 +93,14 @@ final class Twins {
     searches = 0;
   }
 
-  /** Takes a step of each open search, without a branch. Returns how many remain open. */
-  private int halve(int[] open, int count) {
+  /** The entry that leads to a global id, by a binary search without branches. */
+  private int find(int first, int length, int id) {
     int[] target = graph.target();
-    int left = 0;
-    for (int k = 0; k < count; k++) {
-      int i = open[k];
-      int half = span[i] >> 1;
-      low[i] += half & ~((sought[i] - graph.globalId(target[low[i] + half])) >> 31);
-      span[i] -= half;
-      open[left] = i;
-      left += (1 - span[i]) >>> 31;
+    int entry = first;
+    for (int left = length; left > 1; left -= left >> 1) {
+      entry += left >> 1 & ~((id - graph.globalId(target[entry + (left >> 1)])) >> 31);
     }
-    return left;
+    return entry;
   }
 
   private static int[][] messages(Graph graph, List<EdgeList> decided) {

@@ -20,6 +20,7 @@
  * ErrorProbe} (a {@code Climb} for each side, with its {@code RitzStep}) on the share and on a
  * {@code Region} or two of it; {@code Largest} selects those.
  *
- * <p>{@code Sweep}, {@code Strip} and {@code Magnitudes} are how all of these loop over rows.
+ * <p>{@code Sweep}, {@code Strip}, {@code Prefetch} and {@code Magnitudes} are how all of these
+ * loop over rows.
  */
 package org.crosscut.spectral.sparsify;
