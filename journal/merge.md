@@ -113,6 +113,17 @@ Banks measured their error with the links idle, and then idled while the uploads
 Only the windows that need no leave can wait there, so this hides at most 2 s of a link. A repair wastes those bytes, so
 small shares and smooth ones, which are repaired most, still measure first.
 
+`bench round --nights 2`, alternately on a quiet 32-core machine, in seconds:
+
+| | First round | Second | Third | `merge` stage, all nine | `sparsify` stage, median |
+|---|---|---|---|---|---|
+| ef9d222 | 6.33, 5.37, 5.40 | 5.57, 5.00, 4.90 | 5.65, 4.67, 4.55 | 0.32 to 0.39 | 2.40 |
+| 475508e | 5.53, 5.44, 5.35 | 5.06, 4.86, 4.87 | 4.66, 4.62, 4.41 | 0.15 to 0.30 | 2.54 |
+
+The host disturbed the first run. I expected 0.2 s, and the merge does end that much sooner after the last index. But the index
+is later, as sending now competes with measuring for the same cores. **On one machine the gain is inside the spread.** It is kept
+for separate machines, where an upload takes 2 s and the gateway has no edges to measure.
+
 ## Not done
 
 - **Every upload still passes through the gateway**, in and out. At 33 million accounts that is 9 s of one core on the
