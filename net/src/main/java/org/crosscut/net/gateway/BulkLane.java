@@ -8,27 +8,24 @@ import org.crosscut.net.gateway.Packet.Signal;
  *
  * <p>Bulk data keeps a link's queue full. The control lane has one packet in flight, so each loss
  * doubles its wait, while a busy lane mends its losses within a round trip. A lane that has carried
- * a full chunk, in either direction, therefore repeats the session's newest signal. On a slow link,
- * only the first takes chunks.
+ * a full chunk, in either direction, therefore repeats the session's newest signal.
  */
 final class BulkLane {
-  private final boolean spare;
   private final Session session;
   private final Mail mail;
   private volatile boolean busy;
   private volatile long repeated;
 
-  BulkLane(int lane, Session session, Mail mail) {
-    this.spare = lane > Session.CONTROL_LANE + 1;
+  BulkLane(Session session, Mail mail) {
     this.session = session;
     this.mail = mail;
   }
 
   /** Waits for something to write. */
   Packet next() throws InterruptedException {
-    Chunk chunk = mail.nextChunk(session, this::takesChunks, this::owesRepeat);
+    Chunk chunk = mail.nextChunk(session, this::owesRepeat);
     if (chunk != null) {
-      if (chunk.isFull()) carriedFullChunk();
+      if (chunk.isFull()) busy = true;
       return chunk;
     }
     Signal signal = session.newestSignal();
@@ -39,18 +36,9 @@ final class BulkLane {
 
   void received(Packet packet) {
     if (packet instanceof Chunk chunk && chunk.isFull()) {
-      carriedFullChunk();
+      busy = true;
       if (owesRepeat()) mail.wakeLanes();
     }
-  }
-
-  private void carriedFullChunk() {
-    busy = true;
-    if (session.pace().passed(System.nanoTime() / 1_000_000)) mail.wakeLanes();
-  }
-
-  private boolean takesChunks() {
-    return !(spare && session.pace().isSlow());
   }
 
   private boolean owesRepeat() {

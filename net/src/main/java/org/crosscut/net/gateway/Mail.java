@@ -145,16 +145,13 @@ final class Mail {
   }
 
   /**
-   * Waits until the session is the route, the lane is {@code willing} and there is something to
-   * send. Returns null instead whenever it has {@code otherWork}. A change of either is announced
-   * by {@link #wakeLanes}.
+   * Waits until the session is the route and there is something to send. Returns null instead
+   * whenever the lane has {@code otherWork}, which it announces by {@link #wakeLanes}.
    */
-  synchronized @Nullable Chunk nextChunk(
-      Object session, BooleanSupplier willing, BooleanSupplier otherWork)
+  synchronized @Nullable Chunk nextChunk(Object session, BooleanSupplier otherWork)
       throws InterruptedException {
     while (!otherWork.getAsBoolean()) {
-      Chunk chunk =
-          route == session && outbox != null && willing.getAsBoolean() ? poll(outbox) : null;
+      Chunk chunk = route == session && outbox != null ? poll(outbox) : null;
       if (chunk != null) return chunk;
       wait();
     }

@@ -35,7 +35,6 @@ final class Session {
   private final AtomicLong signalsSent = new AtomicLong();
   private final AtomicLong newestHeard = new AtomicLong();
   private volatile Packet.Signal newestSignal = new Packet.Signal(0, new byte[0]);
-  private final Pace pace = new Pace();
   private boolean closed;
 
   Session(long id, Peer peer) {
@@ -45,10 +44,6 @@ final class Session {
 
   long id() {
     return id;
-  }
-
-  Pace pace() {
-    return pace;
   }
 
   /** Numbers a signal of this session. Bulk lanes repeat it until there is a newer one. */
@@ -84,7 +79,7 @@ final class Session {
 
   /** Reads and writes one lane until the session ends. */
   void run(int lane, Connection connection) throws IOException {
-    BulkLane bulk = new BulkLane(lane, this, peer.mail());
+    BulkLane bulk = new BulkLane(this, peer.mail());
     Source source = lane == CONTROL_LANE ? control::take : bulk::next;
     var writer = Threads.POOL.submit(() -> writeAll(lane, source, connection));
     onClose(connection::close);

@@ -9,7 +9,6 @@
  *       org.crosscut.net.gateway.AttemptCourier} one attempt's view of it.
  *   <li>{@code Connector} dials and accepts. {@code Peer} picks a site's leader among its sessions.
  *   <li>A session has a lane for signals, and each {@code BulkLane} repeats them while it is busy.
- *       Its {@code Pace} says whether more than one is of use.
  *   <li>{@code Mail} is what is on its way to and from one site, in an {@code Outbox}, an {@code
  *       Inbox} and {@code HeldBodies}. None of these does I/O.
  *   <li>{@code Packet} is the wire format.

@@ -106,8 +106,7 @@ class MailTest {
         () -> {
           throw new FormatException("damaged");
         });
-    FutureTask<Chunk> lane =
-        new FutureTask<>(() -> mail.nextChunk(session, () -> true, () -> false));
+    FutureTask<Chunk> lane = new FutureTask<>(() -> mail.nextChunk(session, () -> false));
     Thread.ofPlatform().daemon().start(lane);
     assertNull(mail.receive(FIRST, "labels"));
     mail.open(SECOND, 1);
