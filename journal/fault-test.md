@@ -239,7 +239,7 @@ A seed does not fix the timing, and in the second run of 782896 the hub's cut fe
 link's count is better evidence: in the first 13 s of that cut it was 113,958 bytes with six restarts, against 1,132,263 with eight.
 
 A *bank* that falls silent after the commit can still keep a round open for 13 s. That matters only while a few handshakes are a
-large share of the bound, which is 81 MB at a million accounts.
+large share of the bound, which is 81 MB at a million accounts. [Who holds a session](sessions.md) later took those handshakes away.
 
 ### The last two runs
 

@@ -77,6 +77,24 @@ The old order had hidden a guarantee: a bank that held the outcome knew that its
 can die prepared, with its sums unsent, and the hub would wait for them for good. So a new leader reports that state as
 orphaned, and the hub tries again unless it is ready to commit. Without that rule the simulation hangs on seed 10.
 
+## What is left on the links
+
+A scratch build logged every message, event and stage with its time. In a later round on the stand-in, 768 ms passed
+from the labels' leaving to the end. Four trips were 500 of them, refining and summing about 180, and the three log
+entries, two stored files and all reactions together about 70. Nothing waited for a tick, a window or a heartbeat.
+**No trip was removed.**
+
+| Trip | Why it stays |
+|---|---|
+| Classes, and label changes | Each adds 40 ms and not 125, and work already runs beside it. The sums cannot be exact without the changes. |
+| The commit | A bank would serve what the hub may yet refuse. |
+| "Served" | Banks would have to hold reads from their sums until the verdict, about 300 ms a round. Subtracting the trip from the manifest would change the measure and not the time. |
+
+A first round did lose time in the control plane, where each event's JSON mapping and each lambda is met for the first
+time, at one site after another. On 300,000 accounts, the far banks began to build after 305 ms, against 166 in the next
+round. From the hub's result to the end took 472 ms, against 287. So a voter now steers a made-up round as it starts
+(4c48281), and the hub's new leader logs one event that is ignored, as its first entry took 60 ms.
+
 ## Counting bytes across deaths
 
 A gateway that dies takes its counters with it, yet retries count against the bound. Both ends of

@@ -201,8 +201,7 @@ hears only signals.
 I blamed the machines' 60,000-byte packets, a few of which fill that queue. That was wrong: with 1,500 bytes, two of
 five rounds were still refused. The local link process has no queue that drops, so no test on one machine shows this.
 
-It is not fixed. The likely fix is to let a chunk from a site's leader count as hearing from it, and to close no
-session whose own sending advances. That changes when a site is called unreachable, so it needs the fault runs again.
+[Heartbeats on a full link](full-links.md) confirms that reading, and has the fix.
 
 ## Power cuts and partitions
 

@@ -40,7 +40,8 @@ close. It had two traps:
 
 Dialling on demand costs TCP, TLS and a greeting: about 0.75 s at 250 ms, for each voter tried. It
 also puts handshakes inside the round's byte count. So every voter keeps a session to every voter of
-every other site, and a new leader only announces itself.
+every other site, and a new leader only announces itself. Restarts made that too dear, and
+[only leaders hold sessions now](sessions.md).
 
 | Ten sites of three voters, shaped | |
 |---|---|
