@@ -25,6 +25,7 @@ import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
 import org.crosscut.lab.faults.history.Plan;
 import org.crosscut.lab.faults.nemesis.Schedule;
+import org.crosscut.lab.faults.nemesis.StageSweep;
 import org.crosscut.lab.faults.nemesis.Sweep;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -51,6 +52,11 @@ final class FaultsCommand extends Action {
         names = "--sweep",
         description = "Take one node at a time, at each moment of a round, and time the rounds.")
     private boolean sweep;
+
+    @Option(
+        names = "--stages",
+        description = "Kill or pause a follower that computes, in each stage. 36 faults cover all.")
+    private boolean stages;
 
     @Option(
         names = "--steady",
@@ -159,6 +165,9 @@ final class FaultsCommand extends Action {
       List<String> sites = List.copyOf(cluster.client().file().sites().keySet());
       if (source.sweep) {
         return run.record(cluster, new Sweep(cluster, chosen, count)::run);
+      }
+      if (source.stages) {
+        return run.record(cluster, new StageSweep(cluster, chosen, count)::run);
       }
       Schedule bursts = Schedule.draw(chosen, count, kinds, sites);
       return run.record(cluster, (source.steady ? bursts.steady() : bursts)::run);

@@ -278,6 +278,17 @@ class PlantedBugsTest {
   }
 
   @Test
+  void aRoundThatIsTurnedAwayForAHealthyBankIsCaught() throws IOException {
+    long at = end();
+    List<Fault> atNorth = List.of(killed(at, "north-1"));
+    assertCaught(
+        brokenWith(List.of(turnedAway(at, "south")), atNorth),
+        Promise.ROUNDS_SURVIVE,
+        "turned away");
+    assertEquals(Map.of(), brokenWith(List.of(turnedAway(at, "north")), atNorth));
+  }
+
+  @Test
   void aRepeatThatPassesForNewIsCaught() throws IOException {
     Call first =
         honest.calls(Call.Kind.TRANSFERS).filter(Call::succeeded).findFirst().orElseThrow();
@@ -334,6 +345,12 @@ class PlantedBugsTest {
         true,
         null,
         reply);
+  }
+
+  private static Call turnedAway(long millis, String bank) {
+    String reply = "{\"detail\":\"cannot reach %s\"}".formatted(bank);
+    return new Call(
+        Call.Kind.ASK_ROUND, "hub", "hub-1", 0, millis, millis, 503, 0, false, null, reply);
   }
 
   private static Fault killed(long millis, String... nodes) {

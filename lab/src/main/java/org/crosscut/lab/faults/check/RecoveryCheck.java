@@ -1,10 +1,13 @@
 package org.crosscut.lab.faults.check;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.crosscut.lab.faults.history.Call;
 import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
+import org.crosscut.site.NodeConfig;
 
 /** Checks that faults cost only time: sites come back, and rounds go on. */
 record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings findings) {
@@ -55,6 +58,25 @@ record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings
             during(round));
       }
     }
+    if (!history.faults().isEmpty()) {
+      history
+          .calls(Call.Kind.ASK_ROUND)
+          .filter(ask -> ask.status() == 503)
+          .forEach(this::checkTurnedAway);
+    }
+  }
+
+  /** A false alarm about one site must not hide behind a fault at another. */
+  private void checkTurnedAway(Call ask) {
+    Set<String> blamed =
+        new HashSet<>(List.of(history.json(ask).path("detail").asString("").split(",? ")));
+    blamed.add(NodeConfig.HUB);
+    findings.expect(
+        Promise.ROUNDS_SURVIVE,
+        between(ask.sentMillis(), ask.answeredMillis()).stream()
+            .anyMatch(fault -> blamed.contains(fault.site())),
+        "a round was turned away with no fault at the hub or a site that it names: %s",
+        ask);
   }
 
   /** Only an outage may cost a round, or the bytes of retrying after several faults. */
@@ -66,9 +88,12 @@ record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings
   }
 
   private List<Fault> during(Rounds.Round round) {
+    return between(round.askedMillis(), round.endedMillis());
+  }
+
+  private List<Fault> between(long fromMillis, long untilMillis) {
     return history.faults().stream()
-        .filter(
-            fault -> fault.overlaps(round.askedMillis() - RECONNECT_MILLIS, round.endedMillis()))
+        .filter(fault -> fault.overlaps(fromMillis - RECONNECT_MILLIS, untilMillis))
         .toList();
   }
 }

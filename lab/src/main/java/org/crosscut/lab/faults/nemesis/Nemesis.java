@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
@@ -34,15 +35,28 @@ public record Nemesis(LocalCluster cluster, HistoryWriter history, Reporter repo
 
   /** Keeps the fault in force while {@code meanwhile} runs. */
   boolean strike(Blow blow, Runnable meanwhile) {
+    SplittableRandom random = new SplittableRandom(blow.seed());
+    return strike(blow, leader -> victims(blow, leader.node(), random), random, meanwhile);
+  }
+
+  /** Strikes the nodes that {@code aim} names, given their leader. It may wait for its moment. */
+  boolean strike(Blow blow, Function<NodeStatus, List<String>> aim, Runnable meanwhile) {
+    return strike(blow, aim, new SplittableRandom(blow.seed()), meanwhile);
+  }
+
+  private boolean strike(
+      Blow blow,
+      Function<NodeStatus, List<String>> aim,
+      SplittableRandom random,
+      Runnable meanwhile) {
     long began = history.nowMillis();
     long undone = began;
     List<String> nodes = List.of();
     String stage = null;
     String problem = null;
     try {
-      SplittableRandom random = new SplittableRandom(blow.seed());
       NodeStatus leader = awaitWhole(blow.site());
-      nodes = victims(blow, leader.node(), random);
+      nodes = aim.apply(leader);
       if (blow.kind() == Fault.Kind.OLD_DISK) {
         backUp(blow.site(), nodes.getFirst());
       }
