@@ -48,6 +48,12 @@ public final class EdgeList {
     size += flag;
   }
 
+  /** A copy with no room to spare. */
+  public EdgeList trimmed() {
+    return new EdgeList(
+        Arrays.copyOf(from, size), Arrays.copyOf(to, size), Arrays.copyOf(weight, size), size);
+  }
+
   public int size() {
     return size;
   }

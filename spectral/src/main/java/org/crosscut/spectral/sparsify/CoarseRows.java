@@ -62,10 +62,10 @@ final class CoarseRows {
       largest = Magnitudes.max(largest, Math.abs(row[column]));
     }
     int exponent = Math.max(Magnitudes.level(largest) / Magnitudes.AN_OCTAVE, bits);
-    float step = step(exponent);
+    float perStep = 1 / step(exponent);
     long code = 0;
     for (int column = WIDTH - 1; column >= 0; column--) {
-      int level = (int) (row[column] / step + (1 << (bits - 1)));
+      int level = (int) (row[column] * perStep + (1 << (bits - 1)));
       code = code << bits | Math.min(level, (1 << bits) - 1);
     }
     return code << Byte.SIZE | exponent;

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify;
 
+import java.util.Arrays;
 import org.crosscut.graph.Graph;
 
 /**
@@ -46,6 +47,26 @@ record Comparison(
           }
         });
     return comparison;
+  }
+
+  /** By owned vertex, its part of a vector's x'Gx. Collective. */
+  double[] energy(float[] byOwned) {
+    float[] x = Arrays.copyOf(byOwned, exact.slots());
+    exact.refresh(x, 1);
+    double[] energy = new double[exact.owned()];
+    Sweep.rows(
+        exact,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            float here = x[v];
+            energy[v] = ground[v] * here * here;
+            for (int e = exact.start()[v]; e < exact.start()[v + 1]; e++) {
+              float difference = here - x[exact.target()[e]];
+              energy[v] += exact.weight()[e] * difference * difference / 2;
+            }
+          }
+        });
+    return energy;
   }
 
   private void sumRow(int v, float outside, float floor) {

@@ -1,6 +1,5 @@
 package org.crosscut.spectral.sparsify;
 
-import java.util.Arrays;
 import java.util.List;
 import org.crosscut.graph.Collectives;
 import org.crosscut.graph.Graph;
@@ -97,24 +96,9 @@ final class ErrorProbe {
     return trials;
   }
 
-  /** By owned vertex, its part of the witness's x'Gx, which is 1 in all. Collective. */
-  double[] energy(int side) {
-    float[] x = Arrays.copyOf(sides.get(side).best(), share.slots());
-    share.refresh(x, 1);
-    double[] energy = new double[share.owned()];
-    Sweep.rows(
-        share,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            float here = x[v];
-            energy[v] = ground[v] * here * here;
-            for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
-              float difference = here - x[share.target()[e]];
-              energy[v] += share.weight()[e] * difference * difference / 2;
-            }
-          }
-        });
-    return energy;
+  /** By side, the best vector so far, by owned vertex. Its x'Gx is 1. */
+  float[][] witnesses() {
+    return new float[][] {down.best(), up.best()};
   }
 
   private void multiply(int from, int to) {

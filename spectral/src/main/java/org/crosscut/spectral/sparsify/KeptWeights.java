@@ -168,7 +168,7 @@ final class KeptWeights {
       strip.write(weight, byEntry);
       list(strip, flags, edges);
     }
-    return edges;
+    return edges.trimmed();
   }
 
   private static void moveInPlace(

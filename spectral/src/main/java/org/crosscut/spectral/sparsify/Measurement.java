@@ -82,10 +82,9 @@ final class Measurement {
     Noise noise = new Noise(share, stars, limit);
     this.typicalError = noise.typical();
     boolean starsSuffice = typicalError <= NOISY_ERROR * limit && remoteness.isLargeAndPlain();
-    ErrorProbe wide = new ErrorProbe(comparison, Suspects.start(comparison, stars, seed));
-    wide.run(starsSuffice ? SPREADING_STEPS : SEARCHING_STEPS);
-    searches.add(new Search(wide.errors(), wide::energy));
-    search(Region.around(comparison, wide.ahead()), NARROW_STEPS);
+    float[] peaks = Suspects.start(comparison, stars, seed);
+    float[] spread = search(comparison, peaks, starsSuffice ? SPREADING_STEPS : SEARCHING_STEPS);
+    search(Region.around(comparison, spread), NARROW_STEPS);
     KeptCuts cuts = new KeptCuts(comparison, sets, remoteness.entries());
     searches.add(new Search(cuts.errors(), side -> cuts.blame(side, limit)));
     if (starsSuffice) {
@@ -95,15 +94,27 @@ final class Measurement {
         (long) (NOISIEST_PART * remoteness.entries())
       };
       float[] start = Suspects.start(comparison, remoteness, cuts, limit, Hashing.mix(seed, 0));
-      search(Region.of(comparison, doubts, entries, start), SEARCHING_STEPS);
+      search(Region.among(comparison, doubts, entries, start), SEARCHING_STEPS);
     }
+  }
+
+  /** Returns where the probe has got to. Its other vectors are the bulk of this stage's memory. */
+  private float[] search(Comparison whole, float[] start, int steps) {
+    ErrorProbe probe = new ErrorProbe(whole, start);
+    probe.run(steps);
+    float[][] witness = probe.witnesses();
+    searches.add(new Search(probe.errors(), side -> whole.energy(witness[side])));
+    return probe.ahead();
   }
 
   private void search(Region region, int steps) {
     ErrorProbe probe = new ErrorProbe(region.comparison(), region.start());
     probe.run(steps);
     double[] errors = Collectives.broadcast(share.team(), probe.errors());
-    searches.add(new Search(errors, side -> region.spread(probe.energy(side), share)));
+    float[][] witness = probe.witnesses();
+    searches.add(
+        new Search(
+            errors, side -> region.spread(region.comparison().energy(witness[side]), share)));
   }
 
   /** The size of the largest error found: side 0 is downward, side 1 upward. */

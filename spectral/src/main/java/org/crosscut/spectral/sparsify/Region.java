@@ -31,11 +31,15 @@ record Region(Comparison comparison, int[] ids, float[] start) {
   private static final int VERTEX_FIELDS = 6;
 
   private static final int ENTRY_FIELDS = 3;
+  private static final int MOST_FIELDS_ON_ONE_RANK = 1 << 21;
+
+  // A row with fewer entries among the chosen rows belongs to no community of theirs.
+  private static final int FEWEST_INSIDE = 3;
+  private static final double LEAST_PART_INSIDE = 0.35;
+
   private static final int GRAIN = 1 << 10;
 
-  /**
-   * Where a probe's vectors have gathered. Rank 0 holds all of it, as a team of one. Collective.
-   */
+  /** Where a probe's vectors have gathered. Collective. */
   static Region around(Comparison whole, float[] witnesses) {
     Graph share = whole.exact();
     float[][] mass = new float[SIDES][share.owned()];
@@ -49,21 +53,46 @@ record Region(Comparison comparison, int[] ids, float[] start) {
             }
           }
         });
-    int[] vertices = select(share, mass, ENTRIES_A_SIDE, ENTRIES_A_SIDE);
-    Partition places = Partition.ofCounts(share.team(), vertices.length);
-    int[] rows = Collectives.gather(share.team(), write(whole, vertices, places, witnesses));
-    return read(rows, Team.SOLO, Partition.even(share.team().rank() == 0 ? places.total() : 0, 1));
+    return of(whole, select(share, mass, ENTRIES_A_SIDE, ENTRIES_A_SIDE), witnesses);
   }
 
   /**
-   * The rows that score highest on either of two lists, up to so many entries for each. Every rank
-   * keeps its own. Collective.
+   * The communities among the rows that score highest on either of two lists, up to so many entries
+   * for each. Collective.
    */
-  static Region of(Comparison whole, float[][] scores, long[] entries, float[] start) {
+  static Region among(Comparison whole, float[][] scores, long[] entries, float[] start) {
     Graph share = whole.exact();
-    int[] vertices = select(share, scores, entries);
-    Partition places = Partition.ofCounts(share.team(), vertices.length);
-    return read(write(whole, vertices, places, start), share.team(), places);
+    int[] candidates = select(share, scores, entries);
+    int[] isCandidate = new int[share.slots()];
+    for (int v : candidates) {
+      isCandidate[v] = 1;
+    }
+    share.refresh(isCandidate);
+    int[] members =
+        Indices.where(candidates.length, i -> isAmong(share, candidates[i], isCandidate));
+    Arrays.setAll(members, i -> candidates[members[i]]);
+    return of(whole, members, start);
+  }
+
+  private static boolean isAmong(Graph share, int v, int[] isCandidate) {
+    int inside = 0;
+    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
+      inside += isCandidate[share.target()[e]];
+    }
+    return inside >= FEWEST_INSIDE
+        && inside >= LEAST_PART_INSIDE * (share.start()[v + 1] - share.start()[v]);
+  }
+
+  /** Rank 0 takes a small region alone, so that a step of its probe needs no superstep. */
+  private static Region of(Comparison whole, int[] vertices, float[] start) {
+    Team team = whole.exact().team();
+    Partition places = Partition.ofCounts(team, vertices.length);
+    int[] rows = write(whole, vertices, places, start);
+    if (Collectives.sum(team, (long) rows.length) > MOST_FIELDS_ON_ONE_RANK) {
+      return read(rows, team, places);
+    }
+    Partition alone = Partition.even(team.rank() == 0 ? places.total() : 0, 1);
+    return read(Collectives.gather(team, rows), Team.SOLO, alone);
   }
 
   /** Values for the region's vertices, by owned vertex of the share. Collective. */
