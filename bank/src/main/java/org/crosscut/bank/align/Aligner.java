@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.crosscut.bank.align.PayeeSide.Payees;
 import org.crosscut.graph.Aborted;
 import org.crosscut.graph.Aside;
@@ -97,19 +98,24 @@ public final class Aligner {
   /** An account is a vertex if it is live here or some peer pays it. */
   private static Alignment combine(Directory directory, List<Agreement> agreed) {
     List<byte[]> adopted = new ArrayList<>();
-    List<Ids> paid = adopt(agreed, adopted);
-    Ids vertices = new Ids(directory.liveOwn(), new BitSet());
-    paid.forEach(vertices::addAll);
+    List<BitSet> lacking = adopt(agreed, adopted);
+    BitSet known = directory.liveOwn();
+    agreed.forEach(agreement -> known.or(agreement.payees().known()));
+    Payees vertices = new Payees(known, adopted);
     Names names = new Names(directory.accounts(), adopted);
-    Column own =
-        directory.order().sort(vertices.slices(), vertices.size(), names, directory.depot());
+    int count = known.cardinality() + adopted.size();
+    Column own = directory.order().sort(vertices.ids(), count, names, directory.depot());
+    List<Ids> paid =
+        IntStream.range(0, agreed.size())
+            .mapToObj(peer -> new Ids(agreed.get(peer).payees().known(), lacking.get(peer)))
+            .toList();
     return new Alignment(own, names, agreed.stream().map(Agreement::ghosts).toList(), paid);
   }
 
-  /** Lists each lacking name once, and returns each peer's payees. */
-  private static List<Ids> adopt(List<Agreement> agreed, List<byte[]> adopted) {
+  /** Lists each lacking name once, and returns the places of each peer's. */
+  private static List<BitSet> adopt(List<Agreement> agreed, List<byte[]> adopted) {
     Map<ByteBuffer, Integer> placeOfName = new HashMap<>();
-    List<Ids> paid = new ArrayList<>();
+    List<BitSet> paid = new ArrayList<>();
     for (Agreement agreement : agreed) {
       BitSet lacking = new BitSet();
       for (byte[] name : agreement.payees().lacking()) {
@@ -117,7 +123,7 @@ public final class Aligner {
         lacking.set(earlier != null ? earlier : adopted.size());
         if (earlier == null) adopted.add(name);
       }
-      paid.add(new Ids(agreement.payees().known(), lacking));
+      paid.add(lacking);
     }
     return paid;
   }

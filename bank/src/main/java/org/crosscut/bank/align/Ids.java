@@ -2,36 +2,27 @@ package org.crosscut.bank.align;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
-/**
- * A set of ids in {@link Names}.
- *
- * @param known the dictionary ids
- * @param lacking {@code i} for each id {@code ~i}
- */
-public record Ids(BitSet known, BitSet lacking) {
+/** A set of ids in {@link Names}. */
+public final class Ids {
+  /** The dictionary ids, as a {@link BitSet}'s words. */
+  private final long[] known;
+
+  /** {@code i} for each id {@code ~i}. */
+  private final BitSet lacking;
+
+  Ids(BitSet known, BitSet lacking) {
+    this.known = known.toLongArray();
+    this.lacking = lacking;
+  }
+
   /** The places at which the list has members, ascending. */
   public int[] placesIn(int[] ids) {
-    int[] places = new int[ids.length];
-    int count = 0;
-    for (int i = 0; i < ids.length; i++) {
-      places[count] = i;
-      count += Boolean.compare(ids[i] >= 0 ? known.get(ids[i]) : lacking.get(~ids[i]), false);
-    }
-    return Arrays.copyOf(places, count);
-  }
-
-  void addAll(Ids others) {
-    known.or(others.known);
-    lacking.or(others.lacking);
-  }
-
-  int size() {
-    return known.cardinality() + lacking.cardinality();
-  }
-
-  Stream<int[]> slices() {
-    return Stream.concat(Bits.slices(known), Stream.of(lacking.stream().map(i -> ~i).toArray()));
+    int[] places = Bits.placesOfMembers(known, ids);
+    if (lacking.isEmpty()) return places;
+    IntStream others =
+        IntStream.range(0, ids.length).filter(i -> ids[i] < 0 && lacking.get(~ids[i]));
+    return IntStream.concat(Arrays.stream(places), others).sorted().toArray();
   }
 }

@@ -1,10 +1,15 @@
 package org.crosscut.bank.align;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosscut.graph.Column;
+import org.crosscut.graph.Depot;
 import org.crosscut.graph.codec.FormatException;
 import org.crosscut.protocol.Courier;
 
@@ -23,7 +28,13 @@ import org.crosscut.protocol.Courier;
  */
 final class PayeeSide {
   /** The accounts that a peer pays: dictionary ids, and the names that the dictionary lacks. */
-  record Payees(BitSet known, List<byte[]> lacking) {}
+  record Payees(BitSet known, List<byte[]> lacking) {
+    /** All of them in slices, with {@code ~i} for {@code lacking.get(i)}. */
+    Stream<int[]> ids() {
+      int[] negative = IntStream.range(0, lacking.size()).map(i -> ~i).toArray();
+      return Stream.concat(Bits.slices(known), Stream.of(negative));
+    }
+  }
 
   private static final int SPARE_BITS = 5;
 
@@ -36,6 +47,9 @@ final class PayeeSide {
   private final List<byte[]> lacking = new ArrayList<>();
   private int step;
 
+  /** Of {@link #known}. It follows small changes, which spares hashing the rest again. */
+  private Tally knownTally;
+
   /** {@code guess} is changed in place. */
   PayeeSide(
       Courier courier, int peer, Directory directory, Offer offer, BitSet guess, Turns turns) {
@@ -45,12 +59,14 @@ final class PayeeSide {
     this.offer = offer;
     this.turns = turns;
     this.known = guess;
+    this.knownTally = tallyOf(Bits.slices(guess));
   }
 
   Payees resolve() {
     Tally guessed = tally();
     if (!guessed.matches(offer.ghosts()) && !mendBySketch(guessed)) {
       known.clear();
+      knownTally = tallyOf(Stream.empty());
       lacking.clear();
       addNames(new Request.ForAllNames());
       if (!tally().matches(offer.ghosts())) {
@@ -96,7 +112,10 @@ final class PayeeSide {
   /** Returns the entries of the payees that are lacking here, unless the table is too small. */
   private Optional<LongSet> mend(Tokens tokens, Sketch sketch, int filterBits) {
     if (filterBits > 0) guessByFilter(tokens, sketch.prefixes(), filterBits);
-    tokens.forEachIn(known, (_, token) -> sketch.table().toggle(token));
+    // Hashing these again is as quick as reading all accounts' tokens, which may be on disk.
+    Column guessed = Column.of(Depot.HEAP, Bits.slices(known));
+    Tokens.of(guessed, directory.accounts(), directory.order(), tokens.pairSeed())
+        .forEach((_, token) -> sketch.table().toggle(token));
     LongSet difference = sketch.table().peelInPlace();
     if (difference == null) return Optional.empty();
     // Few tokens pass this, and the rest are spared a look-up.
@@ -106,35 +125,55 @@ final class PayeeSide {
             SPARE_BITS + Integer.SIZE - Integer.numberOfLeadingZeros(difference.size()));
     int[] prefixes =
         difference.longStream().mapToInt(entry -> Tokens.prefix(entry, bits)).toArray();
+    IntArrayList wrong = new IntArrayList();
     tokens.forEachWithPrefixIn(
         prefixes,
         bits,
         (id, token) -> {
-          if (difference.remove(DifferenceTable.entry(token))) known.flip(id);
+          if (difference.remove(DifferenceTable.entry(token))) wrong.add(id);
         });
+    flip(wrong.toIntArray());
     return Optional.of(difference);
   }
 
   private void guessByFilter(Tokens tokens, int[] prefixes, int bits) {
     known.clear();
     tokens.forEachWithPrefixIn(prefixes, bits, (id, _) -> known.set(id));
+    knownTally = tallyOf(Bits.slices(known));
   }
 
   private void addNames(Request request) {
+    IntArrayList found = new IntArrayList();
     for (byte[] name : NameList.decode(ask(request))) {
       int id = directory.accounts().find(directory.bank(), name);
-      if (id >= 0) {
-        known.set(id);
-      } else {
+      if (id < 0) {
         lacking.add(name);
+      } else if (!known.get(id)) {
+        found.add(id);
       }
     }
+    flip(found.toIntArray());
+  }
+
+  private void flip(int[] ids) {
+    IntArrayList added = new IntArrayList();
+    IntArrayList removed = new IntArrayList();
+    for (int id : ids) {
+      (known.get(id) ? removed : added).add(id);
+      known.flip(id);
+    }
+    knownTally =
+        knownTally
+            .plus(1, tallyOf(Stream.of(added.toIntArray())))
+            .plus(-1, tallyOf(Stream.of(removed.toIntArray())));
   }
 
   private Tally tally() {
-    Ids ids = new Ids(known, new BitSet());
-    ids.lacking().set(0, lacking.size());
-    return Tally.of(offer.pairKey(), ids.slices(), new Names(directory.accounts(), lacking));
+    return knownTally.plus(1, tallyOf(new Payees(new BitSet(), lacking).ids()));
+  }
+
+  private Tally tallyOf(Stream<int[]> ids) {
+    return Tally.of(offer.pairKey(), ids, new Names(directory.accounts(), lacking));
   }
 
   private byte[] ask(Request request) {

@@ -18,11 +18,7 @@ record PayerSide(
    * be answered gets an empty reply, which fails the attempt at the peer.
    */
   void serve(OrderKey peersOrder) {
-    Tokens tokens =
-        new Tokens(
-            ghosts,
-            slice -> accounts.hashes(ghosts.slices().get(slice), peersOrder.hasher()),
-            Offer.pairSeed(pairKey));
+    Tokens tokens = Tokens.of(ghosts, accounts, peersOrder, Offer.pairSeed(pairKey));
     for (int step = 0; step < Request.MAX_STEPS; step++) {
       byte[] asked = courier.receive(peer, Request.topic(step));
       try {

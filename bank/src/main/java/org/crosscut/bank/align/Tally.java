@@ -30,6 +30,13 @@ record Tally(long sum, int[] counts) {
     return new Tally(sum[0], counts);
   }
 
+  /** With the other's hashes added, or for -1 taken away. */
+  Tally plus(int sign, Tally other) {
+    int[] sums = new int[BUCKETS];
+    Arrays.setAll(sums, bucket -> counts[bucket] + sign * other.counts[bucket]);
+    return new Tally(sum + sign * other.sum, sums);
+  }
+
   long size() {
     return Arrays.stream(counts).asLongStream().sum();
   }

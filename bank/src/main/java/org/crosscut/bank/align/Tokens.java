@@ -2,13 +2,13 @@ package org.crosscut.bank.align;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Column;
 import org.crosscut.graph.Hashing;
+import org.crosscut.ledger.Accounts;
 
 /**
  * The 64-bit tokens by which two banks speak of some accounts of the payee's. A token is the hash
@@ -23,14 +23,14 @@ record Tokens(Column ids, IntFunction<long[]> orderHashes, long pairSeed) {
     void visit(int id, long token);
   }
 
-  void forEach(Visitor visitor) {
-    forEachOf((slice, _) -> IntStream.range(0, slice.length).toArray(), visitor);
+  /** Tokens that are hashed whenever they are read. */
+  static Tokens of(Column ids, Accounts accounts, OrderKey order, long pairSeed) {
+    return new Tokens(
+        ids, slice -> accounts.hashes(ids.slices().get(slice), order.hasher()), pairSeed);
   }
 
-  /** As {@link #forEach}, for the members of a set. */
-  void forEachIn(BitSet set, Visitor visitor) {
-    long[] words = set.toLongArray();
-    forEachOf((slice, _) -> Bits.placesOfMembers(words, slice), visitor);
+  void forEach(Visitor visitor) {
+    forEachOf(tokens -> IntStream.range(0, tokens.length).toArray(), visitor);
   }
 
   /** As {@link #forEach}, for the tokens whose leading {@code bits} are among the prefixes. */
@@ -38,7 +38,7 @@ record Tokens(Column ids, IntFunction<long[]> orderHashes, long pairSeed) {
     long[] words = new long[Math.ceilDiv(1 << bits, Long.SIZE)];
     for (int prefix : prefixes) words[prefix / Long.SIZE] |= 1L << prefix;
     forEachOf(
-        (_, tokens) -> {
+        tokens -> {
           int[] leading = new int[tokens.length];
           Arrays.setAll(leading, i -> prefix(tokens[i], bits));
           return Bits.placesOfMembers(words, leading);
@@ -47,13 +47,13 @@ record Tokens(Column ids, IntFunction<long[]> orderHashes, long pairSeed) {
   }
 
   /** Choosing from a whole slice at once spares each token a branch that would be a guess. */
-  private void forEachOf(BiFunction<int[], long[], int[]> chosenPlaces, Visitor visitor) {
+  private void forEachOf(Function<long[], int[]> chosenPlaces, Visitor visitor) {
     for (int number = 0; number < ids.slices().size(); number++) {
       int[] slice = ids.slices().get(number);
       long[] hashes = orderHashes.apply(number);
       long[] tokens = new long[hashes.length];
       for (int i = 0; i < tokens.length; i++) tokens[i] = Hashing.mix(pairSeed, hashes[i]);
-      for (int i : chosenPlaces.apply(slice, tokens)) visitor.visit(slice[i], tokens[i]);
+      for (int i : chosenPlaces.apply(tokens)) visitor.visit(slice[i], tokens[i]);
     }
   }
 
