@@ -6,7 +6,8 @@
  *   <li>{@code BuiltShare} makes the {@code Share}. The {@code Workers} read {@code PayerRows} and
  *       get {@code Badges}, both by {@code Places}. They find {@code Neighbourhoods} by {@code
  *       Ballots}, name the large ones {@code Blocks}, and agree a {@code Numbering} whose {@code
- *       Runs} keep each together with its ghosts. {@code RunSort} orders each run.
+ *       Runs} keep each together with its ghosts. {@code RunSort} puts each run in {@code
+ *       DegreeOrder}.
  *   <li>Alignment agrees another numbering with the peers. {@code Seating} joins the two, and
  *       {@code Seated} adds the accounts.
  *   <li>If the round has groups, {@code Grouping} cuts all but the {@code HeavyEnds} into {@code

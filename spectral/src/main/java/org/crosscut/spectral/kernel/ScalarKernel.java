@@ -23,7 +23,7 @@ final class ScalarKernel implements Kernel {
     float[] numbers = new float[WIDTH];
     Block.get(block, row, numbers);
     for (int column = 0; column < WIDTH; column++) {
-      sum[column] = Math.fma(numbers[column], factor, sum[column]);
+      sum[column] += numbers[column] * factor;
     }
   }
 

@@ -30,22 +30,22 @@ final class VectorKernel implements Kernel {
     for (int e = matrix.start()[i], end = matrix.start()[i + 1]; e < end; e++) {
       IntVector far = IntVector.fromArray(ROW, x, target[e] * INTS);
       FloatVector factor = FloatVector.broadcast(HALF, weight[e]);
-      upper = far.and(UPPER).reinterpretAsFloats().fma(factor, upper);
-      lower = far.lanewise(LSHL, Short.SIZE).reinterpretAsFloats().fma(factor, lower);
+      upper = upper.add(far.and(UPPER).reinterpretAsFloats().mul(factor));
+      lower = lower.add(far.lanewise(LSHL, Short.SIZE).reinterpretAsFloats().mul(factor));
     }
     int at = matrix.vertex()[i] * INTS;
     IntVector current = IntVector.fromArray(ROW, x, at);
-    FloatVector factor = FloatVector.broadcast(HALF, step.current());
-    upper = current.and(UPPER).reinterpretAsFloats().fma(factor, upper.mul(step.neighbours()));
-    lower =
-        current
-            .lanewise(LSHL, Short.SIZE)
-            .reinterpretAsFloats()
-            .fma(factor, lower.mul(step.neighbours()));
     IntVector previous = IntVector.fromArray(ROW, y, at);
-    factor = FloatVector.broadcast(HALF, step.previous());
-    upper = previous.and(UPPER).reinterpretAsFloats().fma(factor, upper);
-    lower = previous.lanewise(LSHL, Short.SIZE).reinterpretAsFloats().fma(factor, lower);
+    upper =
+        upper
+            .mul(step.neighbours())
+            .add(current.and(UPPER).reinterpretAsFloats().mul(step.current()))
+            .add(previous.and(UPPER).reinterpretAsFloats().mul(step.previous()));
+    lower =
+        lower
+            .mul(step.neighbours())
+            .add(current.lanewise(LSHL, Short.SIZE).reinterpretAsFloats().mul(step.current()))
+            .add(previous.lanewise(LSHL, Short.SIZE).reinterpretAsFloats().mul(step.previous()));
     IntVector lowerHalves = lower.reinterpretAsInts().add(ROUNDING).lanewise(LSHR, Short.SIZE);
     upper.reinterpretAsInts().add(ROUNDING).and(UPPER).or(lowerHalves).intoArray(y, at);
   }

@@ -124,10 +124,10 @@ final class ErrorProbe {
       float lowDrop = low - x[at];
       float highDrop = high - x[at + 1];
       float change = kept[e] - weight[e];
-      exactLow = Math.fma(weight[e], lowDrop, exactLow);
-      exactHigh = Math.fma(weight[e], highDrop, exactHigh);
-      errorLow = Math.fma(change, lowDrop, errorLow);
-      errorHigh = Math.fma(change, highDrop, errorHigh);
+      exactLow += weight[e] * lowDrop;
+      exactHigh += weight[e] * highDrop;
+      errorLow += change * lowDrop;
+      errorHigh += change * highDrop;
     }
     down.trial().set(v, low, exactLow, errorLow);
     up.trial().set(v, high, exactHigh, errorHigh);

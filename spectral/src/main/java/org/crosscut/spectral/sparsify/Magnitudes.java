@@ -83,11 +83,6 @@ final class Magnitudes {
     return Float.intBitsToFloat(bits(magnitude) | (number & Integer.MIN_VALUE));
   }
 
-  /** One if the number's sign is plus, and else zero. */
-  static int oneIfPlus(float number) {
-    return ~bits(number) >>> 31;
-  }
-
   private static int bits(float magnitude) {
     return Float.floatToRawIntBits(magnitude);
   }

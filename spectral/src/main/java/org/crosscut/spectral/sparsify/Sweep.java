@@ -28,13 +28,4 @@ final class Sweep {
   static <T> List<T> map(Graph graph, Parallel.RangeMap<T> body) {
     return Parallel.mapRanges(graph.owned(), GRAIN, body);
   }
-
-  /** The size of a buffer that can hold any of these rows. */
-  static int longestRow(Graph graph, int from, int to) {
-    int longest = 0;
-    for (int v = from; v < to; v++) {
-      longest = Math.max(longest, graph.start()[v + 1] - graph.start()[v]);
-    }
-    return longest;
-  }
 }

@@ -18,7 +18,8 @@
  * <p>A measurement is of a {@code Comparison}. It sums the {@code KeptCuts}, scores the {@code
  * Stars} and the {@code Noise} around them, and starts from the {@code Suspects}. It runs an {@code
  * ErrorProbe} (a {@code Climb} for each side, with its {@code RitzStep}) on the share and on a
- * {@code Region} or two of it; {@code Largest} selects those.
+ * {@code Region} or two of it; {@code Largest} selects those, by their vectors or their {@code
+ * Remoteness}.
  *
  * <p>{@code Sweep}, {@code Strip}, {@code Prefetch} and {@code Magnitudes} are how all of these
  * loop over rows.
