@@ -21,9 +21,12 @@ final class HeavyEnds {
   private static final int ACCOUNTS_A_HEAVY_EDGE = 8;
 
   /**
-   * A small bank also looks at this many edges, for those that meet: one ring may have them all.
+   * A few rings can have all of a small bank's heavy edges. So it looks at half as many again,
+   * within these limits, for those that meet.
    */
   private static final int FEWEST_LINKED_EDGES = 96;
+
+  private static final int MOST_LINKED_EDGES = 512;
 
   /** All banks together keep this many pairs apart for each cluster. */
   private static final int PAIRS_A_CLUSTER = 4;
@@ -41,12 +44,13 @@ final class HeavyEnds {
     Graph graph = share.graph();
     double[] degree = graph.degrees();
     long budget = share.runs().ownAccounts() / ACCOUNTS_A_HEAVY_EDGE;
+    long linked = Math.clamp(budget + budget / 2, FEWEST_LINKED_EDGES, MOST_LINKED_EDGES);
     int pairs = Math.ceilDiv(PAIRS_A_CLUSTER * spec.k(), spec.banks().size());
     return Tables.join(
         List.of(
             ends(HeavyEdges.gather(graph, degree, budget, _ -> true)),
-            budget < FEWEST_LINKED_EDGES
-                ? ends(HeavyEdges.gatherLinked(graph, degree, FEWEST_LINKED_EDGES, _ -> true))
+            budget < linked
+                ? ends(HeavyEdges.gatherLinked(graph, degree, linked, _ -> true))
                 : new int[0],
             BankRegions.tightPairs(graph, share::isOwn, pairs),
             processors(share, spec.k())));

@@ -57,12 +57,13 @@ record CoarseClusters(Numbering clusters, boolean capped) {
     return new CoarseClusters(new Numbering(assignment.labels(), assignment.count()), capped);
   }
 
-  private static CoarseClusters spectralOrCapped(Aggregates nodes, int closed, int k) {
-    double cap = Math.max(OVERSIZED_SHARE, LEAST_ROOM / (k - closed)) * nodes.allAccounts();
+  private static CoarseClusters spectralOrCapped(Aggregates nodes, int groups, int k) {
     int[] label = SpectralClustering.coarse(nodes.graph(), nodes.cuts(), nodes.volume(), k);
     Assignment spectral = new Assignment(nodes, label, k);
+    int closed = worthClusters(nodes, groups, spectral);
+    double cap = Math.max(OVERSIZED_SHARE, LEAST_ROOM / (k - closed)) * nodes.allAccounts();
     boolean balancing = k >= FEWEST_TO_BALANCE;
-    spectral.polish(closed, balancing ? Math.max(cap, spectral.largest()) : nodes.allAccounts());
+    spectral.polish(groups, balancing ? Math.max(cap, spectral.largest()) : nodes.allAccounts());
     boolean oversized = spectral.largest() > cap;
     // If rings take most eigenvectors, k-means deals the communities out among the rings at random.
     boolean crowded = 2 * closed >= k;
@@ -78,6 +79,22 @@ record CoarseClusters(Numbering clusters, boolean capped) {
     capped.polish(closed, cap);
     boolean useless = 2 * spectral.largest() > nodes.allAccounts() || (crowded && oversized);
     return useless || isAboutAsGood(capped, spectral) ? of(capped, true) : of(spectral, false);
+  }
+
+  /**
+   * The number of heavy groups, which come best first, up to the last one that has won a cluster or
+   * beats the cluster that it is in.
+   */
+  private static int worthClusters(Aggregates nodes, int groups, Assignment clusters) {
+    double[] cut = nodes.cuts();
+    for (int group = groups - 1; group >= 0; group--) {
+      int cluster = clusters.labels()[group];
+      if (2 * nodes.accounts()[group] > clusters.accounts(cluster)
+          || cut[group] < clusters.conductance(cluster) * nodes.volume()[group]) {
+        return group + 1;
+      }
+    }
+    return 0;
   }
 
   /**

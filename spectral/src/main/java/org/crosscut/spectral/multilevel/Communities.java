@@ -50,8 +50,10 @@ final class Communities {
    *
    * @param nodes with the true weights; the first {@code closed} are heavy groups
    * @param votes a node for each of the k clusters
+   * @param grouped whether the vertices are groups of accounts
    */
-  static int[] of(Aggregates nodes, int closed, Numbering clusters, Aggregates votes) {
+  static int[] of(
+      Aggregates nodes, int closed, Numbering clusters, Aggregates votes, boolean grouped) {
     Aggregates weights = nodes.merged(clusters);
     double[] cut = weights.cuts();
     boolean[] standsAlone = new boolean[clusters.count()];
@@ -70,7 +72,7 @@ final class Communities {
     if (inCrisp < LEAST_CRISP_SHARE * communities.allAccounts()) {
       return clusters.number();
     }
-    boolean[] lasting = strong(communities, weights.merged(reunited), clusters.count());
+    boolean[] lasting = strong(communities, weights.merged(reunited), clusters.count(), grouped);
     boolean[] undoubted = reunited.any(standsAlone);
     for (int c = 0; c < lasting.length; c++) {
       lasting[c] |= undoubted[c];
@@ -83,9 +85,11 @@ final class Communities {
   /**
    * By community, whether it keeps enough of its votes. Once many labels have proved spare, k-means
    * has had room for every true one, and one that is small, or weak on the true weights, must also
-   * be nearly as good as the usual.
+   * be nearly as good as the usual. With groups that always holds, as they make poor small
+   * clusters.
    */
-  private static boolean[] strong(Aggregates communities, Aggregates weights, int k) {
+  private static boolean[] strong(
+      Aggregates communities, Aggregates weights, int k, boolean grouped) {
     double[] trueCut = weights.cuts();
     double[] cut = communities.cuts();
     double[] volume = communities.volume();
@@ -95,7 +99,7 @@ final class Communities {
     boolean[] strong = new boolean[communities.count()];
     for (int c = 0; c < strong.length; c++) {
       boolean weak = trueCut[c] > Aggregates.WEAK_CONDUCTANCE * weights.volume()[c];
-      boolean doubted = manySpare && (weak || communities.accounts()[c] < small);
+      boolean doubted = (manySpare || grouped) && (weak || communities.accounts()[c] < small);
       double most =
           Math.min(Aggregates.WEAK_CONDUCTANCE, doubted ? 1 - LEAST_SHARE_OF_USUAL * usualKept : 1);
       strong[c] = cut[c] < most * volume[c];

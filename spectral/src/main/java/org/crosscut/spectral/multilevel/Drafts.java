@@ -49,6 +49,9 @@ final class Drafts {
   private final int k;
   private final Progress progress;
 
+  /** Whether the vertices are groups of accounts. */
+  private final boolean grouped;
+
   /**
    * One run from seeds to clusters.
    *
@@ -71,6 +74,7 @@ final class Drafts {
     this.core = core;
     this.k = k;
     this.progress = progress;
+    this.grouped = Collectives.sum(graph.team(), Indices.sum(accounts)) > graph.partition().total();
   }
 
   /** A draft depends on its seeds, so a small graph gets several, until the best is confirmed. */
@@ -167,7 +171,7 @@ final class Drafts {
         Collectives.max(team, whole ? 1L : 0L) > 0 ? cluster : communities(regions, nodes, cluster);
     boolean[] used = new boolean[k];
     Arrays.stream(community).forEach(label -> used[label] = true);
-    Merit merit = Merit.share(team, () -> Merit.of(nodes, community, k, found.capped()));
+    Merit merit = Merit.share(team, () -> Merit.of(nodes, community, k, found.capped(), grouped));
     return new Draft(node, cluster, community, Indices.where(k, label -> !used[label]), merit);
   }
 
@@ -181,7 +185,7 @@ final class Drafts {
     return Collectives.broadcast(
         team,
         team.rank() == 0
-            ? Communities.of(nodes, core.groups(), new Numbering(cluster, k), clusters)
+            ? Communities.of(nodes, core.groups(), new Numbering(cluster, k), clusters, grouped)
             : new int[0]);
   }
 }

@@ -2,6 +2,7 @@ package org.crosscut.spectral.multilevel;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
@@ -66,6 +67,22 @@ class MultilevelTest {
     assertEquals(3 * COMMUNITIES, Arrays.stream(label).distinct().count());
     assertRecovered(0.97, graph, label);
     assertArrayEquals(new int[] {7, 8}, clusterOf(7, label));
+  }
+
+  /** So many small communities are merged after the shortest growth, in a single draft. */
+  @Test
+  void findsSmallCommunitiesInALargeGraph() {
+    Planted graph = new Planted(420, 1000, 0.3, 1.5, 14);
+    assertRecovered(0.98, graph, solve(2, graph, 420));
+  }
+
+  @Test
+  void aDraftGainsNothingByFusingCommunitiesOrByKeepingPieces() {
+    Merit whole = new Merit(0.9, 0.1, 0.35, 1, false);
+    Merit fused = new Merit(0.78, 0.1, 0.35, 2, false);
+    Merit halved = new Merit(1.9, 0.2, 0.45, 0, false);
+    assertTrue(whole.beats(fused) && whole.beats(halved));
+    assertFalse(fused.beats(whole) || halved.beats(whole) || whole.agreesWith(fused));
   }
 
   /** Most links between so many aggregates are faint. */
