@@ -1,9 +1,9 @@
 # Latency during a round
 
 The aims were a p99 of 25 ms for acknowledgments and 5 ms for look-ups, at 60,000 transfers a second with rounds running.
-Acknowledgments now meet theirs on 300,000 accounts. Look-ups miss theirs, with or without a round, and both missed on the stand-in.
+The largest gain came last, when the round left the leader ([workers](workers.md#which-voters-compute)); [the end of this page](#once-the-leader-only-serves) says what remained.
 
-Figures are milliseconds from `bench stream --accounts 300000 --k 200 --seconds 10`: 30 nodes and the load generator on 32 cores.
+Until that section, figures are milliseconds from `bench stream --accounts 300000 --k 200 --seconds 10`: 30 nodes and the load generator on 32 cores.
 A *quiet* machine ran nothing else, though its host had other tenants. A *shared* one had other work at a lower priority.
 
 ## Old against new
@@ -87,4 +87,52 @@ handshake then blocks all other replies.
 
 Of the look-ups over 5 ms, about a fifth overlap a pause, a fifth are slow in the handler or the audit log, and a tenth left the generator late.
 Half have no cause that the probes saw. A small bank answers only 12 look-ups a second, so its code is still cold; compilers use three to five cores
-throughout, and the figures fall from phase to phase. Nodes on machines of their own were not measured.
+throughout, and the figures fall from phase to phase.
+
+## Once the leader only serves
+
+A scratch build stamped each look-up at six points, from the moment it was due to the reply's arrival, and matched slow ones against the
+safepoint log. On the stand-in, with no change to scheduling, 410 of 2,000 took over 5 ms during rounds:
+
+| Where most of its time went | Look-ups |
+|---|--:|
+| From the generator's timer to its calling thread | 81 |
+| From there until the server read the request | 121 |
+| From the end of the handler to the calling thread | 185 |
+| Jetty, the handler and the audit log together | 16 |
+| A pause of the leader | 7 |
+
+So the collector and the audit log, my two suspects, were 3% of it, and I did not try a concurrent collector again. The leaders reached their
+safepoints in 1 ms in all. The rest is threads that wake and wait a tick of 4 ms for a core, and all but one or two of a look-up's wake-ups are the generator's.
+
+`SCHED_IDLE` does not help them. It yields only within its own scheduling group, and each node's session is a group. But since Linux 6.12 a
+thread that wakes preempts one with a longer time slice, in any group. The short slice above served only the server's threads; a long one for the
+round's serves everybody. In a C test with six hand-offs among 288 idle threads, p90 fell from 11.6 to 3.3 ms.
+
+Quiet, Linux 6.18, the stand-in, one run each in this order, in scratch builds. Runs marked * were also short of CPU on the host, so the first row overstates the gain.
+
+| The round's threads | Acknowledgment in rounds, p99 | Look-up, no round | In rounds |
+|---|--:|--:|--:|
+| Idle class * | 26.4 | 7.3 | 12.8 |
+| **Idle class, slice of 5 ms** | 15.9 | 6.8 | 8.6 |
+| Batch class, 5 ms * | 22.2 | 7.7 | 11.9 |
+| Idle class, 8 ms; compilers and collectors 4 ms | 18.9 | 7.5 | 9.0 |
+| Batch class, the same | 20.4 | 7.6 | 10.5 |
+| Batch class, 5 ms, kept off four cores | 19.5 | 7.2 | 10.3 |
+
+Then on a million accounts, all with the 5 ms slice:
+
+| Variant | Acknowledgment in rounds, p99 | Look-up, no round | In rounds |
+|---|--:|--:|--:|
+| None * | 18.9 | 50.6 | 9.7 |
+| Serving threads 0.5 ms, compilers in the background * | 13.9 | 7.9 | 8.1 |
+| The client sends on the calling thread | 14.1 | 8.0 | 7.2 |
+| All processes in one scheduling group | 21.7 | 8.3 | 8.7 |
+| Serving threads and the generator 0.5 ms | 32.5 | 7.4 | 13.6 |
+| Short slices and background compilers on both sides, and that client | 13.1 | 7.5 | 6.7 |
+
+None was kept. Nothing brings this machine under 5 ms even with no round and most cores free, and I did not find what holds a core then.
+The leaner client gains a third of a millisecond at the median, but loses the limit on a reply that stalls, and would have changed the measuring stick.
+
+The collector's log showed one more thing. With class unloading off, each node ran a full collection of 90 to 180 ms whenever its classes outgrew
+their space, three times in all. That space now begins large enough.

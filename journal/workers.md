@@ -41,7 +41,7 @@ collector paused for the round while its clients waited.
 
 | Option | Verdict |
 |---|---|
-| The leader alone computes for its machine | Saves the memory, and makes its pauses three times as many. Not built. |
+| The leader alone computes for its machine | Saves the memory, but leaves it all the pauses. Not built. |
 | A second process on each voter, only for rounds | Ten more JVMs of 250 MB, which would need the ledger's dictionary too. Not built. |
 | **A follower is rank 0, and borrows the leader's gateway** | Chosen. It has the ledger, the secret and the last labels already, so only the courier is relayed. A majority does not need it, so its pauses delay no acknowledgment. |
 
@@ -56,7 +56,8 @@ the rest of the round.
 
 I expected the tails to be an artefact of thirty JVMs on one machine. They were worse on thirty machines of two cores each, where
 the busiest leader paused for up to 124 ms. One cluster with the stand-in and no added delay, in alternating phases of 20 s, on a
-build with a switch that was not kept. The first phase's tails were lost.
+build with a switch that was not kept. Five banks' compute threads had a longer time slice
+throughout, and the first phase's tails were lost.
 
 | A bank's team | Acknowledgment, p99 and p99.9, ms | Look-up | Rounds, s |
 |---|--:|--:|--:|

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.Tally;
 import org.crosscut.site.NodeConfig.Member;
@@ -195,7 +196,7 @@ final class Crew {
     long now = Node.monotonicMillis();
     List<Member> fit =
         members(mate -> mate.prompt(now) && !mate.catchingUp && mate.unfitInRound != round);
-    picked = node.lineup().team(fit, members(mate -> mate.prepared), usefulWorkers);
+    picked = node.lineup().team(fit, prepared(), usefulWorkers);
     return picked;
   }
 
@@ -212,8 +213,15 @@ final class Crew {
 
   /** Followers that should prepare to compute. That costs memory, so a slow one keeps its place. */
   private List<Member> chosen() {
-    return node.lineup()
-        .choose(members(mate -> mate.answered && !mate.down()), members(mate -> mate.prepared));
+    // One that has yet to answer may be prepared already.
+    return mates.stream().anyMatch(mate -> mate.member.voter() && !mate.answered && !mate.down())
+        ? List.of()
+        : node.lineup().choose(members(mate -> mate.answered && !mate.down()), prepared());
+  }
+
+  private List<Member> prepared() {
+    Stream<Member> self = node.computes() ? Stream.of(node.config().self()) : Stream.empty();
+    return Stream.concat(self, members(mate -> mate.prepared).stream()).toList();
   }
 
   private List<Member> members(Predicate<Mate> wanted) {

@@ -42,12 +42,15 @@ record Lineup(List<Member> members, Member self, boolean hasClients) {
   }
 
   /**
-   * One follower for each machine that has any.
+   * One follower for each machine that has any, unless a leader without clients is prepared there.
    *
    * @param prepared those that have been chosen before, and so come first
    */
   List<Member> choose(Collection<Member> available, Collection<Member> prepared) {
     Map<String, Member> chosen = new HashMap<>();
+    if (!hasClients && prepared.contains(self)) {
+      chosen.put(self.place(), self);
+    }
     Stream.concat(available.stream().filter(prepared::contains), available.stream())
         .filter(Member::voter)
         .forEach(voter -> chosen.putIfAbsent(voter.place(), voter));

@@ -33,6 +33,14 @@ class LineupTest {
   }
 
   @Test
+  void aPreparedVoterThatComesToLeadGoesOnComputingUnlessItHasClients() {
+    List<Member> all = List.of(A, B, C);
+    assertEquals(List.of("a"), new Lineup(all, A, false).team(List.of(B, C), List.of(A), 3));
+    assertEquals(List.of(), new Lineup(all, A, false).choose(List.of(B, C), List.of(A)));
+    assertEquals(List.of("b"), new Lineup(all, A, true).team(List.of(B, C), List.of(A), 3));
+  }
+
+  @Test
   void votersOnMachinesOfTheirOwnAllComputeUnderTheLeader() {
     Member d = voter("d", "two", null);
     Member e = voter("e", "one", "another");
