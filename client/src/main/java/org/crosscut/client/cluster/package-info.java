@@ -6,6 +6,6 @@
  * {@link org.crosscut.client.cluster.HostList}. {@link org.crosscut.client.cluster.ClusterFolder}
  * writes its keys and configuration. {@link org.crosscut.client.cluster.LocalCluster} starts, stops
  * and disturbs {@code Processes}, each of which enters through {@link
- * org.crosscut.client.cluster.ProcessMain}.
+ * org.crosscut.client.cluster.ProcessMain} and begins its {@code Preparation} for rounds.
  */
 package org.crosscut.client.cluster;
