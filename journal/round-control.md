@@ -59,6 +59,11 @@ after each election. At first a new bank leader also told the hub of the peers t
 heard, and one election made the hub refuse rounds over seven healthy banks. It now tells only of
 a full six seconds' silence.
 
+A fault run (seed 449740, three banks) then refused a running round only after 17.4 s. Every other site had changed its
+leader meanwhile, and each new leader began its 13 s again. A leader now tells its voters how long each site has been
+silent. Its successor adds the time between them, but only up to 2 s: after a long gap it would otherwise give up on
+every site before it could hear one.
+
 ## One round trip less
 
 After the last sums there were five one-way trips: sums up, outcome down, "stored" up, commit down, "served" up.

@@ -30,6 +30,14 @@ final class Banks {
     }
   }
 
+  Silence silence(long nowMillis) {
+    return hearing.silence(IntStream.range(0, count), millisSinceData, nowMillis);
+  }
+
+  void inherit(Silence silence, long nowMillis) {
+    hearing.inherit(silence, nowMillis);
+  }
+
   Optional<Report> report(int bank) {
     return Optional.ofNullable(newest.get(bank));
   }

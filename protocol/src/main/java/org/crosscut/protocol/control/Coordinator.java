@@ -121,6 +121,16 @@ public final class Coordinator implements Decider<HubState> {
   }
 
   @Override
+  public Silence silence(long nowMillis) {
+    return banks.silence(nowMillis);
+  }
+
+  @Override
+  public void inherit(Silence silence, long nowMillis) {
+    banks.inherit(silence, nowMillis);
+  }
+
+  @Override
   public Health health(HubState state, long nowMillis) {
     List<Integer> unreachable = banks.unreachable(nowMillis);
     boolean stale = state.refusedSincePublication() || !unreachable.isEmpty();

@@ -16,5 +16,11 @@ public interface Decider<S extends SiteState> {
     return true;
   }
 
+  /** What its successor should {@link #inherit}. */
+  Silence silence(long nowMillis);
+
+  /** Call it before anything is heard. */
+  void inherit(Silence silence, long nowMillis);
+
   Health health(S state, long nowMillis);
 }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Report.Phase;
@@ -116,6 +117,17 @@ public final class Participant implements Decider<BankState> {
     boolean mayBeCommitted =
         state.publishing() || (state.prepared() != null && state.tenure() != tenure);
     return !mayBeCommitted || (directive != null && directive.count() == null);
+  }
+
+  @Override
+  public Silence silence(long nowMillis) {
+    IntStream peers = IntStream.range(0, hub).filter(peer -> peer != bank);
+    return hearing.silence(peers, effects::millisSinceData, nowMillis);
+  }
+
+  @Override
+  public void inherit(Silence silence, long nowMillis) {
+    hearing.inherit(silence, nowMillis);
   }
 
   @Override
@@ -259,13 +271,8 @@ public final class Participant implements Decider<BankState> {
   }
 
   private Map<Integer, Long> silentBanks(long nowMillis) {
-    Map<Integer, Long> silent = new TreeMap<>();
-    for (int peer = 0; peer < hub; peer++) {
-      if (peer != bank && hearing.unreachable(peer, nowMillis)) {
-        silent.put(
-            peer, Math.min(hearing.silentMillis(peer, nowMillis), effects.millisSinceData(peer)));
-      }
-    }
+    Map<Integer, Long> silent = new TreeMap<>(silence(nowMillis).millisBySite());
+    silent.keySet().removeIf(peer -> !hearing.unreachable(peer, nowMillis));
     return silent;
   }
 }

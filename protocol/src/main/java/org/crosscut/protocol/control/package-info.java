@@ -13,6 +13,9 @@
  *
  * <p>A <em>tenure</em> is one node's unbroken spell as leader, named by a random number. An attempt
  * is computed by at most one tenure at each site, because the first to log its claim wins. A log
- * may also receive events from a deposed leader, so every event is guarded and otherwise ignored.
+ * may also receive events from a deposed leader, so every event is guarded and otherwise ignored. A
+ * new tenure goes on from the last one's {@link org.crosscut.protocol.control.Silence}.
+ *
+ * <p>{@link org.crosscut.protocol.control.DryRun} takes all of this through one round in memory.
  */
 package org.crosscut.protocol.control;

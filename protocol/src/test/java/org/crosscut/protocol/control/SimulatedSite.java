@@ -24,6 +24,8 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
   final Set<String> stored = new HashSet<>();
 
   private final Tally standby = new Tally(_ -> Traffic.NONE);
+  private Silence silence = Silence.NONE;
+  private long silenceAtMillis;
   S state;
 
   SimulatedSite(Simulation world, int site, S empty) {
@@ -45,6 +47,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     if (leader() == null) {
       Leader elected = newLeader();
       elected.tally.learn(standby.count(time.now()), time.now());
+      elected.decider().inherit(silence.after(time.now() - silenceAtMillis), time.now());
       leaders.add(elected);
       world.invariants.elected(site, elected.decider().admitsBanks(state));
     }
@@ -68,6 +71,8 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     Leader leader = leader();
     if (leader != null) {
       standby.learn(leader.tally.count(time.now()), time.now());
+      silence = leader.decider().silence(time.now());
+      silenceAtMillis = time.now();
     }
   }
 

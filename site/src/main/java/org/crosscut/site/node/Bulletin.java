@@ -2,6 +2,7 @@ package org.crosscut.site.node;
 
 import java.util.List;
 import org.crosscut.protocol.control.Health;
+import org.crosscut.protocol.control.Silence;
 import org.crosscut.protocol.control.Tally;
 import org.crosscut.site.NodeConfig;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +28,14 @@ public record Bulletin(
    * @param chosen whether the voter is the one that will compute on its machine
    * @param ticket from the voter's last answer, to renew its {@link Lease}
    * @param count of the round's bytes, for the voter to go on from if it comes to lead
+   * @param silence of the other sites, likewise
    */
   record Sent(
-      Bulletin bulletin, boolean chosen, @Nullable Long ticket, Tally.@Nullable Count count) {}
+      Bulletin bulletin,
+      boolean chosen,
+      @Nullable Long ticket,
+      Tally.@Nullable Count count,
+      Silence silence) {}
 
   /**
    * A voter's reply.

@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosscut.protocol.Json;
+import org.crosscut.protocol.control.Silence;
 import org.crosscut.protocol.control.Tally;
 import org.crosscut.site.NodeConfig.Member;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,7 @@ final class Crew {
             .toList();
   }
 
-  synchronized void announce(Bulletin bulletin, long nowMillis) {
+  synchronized void announce(Bulletin bulletin, Silence silence, long nowMillis) {
     told = bulletin;
     if (bulletin.version() != toldVersion) {
       toldVersion = bulletin.version();
@@ -107,7 +108,7 @@ final class Crew {
         mate.sentMillis = nowMillis;
         mate.waiting = true;
         mate.leaseDue = false;
-        send(mate, bulletin).whenComplete((reply, _) -> answered(mate, reply));
+        send(mate, bulletin, silence).whenComplete((reply, _) -> answered(mate, reply));
       }
     }
   }
@@ -118,7 +119,7 @@ final class Crew {
         : Math.clamp(MILLIS_A_WORKER * mates.size(), BULLETIN_MILLIS, SLOWEST_BULLETIN_MILLIS);
   }
 
-  private CompletableFuture<byte[]> send(Mate mate, Bulletin bulletin) {
+  private CompletableFuture<byte[]> send(Mate mate, Bulletin bulletin, Silence silence) {
     String name = mate.member.name();
     if (!mate.member.voter()) {
       return node.rpc().call(name, Bulletin.METHOD, Json.write(bulletin), ANSWER_LIMIT);
@@ -131,7 +132,8 @@ final class Crew {
             bulletin,
             chosen,
             unrivalled.getAsBoolean() ? mate.ticket : null,
-            tally.count(Node.monotonicMillis()));
+            tally.count(Node.monotonicMillis()),
+            silence);
     return node.rpc().call(name, Bulletin.VOTER_METHOD, Json.write(sent), ANSWER_LIMIT);
   }
 

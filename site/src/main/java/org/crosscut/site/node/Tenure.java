@@ -10,6 +10,7 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.AttemptId;
 import org.crosscut.protocol.control.Effects;
 import org.crosscut.protocol.control.Signal;
+import org.crosscut.protocol.control.Silence;
 import org.crosscut.protocol.control.SiteState;
 import org.crosscut.protocol.control.Tally;
 import org.crosscut.protocol.control.Work;
@@ -70,8 +71,8 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
     return down;
   }
 
-  void announce(Bulletin bulletin, long nowMillis) {
-    crew.announce(bulletin, nowMillis);
+  void announce(Bulletin bulletin, Silence silence, long nowMillis) {
+    crew.announce(bulletin, silence, nowMillis);
   }
 
   @Override

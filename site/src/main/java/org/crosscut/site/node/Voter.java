@@ -28,6 +28,7 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.DryRun;
 import org.crosscut.protocol.control.Signal;
+import org.crosscut.protocol.control.Silence;
 import org.crosscut.protocol.control.SiteState;
 import org.crosscut.protocol.control.Stored;
 import org.crosscut.protocol.control.Tally;
@@ -48,6 +49,8 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   private record Heard(int site, Signal signal, long atMillis) {}
 
+  private record Told(Silence silence, long atMillis) {}
+
   private record Leading<S extends SiteState, E, R>(Tenure<S, E, R> tenure, Decider<S> decider) {}
 
   private final Node node;
@@ -63,6 +66,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final BlockingQueue<Heard> heard = new ArrayBlockingQueue<>(MOST_WAITING_SIGNALS);
   private final Semaphore wakeups = new Semaphore(0);
   private volatile @Nullable Leading<S, E, R> leading;
+  private volatile Told lastSilence = new Told(Silence.NONE, 0);
   private volatile boolean closed;
 
   private Voter(Node node, Worker<?> worker, Role<S, E, R> role) throws IOException {
@@ -245,6 +249,10 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private byte[] follow(Bulletin.Sent sent) throws InterruptedException {
     Bulletin bulletin = sent.bulletin();
     tally.learn(sent.count(), Node.monotonicMillis());
+    // A deposed leader that wakes from a pause has heard nobody for all that time.
+    if (bulletin.term() >= log.term()) {
+      lastSilence = new Told(sent.silence(), Node.monotonicMillis());
+    }
     long deadlineMillis = Node.monotonicMillis() + BARRIER_MILLIS;
     // The leader waits for this answer to publish, and would otherwise have to ask again.
     if (log.caughtUp() && bulletin.version() > state().version()) {
@@ -309,10 +317,12 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
               leader.decider.health(state, nowMillis),
               down);
       worker.hear(bulletin);
+      Silence silence = leader.decider.silence(nowMillis);
       if (log.unrivalled()) {
+        lastSilence = new Told(silence, nowMillis);
         lease.renew(lease.ticket(nowMillis), nowMillis);
       }
-      leader.tenure.announce(bulletin, nowMillis);
+      leader.tenure.announce(bulletin, silence, nowMillis);
       leader.decider.step(state, nowMillis);
     }
   }
@@ -330,7 +340,10 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     if (leads && leading == null) {
       LOG.info("the leader in term {}", term);
       Tenure<S, E, R> tenure = new Tenure<>(this, term);
-      leading = new Leading<>(tenure, role.decider(tenure, files, nowMillis));
+      Decider<S> decider = role.decider(tenure, files, nowMillis);
+      Told told = lastSilence;
+      decider.inherit(told.silence.after(nowMillis - told.atMillis), nowMillis);
+      leading = new Leading<>(tenure, decider);
     }
     return leading;
   }

@@ -1,0 +1,58 @@
+package org.crosscut.protocol.control;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TakeoverTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void electionsEverywhereDoNotPutOffARefusal(long seed) {
+    Simulation world = new Simulation(seed);
+    world.runCalmly();
+    world.cutSince[0] = world.time.now();
+    world.hub.request();
+    for (int election = 0; election < 3; election++) {
+      world.time.runFor(3_500);
+      for (int site = 1; site < world.sites(); site++) world.site(site).loseLeader(0, 1_500);
+    }
+    world.time.runFor(4_500);
+    assertEquals(
+        List.of("cannot reach bank0"),
+        world.hub.state.ended().stream().map(HubState.Ended::refusal).toList());
+  }
+
+  @Test
+  void aLongTimeWithoutALeaderIsNotHeldAgainstOtherSites() {
+    Simulation world = new Simulation(1);
+    world.runCalmly();
+    world.hub.request();
+    world.time.runFor(100);
+    world.hub.loseLeader(0, 12_500);
+    world.banks.forEach(bank -> bank.loseLeader(0, 15_000));
+    world.time.runFor(30_000);
+    assertNull(world.hub.state.ended().getLast().refusal());
+  }
+
+  /** An old disk can leave a bank publishing a round that the hub will never speak of again. */
+  @Test
+  void banksAreAdmittedAgainOnceTheHubHasNoRoundWhateverTheLogSays() {
+    Simulation world = new Simulation(1);
+    world.runCalmly();
+    world.hub.request();
+    SimulatedBank bank = world.banks.getFirst();
+    while (!bank.state.publishing()) world.time.runFor(1);
+    BankState publishing = bank.state;
+    Decider<BankState> decider = bank.leaders.getFirst().decider();
+    assertFalse(decider.admitsBanks(publishing));
+
+    world.time.runFor(5_000);
+    assertTrue(decider.admitsBanks(publishing));
+  }
+}
