@@ -100,6 +100,10 @@ time, at one site after another. On 300,000 accounts, the far banks began to bui
 round. From the hub's result to the end took 472 ms, against 287. So a voter now steers a made-up round as it starts
 (4c48281), and the hub's new leader logs one event that is ignored, as its first entry took 60 ms.
 
+**The gain is not established.** One trace with the made-up round, and without that event, had 348 ms from the result to
+the end, and the far banks still began after 260 to 317. The machine was heavily loaded in all these traces, and the two
+builds were not timed alternately.
+
 ## Counting bytes across deaths
 
 A gateway that dies takes its counters with it, yet retries count against the bound. Both ends of
