@@ -18,6 +18,8 @@
  *       the {@code Distinct} neighbours.
  *   <li>{@link org.crosscut.graph.HashOrder} and {@link org.crosscut.graph.Counts}: sorting in
  *       linear time.
+ *   <li>{@link org.crosscut.graph.Depot} and {@link org.crosscut.graph.Column}: lists that need not
+ *       stay in memory.
  *   <li>{@link org.crosscut.graph.Aside}: work beside a rank's own thread.
  *   <li>{@code Method}, {@code Weighting}, {@code Progress}, {@code Refusal} and {@code Aborted}:
  *       what a computation is asked, how far it is, and how it fails. {@code Hashing} draws its

@@ -14,7 +14,8 @@
  * org.crosscut.ledger.Accounts}, and {@link org.crosscut.ledger.Shards} that any worker can turn
  * into edges under a {@link org.crosscut.graph.Weighting}. The result is kept as a {@link
  * org.crosscut.ledger.LabelTable}, whose writer sorts names into {@code Buckets} and reads the last
- * table beside them with a {@code BucketCursor}, one {@code Bucket} at a time.
+ * table beside them with a {@code BucketCursor}, one {@code Bucket} at a time. Names come in
+ * batches from a {@code NameSource}, which also sorts them by a {@code Hasher}.
  *
  * <p>{@link org.crosscut.ledger.LocalLedger} joins intake and ledger with no log between them.
  */

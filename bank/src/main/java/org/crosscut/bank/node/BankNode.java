@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.time.Duration;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
+import org.crosscut.net.raft.LogConfig;
+import org.crosscut.protocol.control.BankState;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ClusteringRoutes;
@@ -19,7 +21,7 @@ public final class BankNode {
   private static final long LARGE_ROWS = 400_000;
   private static final Duration HEAP_WATCH = Duration.ofSeconds(1);
 
-  private static final Duration SPILL_WATCH = Duration.ofSeconds(1);
+  private static final Duration TIDY_EVERY = Duration.ofSeconds(1);
 
   private BankNode() {}
 
@@ -32,9 +34,11 @@ public final class BankNode {
     if (config.self().voter()) {
       Ledger ledger =
           node.own(new Ledger(node.path("ledger"), config.banks(), config.siteNumber()));
-      Depots depots = new Depots(node.path("spill"), Runtime.getRuntime().maxMemory());
+      Depots depots =
+          new Depots(
+              node.path("spill"), Runtime.getRuntime().maxMemory(), LogConfig.DEFAULT_FLOOR_BYTES);
       var voter = Voter.start(node, worker, new BankRole(config, ledger, worker, depots));
-      node.repeat("spill-watch", SPILL_WATCH, () -> depots.end(voter.state().newestRoundOver()));
+      node.repeat("tidy", TIDY_EVERY, () -> tidy(voter, depots));
       shards.serve(ledger, voter.log()::reportDamage);
       node.expectLargeRoundsOnce(() -> ledger.ownedRows() >= LARGE_ROWS);
       node.repeat(
@@ -53,6 +57,15 @@ public final class BankNode {
       api.start();
     }
     return node;
+  }
+
+  /** Frees the disk of what a round left behind, however it ended. */
+  private static void tidy(Voter<BankState, ?, ?> voter, Depots depots) {
+    BankState state = voter.state();
+    depots.end(state.newestRoundOver());
+    if (!state.open()) {
+      voter.files().abandonBeginning();
+    }
   }
 
   /**

@@ -21,14 +21,16 @@ final class Depots {
 
   private final Path folder;
   private final long heapBytes;
+  private final long floorBytes;
   private final TreeMap<Long, Spill> spills = new TreeMap<>();
   private long over;
 
-  /** Erases what an earlier process left in the folder. */
-  Depots(Path folder, long heapBytes) throws IOException {
+  /** Erases what an earlier process left in the folder. The floor is as for a {@link Spill}. */
+  Depots(Path folder, long heapBytes, long floorBytes) throws IOException {
     Disk.deleteTree(folder);
     this.folder = folder;
     this.heapBytes = heapBytes;
+    this.floorBytes = floorBytes;
   }
 
   /** The same for every attempt at a round. */
@@ -42,7 +44,7 @@ final class Depots {
     Spill spill = spills.get(round);
     if (spill == null) {
       try {
-        spill = new Spill(folder.resolve(Long.toString(round)));
+        spill = new Spill(folder.resolve(Long.toString(round)), floorBytes);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

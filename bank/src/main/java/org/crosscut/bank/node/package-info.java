@@ -1,7 +1,8 @@
 /**
  * A node of a bank. {@link org.crosscut.bank.node.BankNode} puts it together, {@link
  * org.crosscut.bank.node.BankRole} joins the ledger and the rounds in one log, and {@link
- * org.crosscut.bank.node.ShardSource} brings a cut's pairs to the workers. {@code Handover} stores
- * the hub's outcome.
+ * org.crosscut.bank.node.ShardSource} brings a cut's pairs to the workers, through a {@code
+ * Throttle}. {@code Depots} chooses where a round keeps its lists. {@code Handover} stores the
+ * hub's outcome.
  */
 package org.crosscut.bank.node;

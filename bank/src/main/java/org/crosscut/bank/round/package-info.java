@@ -1,6 +1,6 @@
 /**
- * A bank's side of a round, with no socket or disk. {@link org.crosscut.bank.round.BankRound} runs
- * the stages:
+ * A bank's side of a round, with no socket or disk: rank 0 keeps its lists in whatever depot it is
+ * given. {@link org.crosscut.bank.round.BankRound} runs the stages:
  *
  * <ol>
  *   <li>{@code BuiltShare} makes the {@code Share}. The {@code Workers} read {@code PayerRows} and
@@ -8,8 +8,8 @@
  *       Ballots}, name the large ones {@code Blocks}, and agree a {@code Numbering} whose {@code
  *       Runs} keep each together with its ghosts. {@code RunSort} puts each run in {@code
  *       DegreeOrder}.
- *   <li>Alignment agrees another numbering with the peers. {@code Seating} joins the two, and
- *       {@code Seated} adds the accounts.
+ *   <li>Alignment agrees another numbering with the peers. {@code Enrolment} gives out the rows,
+ *       {@code Seating} joins the two numberings, and {@code Seated} adds the accounts.
  *   <li>If the round has groups, {@code Grouping} cuts all but the {@code HeavyEnds} into {@code
  *       Groups}, and stands between the accounts and the hub.
  *   <li>{@code Sparsifying} samples the share, {@code Pages} codes the sample, and {@code

@@ -25,7 +25,7 @@ class DepotsTest {
 
   @Test
   void onlyALargeBankUsesTheDiskAndOnlyUntilItsRoundIsOver() throws IOException {
-    Depots depots = new Depots(folder, HEAP_BYTES);
+    Depots depots = new Depots(folder, HEAP_BYTES, 0);
     assertSame(Depot.HEAP, depots.of(1, 1_000_000));
     Supplier<int[]> kept = depots.of(2, LARGE).put(new int[] {7});
     assertSame(depots.of(2, LARGE), depots.of(2, LARGE));
@@ -39,8 +39,8 @@ class DepotsTest {
 
   @Test
   void aRestartErasesWhatACrashLeft() throws IOException {
-    Supplier<int[]> kept = new Depots(folder, HEAP_BYTES).of(1, LARGE).put(new int[1]);
-    new Depots(folder, HEAP_BYTES).of(1, LARGE);
+    Supplier<int[]> kept = new Depots(folder, HEAP_BYTES, 0).of(1, LARGE).put(new int[1]);
+    new Depots(folder, HEAP_BYTES, 0).of(1, LARGE);
     assertEquals(0, Disk.bytesUnder(folder));
     assertThrows(UncheckedIOException.class, kept::get);
   }

@@ -106,7 +106,7 @@ class RoundTest {
     IntUnaryOperator ranks = site -> site == 0 ? 11 : 1 + site % 2;
     Result first = round(data, true, 1).attempt(new Switchboard(), _ -> 1);
     Result expected = round(data, true, 2).after(first).attempt(new Switchboard(), ranks);
-    try (Spill spill = new Spill(folder.resolve("spill"))) {
+    try (Spill spill = new Spill(folder.resolve("spill"), 0)) {
       for (Depot depot : List.of(new TinySlices(), spill)) {
         Result found =
             round(data, false, 2).after(first).keepingIn(depot).attempt(new Switchboard(), ranks);

@@ -6,8 +6,8 @@
  * becomes an immutable {@code Segment} of sorted {@link org.crosscut.ledger.store.Run}s; {@code
  * MergePolicy} says which segments to fold together, and {@link org.crosscut.ledger.store.Sums}
  * reads any number of runs as one. {@link org.crosscut.ledger.store.Dictionary} numbers byte
- * strings in {@code Page}s. {@link org.crosscut.ledger.store.BlockFile} is the checksummed
- * container of large files.
+ * strings in {@code Page}s, finds them by its {@code Index} and shows them to a {@code Visitor}.
+ * {@link org.crosscut.ledger.store.BlockFile} is the checksummed container of large files.
  *
  * <p>Every file is written once into a {@link org.crosscut.ledger.store.Scratch} folder and never
  * changed, so a checkpoint is a set of hard links.

@@ -23,11 +23,17 @@ public final class Spill implements Depot, AutoCloseable {
   private static final Cleaner CLEANER = Cleaner.create();
 
   private final Path folder;
+  private final long floorBytes;
   private final AtomicLong files = new AtomicLong();
   private volatile boolean closed;
 
-  /** The folder must be this spill's alone. */
-  public Spill(Path folder) throws IOException {
+  /**
+   * The folder must be this spill's alone.
+   *
+   * @param floorBytes the free space that it must leave to others
+   */
+  public Spill(Path folder, long floorBytes) throws IOException {
+    this.floorBytes = floorBytes;
     this.folder = Files.createDirectories(folder);
   }
 
@@ -52,7 +58,11 @@ public final class Spill implements Depot, AutoCloseable {
         };
     CLEANER.register(ticket, () -> file.toFile().delete());
     try {
-      Files.write(file, Envelope.seal(FORMAT, 1, pack.apply(value)));
+      byte[] sealed = Envelope.seal(FORMAT, 1, pack.apply(value));
+      if (folder.toFile().getUsableSpace() - sealed.length < floorBytes) {
+        throw new IOException("the disk is nearly full");
+      }
+      Files.write(file, sealed);
     } catch (IOException e) {
       throw failure("write", e);
     }
@@ -62,7 +72,8 @@ public final class Spill implements Depot, AutoCloseable {
   private RuntimeException failure(String verb, IOException cause) {
     return closed || Thread.currentThread().isInterrupted()
         ? new Aborted("the computation is over", cause)
-        : new UncheckedIOException("cannot " + verb + " working files in " + folder, cause);
+        : new UncheckedIOException(
+            "cannot %s working files in %s: %s".formatted(verb, folder, cause.getMessage()), cause);
   }
 
   @Override

@@ -68,7 +68,7 @@ public final class FileStore implements AutoCloseable {
           Thread.ofPlatform().daemon().name("file-store").factory());
   private volatile @Nullable Set<String> retained;
 
-  /** The beginning of a file to come. It is kept until that has come, or another has begun. */
+  /** The beginning of a file to come. It is kept until it is finished, abandoned or replaced. */
   private final AtomicReference<@Nullable String> begun = new AtomicReference<>();
 
   /** Opens a voter's store, with a minute of grace for files that are not retained. */
@@ -123,6 +123,11 @@ public final class FileStore implements AutoCloseable {
     String name = share("store.finish", saveHere(content));
     begun.set(null);
     return name;
+  }
+
+  /** Says that what was begun will not be finished, so that it goes after the grace time. */
+  public void abandonBeginning() {
+    begun.set(null);
   }
 
   private String saveHere(List<byte[]> content) {

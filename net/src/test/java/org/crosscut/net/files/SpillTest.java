@@ -21,7 +21,7 @@ class SpillTest {
 
   @Test
   void aValueComesBackUntilTheSpillIsClosedAndThenLeavesNothing() throws IOException {
-    Spill spill = new Spill(folder.resolve("spill"));
+    Spill spill = new Spill(folder.resolve("spill"), 0);
     int[] values = new Random(1).ints(1000).toArray();
     Supplier<int[]> kept = spill.put(values);
     assertArrayEquals(values, kept.get());
@@ -33,8 +33,16 @@ class SpillTest {
   }
 
   @Test
+  void itLeavesTheLastOfTheDiskToOthers() throws IOException {
+    try (Spill spill = new Spill(folder.resolve("spill"), Long.MAX_VALUE)) {
+      assertThrows(UncheckedIOException.class, () -> spill.put(new byte[1]));
+      assertEquals(0, Disk.bytesUnder(folder));
+    }
+  }
+
+  @Test
   void aDamagedOrLostFileIsAFailureAndNeverAValue() throws IOException {
-    try (Spill spill = new Spill(folder.resolve("spill"))) {
+    try (Spill spill = new Spill(folder.resolve("spill"), 0)) {
       Supplier<long[]> kept = spill.put(new long[100]);
       Path file = Disk.list(folder.resolve("spill")).getFirst();
       byte[] bytes = Files.readAllBytes(file);

@@ -115,6 +115,8 @@ class FileStoreTest {
     stores.get(1).retain(Set.of());
     await("the older is gone", () -> !Files.exists(fileAt(1, older)));
     assertTrue(Files.exists(fileAt(1, newest)));
+    stores.get(1).abandonBeginning();
+    await("the abandoned one is gone", () -> !Files.exists(fileAt(1, newest)));
   }
 
   @Test
