@@ -62,7 +62,8 @@ a full six seconds' silence.
 A fault run (seed 449740, three banks) then refused a running round only after 17.4 s. Every other site had changed its
 leader meanwhile, and each new leader began its 13 s again. A leader now tells its voters how long each site has been
 silent. Its successor adds the time between them, but only up to 2 s: after a long gap it would otherwise give up on
-every site before it could hear one.
+every site before it could hear one. That seed then passed once, on f5486ae, but a seed does not fix the timing:
+`TakeoverTest` is the evidence.
 
 ## One round trip less
 
