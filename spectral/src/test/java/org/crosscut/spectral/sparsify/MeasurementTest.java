@@ -11,6 +11,7 @@ import org.crosscut.graph.Hashing;
 import org.crosscut.graph.LocalTeams;
 import org.crosscut.graph.Partition;
 import org.crosscut.graph.Team;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -58,6 +59,28 @@ class MeasurementTest {
       List<Double> found = LocalTeams.run(ranks, team -> measure(compare(team, fault)).error());
       assertEquals(truth, found.getLast(), 0.015, ranks + " ranks");
     }
+  }
+
+  @Test
+  void aRegionTooLargeForOneRankStaysWithItsOwners() {
+    LocalTeams.run(3, team -> searchAllButTheLastRows(compare(team, Fault.ONE_VERTEX)));
+  }
+
+  private static boolean searchAllButTheLastRows(Comparison whole) {
+    Graph share = whole.exact();
+    float[][] scores = new float[2][share.owned()];
+    for (int v = 0; v < share.owned(); v++) {
+      scores[0][v] = share.globalId(v) < VERTICES - COMMUNITY ? 1 : 0;
+    }
+    float[] start = Suspects.start(whole, Stars.errors(whole, LIMIT), 1);
+    Region region = Region.among(whole, scores, new long[] {Long.MAX_VALUE, 0}, start);
+    assertEquals(3, region.comparison().exact().team().size());
+    ErrorProbe probe = new ErrorProbe(region.comparison(), region.start());
+    probe.run(20);
+    assertEquals(measure(whole).error(), probe.error(1), 0.015);
+    double[] energy = region.spread(region.comparison().energy(probe.witnesses()[1]), share);
+    assertTrue(share.team().rank() > 0 || energy[BAD] > 0.2);
+    return true;
   }
 
   static Measurement measure(Comparison comparison) {
