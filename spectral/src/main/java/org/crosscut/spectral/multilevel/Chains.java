@@ -4,12 +4,14 @@ import static org.crosscut.spectral.multilevel.Regions.FREE;
 import static org.crosscut.spectral.multilevel.Regions.OUT;
 
 import java.util.Arrays;
-import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.graph.Collectives;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Indices;
+import org.crosscut.graph.Parallel;
 import org.crosscut.graph.Remote;
 import org.crosscut.spectral.components.Components;
 
@@ -17,7 +19,8 @@ import org.crosscut.spectral.components.Components;
  * Sets long chains aside, so that each follows a vertex at one of its ends.
  *
  * <p>A chain cuts almost nothing anywhere. Left in the graph it would take clusters, and make the
- * one that it joins look large and tight.
+ * one that it joins look large and tight. Only a chain between two parts that nothing else joins
+ * stays: the rest would fall apart without it.
  *
  * @param vertices the owned vertices in chains
  * @param anchors for each, the global id of the vertex that it follows
@@ -34,9 +37,10 @@ record Chains(int[] vertices, int[] anchors, boolean anywhere) {
   private static final int MOST_STRETCHES = 3;
 
   /** Where chains hold more of the accounts than this, there is nothing better to cluster. */
-  private static final double MOST_SHARE = 2.0 / 3;
+  private static final double MOST_SHARE = 0.5;
 
   private static final int NO_ANCHOR = Integer.MIN_VALUE;
+  private static final int GRAIN = 1 << 12;
 
   /**
    * Finds the chains among the {@link Regions#FREE} vertices, and makes them {@link Regions#OUT}.
@@ -45,13 +49,13 @@ record Chains(int[] vertices, int[] anchors, boolean anywhere) {
    * @param label by slot
    * @param allAccounts those to be clustered
    */
-  static Chains removeInPlace(
-      Graph graph, DanglingTrees trees, int[] accounts, long allAccounts, int[] label) {
+  static Chains removeInPlace(Graph graph, int[] accounts, long allAccounts, int[] label) {
+    int[] start = graph.start();
     int[] links =
         Indices.where(
             graph.owned(),
             v ->
-                trees.neighbours(v) <= 2 * Math.min(accounts[v], MOST_STRETCHES)
+                start[v + 1] - start[v] <= 2 * Math.min(accounts[v], MOST_STRETCHES)
                     && label[v] == FREE);
     int[] depth = new int[graph.slots()];
     int[] deep = links;
@@ -85,35 +89,63 @@ record Chains(int[] vertices, int[] anchors, boolean anywhere) {
   }
 
   /**
-   * The runs of links that are deep enough and end somewhere. An end at a heavy group is the last
-   * choice, so its id is complemented.
+   * The runs of links that are deep enough and whose ends lie in one part. An end at a heavy group
+   * is the last choice of anchor, so its id is complemented.
    */
   private static Chains anchored(Graph graph, int[] label, int[] depth, int[] links) {
-    EdgeList edges = new EdgeList();
-    int[] end = new int[links.length];
-    Arrays.fill(end, NO_ANCHOR);
-    for (int i = 0; i < links.length; i++) {
-      for (int u : neighbours(graph, links[i]).filter(slot -> label[slot] != OUT).toArray()) {
-        int id = graph.globalId(u);
-        if (depth[u] > 0) {
-          edges.add(graph.globalId(links[i]), id, 1);
-        } else {
-          end[i] = Math.max(end[i], label[u] == FREE ? id : ~id);
-        }
-      }
-    }
-    int[] root = Components.of(Graph.build(graph.team(), graph.partition(), List.of(edges)));
+    int[] root = components(graph, slot -> depth[slot] > 0);
     Remote roots =
         new Remote(
             graph.team(), graph.partition(), Vertices.map(links.length, i -> root[links[i]]));
-    int[] anchor = highestOfRun(graph, roots, end);
     int[] deepest = highestOfRun(graph, roots, Vertices.map(links.length, i -> depth[links[i]]));
+    int[] inLongRun = new int[graph.slots()];
+    IntStream.range(0, links.length).forEach(i -> inLongRun[links[i]] = deepest[i] / LEAST_DEPTH);
+    graph.refreshChanged(inLongRun, Arrays.stream(links)::forEach);
+    int[] part = components(graph, slot -> inLongRun[slot] == 0);
+    Function<IntUnaryOperator, int[]> highestAtEnds =
+        value ->
+            highestOfRun(
+                graph,
+                roots,
+                Vertices.map(
+                    links.length,
+                    i ->
+                        neighbours(graph, links[i])
+                            .filter(u -> depth[u] == 0 && label[u] != OUT)
+                            .map(value)
+                            .max()
+                            .orElse(NO_ANCHOR)));
+    int[] anchor =
+        highestAtEnds.apply(u -> label[u] == FREE ? graph.globalId(u) : ~graph.globalId(u));
+    int[] lastPart = highestAtEnds.apply(u -> part[u]);
+    int[] firstPartNegated = highestAtEnds.apply(u -> -part[u]);
     int[] kept =
-        Indices.where(links.length, i -> deepest[i] == LEAST_DEPTH && anchor[i] != NO_ANCHOR);
+        Indices.where(
+            links.length,
+            i ->
+                inLongRun[links[i]] > 0
+                    && anchor[i] != NO_ANCHOR
+                    && lastPart[i] == -firstPartNegated[i]);
     return new Chains(
         Vertices.map(kept.length, i -> links[kept[i]]),
         Vertices.map(kept.length, i -> Math.max(anchor[kept[i]], ~anchor[kept[i]])),
         true);
+  }
+
+  /** By slot, the root of its component in the graph of only the given slots. */
+  private static int[] components(Graph graph, IntPredicate within) {
+    float[] weight = new float[graph.entries()];
+    Parallel.forRange(
+        graph.owned(),
+        GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            for (int e = graph.start()[v]; within.test(v) && e < graph.start()[v + 1]; e++) {
+              weight[e] = within.test(graph.target()[e]) ? 1 : 0;
+            }
+          }
+        });
+    return Components.of(graph.withWeights(weight));
   }
 
   private static int[] highestOfRun(Graph graph, Remote roots, int[] values) {

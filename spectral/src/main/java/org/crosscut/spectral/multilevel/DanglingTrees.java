@@ -54,11 +54,6 @@ final class DanglingTrees {
     return trees;
   }
 
-  /** The number of an owned vertex's neighbours that are in no tree. */
-  int neighbours(int v) {
-    return neighbours[v];
-  }
-
   boolean isPeeled(int v) {
     return neighbours[v] < 0;
   }

@@ -190,24 +190,36 @@ class MultilevelTest {
     assertRecovered(0.98, graph, solve(3, graph, COMMUNITIES));
   }
 
-  /** The junction has no edge but to chains, and they hold more accounts than all the rest. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void chainsThatMeetStayWholeAndLeaveTheCommunitiesAlone(int ranks) {
+  void chainsStayWholeAndLeaveTheCommunitiesAlone(int ranks) {
     Planted graph = planted(0.2, 13);
-    int junction = graph.addAccounts(1, 0)[0];
-    int[][] chains = new int[3][];
+    int[][] chains = new int[2][];
     for (int i = 0; i < chains.length; i++) {
       chains[i] = graph.addAccounts(2500, 0);
       graph.chain(50, chains[i]);
       graph.chain(50, i * SIZE, chains[i][0]);
-      graph.chain(50, chains[i][2499], junction);
+      graph.chain(50, chains[i][2499], (i + 6) * SIZE);
     }
     int[] label = solve(ranks, graph, COMMUNITIES);
     assertRecovered(0.98, graph, label);
     for (int[] chain : chains) {
       assertEquals(1, Arrays.stream(chain, 5, 2495).map(v -> label[v]).distinct().count());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void communitiesThatOnlyChainsJoinLeaveNoGiant(int ranks) {
+    Planted graph = new Planted(60, 40, 0, 0, 15);
+    for (int bead = 0; bead < 60; bead++) {
+      int[] chain = graph.addAccounts(10, 0);
+      graph.chain(50, chain);
+      graph.chain(50, 40 * bead, chain[0]);
+      graph.chain(50, chain[9], 40 * ((bead + 1) % 60) + 1);
+    }
+    int[] label = solve(ranks, graph, 10);
+    assertTrue(4 * largest(label) < label.length, largest(label) + " in one cluster");
   }
 
   @Test
