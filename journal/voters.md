@@ -98,6 +98,10 @@ these changes up to 4ec8b3c:
 
 There the work on names is under a tenth of a bank's, and most of it runs beside other stages.
 
+`bench bulk --accounts 1000000` was alternated on the shared machine, while its load average fell from 130 to 59. In millions of
+transfers a second, 52ae4b8 gave 1.07, 0.69, 1.41, 1.48, 1.32 and 18c624f gave 0.70, 1.31, 1.53, 1.54, 1.27. Two earlier runs of the new code,
+under a load of 180, gave 0.59 and 0.83. The spread is the machine's, and hides any difference.
+
 ## Two suspicions that did not hold
 
 **Merges that outlast a load.** In three of the stand-in's banks, cut right after the last row, merging went on for 0.00, 0.01 and
