@@ -27,7 +27,7 @@ final class Preparation {
   /** With fewer, a rehearsal would take the cores that a restart or a round needs. */
   private static final int SPARE_CORES = 8;
 
-  private static final Duration POLL = Duration.ofMillis(500);
+  private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration LULL = Duration.ofSeconds(2);
   private static final double IDLE_LOAD = 0.25;
 
@@ -67,9 +67,10 @@ final class Preparation {
 
   private void rehearseWhen(Duration poll, BooleanSupplier due) {
     try {
-      while (!due.getAsBoolean()) {
+      // A voter that is chosen in mid-round gets its orders a moment later.
+      do {
         Thread.sleep(poll);
-      }
+      } while (node.inRound() || !due.getAsBoolean());
       new Rehearsal(hub, node.sharesRounds()).run(node.path("rehearsal"));
       LOG.info("rehearsed a round");
     } catch (InterruptedException | RuntimeException e) {

@@ -37,6 +37,7 @@ public final class Node implements AutoCloseable {
   private final CompletableFuture<Void> engaged = new CompletableFuture<>();
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private final Map<CompletableFuture<byte[]>, String> longCalls = new ConcurrentHashMap<>();
+  private volatile boolean inRound;
   private volatile List<String> down = List.of();
   private volatile BooleanSupplier expectsLargeRounds = () -> true;
 
@@ -128,8 +129,18 @@ public final class Node implements AutoCloseable {
     engaged.thenRun(task);
   }
 
+  /** Whether this node has computed for a round that is not yet over. */
+  public boolean inRound() {
+    return inRound;
+  }
+
   void enterRound() {
+    inRound = true;
     engaged.complete(null);
+  }
+
+  void leaveRound() {
+    inRound = false;
   }
 
   /** Whether a round here may be a large one. Only a node with a ledger can rule that out. */

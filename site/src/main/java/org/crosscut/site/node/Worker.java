@@ -80,6 +80,7 @@ public final class Worker<T> {
     if (computation != null && heard.over() >= round) {
       leaveTeam("the round is over");
       computation = null;
+      node.leaveRound();
     }
   }
 
