@@ -271,3 +271,36 @@ An undisturbed round took 2.2 s, so the limit was 8.3 s; the 40 rounds that lost
 
 Ten loads of the same 7.5 million transfers took 81.8 MB of disk against 67.8 for one, read 45 s after the last load. That is 1.21 times,
 where the first release had 1.09; we did not trace the difference. Seven rounds on each, alternately, had medians of 2.1 and 2.2 s.
+
+## After the work on speed
+
+A follower now computes through its leader's gateway, only leaders hold sessions, and a large bank sends its upload early, in
+windows, from lists on disk. The test reached little of that.
+
+| Hole | Now |
+|---|---|
+| A blow at a follower hit the one that stands by half the time, and none woke a paused rank 0 into the retry on purpose. | `--stages` polls the leader's status, and strikes the first follower of its team: by a kill, a pause to the round's end, or a pause of 2.8 to 4.2 s. The status did show all twelve stages. |
+| Failure detection changed, and no rule caught a round that is turned away for a healthy site. | A 503 must name a site that was struck, unless the hub was. It may name others too. |
+| 20,000 accounts take none of the large graphs' paths. | Runs marked *shrunk* used a build that is not committed. It always sends ahead and spills, with windows of 16 KiB, pages of 1,024 rows and slices of 1,024 accounts. |
+
+Each run was made once, at a load of 40 to 300. Those with three or four banks had 10,000 transfers a second.
+
+| Seed | Commit | Faults | Transfers | Published (retried) | Refused | Broken |
+|---|---|--:|--:|--:|--:|---|
+| 757352, `--steady --count 100` | dd3e98b | 110 | 13.0 M | 4 (1) | 5 | Nothing |
+| 557255, three banks, `--stages` | ec872b8 | 36 | 5.0 M | 63 (33) | 0 | Nothing |
+| 449740, three banks, `--count 60`, shrunk | 9d50976 | 66 | 2.5 M | 13 (9) | 3 | **Stale, never partial**, once: see below |
+| 751355, four banks, `--only KILL_LEADER` | 670880f | 80 | 3.0 M | 28 (26) | 0 | Nothing |
+| 47383, three banks, `--sweep` | 670880f | 42 | 9.1 M | 149 (32) | 0 | Nothing |
+| 970110, three banks, `--stages`, shrunk | 1ffc316 | 36 | 5.2 M | 65 (29) | 0 | Nothing |
+| 449740 again, after the fix, shrunk | 7869c13 | 66 | 2.1 M | 11 (7) | 2 | Nothing |
+| 643429, `--banks 2 --accounts 200000 --k 100`; the capture shows parts ahead of their index | 0bf5ad9 | 25 | 8.2 M | 8 (2) | 2 | Nothing |
+
+**Round 11 of seed 449740 was refused 17.4 s after a bank was cut off**, against 15. The whole hub died 2 s into the cut, and both
+other banks lost their leaders. Each new leader began its 13 s again, as in the first release. This is the guess that
+["What it found"](#what-it-found) calls wrong: it needed every witness replaced. [Round control](round-control.md) has the fix, in
+56eb910. The second run's timing differed, so `TakeoverTest` is the better evidence.
+
+Under that load, times missed their targets. One of 23 failovers in the steady run took 3.91 s, and one of the sweep's rounds 12.7 s
+against 11.0. With `--stages` 10 of 36 rounds and then 9 of 36 passed the limit, the worst at 28.4 s against 10.4. Its log shows no wait,
+only slow stages: the hub's other follower took over with cold code, and rehearsed beside the retry.
