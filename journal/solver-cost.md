@@ -55,3 +55,43 @@ rounds with groups lost their cycles: a bank sees just one edge of a ring.
 With one thread a rank, adding up the slowest rank of each step and rank 0's own work, 11 ranks take
 1.8 s and 44 take 1.15 s. The stand-in is too small for more, since rank 0's half second does not
 shrink. It does not grow with ten times the accounts either, apart from the heavy edges.
+
+## Fewer votes
+
+A profile by parallel loop showed that the solve was not serial: the calling thread worked alone for 0.09 s. Voting took 6 of
+its 11 CPU seconds, three contractions 2, and refinement 1.8.
+
+| Stand-in, 32 cores, three alternated runs | 4c48281 | 285428f |
+|---|--:|--:|
+| Solve in a first round | 0.99 to 1.13 s | 0.76 to 0.81 s |
+| Solve in a second | 1.02 to 1.05 s | 0.72 to 0.81 s |
+| The whole second round | 4.67 to 4.98 s | 4.39 to 4.61 s |
+| φ and ARI of one round in a single process | .1750, .9840 | .1750, .9839 |
+
+**Growth can end early in small communities.** No vertex settles during growth, so each turn costs the same. Ending it when a
+sweep moves half the vertices, and not a tenth, saves eight turns:
+
+| ARI of a round | To a tenth | To a half |
+|---|--:|--:|
+| 500,000 accounts, k = 300 | .9844 | .9844 |
+| … at 40% mixing | .9314 | .9317 |
+| `nested`, 300,000 accounts, k = 300 | .9601 | .9602 |
+| A million accounts, k = 60 | .9837 | .9813 |
+| … at 40% mixing | .930 | .829 |
+
+So it applies only under 4,000 accounts a cluster. That limit is a guess between the 1,700 and 17,000 measured, and graphs of 10 million
+accounts and more at k = 2,000 gain nothing from it. A million accounts at k = 20 and 40% mixing had ARI 0.84 on the one seed
+tried, with the long growth; an earlier seed had 0.95.
+
+**The third contraction** sums votes between clusters, to find pieces. If every conductance is under 0.3 there are none, and it is
+skipped with its gather. **Refinement** finds the firm vertices in the pass that measures the totals, and loads the other rows in batches:
+1.8 to 1.3 CPU seconds.
+
+| Also tried | Result |
+|---|---|
+| Votes counted in vector lanes, 16 vertices of one degree at a time (350fb56) | The same CPU time, and up to twice as much before it was compiled. We had blamed the tally; most of the time goes in reading labels and rows. |
+| In purifying, settle a vertex that stayed twice | Half the votes, but ARI .83 for .93 at 40% mixing. After three times, .91. |
+| In purifying, settle at half the votes | A fifth to a third fewer votes, ARI .929 for .932 |
+| End purifying at 5% | ARI .928 for .932 at 40% mixing, .957 for .960 on `nested` |
+
+None of this changes how the solve divides among workers. Each turn still takes one exchange of labels and one sum of sizes.

@@ -55,7 +55,7 @@ Whole rounds on fresh seeds, with 21 hard graphs and one to three hub workers:
 Three earlier sweeps of 672 to 840 had one break each, at 2.1 to 2.6. So expect
 about one in a thousand, not none. The break at 3,000 is `chains`, where two fifths of the accounts are
 in chains; on that graph 3 of 82 rounds break, and 38 did before. With groups of 8 on 4,000 accounts, 7
-of 168 break, and 9 did before.
+of 168 break, and 9 did before. [Small graphs](small-graphs.md) takes up these breaks.
 
 ## Fused communities
 
@@ -123,6 +123,19 @@ textbook cannot be run on the stand-in itself. The same rule fails there, on the
 which we need an ARI of 0.95. A solver that compared candidates by median conductance would take the
 pairs on all three. **The promise stays broken on these graphs**; `--method textbook` is there for
 those who want that median.
+
+We later tried the two other ways to pass, again with the truth in hand and on a new seed. The rule needs at least 50 clusters under the
+bound. *Tuned* moves single accounts into and out of the 41 smallest communities for as long as that brings each nearer
+the bound, whatever it costs the others. *Padded* then adds pairs that are under the bound to them, related or not.
+
+| k = 100 | Ordinary, 166,667 accounts | 40% mixing, 100,000 |
+|---|--:|--:|
+| The bound on our median | .147 | .255 |
+| Planted: median, and clusters under the bound | .188, 10 | .374, 10 |
+| Tuned: the same, and ARI | .177, 10, 0.97 | .342, 10, 0.90 |
+| Padded | .177, 11, 0.97 | .342, 13, 0.90 |
+
+The ten are the rings. The searches are greedy, so this is evidence and no proof.
 
 With 10,000 accounts and too high a k, the rule also fails: 2.4 times on `density-1` and 8.7 on
 `density-16` at k = 40, and 4.0 on `equal-amounts` at k = 12, where the textbook splits the ring. The

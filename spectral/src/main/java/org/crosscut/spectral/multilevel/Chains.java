@@ -49,7 +49,8 @@ record Chains(int[] vertices, int[] anchors, boolean anywhere) {
    * @param label by slot
    * @param allAccounts those to be clustered
    */
-  static Chains removeInPlace(Graph graph, int[] accounts, long allAccounts, int[] label) {
+  static Chains removeInPlace(
+      Graph graph, DanglingTrees trees, int[] accounts, long allAccounts, int[] label) {
     int[] start = graph.start();
     int[] links =
         Indices.where(
@@ -67,7 +68,10 @@ record Chains(int[] vertices, int[] anchors, boolean anywhere) {
     }
     Arrays.stream(deep).forEach(v -> depth[v] = LEAST_DEPTH);
     Chains chains = anchored(graph, label, depth, links);
-    long inChains = Arrays.stream(chains.vertices).mapToLong(v -> accounts[v]).sum();
+    int[] marked = new int[graph.slots()];
+    Arrays.stream(chains.vertices).forEach(v -> marked[v] = 1);
+    int[] withTrees = trees.inherit(marked);
+    long inChains = Indices.sum(Vertices.map(graph.owned(), v -> withTrees[v] * accounts[v]));
     if (Collectives.sum(graph.team(), inChains) > MOST_SHARE * allAccounts) {
       return NONE;
     }

@@ -67,7 +67,7 @@ public final class Multilevel {
     int[] label = freeOutside(trees, island);
     int mostGroups = k - Math.min(k / 2, CLUSTERS_NOT_FOR_RINGS);
     int groups = HeavyGroups.labelInPlace(graph, accounts, ownDegree, label, mostGroups);
-    Chains chains = Chains.removeInPlace(graph, accounts, all, label);
+    Chains chains = Chains.removeInPlace(graph, trees, accounts, all, label);
     long free = countFree(label);
     if (free + groups >= Drafts.NODES_A_CLUSTER * k) {
       return new Core(trees, chains, label, groups, free);

@@ -14,9 +14,11 @@ import org.crosscut.graph.Graph;
 import org.crosscut.graph.LocalTeams;
 import org.crosscut.graph.Method;
 import org.crosscut.graph.Partition;
+import org.crosscut.graph.Team;
 import org.crosscut.spectral.Planted;
 import org.crosscut.spectral.SmallGraphs;
 import org.crosscut.spectral.Solved;
+import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.rings.HeavyEdges;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -194,13 +196,7 @@ class MultilevelTest {
   @ValueSource(ints = {1, 3})
   void chainsStayWholeAndLeaveTheCommunitiesAlone(int ranks) {
     Planted graph = planted(0.2, 13);
-    int[][] chains = new int[2][];
-    for (int i = 0; i < chains.length; i++) {
-      chains[i] = graph.addAccounts(2500, 0);
-      graph.chain(50, chains[i]);
-      graph.chain(50, i * SIZE, chains[i][0]);
-      graph.chain(50, chains[i][2499], (i + 6) * SIZE);
-    }
+    int[][] chains = {join(graph, 0, 6 * SIZE, 2500), join(graph, SIZE, 7 * SIZE, 2500)};
     int[] label = solve(ranks, graph, COMMUNITIES);
     assertRecovered(0.98, graph, label);
     for (int[] chain : chains) {
@@ -212,14 +208,72 @@ class MultilevelTest {
   @ValueSource(ints = {1, 3})
   void communitiesThatOnlyChainsJoinLeaveNoGiant(int ranks) {
     Planted graph = new Planted(60, 40, 0, 0, 15);
-    for (int bead = 0; bead < 60; bead++) {
-      int[] chain = graph.addAccounts(10, 0);
-      graph.chain(50, chain);
-      graph.chain(50, 40 * bead, chain[0]);
-      graph.chain(50, chain[9], 40 * ((bead + 1) % 60) + 1);
-    }
+    IntStream.range(0, 60).forEach(i -> join(graph, 40 * i, 40 * ((i + 1) % 60) + 1, 10));
     int[] label = solve(ranks, graph, 10);
     assertTrue(4 * largest(label) < label.length, largest(label) + " in one cluster");
+  }
+
+  @Test
+  void aChainThatHoldsMostAccountsTakesClusters() {
+    Planted graph = new Planted(2, 900, 0.01, 0, 16);
+    int[] tail = graph.addAccounts(2500, 0);
+    graph.chain(50, tail);
+    graph.chain(50, 5, tail[0]);
+    int[] inThree = solve(2, graph, 3);
+    assertTrue(3 * largest(inThree) < 2 * inThree.length, largest(inThree) + " in one cluster");
+    assertMedianWithinTwiceTheTextbook(graph, 10);
+  }
+
+  @Test
+  void soDoManyChainsBetweenTwoAccounts() {
+    Planted graph = new Planted(1, 900, 0, 0, 17);
+    IntStream.range(0, 40).forEach(_ -> join(graph, 0, 1, 30));
+    assertMedianWithinTwiceTheTextbook(graph, 10);
+  }
+
+  @Test
+  void soDoChainsWithLeaves() {
+    Planted graph = new Planted(10, 200, 0.05, 0, 18);
+    for (int i = 0; i < 20; i++) {
+      for (int link : join(graph, 100 * i, (100 * i + 703) % 2000, 15)) {
+        Arrays.stream(graph.addAccounts(2, 0)).forEach(leaf -> graph.chain(50, link, leaf));
+      }
+    }
+    assertMedianWithinTwiceTheTextbook(graph, 50);
+  }
+
+  @Test
+  void soDoChainsThatMeetAwayFromTheCommunities() {
+    Planted graph = new Planted(5, 600, 0, 0, 19);
+    int[] junctions = graph.addAccounts(60, 0);
+    SplittableRandom random = new SplittableRandom(19);
+    IntStream.range(0, 300).forEach(i -> join(graph, random.nextInt(3000), junctions[i % 60], 9));
+    assertMedianWithinTwiceTheTextbook(graph, 10);
+  }
+
+  /** Returns the new accounts of a chain between two others. */
+  private static int[] join(Planted graph, int from, int to, int length) {
+    int[] links = graph.addAccounts(length, 0);
+    graph.chain(50, links);
+    graph.chain(50, from, links[0]);
+    graph.chain(50, links[length - 1], to);
+    return links;
+  }
+
+  private static void assertMedianWithinTwiceTheTextbook(Planted graph, int k) {
+    double ours = medianConductance(graph, solve(2, graph, k), k);
+    int[] textbook = Solved.labels(1, graph.vertices(), graph.edges(), k, Method.TEXTBOOK, 1);
+    double theirs = medianConductance(graph, textbook, k);
+    assertTrue(ours <= 2 * theirs + 0.01, ours + " against " + theirs);
+  }
+
+  private static double medianConductance(Planted planted, int[] label, int k) {
+    Graph graph = Graph.build(Team.SOLO, Partition.even(label.length, 1), List.of(planted.edges()));
+    ClusterTotals totals = ClusterTotals.measure(graph, Solved.ones(graph), label, k);
+    return IntStream.range(0, k)
+        .mapToDouble(c -> totals.cut(c) / totals.volume(c))
+        .sorted()
+        .toArray()[k / 2];
   }
 
   @Test
