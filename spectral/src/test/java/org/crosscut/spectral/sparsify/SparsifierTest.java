@@ -5,9 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Partition;
@@ -140,12 +143,39 @@ class SparsifierTest {
     assertThrows(Refusal.class, () -> sampleAlone(graph, new Budget(0.01, 1, 2, 2, 1, 1)));
   }
 
+  @Test
+  void edgesThatGoAheadAreTheResultsAndMayBeUsedUp() {
+    int vertices = 50_000;
+    SplittableRandom random = new SplittableRandom(1);
+    EdgeList edges = new EdgeList();
+    for (int edge = 0; edge < 16 * vertices; edge++) {
+      edges.add(random.nextInt(vertices), random.nextInt(vertices), random.nextFloat(1, 100));
+    }
+    Graph graph = Graph.build(Team.SOLO, Partition.even(vertices, 1), List.of(edges));
+    List<List<EdgeList>> given = new ArrayList<>();
+    Sample spoiled =
+        sampleAlone(
+            graph,
+            Budget.of(0.5, 1),
+            ahead -> {
+              given.add(ahead);
+              ahead.forEach(list -> Arrays.fill(list.from(), -1));
+              ahead.forEach(list -> Arrays.fill(list.to(), -1));
+            });
+    assertEquals(List.of(spoiled.kept()), given);
+    assertEquals(sampleAlone(graph, Budget.of(0.5, 1)).error(), spoiled.error());
+  }
+
   private static Sample sampleAlone(Graph graph, Budget budget) {
+    return sampleAlone(graph, budget, _ -> {});
+  }
+
+  private static Sample sampleAlone(Graph graph, Budget budget, Consumer<List<EdgeList>> ahead) {
     byte[] noGhosts = new byte[graph.slots()];
     Arrays.fill(noGhosts, Sparsifier.OWN);
     return new Prepared(graph, noGhosts, 1, Resistances.estimate(graph, 1), budget, 1)
         .begin()
-        .finish(new byte[graph.owned()], _ -> {});
+        .finish(new byte[graph.owned()], ahead);
   }
 
   private static void assertWithin(double epsilon, Banks banks, Banks.Merged merged) {
