@@ -127,7 +127,7 @@ for separate machines, where an upload takes 2 s and the gateway has no edges to
 ## Not done
 
 - **Every upload still passes through the gateway**, in and out. At 33 million accounts that is 9 s of one core on the
-  rented machines, of which the banks' uneven finishing hides a part. The other two voters could take a third each, but
+  rented machines, and it [now binds](scale.md#a-second-try-at-28-times) a large team. The other two voters could take a third each, but
   would need sessions, a store for retries and a way out when a bank reaches only the leader.
 - **Ranks are balanced by rows.** Those with a bank's first rows have halos up to 1.5 times the others', though the same number of
   entries. The hub learns that only from the pages, after it has dealt them out.

@@ -186,6 +186,54 @@ times, and a step waits for that one. What is left to try:
 ARI and rings are from a scratch program that compared `export`'s labels with the generator's truth, as `verify`
 needs the whole graph in one process. The truth does not depend on `--transfers`, so it can be made with few.
 
+## A second try at 2.8 times
+
+With one run on rented machines to spend, I first built a model. It ran the stand-in's ranks as threads, multiplied their
+processor time and bytes by ten, charged 10 ns a byte and 0.17 ms a message at each end, and followed the longest chain.
+It leaves out the links and the machines' unevenness, and overstates work that follows k. For 16 + 44 at 52ae4b8:
+
+| Seconds | Workers compute | Rank 0 computes | Bytes | Messages |
+|---|--:|--:|--:|--:|
+| A bank | 3.6 | 3.3 | 7.2 | 0.7 |
+| The hub | 5.7 | 4.4 | 16.3, of which the relay of uploads 10.5 | 1.8 |
+
+| Idea | Verdict |
+|---|---|
+| Route small messages over a grid, 12 for 43 | About 0.4 s by arithmetic. Not built. |
+| Calm the collector | A one-core worker's pauses add up to under 0.1 s a round. Nothing to gain. |
+| Banks send each other their ghosts' labels | 0.3 s, and a trip more for small graphs. Not built. |
+| [Send samples while they are measured](merge.md#sending-before-measuring) | Built |
+| Copy a label table's names to the other voters while the hub solves | Built (23c7bd1). They are four fifths of 57 MB, which went twice after refinement. |
+| Shares by speed, or leave out the slowest | Not built, on the weak correlations above |
+| Let all three of the hub's voters relay | Not built. I expected the banks' uneven finishing to hide the relay. **That was wrong.** |
+
+Then 1ffc316, with the banks' and the solver's changes, on 33 million accounts, seed 80417 and small machines only:
+
+| Machines | Round, s | Banks | Merge | Solve | Note |
+|---|--:|--:|--:|--:|---|
+| 47 | 89.5 | 47.7 | 12.3 | 23.7 | The larger team's workers were listed but absent |
+| 47 | 75.2 | 42.5 | 5.6 | 21.1 | |
+| 47 | 76.0 | 39.5 | 6.1 | 25.0 | |
+| 188 | 66.4 | 31.7 | 13.8 | 15.0 | All processes new |
+| 188 | 50.9 | 26.6 | 5.5 | 13.3 | |
+| 188 | 50.0 | 25.0 | 7.5 | 12.3 | |
+| 188 | 73.8 | 6.7 | 9.9 | 14.2 | A hub worker killed; the stages are the second attempt's |
+| 187 | 63.4 | 24.5 | 4.4 | 13.5 | A bank's worker killed; likewise |
+| 182 | 49.7 | 22.4 | 8.6 | 13.9 | Without five of the banks' slowest machines, chosen with hindsight |
+
+**The large team is no faster than at be80766, and the ratio fell from 1.8 to 1.5**, since the small team gained 13 s. First rounds
+fell from 164 and 92 s. The machines and the seed were not the earlier run's, so small differences say little: a bank's
+mean worker took 8.1 s against 8.4, and its slowest 18.4 against 15.0. Neither of the two changes above was timed alone here. The
+stages after the solve took 5.2 s against 5.9.
+
+The last row shows what binds. Slowness did persist this time: one round's work predicted the next with a correlation of 0.83
+at banks and 0.66 at the hub. Leaving out the five ended the banks 2.6 s sooner, but the merge took 1.1 s longer, and
+the round gained 0.3 s. Banks now finish within a few seconds of each other, and some then wait up to 4 s for the hub's leave to
+send their last window. When one bank was late, the merge took 4.4 s; when all came at once, 9.9.
+
+So the relay comes first, and shares by speed after it. Neither would reach 2.8, which needs 27 s: a bank's mean worker
+and the hub's already work for 14 s, without their waits, and the closing stages take 5 s whatever the team.
+
 ## Refused rounds at 1.7 Mbit/s
 
 The first release ran once at this rate, and was published. So was my first round here, but the next three were
