@@ -136,3 +136,19 @@ The leaner client gains a third of a millisecond at the median, but loses the li
 
 The collector's log showed one more thing. With class unloading off, each node ran a full collection of 90 to 180 ms whenever its classes outgrew
 their space, three times in all. That space now begins large enough.
+
+### Old against new
+
+Quiet, the stand-in, `--seconds 10`, with the same load generator, in the order run. Each cell is p99, then p99.9. The last column is how long the
+machine's cores waited for its host's: the first old run was starved, and the third is the fairest. New runs' figures there include a round benchmark.
+
+| Commit | Acknowledgment, no round | In rounds | Leader's death | Look-up, no round | In rounds | Leader's death | First round under load, s | Wait, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `52ae4b8` | 40.7, 75 | 87.3, 137 | 1,005, 1,115 | 18.0, 44 | 38.1, 85 | 22, 162 | 15.2 | 530 |
+| `ddb6be6` | 13.3, 18 | 19.1, 27 | 1,170, 1,283 | 8.5, 33 | 8.8, 16 | 22, 130 | 9.8 | 131 |
+| `52ae4b8` | 12.0, 16 | 165, 263 | 821, 963 | 6.8, 13 | 70.0, 241 | 9, 114 | 13.9 | 76 |
+| `ddb6be6` | 12.4, 20 | 16.9, 24 | 848, 962 | 8.1, 20 | 9.0, 19 | 14, 101 | 7.9 | 71 |
+| `52ae4b8` | 11.5, 16 | 33.2, 59 | 1,295, 1,370 | 7.1, 12 | 15.0, 49 | 19, 129 | 12.4 | 8 |
+| `ddb6be6` | 11.6, 16 | 17.1, 30 | 1,201, 1,313 | 7.5, 14 | 8.0, 18 | 11, 124 | 6.9 | 31 |
+
+With no round, look-ups are a little worse than in the two old runs that had their cores. The leaders' smaller heaps may be why; that was not traced.
