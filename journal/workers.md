@@ -47,9 +47,9 @@ collector paused for the round while its clients waited.
 
 The price is that reads sent to that follower still wait for its pauses. Clients that care should read from the leader, as ours do.
 
-A second price comes after a fault. The voter that takes over has compiled nothing, and begins its rehearsal beside the retry. On a machine at load 180,
+A second price comes after a fault. The voter that takes over has compiled nothing, and until `d84d5de` it rehearsed beside the retry. On a machine at load 180,
 two rounds that lost the hub's computing follower took 17 and 28 s against a target of 10.4. In a sweep at load 90, one of 18 missed its target,
-with 8.7 s against 8.3. Neither was repeated on a quiet machine.
+with 8.7 s against 8.3. Neither was repeated on a quiet machine, or since.
 
 The leader tells one follower to prepare, and later leaders prefer one that has. My first version let two prepare at the start,
 when a second answered before the first had confirmed: 2 GiB for nothing at the hub. `ReadsTest` then suggested a worse
