@@ -34,7 +34,8 @@ final class ExportFlags {
     }
     if (Export.write(cluster, id, out, extras, terminal).stale()) {
       terminal.note(
-          "This clustering is marked stale: a site is unreachable, or a round was refused.");
+          "This clustering is marked stale: there is a newer one, a site is unreachable, or a"
+              + " round was refused.");
     }
     terminal.print("Wrote clustering %d to %s.", id, out);
   }
