@@ -304,3 +304,27 @@ other banks lost their leaders. Each new leader began its 13 s again, as in the 
 Under that load, times missed their targets. One of 23 failovers in the steady run took 3.91 s, and one of the sweep's rounds 12.7 s
 against 11.0. With `--stages` 10 of 36 rounds and then 9 of 36 passed the limit, the worst at 28.4 s against 10.4. Its log shows no wait,
 only slow stages: the hub's other follower took over with cold code, and rehearsed beside the retry.
+
+### The runs on 9ec9a34
+
+Each was made once. The local ones ran two at a time, at a load of 50 to 200.
+
+| Seed | Faults | Transfers | Published (retried) | Refused | Broken |
+|---|--:|--:|--:|--:|---|
+| 252703, the defaults | 220 | 40.9 M | 49 (42) | 6 | Nothing |
+| 533640, `--steady --count 100` | 111 | 13.8 M | 6 (2) | 4, two of them for bytes | Nothing |
+| 753704, three banks, `--sweep` | 42 | 6.8 M | 128 (31) | 0 | Nothing |
+| 449740 again, shrunk | 66 | 2.3 M | 14 (8) | 2 | Nothing |
+| 116042, 30 real hosts | 17 | 29.4 M | 52 (10) | 5 | Nothing |
+| 979324, three banks, `--stages`, on 0e54da2 just before | 36 | 4.5 M | 81 (30) | 0 | Nothing |
+
+In the default run no round was refused for its bytes, where ten were on 578c61d. The nodes' count was from 0.0% to 2.6% over the link's.
+
+**The target for a round that loses a node is no longer shown to be met.** The sweep passed it in 3 of 40 rounds, and `--stages` in 8
+of 35, at worst 23.7 s against 8.5. Five of those eight, though not the worst, fell after other fault runs had begun. Compute threads
+yield to all other work here, so load is a likely cause, but no run on a quiet machine separates it from the cold stand-by.
+
+On real hosts a fault counts from just before its command, or from its victim's last answer if that is earlier. It is healed by the
+same rule as before. One round there took 15.3 s against 10.8. Its first `merge`, the first with a hub voter that had just restarted, had
+run for 5 s when the busy bank's leader lost power; we did not trace why. That bank's voters took 20 to 30 s to be ready after a power cut, and
+the slowest restart of the last such run took 23. The machines differ, so that is no comparison of the code.
