@@ -58,6 +58,21 @@ The host was short of CPU during the first run of each row. A whole later round 
 
 A bank's rehearsal alone takes 5 s and 28 CPU-seconds, 19 of them in the compiler. We suspected the hub's code, which it has to run twice, but that is under a tenth.
 
+## A shorter rehearsal
+
+On the final code the ingest's CPU time had risen by a quarter. Nodes are ready sooner, since they [shake fewer hands](sessions.md), and more is compiled, so
+the rehearsal's end now falls inside the load. With lower thresholds we hoped to need less of it. At `9ec9a34`, with two constants changed in a scratch build:
+
+| | Start, CPU | Ingest, CPU | First round | Later round |
+|---|--:|--:|---|---|
+| **Six replays** | 280 | 255 | 5.53, 4.59, 4.26; 89 | 4.96, 4.28, 4.18; 80 |
+| Two replays | 283 | 222 | 5.03, 5.01, 5.09; 96 | 4.53, 4.57, 4.29; 85 |
+| That, on half the graph | 276 | 203 | 4.86, 4.99, 5.09; 100 | 4.48, 4.52, 4.46; 87 |
+| Two replays, and the usual thresholds for the ledger | 283 | 235 | 5.27, 5.50, 5.17; 109 | 5.08, 4.66, 4.50; 89 |
+
+The shortest saves about 50 CPU-seconds, once in a cluster's life, and costs the first round 0.4 s at the median. The round is the main job, so the long one
+stays. The price shows on a small graph that is loaded and clustered at once: its round runs beside the rehearsal.
+
 ## Hosts with one core
 
 Such a node did not rehearse at all, and its first round on the stand-in took 51 s against 22. But a real node is idle for hours before that round.

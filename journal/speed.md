@@ -189,3 +189,53 @@ first. About 1.3 s of a round is link latency, which the peers do not pay.
 
 Two of those first rounds stalled for 0.3 s early in the solver, probably as the hub's heap grew. `578c61d` maps more ahead, and two runs then took
 4.62 and 4.40 s, in 14.4 and 14.1 GiB. They were not alternated, so the performance page keeps the figures above.
+
+## The third pass
+
+The gap to half of Leiden was a first round's cold code, so that came first. The rest is CPU time taken from both halves.
+
+| Bottleneck | Before | After | Where |
+|---|---|---|---|
+| Deoptimizations and late compiling in a first round | 1.1 s more than a later round | 0.4 s more | [The compiler](compiler.md) |
+| Building and sparsifying a share, one thread | 4.2 s | 3.2 s | [Strips](strips.md) |
+| The hub's solver | 1.04 s | 0.76 s | [Its cost](solver-cost.md) |
+| The merge | 0.34 s | 0.18 s, but no gain in the round outside the spread | [The merge](merge.md) |
+| Three nodes a site on one machine | 13.9 s, 39 GiB | 6.0 s, 26 GiB | [Latency](latency.md) |
+
+`bench round --nights 1`, alternately on a fresh machine, in the order run. Seconds, then CPU seconds.
+
+| Commit | Seed | Waited | Start, CPU | Ingest | First round | Later round | Peak GiB | Bytes a vertex |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `baseline` | 659919 | 36.4 | 149 | 27.0, 351 | 14.90, 284 | 9.42, 205 | 20.4 | 15.00 |
+| `9ec9a34` | 286012 | 6.8 | 308 | 12.1, 271 | 4.96, 96 | 4.69, 88 | 13.2 | 15.34 |
+| `baseline` | 568719 | 2.5 | 127 | 18.3, 258 | 11.74, 253 | 9.84, 212 | 20.5 | 14.98 |
+| `9ec9a34` | 108034 | 0.6 | 286 | 11.1, 265 | 4.60, 90 | 4.40, 80 | 14.1 | 15.33 |
+| `baseline` | 295284 | 6.2 | 123 | 17.2, 282 | 10.62, 246 | 9.84, 220 | 21.0 | 15.03 |
+| `9ec9a34` | 879961 | 12.5 | 299 | 11.9, 292 | 4.93, 97 | 4.46, 84 | 14.2 | 15.31 |
+
+The round takes 0.42 of the baseline's time. Ingest and round together fell from 528 CPU-seconds to 367, but with the start counted there is
+**no gain**: 651 against 675. All that the first round saves, a cluster pays once in compiling; a later round takes 84 against 212. Bytes are 2% above the baseline's.
+
+Against the second pass, `52ae4b8`, alternately on another such machine:
+
+| | First round | Later round | Start, CPU | Ingest, CPU | Round, CPU |
+|---|---|---|--:|--:|--:|
+| `52ae4b8` | 7.27, 6.40, 6.25 | 5.80, 5.14, 5.29 | 259 | 203 | 130 |
+| `9ec9a34` | 5.53, 4.59, 4.26 | 4.96, 4.28, 4.18 | 280 | **255** | 89 |
+
+So ingest and round together did not get cheaper in this pass; [the rehearsal](compiler.md#a-shorter-rehearsal) now ends during the load. For the same reason a first
+round on 100,000 accounts took 4.32, 3.80 and 3.42 s on the slow machine, where it had taken 2.3. Through `run` on the fast machine, alternately, it did not
+show: 2.34, 1.98 and 2.11 s before, and 2.28, 1.81 and 1.87 after. The whole command got **slower**, from 16.3, 16.1 and 15.7 s to 17.2, 16.8 and 16.5.
+
+### The peers a third time
+
+On the fast machine, with nothing else running, alternately.
+
+| Seed | Start, CPU | Ingest | First round | Later round | Peak GiB | Leiden | Power |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 32378 | 295 | 8.8, 216 | 3.82, 89 | 3.35, 74 | 13.9 | 11.06 | 27.48 |
+| 893025 | 263 | 9.1, 235 | 3.76, 86 | 3.50, 74 | 13.8 | 11.22 | 28.71 |
+| 587071 | 282 | 8.3, 204 | 4.04, 93 | 3.39, 77 | 14.2 | 11.03 | 29.88 |
+
+A first round takes 0.13 of power's time and 0.35 of Leiden's. But both peers were slower than last time, Leiden by half, on another graph and another
+day. Against its 7.5 s then, the ratio would be 0.51. So the aim is met beside today's runs, and part of the margin is not ours.
