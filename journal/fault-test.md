@@ -320,9 +320,11 @@ Each was made once. The local ones ran two at a time, at a load of 50 to 200.
 
 In the default run no round was refused for its bytes, where ten were on 578c61d. The nodes' count was from 0.0% to 2.6% over the link's.
 
-**The target for a round that loses a node is no longer shown to be met.** The sweep passed it in 3 of 40 rounds, and `--stages` in 8
+**The target for a round that loses a node was missed under load.** The sweep passed it in 3 of 40 rounds, and `--stages` in 8
 of 35, at worst 23.7 s against 8.5. Five of those eight, though not the worst, fell after other fault runs had begun. Compute threads
-yield to all other work here, so load is a likely cause, but no run on a quiet machine separates it from the cold stand-by.
+yield to all other work here, so load was a likely cause. To separate it from the cold stand-by, the same sweep ran once more with only two cores
+in other use. Every promise held, and the worst of its rounds took 6.7 s against 8.2; the nodes' count of bytes was from 1.8% under the link's to 25% over,
+which we did not trace. `--stages`, which aims at the computing follower, has not run on a quiet machine.
 
 On real hosts a fault counts from just before its command, or from its victim's last answer if that is earlier. It is healed by the
 same rule as before. One round there took 15.3 s against 10.8. Its first `merge`, the first with a hub voter that had just restarted, had
