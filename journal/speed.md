@@ -227,6 +227,8 @@ So ingest and round together did not get cheaper in this pass; [the rehearsal](c
 round on 100,000 accounts took 4.32, 3.80 and 3.42 s on the slow machine, where it had taken 2.3. Through `run` on the fast machine, alternately, it did not
 show: 2.34, 1.98 and 2.11 s before, and 2.28, 1.81 and 1.87 after. The whole command got **slower**, from 16.3, 16.1 and 15.7 s to 17.2, 16.8 and 16.5.
 
+On two cores `demo` took 40.6, 41.6 and 41.7 s, and `52ae4b8` beside it 34.5 and 39.5. It had once taken 25; we did not find why.
+
 ### The peers a third time
 
 On the fast machine, with nothing else running, alternately.
