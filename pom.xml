@@ -17,6 +17,8 @@
   </licenses>
 
   <modules>
+    <module>base</module>
+    <module>bsp</module>
     <module>graph</module>
     <module>spectral</module>
     <module>protocol</module>
@@ -25,7 +27,9 @@
     <module>site</module>
     <module>bank</module>
     <module>hub</module>
+    <module>node</module>
     <module>client</module>
+    <module>cluster</module>
     <module>lab</module>
     <module>cli</module>
     <module>webtest</module>
@@ -40,6 +44,16 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>org.crosscut</groupId>
+        <artifactId>crosscut-base</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.crosscut</groupId>
+        <artifactId>crosscut-bsp</artifactId>
+        <version>${project.version}</version>
+      </dependency>
       <dependency>
         <groupId>org.crosscut</groupId>
         <artifactId>crosscut-graph</artifactId>
@@ -82,7 +96,17 @@
       </dependency>
       <dependency>
         <groupId>org.crosscut</groupId>
+        <artifactId>crosscut-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.crosscut</groupId>
         <artifactId>crosscut-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.crosscut</groupId>
+        <artifactId>crosscut-cluster</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

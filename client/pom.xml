@@ -8,16 +8,16 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>crosscut-client</artifactId>
-  <description>Input files, the HTTP client, export and local clusters.</description>
+  <description>Input files, the HTTP client and export.</description>
 
   <dependencies>
     <dependency>
       <groupId>org.crosscut</groupId>
-      <artifactId>crosscut-bank</artifactId>
+      <artifactId>crosscut-site</artifactId>
     </dependency>
     <dependency>
       <groupId>org.crosscut</groupId>
-      <artifactId>crosscut-hub</artifactId>
+      <artifactId>crosscut-ledger</artifactId>
     </dependency>
     <dependency>
       <groupId>blue.strategic.parquet</groupId>

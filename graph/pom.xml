@@ -8,9 +8,13 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>crosscut-graph</artifactId>
-  <description>Partitioned graphs and the bulk-synchronous layer that banks and hub share.</description>
+  <description>Graphs partitioned over the ranks of a team.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>org.crosscut</groupId>
+      <artifactId>crosscut-bsp</artifactId>
+    </dependency>
     <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>org.crosscut</groupId>
-      <artifactId>crosscut-client</artifactId>
+      <artifactId>crosscut-cluster</artifactId>
     </dependency>
     <dependency>
       <groupId>org.crosscut</groupId>

@@ -13,7 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>org.crosscut</groupId>
-      <artifactId>crosscut-net</artifactId>
+      <artifactId>crosscut-graph</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
     </dependency>
     <dependency>
       <groupId>de.siegmar</groupId>

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import org.crosscut.client.Failure;
-import org.crosscut.client.cluster.ClusterSpec;
-import org.crosscut.client.cluster.ClusterSpec.Size;
+import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.cluster.ClusterSpec.Size;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

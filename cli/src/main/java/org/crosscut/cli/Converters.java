@@ -8,7 +8,7 @@ import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.function.Function;
-import org.crosscut.graph.Weighting;
+import org.crosscut.base.Weighting;
 import picocli.CommandLine;
 import picocli.CommandLine.TypeConversionException;
 

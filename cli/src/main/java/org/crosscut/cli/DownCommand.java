@@ -1,6 +1,6 @@
 package org.crosscut.cli;
 
-import org.crosscut.client.cluster.LocalCluster;
+import org.crosscut.cluster.LocalCluster;
 import picocli.CommandLine.Command;
 
 @Command(

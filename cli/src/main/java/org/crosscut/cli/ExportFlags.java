@@ -6,6 +6,7 @@ import java.util.Set;
 import org.crosscut.client.export.Export;
 import org.crosscut.client.export.Export.Extra;
 import org.crosscut.client.http.ClusterClient;
+import org.crosscut.cluster.Link;
 import picocli.CommandLine.Option;
 
 /** Where a clustering's files go, and in which further forms. */
@@ -32,7 +33,7 @@ final class ExportFlags {
     if (spreadsheet) {
       extras.add(Extra.SPREADSHEET);
     }
-    if (Export.write(cluster, id, out, extras, terminal).stale()) {
+    if (Export.write(cluster, Link::observedBytes, id, out, extras, terminal).stale()) {
       terminal.note(
           "This clustering is marked stale: there is a newer one, a site is unreachable, or a"
               + " round was refused.");

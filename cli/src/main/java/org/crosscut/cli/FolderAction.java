@@ -1,9 +1,9 @@
 package org.crosscut.cli;
 
 import java.nio.file.Path;
-import org.crosscut.client.cluster.LocalCluster;
-import org.crosscut.client.cluster.LocalCluster.Lifetime;
 import org.crosscut.client.http.ClusterClient;
+import org.crosscut.cluster.LocalCluster;
+import org.crosscut.cluster.LocalCluster.Lifetime;
 import picocli.CommandLine.Parameters;
 
 /** A command whose first argument is a cluster's folder. */

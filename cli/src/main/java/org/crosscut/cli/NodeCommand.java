@@ -2,7 +2,7 @@ package org.crosscut.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.crosscut.client.cluster.ProcessMain;
+import org.crosscut.node.ProcessMain;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -2,8 +2,8 @@ package org.crosscut.cli;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.crosscut.client.cluster.LocalCluster;
-import org.crosscut.client.cluster.Repairs;
+import org.crosscut.cluster.LocalCluster;
+import org.crosscut.cluster.Repairs;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

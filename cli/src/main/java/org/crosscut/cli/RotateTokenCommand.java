@@ -1,9 +1,9 @@
 package org.crosscut.cli;
 
 import java.time.Duration;
-import org.crosscut.client.cluster.ClusterFolder;
-import org.crosscut.client.cluster.SiteTokens;
 import org.crosscut.client.http.ClusterFile;
+import org.crosscut.cluster.ClusterFolder;
+import org.crosscut.cluster.SiteTokens;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

@@ -1,9 +1,9 @@
 package org.crosscut.cli;
 
 import java.util.List;
+import org.crosscut.base.Method;
+import org.crosscut.base.Weighting;
 import org.crosscut.client.http.RoundRequest;
-import org.crosscut.graph.Method;
-import org.crosscut.graph.Weighting;
 import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

@@ -1,10 +1,10 @@
 package org.crosscut.cli;
 
-import org.crosscut.client.cluster.ClusterSpec;
-import org.crosscut.client.cluster.LocalCluster;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.ingest.Ingest;
+import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.cluster.LocalCluster;
 import org.crosscut.protocol.Manifest;
 
 /** The steps that {@code run} and {@code demo} share with single commands, and what each says. */

@@ -2,9 +2,9 @@ package org.crosscut.cli;
 
 import java.util.List;
 import org.crosscut.client.Failure;
-import org.crosscut.client.cluster.ClusterSpec;
-import org.crosscut.client.cluster.LocalCluster;
 import org.crosscut.client.http.ClusterFile;
+import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.cluster.LocalCluster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

@@ -1,6 +1,7 @@
 package org.crosscut.graph;
 
 import java.util.Arrays;
+import org.crosscut.base.Counts;
 
 /**
  * Sorts the entries of a few neighbouring rows by row and then by target, and adds up parallel

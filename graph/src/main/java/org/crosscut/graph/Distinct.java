@@ -1,6 +1,7 @@
 package org.crosscut.graph;
 
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.crosscut.base.Parallel;
 
 /**
  * The distinct ids among many, numbered in ascending order. One bit for each vertex of the whole

@@ -3,9 +3,12 @@ package org.crosscut.graph;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
-import org.crosscut.graph.codec.Packed;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Packed;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Team;
 
 /**
  * Sends each edge to the ranks that own its ends: once if they are the same rank.

@@ -5,6 +5,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntConsumer;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Team;
 
 /**
  * One rank's part of an undirected weighted graph, in compressed sparse rows.

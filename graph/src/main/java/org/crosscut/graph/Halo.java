@@ -1,5 +1,10 @@
 package org.crosscut.graph;
 
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Remote;
+import org.crosscut.bsp.Team;
+
 /** The neighbours that other ranks own, in global order, with the plan for reading their values. */
 record Halo(int[] ids, Remote plan) {
   private static final int GRAIN = 1 << 16;

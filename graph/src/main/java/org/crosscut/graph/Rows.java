@@ -4,6 +4,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.crosscut.base.Counts;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Partition;
 
 /**
  * Sorts edges into compressed rows, with global ids as targets.

@@ -15,6 +15,10 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.crosscut.base.Hashing;
+import org.crosscut.bsp.LocalTeams;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Team;
 
 class GraphTest {
   @Property(seed = "1", tries = 40)

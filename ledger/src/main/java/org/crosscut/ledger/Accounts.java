@@ -1,7 +1,7 @@
 package org.crosscut.ledger;
 
 import java.util.Objects;
-import org.crosscut.graph.codec.Packed;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.store.Dictionary;
 import org.crosscut.ledger.store.Visitor;
 

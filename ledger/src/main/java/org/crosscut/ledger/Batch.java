@@ -2,8 +2,8 @@ package org.crosscut.ledger;
 
 import java.math.BigDecimal;
 import java.util.List;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 
 /**
  * A checked batch, with all the work done that does not need the ledger's state. The {@link Entry}

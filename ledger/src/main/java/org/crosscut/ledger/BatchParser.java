@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.files.ContentName;
 import org.crosscut.ledger.store.Decimal;
-import org.crosscut.net.files.ContentName;
 import org.jspecify.annotations.Nullable;
 
 /** Checks one batch of CSV and encodes it, or names the first line that is wrong. */

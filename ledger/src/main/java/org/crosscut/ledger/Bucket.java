@@ -3,7 +3,7 @@ package org.crosscut.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
-import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.base.codec.ByteReader;
 import org.crosscut.ledger.LabelTable.Label;
 
 /** Steps through the accounts of one bucket of a {@link LabelTable}. */

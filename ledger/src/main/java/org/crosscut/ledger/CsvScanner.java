@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.crosscut.graph.codec.Packed;
+import org.crosscut.base.codec.Packed;
 
 /**
  * Walks the rows of UTF-8 CSV (RFC 4180, with any line ends). A field is a range of the text's own

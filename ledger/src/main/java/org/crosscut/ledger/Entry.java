@@ -2,9 +2,9 @@ package org.crosscut.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
-import org.crosscut.graph.codec.Envelope;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
 
 /**
  * One entry of a bank's log, version 1. Its first byte is the length of the format's name, which is

@@ -10,8 +10,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.net.raft.Unavailable;
+import org.crosscut.base.Unavailable;
+import org.crosscut.base.codec.ByteReader;
 
 /**
  * Packs batches into log entries, with no timer and no thread of its own. A batch goes at once if

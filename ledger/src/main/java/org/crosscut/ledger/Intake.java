@@ -8,8 +8,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.store.Decimal;
-import org.crosscut.net.raft.Unavailable;
 
 /**
  * Takes clients' batches into a bank's log. Any number of threads may submit at once, and each does

@@ -15,9 +15,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.crosscut.graph.Depot;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.Packed;
+import org.crosscut.base.Depot;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.store.BlockFile;
 
 /**

@@ -14,10 +14,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Depot;
+import org.crosscut.base.Depot;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.graph.EdgeList;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
 import org.crosscut.ledger.LabelTable.Pair;
 import org.crosscut.ledger.store.BlockFile;
 

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.crosscut.graph.Aborted;
-import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.store.Scratch;
 import org.jspecify.annotations.Nullable;
 

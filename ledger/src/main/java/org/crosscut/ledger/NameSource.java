@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
-import org.crosscut.graph.HashOrder;
-import org.crosscut.graph.Parallel;
+import org.crosscut.base.HashOrder;
+import org.crosscut.base.Parallel;
 import org.crosscut.ledger.store.Visitor;
 
 /** Accounts' names by number. They are asked for in batches, from several threads. */

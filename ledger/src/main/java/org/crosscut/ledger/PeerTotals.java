@@ -3,8 +3,8 @@ package org.crosscut.ledger;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.store.Decimal;
 
 /**

@@ -1,7 +1,7 @@
 package org.crosscut.ledger;
 
 import java.util.stream.Stream;
-import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.base.codec.ByteReader;
 import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.Dictionary;
 import org.crosscut.ledger.store.PairStore;

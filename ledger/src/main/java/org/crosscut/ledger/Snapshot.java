@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * A bank's ledger at one cut. It is the same on every voter and safe for any thread. Once the cut
  * is released, or the ledger restored or closed, reading its pairs throws {@link
- * org.crosscut.graph.Aborted}.
+ * org.crosscut.base.Aborted}.
  */
 public interface Snapshot {
   int SHARDS = 256;

@@ -1,7 +1,7 @@
 package org.crosscut.ledger;
 
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 
 /**
  * What was first saved under an idempotency key. It is both the key table's record and the state

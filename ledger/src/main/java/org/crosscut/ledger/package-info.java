@@ -12,7 +12,7 @@
  *
  * <p><b>In a round.</b> A {@link org.crosscut.ledger.Snapshot} is the ledger at one cut: {@link
  * org.crosscut.ledger.Accounts}, and {@link org.crosscut.ledger.Shards} that any worker can turn
- * into edges under a {@link org.crosscut.graph.Weighting}. The result is kept as a {@link
+ * into edges under a {@link org.crosscut.base.Weighting}. The result is kept as a {@link
  * org.crosscut.ledger.LabelTable}, whose writer sorts names into {@code Buckets} and reads the last
  * table beside them with a {@code BucketCursor}, one {@code Bucket} at a time. Names come in
  * batches from a {@code NameSource}, which also sorts them by a {@code Hasher}.

@@ -16,10 +16,10 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Aborted;
-import org.crosscut.graph.Weighting;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.Weighting;
+import org.crosscut.base.files.Disk;
 import org.crosscut.ledger.store.ByteHash;
-import org.crosscut.net.files.Disk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -12,9 +12,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import org.crosscut.base.Weighting;
+import org.crosscut.base.files.Disk;
 import org.crosscut.graph.EdgeList;
-import org.crosscut.graph.Weighting;
-import org.crosscut.net.files.Disk;
 
 /** Bank "a" of three, with a hand-driven log and clock. */
 final class Replica implements AutoCloseable {

@@ -1,7 +1,7 @@
 package org.crosscut.protocol;
 
 import java.util.function.Supplier;
-import org.crosscut.graph.Aborted;
+import org.crosscut.base.Aborted;
 
 /**
  * Carries the messages of one attempt at a round between sites. Messages of other rounds or

@@ -1,8 +1,8 @@
 package org.crosscut.protocol;
 
 import java.util.List;
-import org.crosscut.graph.Method;
-import org.crosscut.graph.Weighting;
+import org.crosscut.base.Method;
+import org.crosscut.base.Weighting;
 
 /**
  * What a round was asked to do. The same for all its attempts, at every site.

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.crosscut.graph.Weighting;
+import org.crosscut.base.Weighting;
 import org.crosscut.protocol.Json;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;

@@ -13,7 +13,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.crosscut.graph.codec.Sha256;
+import org.crosscut.base.codec.Sha256;
 import org.crosscut.protocol.Json;
 import org.jspecify.annotations.Nullable;
 

@@ -2,12 +2,12 @@ package org.crosscut.spectral;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.crosscut.base.Method;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.Progress;
+import org.crosscut.base.Refusal;
+import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Method;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Partition;
-import org.crosscut.graph.Progress;
-import org.crosscut.graph.Refusal;
 import org.crosscut.spectral.components.Islands;
 import org.crosscut.spectral.eigen.SpectralClustering;
 import org.crosscut.spectral.multilevel.Multilevel;

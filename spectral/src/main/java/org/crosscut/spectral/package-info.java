@@ -1,6 +1,5 @@
 /**
- * The mathematics. Nothing here does I/O; ranks talk only through a {@link
- * org.crosscut.graph.Team}.
+ * The mathematics. Nothing here does I/O; ranks talk only through a {@link org.crosscut.bsp.Team}.
  *
  * <p>{@link org.crosscut.spectral.Solver} clusters a whole graph by either method.
  *

@@ -3,11 +3,11 @@ package org.crosscut.spectral;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.crosscut.bsp.LocalTeams;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.LocalTeams;
-import org.crosscut.graph.Partition;
-import org.crosscut.graph.Team;
 
 /** Graphs whose spectra or clusters are known, and ways to run on them with several ranks. */
 public final class SmallGraphs {

@@ -1,10 +1,10 @@
 package org.crosscut.spectral;
 
 import java.util.Arrays;
+import org.crosscut.base.Method;
+import org.crosscut.base.Progress;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Method;
-import org.crosscut.graph.Progress;
 import org.crosscut.spectral.refine.RawRefinement;
 
 /** The centralized run on a team of threads. */

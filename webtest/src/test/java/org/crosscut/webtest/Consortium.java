@@ -9,13 +9,13 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
-import org.crosscut.client.cluster.ClusterSpec;
-import org.crosscut.client.cluster.LocalCluster;
-import org.crosscut.client.cluster.TemporaryCluster;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.http.SiteClient;
+import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.cluster.LocalCluster;
+import org.crosscut.cluster.TemporaryCluster;
 import org.crosscut.protocol.Manifest;
 
 /** A local cluster, and callers of its sites. */

@@ -11,8 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.crosscut.client.cluster.SiteTokens;
 import org.crosscut.client.http.Reply;
+import org.crosscut.cluster.SiteTokens;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 

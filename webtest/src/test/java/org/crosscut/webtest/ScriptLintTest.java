@@ -19,7 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.crosscut.net.files.Disk;
+import org.crosscut.base.files.Disk;
 import org.junit.jupiter.api.Test;
 
 /** Lints the console with the Closure Compiler, which needs no Node.js. Nothing is emitted. */

@@ -1,7 +1,7 @@
 package org.crosscut.bank.align;
 
 import java.util.List;
-import org.crosscut.graph.Column;
+import org.crosscut.base.Column;
 
 /**
  * A bank's vertices in one round, and its lists of ghosts, as agreed with every peer.

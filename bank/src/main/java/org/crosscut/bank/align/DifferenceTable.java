@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
-import org.crosscut.graph.Hashing;
+import org.crosscut.base.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package org.crosscut.bank.align;
 
-import org.crosscut.graph.codec.Packed;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.Hasher;
 
 /**

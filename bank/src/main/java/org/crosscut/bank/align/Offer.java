@@ -1,8 +1,8 @@
 package org.crosscut.bank.align;
 
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
-import org.crosscut.graph.codec.Envelope;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
 
 /**
  * A bank's first message to a peer, and with whole mirrors the only one that is waited for.

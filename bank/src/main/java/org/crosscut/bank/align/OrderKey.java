@@ -6,9 +6,9 @@ import java.security.GeneralSecurityException;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import org.crosscut.graph.Column;
-import org.crosscut.graph.Depot;
-import org.crosscut.graph.HashOrder;
+import org.crosscut.base.Column;
+import org.crosscut.base.Depot;
+import org.crosscut.base.HashOrder;
 import org.crosscut.ledger.Hasher;
 import org.crosscut.ledger.NameSource;
 

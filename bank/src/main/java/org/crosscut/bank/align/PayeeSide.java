@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosscut.graph.Column;
-import org.crosscut.graph.Depot;
-import org.crosscut.graph.codec.FormatException;
+import org.crosscut.base.Column;
+import org.crosscut.base.Depot;
+import org.crosscut.base.codec.FormatException;
 import org.crosscut.protocol.Courier;
 
 /**

@@ -1,7 +1,7 @@
 package org.crosscut.bank.align;
 
 import java.util.Arrays;
-import org.crosscut.graph.Column;
+import org.crosscut.base.Column;
 import org.crosscut.ledger.Accounts;
 import org.crosscut.protocol.Courier;
 

@@ -6,8 +6,8 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Column;
-import org.crosscut.graph.Hashing;
+import org.crosscut.base.Column;
+import org.crosscut.base.Hashing;
 import org.crosscut.ledger.Accounts;
 
 /**

@@ -2,8 +2,8 @@ package org.crosscut.bank.align;
 
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
-import org.crosscut.graph.Aborted;
-import org.crosscut.graph.Parallel;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.Parallel;
 
 /**
  * Limits the steps that need much memory. Each peer has threads of its own, and more such steps at

@@ -2,14 +2,14 @@ package org.crosscut.bank.node;
 
 import io.javalin.http.Context;
 import java.util.Objects;
-import org.crosscut.bank.round.AuditPseudonyms;
+import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
 import org.crosscut.site.http.Opened;
 import org.crosscut.site.http.Parameters;
-import org.crosscut.site.http.Shelf;
+import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.node.Voter;
 import org.jspecify.annotations.Nullable;
 
@@ -19,32 +19,39 @@ final class AccountRoutes {
       long clustering, int cluster, boolean stale, @Nullable Integer candidate) {}
 
   private final String bank;
-  private final Shelf shelf;
+  private final ServedClusterings servedClusterings;
   private final Opened<String, LabelTable> tables;
 
-  AccountRoutes(Voter<?, ?, ?> voter, Shelf shelf) {
+  AccountRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings) {
     this.bank = voter.node().config().site();
-    this.shelf = shelf;
+    this.servedClusterings = servedClusterings;
     this.tables = new Opened<>(name -> LabelTable.open(voter.files().get(name)));
   }
 
   void add(Api api) {
-    api.get(Shelf.PATH + "/labels", Api.ANALYSIS, Action.DOWNLOAD_LABELS, this::labels);
+    api.get(ServedClusterings.PATH + "/labels", Api.ANALYSIS, Action.DOWNLOAD_LABELS, this::labels);
     api.get(
-        Shelf.PATH + "/accounts/{account}", Api.ANALYSIS, Action.LOOK_UP_ACCOUNT, this::account);
+        ServedClusterings.PATH + "/accounts/{account}",
+        Api.ANALYSIS,
+        Action.LOOK_UP_ACCOUNT,
+        this::account);
     // Browsers and proxies resolve a path segment of dots, however it is encoded.
-    api.get(Shelf.PATH + "/accounts", Api.ANALYSIS, Action.LOOK_UP_ACCOUNT, this::account);
     api.get(
-        Shelf.PATH + "/audit/pseudonyms", Api.ADMIN, Action.DOWNLOAD_PSEUDONYMS, this::pseudonyms);
-    new MemberRoutes(bank, shelf, this::table).add(api);
+        ServedClusterings.PATH + "/accounts", Api.ANALYSIS, Action.LOOK_UP_ACCOUNT, this::account);
+    api.get(
+        ServedClusterings.PATH + "/audit/pseudonyms",
+        Api.ADMIN,
+        Action.DOWNLOAD_PSEUDONYMS,
+        this::pseudonyms);
+    new MemberRoutes(bank, servedClusterings, this::table).add(api);
   }
 
-  private LabelTable table(Shelf.Picked picked) {
+  private LabelTable table(ServedClusterings.Picked picked) {
     return tables.get(Objects.requireNonNull(picked.clustering().files().labels()));
   }
 
   private void labels(Context request) {
-    LabelTable table = table(shelf.pick(request));
+    LabelTable table = table(servedClusterings.pick(request));
     Api.csv(request, out -> table.writeCsv(bank, out));
   }
 
@@ -53,7 +60,7 @@ final class AccountRoutes {
     if (account == null) {
       throw new ApiError(400, "name the account, as in accounts/ID or accounts?account=ID");
     }
-    Shelf.Picked picked = shelf.pick(request);
+    ServedClusterings.Picked picked = servedClusterings.pick(request);
     LabelTable.Label label =
         table(picked)
             .find(account)
@@ -62,12 +69,12 @@ final class AccountRoutes {
     Integer rank =
         label.candidate() == LabelTable.NO_CANDIDATE
             ? null
-            : shelf.outcome(picked.clustering()).rankOf(label.candidate()).orElse(null);
+            : servedClusterings.outcome(picked.clustering()).rankOf(label.candidate()).orElse(null);
     Api.json(request, new Account(picked.id(), label.cluster(), picked.stale(), rank));
   }
 
   private void pseudonyms(Context request) {
-    byte[] kept = shelf.audit(request);
+    byte[] kept = servedClusterings.audit(request);
     Api.csv(request, out -> AuditPseudonyms.writeCsv(kept, out));
   }
 }

@@ -9,7 +9,7 @@ import org.crosscut.protocol.control.BankState;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ClusteringRoutes;
-import org.crosscut.site.http.Shelf;
+import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.http.StatusRoutes;
 import org.crosscut.site.node.Heap;
 import org.crosscut.site.node.Node;
@@ -48,11 +48,11 @@ public final class BankNode {
               Heap.reserve(
                   (node.computes() ? voter.heapBytes(ledger.accounts()) : 0) + servingBytes(node)));
       Api api = new Api(voter);
-      Shelf shelf = new Shelf(voter);
+      ServedClusterings servedClusterings = new ServedClusterings(voter);
       StatusRoutes.add(api, voter);
-      ClusteringRoutes.add(api, shelf);
+      ClusteringRoutes.add(api, servedClusterings);
       TransferRoutes.add(api, new Intake(config.banks(), config.siteNumber(), voter.log()::append));
-      new AccountRoutes(voter, shelf).add(api);
+      new AccountRoutes(voter, servedClusterings).add(api);
       ReconciliationRoutes.add(api, voter, ledger);
       api.start();
     }

@@ -2,8 +2,8 @@ package org.crosscut.bank.node;
 
 import java.util.function.IntFunction;
 import org.crosscut.bank.round.BankRound;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
-import org.crosscut.graph.Team;
 import org.crosscut.protocol.RoundSpec;
 
 /** One round's computation at one node, with the source of its pairs. */

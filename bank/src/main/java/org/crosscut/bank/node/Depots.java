@@ -5,10 +5,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeMap;
-import org.crosscut.graph.Aborted;
-import org.crosscut.graph.Depot;
-import org.crosscut.net.files.Disk;
-import org.crosscut.net.files.Spill;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.Depot;
+import org.crosscut.base.files.Disk;
+import org.crosscut.base.files.Spill;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

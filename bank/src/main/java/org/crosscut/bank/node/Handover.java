@@ -1,7 +1,7 @@
 package org.crosscut.bank.node;
 
 import java.util.concurrent.CompletableFuture;
-import org.crosscut.net.files.ContentName;
+import org.crosscut.base.files.ContentName;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Courier;

@@ -12,22 +12,26 @@ import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.CandidateRoutes;
-import org.crosscut.site.http.Shelf;
+import org.crosscut.site.http.ServedClusterings;
 
 /** The calls that name this bank's members of ring candidates. */
-record MemberRoutes(String bank, Shelf shelf, Function<Shelf.Picked, LabelTable> tables) {
+record MemberRoutes(
+    String bank,
+    ServedClusterings servedClusterings,
+    Function<ServedClusterings.Picked, LabelTable> tables) {
   private record Pair(String from, String to, float weight) {}
 
   private record Members(long clustering, boolean stale, List<String> accounts, List<Pair> pairs) {}
 
   void add(Api api) {
     api.get(CandidateRoutes.PATH + "/members", Api.ANALYSIS, Action.READ_MEMBERS, this::ofOne);
-    api.get(Shelf.PATH + "/members", Api.ANALYSIS, Action.DOWNLOAD_MEMBERS, this::ofAll);
+    api.get(
+        ServedClusterings.PATH + "/members", Api.ANALYSIS, Action.DOWNLOAD_MEMBERS, this::ofAll);
   }
 
   private void ofOne(Context request) {
-    Shelf.Picked picked = shelf.pick(request);
-    List<Candidate> candidates = shelf.outcome(picked.clustering()).candidates();
+    ServedClusterings.Picked picked = servedClusterings.pick(request);
+    List<Candidate> candidates = servedClusterings.outcome(picked.clustering()).candidates();
     Candidate candidate = candidates.get(CandidateRoutes.rank(request, candidates) - 1);
     LabelTable.Ring ring = tables.apply(picked).ring(candidate.group());
     List<String> accounts = ring.members().stream().map(LabelTable.Label::account).toList();
@@ -40,8 +44,8 @@ record MemberRoutes(String bank, Shelf shelf, Function<Shelf.Picked, LabelTable>
   }
 
   private void ofAll(Context request) {
-    Shelf.Picked picked = shelf.pick(request);
-    List<Candidate> candidates = shelf.outcome(picked.clustering()).candidates();
+    ServedClusterings.Picked picked = servedClusterings.pick(request);
+    List<Candidate> candidates = servedClusterings.outcome(picked.clustering()).candidates();
     LabelTable table = tables.apply(picked);
     Api.csv(request, out -> writeCsv(candidates, table, out));
   }

@@ -1,11 +1,12 @@
 package org.crosscut.bank.node;
 
 import java.util.List;
-import org.crosscut.bank.node.Dealings.Peer;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.PeerTotals;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.Api;
+import org.crosscut.site.http.Dealings;
+import org.crosscut.site.http.Dealings.Peer;
 import org.crosscut.site.node.Voter;
 
 /** {@code GET /v1/reconciliation}: this bank's side of its dealings with each bank, as of now. */

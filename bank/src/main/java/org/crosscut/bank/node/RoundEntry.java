@@ -1,7 +1,7 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.protocol.control.BankEvent;
 import org.crosscut.site.node.RoundState;
 

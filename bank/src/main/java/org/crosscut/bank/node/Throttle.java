@@ -6,7 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.crosscut.graph.Parallel;
+import org.crosscut.base.Parallel;
 import org.crosscut.net.rpc.Rpc;
 
 /**

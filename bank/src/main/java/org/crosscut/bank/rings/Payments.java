@@ -1,8 +1,8 @@
 package org.crosscut.bank.rings;
 
 import java.util.Arrays;
+import org.crosscut.base.Parallel;
 import org.crosscut.graph.EdgeList;
-import org.crosscut.graph.Parallel;
 
 /**
  * The pairs that one rank read from the ledger, between the share's vertices. Unlike the share they

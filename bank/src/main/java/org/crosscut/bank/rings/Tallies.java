@@ -5,10 +5,10 @@ import static org.crosscut.protocol.wire.TallySums.FIELDS;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntPredicate;
-import org.crosscut.graph.Collectives;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Team;
 import org.crosscut.protocol.wire.TallySums;
 
 /** Disjoint sets of a share's vertices. Only their rows are read. All methods are collective. */

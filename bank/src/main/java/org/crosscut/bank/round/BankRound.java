@@ -6,19 +6,28 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.crosscut.bank.align.Aligner;
 import org.crosscut.bank.align.OrderKey;
-import org.crosscut.graph.Aside;
-import org.crosscut.graph.Depot;
+import org.crosscut.bank.round.build.AccountHashes;
+import org.crosscut.bank.round.build.BuiltShare;
+import org.crosscut.bank.round.build.Share;
+import org.crosscut.bank.round.close.Closing;
+import org.crosscut.bank.round.groups.Grouping;
+import org.crosscut.bank.round.names.AlignedShare;
+import org.crosscut.bank.round.names.RowMap;
+import org.crosscut.bank.round.upload.Post;
+import org.crosscut.bank.round.upload.Sparsifying;
+import org.crosscut.base.Aside;
+import org.crosscut.base.Depot;
+import org.crosscut.base.Progress;
+import org.crosscut.bsp.Kept;
+import org.crosscut.bsp.LastingTeam;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
-import org.crosscut.graph.LastingTeam;
-import org.crosscut.graph.Progress;
-import org.crosscut.graph.Team;
 import org.crosscut.ledger.Accounts;
 import org.crosscut.ledger.Hasher;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
-import org.crosscut.protocol.stage.Kept;
 import org.crosscut.protocol.wire.Parcels;
 import org.jspecify.annotations.Nullable;
 
@@ -66,15 +75,15 @@ public final class BankRound {
     progress.stage("build");
     Hasher order = OrderKey.ofPseudonyms(secret, spec.round()).hasher();
     BuiltShare.Source source =
-        new BuiltShare.Source(accounts.size(), Badges.of(accounts, bank, order), depot);
+        new BuiltShare.Source(accounts.size(), AccountHashes.of(accounts, bank, order), depot);
     BuiltShare built = build(shards, snapshot.position(), source);
     Share share = built.share();
 
     progress.stage("resistances");
-    Seated seated;
+    AlignedShare seated;
     Supplier<byte[]> classes;
-    try (Aside<Seated> aligning =
-        Seated.start(
+    try (Aside<AlignedShare> aligning =
+        AlignedShare.start(
             built,
             depot,
             live -> Aligner.run(courier, spec, bank, snapshot, live, secret, depot))) {
@@ -84,8 +93,8 @@ public final class BankRound {
               : sparsifying.classes(share, snapshot.position(), depot);
       seated = aligning.await();
     }
-    Seating seating = seated.seating();
-    Post post = new Post(spec, bank, snapshot.position(), courier, seating, depot);
+    RowMap rowMap = seated.rowMap();
+    Post post = new Post(spec, bank, snapshot.position(), courier, rowMap, depot);
 
     progress.stage("sample");
     Grouping grouping = spec.hasGroups() ? Grouping.lead(share, post) : null;

@@ -11,9 +11,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
-import org.crosscut.graph.Aborted;
-import org.crosscut.graph.Depot;
-import org.crosscut.net.files.Disk;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.Depot;
+import org.crosscut.base.files.Disk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

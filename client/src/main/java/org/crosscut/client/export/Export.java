@@ -15,7 +15,6 @@ import java.util.Set;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
-import org.crosscut.client.cluster.Link;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
@@ -50,11 +49,19 @@ public final class Export {
     SPREADSHEET
   }
 
+  /** Asks a local cluster's link process for the bytes that crossed it during a round. */
+  @FunctionalInterface
+  public interface LinkCount {
+    OptionalLong observedBytes(Path clusterFolder, Manifest round);
+  }
+
   private final ClusterClient cluster;
+  private final LinkCount link;
   private final long id;
   private final Path draft;
 
-  private Export(ClusterClient cluster, long id, Path draft) {
+  private Export(ClusterClient cluster, LinkCount link, long id, Path draft) {
+    this.link = link;
     this.cluster = cluster;
     this.id = id;
     this.draft = draft;
@@ -62,11 +69,16 @@ public final class Export {
 
   /** Writes clustering {@code id} into {@code out}, and returns the manifest that it wrote. */
   public static Manifest write(
-      ClusterClient cluster, long id, Path out, Set<Extra> extras, Reporter reporter) {
+      ClusterClient cluster,
+      LinkCount link,
+      long id,
+      Path out,
+      Set<Extra> extras,
+      Reporter reporter) {
     try {
       Path draft = Files.createTempDirectory(Files.createDirectories(out), ".export-");
       try {
-        Manifest manifest = new Export(cluster, id, draft).gather(extras, reporter);
+        Manifest manifest = new Export(cluster, link, id, draft).gather(extras, reporter);
         moveIn(draft, out);
         return manifest;
       } finally {
@@ -114,7 +126,7 @@ public final class Export {
           .set(name, Json.MAPPER.valueToTree(own.get(bank).cuts().get(name)));
     }
     if (cluster.file().link() != null) {
-      OptionalLong observed = Link.observedBytes(cluster.folder(), hub);
+      OptionalLong observed = link.observedBytes(cluster.folder(), hub);
       observed.ifPresentOrElse(
           bytes -> manifest.withObjectProperty("bytes").put("observed", bytes),
           () -> reporter.note("The link process has no count for this round."));

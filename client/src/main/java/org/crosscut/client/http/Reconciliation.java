@@ -3,9 +3,9 @@ package org.crosscut.client.http;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import org.crosscut.bank.node.Dealings;
-import org.crosscut.bank.node.Dealings.Peer;
 import org.crosscut.client.Tasks;
+import org.crosscut.site.http.Dealings;
+import org.crosscut.site.http.Dealings.Peer;
 
 /**
  * The transfers from one bank to another, as each of the two has them. Exact sums never cross a

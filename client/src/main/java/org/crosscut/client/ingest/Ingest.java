@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
@@ -12,7 +13,6 @@ import org.crosscut.client.ingest.Batcher.Batch;
 import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.Transfer;
 import org.crosscut.client.input.TransferInput;
-import org.crosscut.graph.codec.Sha256;
 
 /**
  * An INPUT whose every row has been checked, and which can now be sent.

@@ -15,10 +15,10 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.input.InputOptions.Skip;
-import org.crosscut.graph.codec.Sha256;
 import org.jspecify.annotations.Nullable;
 
 /** One file of an INPUT. It can be read any number of times, from any thread. */

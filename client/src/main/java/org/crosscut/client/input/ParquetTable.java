@@ -12,8 +12,8 @@ import java.util.Spliterators;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
-import org.crosscut.graph.codec.Sha256;
-import org.crosscut.net.files.ContentName;
+import org.crosscut.base.codec.Sha256;
+import org.crosscut.base.files.ContentName;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file. Only the columns in use are decoded. */

@@ -13,7 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.zip.GZIPInputStream;
-import org.crosscut.graph.codec.Sha256;
+import org.crosscut.base.codec.Sha256;
 import org.jspecify.annotations.Nullable;
 
 /** Separated values, perhaps gzipped, with any title lines above the header skipped. */

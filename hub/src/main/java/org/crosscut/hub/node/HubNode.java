@@ -5,7 +5,7 @@ import org.crosscut.hub.round.HubRound;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ClusteringRoutes;
-import org.crosscut.site.http.Shelf;
+import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.http.StatusRoutes;
 import org.crosscut.site.node.Node;
 import org.crosscut.site.node.Voter;
@@ -21,11 +21,11 @@ public final class HubNode {
     if (config.self().voter()) {
       var voter = Voter.start(node, worker, new HubRole(config, worker));
       Api api = new Api(voter);
-      Shelf shelf = new Shelf(voter);
+      ServedClusterings servedClusterings = new ServedClusterings(voter);
       RoundDesk desk = new RoundDesk(voter);
       StatusRoutes.add(api, voter);
-      ClusteringRoutes.add(api, shelf);
-      HubRoutes.add(api, shelf, desk);
+      ClusteringRoutes.add(api, servedClusterings);
+      HubRoutes.add(api, servedClusterings, desk);
       RoundWatch.start(voter, api);
       api.start();
       if (config.policy().schedule() != null) {

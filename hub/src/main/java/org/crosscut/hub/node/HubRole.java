@@ -7,9 +7,9 @@ import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
-import org.crosscut.graph.Progress;
-import org.crosscut.graph.Team;
-import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.base.Progress;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.bsp.Team;
 import org.crosscut.hub.round.HubResult;
 import org.crosscut.hub.round.HubRound;
 import org.crosscut.net.store.FileStore;
@@ -21,7 +21,7 @@ import org.crosscut.protocol.control.HubEvent;
 import org.crosscut.protocol.control.HubState;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.NodeConfig;
-import org.crosscut.site.http.Shelf;
+import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.node.Role;
 import org.crosscut.site.node.RoundState;
 import org.crosscut.site.node.Tenure;
@@ -115,7 +115,8 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
         voter
             .state()
             .latest()
-            .flatMap(c -> voter.recall(c.outcome(), file -> Outcome.decode(Shelf.read(file))))
+            .flatMap(c ->
+                voter.recall(c.outcome(), file -> Outcome.decode(ServedClusterings.read(file))))
             .orElse(null);
     StageClock clock = new StageClock(progress);
     HubResult result = worker.computation(spec).lead(team, courier, previous, clock);

@@ -10,7 +10,7 @@ import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
 import org.crosscut.site.http.Call;
 import org.crosscut.site.http.Paging;
-import org.crosscut.site.http.Shelf;
+import org.crosscut.site.http.ServedClusterings;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
@@ -28,15 +28,15 @@ final class HubRoutes {
 
   private HubRoutes() {}
 
-  static void add(Api api, Shelf shelf, RoundDesk desk) {
+  static void add(Api api, ServedClusterings servedClusterings, RoundDesk desk) {
     api.post("/v1/rounds", Api.ADMIN, Action.REQUEST_ROUND, request -> open(desk, request));
     api.get("/v1/rounds", Api.ANALYSIS_OR_ADMIN, request -> list(desk, request));
     api.get("/v1/rounds/{id}", Api.ANALYSIS_OR_ADMIN, request -> standing(desk, request));
     api.get(
-        Shelf.PATH + "/audit/sparsifier",
+        ServedClusterings.PATH + "/audit/sparsifier",
         Api.ADMIN,
         Action.DOWNLOAD_SPARSIFIER,
-        request -> sparsifier(shelf, request));
+        request -> sparsifier(servedClusterings, request));
   }
 
   private static void open(RoundDesk desk, Context request) {
@@ -75,8 +75,8 @@ final class HubRoutes {
             .orElseThrow(() -> new ApiError(404, "the hub remembers no round " + id)));
   }
 
-  private static void sparsifier(Shelf shelf, Context request) {
-    byte[] kept = shelf.audit(request);
+  private static void sparsifier(ServedClusterings servedClusterings, Context request) {
+    byte[] kept = servedClusterings.audit(request);
     Api.csv(request, out -> AuditGraph.writeCsv(kept, out));
   }
 }

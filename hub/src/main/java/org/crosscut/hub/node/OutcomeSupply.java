@@ -2,7 +2,7 @@ package org.crosscut.hub.node;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import org.crosscut.net.raft.Unavailable;
+import org.crosscut.base.Unavailable;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.control.Coordinator;

@@ -2,8 +2,8 @@ package org.crosscut.hub.node;
 
 import static java.util.Objects.requireNonNullElse;
 
-import org.crosscut.graph.Method;
-import org.crosscut.graph.Weighting;
+import org.crosscut.base.Method;
+import org.crosscut.base.Weighting;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.site.NodeConfig;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package org.crosscut.hub.node;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.crosscut.graph.Progress;
+import org.crosscut.base.Progress;
 
 /** Passes progress on, and times each stage for the manifest. */
 final class StageClock implements Progress {

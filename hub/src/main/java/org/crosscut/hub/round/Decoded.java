@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Team;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Team;
 import org.crosscut.hub.round.Tiling.Strip;
 import org.crosscut.protocol.wire.EdgePage;
 
@@ -17,7 +17,7 @@ final class Decoded {
   private final EdgePage[] pages;
   private final int[][] blockStarts;
 
-  private final Queue<Tickets.Page> rosters = new ConcurrentLinkedQueue<>();
+  private final Queue<GhostVertices.Page> rosters = new ConcurrentLinkedQueue<>();
 
   Decoded(Team team, Tiling tiling) {
     this.team = team;
@@ -41,7 +41,7 @@ final class Decoded {
     for (int[] list : paid) {
       Arrays.setAll(list, i -> first + list[i]);
     }
-    rosters.add(new Tickets.Page(part.bank(), part.number(), paid));
+    rosters.add(new GhostVertices.Page(part.bank(), part.number(), paid));
   }
 
   private void readPage(Delivery.Part part) {
@@ -60,12 +60,12 @@ final class Decoded {
   }
 
   /** Once all is read. Collective. */
-  Tickets tickets(Layout layout) {
-    return Tickets.spread(team, layout, List.copyOf(rosters));
+  GhostVertices tickets(Layout layout) {
+    return GhostVertices.spread(team, layout, List.copyOf(rosters));
   }
 
   /** Once all is read, the edges of this rank's strips. Collective. */
-  List<StripEdges> edges(Layout layout, Tickets tickets) {
+  List<StripEdges> edges(Layout layout, GhostVertices tickets) {
     List<Strip> strips = tiling.strips(team.rank());
     List<StripEdges> edges =
         Parallel.map(strips.size(), i -> StripEdges.of(layout, strips.get(i), pages[i]));

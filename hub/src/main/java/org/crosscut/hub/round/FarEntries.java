@@ -3,12 +3,12 @@ package org.crosscut.hub.round;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.crosscut.graph.Collectives;
-import org.crosscut.graph.Counts;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Partition;
-import org.crosscut.graph.Team;
-import org.crosscut.graph.codec.WeightCode;
+import org.crosscut.base.Counts;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.WeightCode;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Team;
 import org.crosscut.hub.round.Tiling.Strip;
 
 /**

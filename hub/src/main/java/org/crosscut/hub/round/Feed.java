@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
-import org.crosscut.graph.Aborted;
-import org.crosscut.graph.Background;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.Background;
 import org.jspecify.annotations.Nullable;
 
 /** Waits on several sources at once, a thread each, and hands their items over as they come. */

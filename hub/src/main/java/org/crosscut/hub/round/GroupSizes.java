@@ -2,10 +2,10 @@ package org.crosscut.hub.round;
 
 import java.util.Arrays;
 import java.util.List;
-import org.crosscut.graph.Collectives;
-import org.crosscut.graph.Indices;
-import org.crosscut.graph.Team;
-import org.crosscut.protocol.stage.Relay;
+import org.crosscut.base.Indices;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Relay;
+import org.crosscut.bsp.Team;
 import org.crosscut.protocol.wire.GroupNumbers;
 
 /**

@@ -4,15 +4,15 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Relay;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Partition;
-import org.crosscut.graph.Team;
-import org.crosscut.hub.round.Tickets.Stretch;
+import org.crosscut.graph.Tables;
+import org.crosscut.hub.round.GhostVertices.Stretch;
 import org.crosscut.hub.round.Tiling.Strip;
 import org.crosscut.protocol.Courier;
-import org.crosscut.protocol.stage.Relay;
-import org.crosscut.protocol.stage.Tables;
 import org.crosscut.protocol.wire.Assignment;
 import org.crosscut.protocol.wire.GhostLabels;
 import org.crosscut.protocol.wire.LabelChanges;
@@ -44,7 +44,7 @@ final class LabelPost {
 
   /** These are most of the bytes, so they should leave first. */
   void sendGhostLabels(@Nullable Courier courier) {
-    Tickets tickets = merged.tickets();
+    GhostVertices tickets = merged.tickets();
     int[] labels = Tables.lookUp(team, merged.graph().partition(), label, tickets.vertices());
     List<Stretch> own = tickets.own();
     List<byte[]> coded =

@@ -3,9 +3,9 @@ package org.crosscut.hub.round;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Partition;
-import org.crosscut.graph.Refusal;
-import org.crosscut.graph.codec.FormatException;
+import org.crosscut.base.Refusal;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.bsp.Partition;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader.Peer;
 

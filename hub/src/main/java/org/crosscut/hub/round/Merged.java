@@ -1,11 +1,11 @@
 package org.crosscut.hub.round;
 
 import java.util.List;
-import org.crosscut.graph.Aside;
+import org.crosscut.base.Aside;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Team;
 import org.crosscut.hub.round.Tiling.Strip;
 
 /**
@@ -19,7 +19,7 @@ record Merged(
     Layout layout,
     Tiling tiling,
     Graph graph,
-    Tickets tickets,
+    GhostVertices tickets,
     List<int[]> blockStarts,
     List<EdgeList> paid,
     List<Delivery.Part> audit) {
@@ -29,7 +29,7 @@ record Merged(
     Decoded decoded = new Decoded(team, tiling);
     List<Delivery.Part> audit = delivery.deliver(decoded::read);
     Layout layout = delivery.layout();
-    Tickets tickets = decoded.tickets(layout);
+    GhostVertices tickets = decoded.tickets(layout);
     List<StripRows> rows = rows(team, tiling, decoded.edges(layout, tickets));
     int[] firstEntry = new int[rows.size() + 1];
     for (int i = 0; i < rows.size(); i++) {

@@ -1,7 +1,7 @@
 package org.crosscut.hub.round;
 
 import java.util.Locale;
-import org.crosscut.graph.Refusal;
+import org.crosscut.base.Refusal;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Cluster;
 import org.crosscut.protocol.outcome.ClusterTable;

@@ -1,7 +1,7 @@
 package org.crosscut.hub.round;
 
 import java.util.Arrays;
-import org.crosscut.graph.Partition;
+import org.crosscut.bsp.Partition;
 import org.crosscut.hub.round.Tiling.Strip;
 import org.crosscut.protocol.wire.EdgePage;
 

@@ -1,7 +1,7 @@
 package org.crosscut.hub.round;
 
+import org.crosscut.base.codec.WeightCode;
 import org.crosscut.graph.EdgeList;
-import org.crosscut.graph.codec.WeightCode;
 import org.crosscut.hub.round.Tiling.Strip;
 
 /**

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Partition;
+import org.crosscut.bsp.Partition;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Upload;
 

@@ -6,8 +6,9 @@
  *   <li>{@code Tiling} numbers the vertices and cuts them into strips, from the banks' sizes.
  *   <li>{@code Delivery} passes each part of an upload to its rank as it arrives, through a {@code
  *       Feed}, and {@code Decoded} reads it there.
- *   <li>{@code Layout} numbers the ghosts from the uploads' indexes, and {@code Tickets} finds
- *       their vertices. {@code StripEdges} and {@code FarEntries} then give {@code StripRows}.
+ *   <li>{@code Layout} numbers the ghosts from the uploads' indexes, and {@code GhostVertices}
+ *       finds their vertices. {@code StripEdges} and {@code FarEntries} then give {@code
+ *       StripRows}.
  *   <li>The solver clusters the {@code Merged} graph.
  *   <li>{@code History} names the clusters after the last round's.
  *   <li>{@code LabelPost} sends labels down and takes the banks' changes back.

@@ -3,8 +3,8 @@ package org.crosscut.lab.bench;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.crosscut.client.Failure;
-import org.crosscut.client.cluster.ClusterSpec;
 import org.crosscut.client.ingest.Ingest;
+import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.Payments;
 

@@ -6,11 +6,12 @@ import java.time.Duration;
 import java.util.Set;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Tasks;
-import org.crosscut.client.cluster.ClusterSpec;
 import org.crosscut.client.export.Export;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.TransferInput;
+import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.cluster.Link;
 import org.crosscut.lab.central.WholeGraph;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.DatasetFiles;
@@ -81,7 +82,7 @@ public record RoundBench(
   private void export(Rig rig, Manifest manifest, Path out) {
     long began = System.nanoTime();
     Set<Export.Extra> extras = verify ? Set.of(Export.Extra.AUDIT) : Set.of();
-    Export.write(rig.client(), manifest.id(), out, extras, rig.reporter());
+    Export.write(rig.client(), Link::observedBytes, manifest.id(), out, extras, rig.reporter());
     rig.print("export%s: %.1f s", verify ? " with the audit" : "", Rig.secondsSince(began));
   }
 

@@ -7,9 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.Stream;
+import org.crosscut.base.Method;
+import org.crosscut.base.Progress;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Method;
-import org.crosscut.graph.Progress;
 import org.crosscut.spectral.Solver;
 import org.crosscut.spectral.refine.RawRefinement;
 

@@ -11,15 +11,15 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Team;
 import org.crosscut.client.Failure;
 import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.Transfer;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Partition;
-import org.crosscut.graph.Team;
 
 /**
  * Sums an input into a graph. Positive amounts cannot cancel, so floating point adds them safely.

@@ -3,8 +3,8 @@ package org.crosscut.lab.central;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Partition;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Partition;
 
 /** The accounts that have an edge, numbered by bank and then by id. */
 public final class Vertices {

@@ -2,7 +2,7 @@ package org.crosscut.lab.generate;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import org.crosscut.graph.Hashing;
+import org.crosscut.base.Hashing;
 
 /**
  * Communities of uneven size, as consecutive ranges of accounts, and each bank's communities as a

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Hashing;
+import org.crosscut.base.Hashing;
 
 /**
  * Accounts, numbered from 0, and the rules for their transfers. It takes one byte an account,

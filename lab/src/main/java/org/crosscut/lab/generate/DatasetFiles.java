@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Parallel;
+import org.crosscut.base.Parallel;
 import org.jspecify.annotations.Nullable;
 
 /** A dataset as the CSV that each bank would see. */

@@ -5,7 +5,7 @@ import static org.crosscut.lab.generate.Dataset.UNPLANTED;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.crosscut.graph.Hashing;
+import org.crosscut.base.Hashing;
 
 /** Structures that real payment graphs have and tidy ones lack, most added to a payments graph. */
 final class Oddities {

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.crosscut.graph.Hashing;
+import org.crosscut.base.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,14 +5,15 @@ import java.nio.file.Path;
 import java.util.Set;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
-import org.crosscut.client.cluster.ClusterSpec;
-import org.crosscut.client.cluster.TemporaryCluster;
 import org.crosscut.client.export.Export;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.ingest.Ingest;
 import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.TransferInput;
+import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.cluster.Link;
+import org.crosscut.cluster.TemporaryCluster;
 import org.crosscut.lab.central.WholeGraph;
 import org.crosscut.lab.generate.DatasetFiles;
 import org.crosscut.lab.generate.HardGraph;
@@ -64,7 +65,7 @@ public record TableRun(
       checked.send(client);
     }
     long id = client.round(round, named).id();
-    Export.write(client, id, out, Set.of(Export.Extra.AUDIT), named);
+    Export.write(client, Link::observedBytes, id, out, Set.of(Export.Extra.AUDIT), named);
     temporary.cluster().down();
   }
 

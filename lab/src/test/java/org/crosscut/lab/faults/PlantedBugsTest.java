@@ -18,13 +18,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.client.Reporter;
-import org.crosscut.client.cluster.ClusterSpec;
-import org.crosscut.client.cluster.TemporaryCluster;
 import org.crosscut.client.export.Export;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
+import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.cluster.Link;
+import org.crosscut.cluster.TemporaryCluster;
 import org.crosscut.lab.faults.check.Checker;
 import org.crosscut.lab.faults.check.Promise;
 import org.crosscut.lab.faults.clients.Wire;
@@ -387,7 +388,12 @@ class PlantedBugsTest {
     ClusterClient cluster = temporary.cluster().client();
     long id = cluster.round(RoundRequest.of(PLAN.k()), Reporter.SILENT).id();
     Export.write(
-        cluster, id, temporary.scratch("out"), Set.of(Export.Extra.AUDIT), Reporter.SILENT);
+        cluster,
+        Link::observedBytes,
+        id,
+        temporary.scratch("out"),
+        Set.of(Export.Extra.AUDIT),
+        Reporter.SILENT);
     return Files.readAllLines(temporary.scratch("out").resolve("sparsifier.csv"));
   }
 

@@ -13,7 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.crosscut.client.Tasks;
-import org.crosscut.client.cluster.ClusterSpec;
+import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.protocol.Manifest;
 import org.junit.jupiter.api.Test;

@@ -11,12 +11,13 @@ import java.util.List;
 import java.util.Set;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
-import org.crosscut.client.cluster.ClusterSpec;
 import org.crosscut.client.export.Export;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.ingest.Ingest;
 import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.TransferInput;
+import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.cluster.Link;
 import org.crosscut.lab.central.WholeGraph;
 import org.crosscut.lab.verify.Report;
 import org.crosscut.lab.verify.Verifier;
@@ -81,7 +82,8 @@ class ReleasedDataTest {
 
   private Path export(Scene scene, long id) {
     Path out = folder.resolve("out" + id);
-    Export.write(scene.client(), id, out, Set.of(Export.Extra.AUDIT), Reporter.SILENT);
+    Export.write(
+        scene.client(), Link::observedBytes, id, out, Set.of(Export.Extra.AUDIT), Reporter.SILENT);
     return out;
   }
 

@@ -2,7 +2,7 @@ package org.crosscut.lab.inprocess;
 
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.crosscut.graph.Depot;
+import org.crosscut.base.Depot;
 
 /** A depot that packs its values as a disk would, and gives even a small bank many slices. */
 final class TinySlices implements Depot {

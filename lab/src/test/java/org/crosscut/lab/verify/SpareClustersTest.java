@@ -1,10 +1,10 @@
 package org.crosscut.lab.verify;
 
 import java.nio.file.Path;
-import org.crosscut.client.inprocess.InProcessRound.Result;
-import org.crosscut.client.inprocess.Switchboard;
-import org.crosscut.graph.Method;
+import org.crosscut.base.Method;
 import org.crosscut.lab.generate.HardGraph;
+import org.crosscut.node.inprocess.InProcessRound.Result;
+import org.crosscut.node.inprocess.Switchboard;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,7 +1,7 @@
 package org.crosscut.ledger.store;
 
-import org.crosscut.graph.Hashing;
-import org.crosscut.graph.codec.Packed;
+import org.crosscut.base.Hashing;
+import org.crosscut.base.codec.Packed;
 
 /** A seeded hash of short byte strings. Not cryptographic. Label tables on disk depend on it. */
 public final class ByteHash {

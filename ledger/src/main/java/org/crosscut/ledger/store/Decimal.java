@@ -3,8 +3,8 @@ package org.crosscut.ledger.store;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.stream.LongStream;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,9 +5,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 
 /**
  * Numbers byte strings 0, 1, 2... in order of arrival, with no object for each.

@@ -17,10 +17,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.crosscut.graph.Aborted;
-import org.crosscut.graph.Background;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.Background;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,8 +1,8 @@
 package org.crosscut.ledger.store;
 
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
-import org.crosscut.graph.codec.Packed;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Packed;
 
 /**
  * Sums in ascending order of key, each key once. The segment or shard that holds a run gives it its

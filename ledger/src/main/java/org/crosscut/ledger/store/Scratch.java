@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
-import org.crosscut.net.files.Disk;
+import org.crosscut.base.files.Disk;
 
 /**
  * A flat folder of files that are written once. Nothing in it outlives the process: the state that

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
-import org.crosscut.graph.codec.FormatException;
+import org.crosscut.base.codec.FormatException;
 import org.crosscut.net.link.LinkRequest;
 import org.crosscut.net.socket.Connection;
 import org.crosscut.net.socket.Listener;

@@ -12,7 +12,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.crosscut.graph.Aborted;
+import org.crosscut.base.Aborted;
 import org.crosscut.net.tls.Credentials;
 import org.jspecify.annotations.Nullable;
 

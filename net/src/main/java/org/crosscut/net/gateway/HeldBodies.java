@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.crosscut.graph.codec.Sha256;
+import org.crosscut.base.codec.Sha256;
 import org.crosscut.net.gateway.Packet.Fingerprint;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.crosscut.graph.Aborted;
+import org.crosscut.base.Aborted;
 import org.crosscut.net.gateway.Packet.Chunk;
 import org.crosscut.net.gateway.Packet.Position;
 import org.jspecify.annotations.Nullable;

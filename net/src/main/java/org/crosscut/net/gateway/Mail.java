@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.crosscut.graph.Aborted;
+import org.crosscut.base.Aborted;
 import org.crosscut.net.gateway.Packet.Chunk;
 import org.crosscut.net.gateway.Packet.Fingerprint;
 import org.crosscut.net.gateway.Packet.Holding;

@@ -1,10 +1,10 @@
 package org.crosscut.net.link;
 
 import java.util.Arrays;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
-import org.crosscut.graph.codec.Envelope;
-import org.crosscut.graph.codec.FormatException;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.FormatException;
 
 /**
  * The bytes delivered on all links, as a running total over time. Version 1.

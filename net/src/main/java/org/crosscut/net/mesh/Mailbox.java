@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.crosscut.graph.Aborted;
+import org.crosscut.base.Aborted;
 
 /** What the other ranks have sent to this node for one team, possibly before it joined. */
 final class Mailbox {

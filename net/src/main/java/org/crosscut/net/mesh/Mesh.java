@@ -4,8 +4,8 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import org.crosscut.graph.Aborted;
-import org.crosscut.graph.codec.ByteReader;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.codec.ByteReader;
 import org.crosscut.net.rpc.Rpc;
 
 /**

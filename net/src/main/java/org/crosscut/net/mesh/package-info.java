@@ -1,5 +1,5 @@
 /**
- * A {@link org.crosscut.graph.Team} whose ranks are the nodes of one site.
+ * A {@link org.crosscut.bsp.Team} whose ranks are the nodes of one site.
  *
  * <ul>
  *   <li>{@link org.crosscut.net.mesh.Mesh} is a node's entry point, and routes what arrives.

@@ -15,7 +15,7 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
-import org.crosscut.net.files.Disk;
+import org.crosscut.base.files.Disk;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Machine} as Ratis's state machine. After one failure it applies nothing more. */

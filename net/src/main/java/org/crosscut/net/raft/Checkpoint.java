@@ -7,11 +7,11 @@ import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.statemachine.SnapshotInfo;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
-import org.crosscut.graph.codec.Envelope;
-import org.crosscut.graph.codec.FormatException;
-import org.crosscut.net.files.ContentName;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.files.ContentName;
 
 /**
  * The manifest of the files that hold a machine's state at one position. It is all that Ratis sees

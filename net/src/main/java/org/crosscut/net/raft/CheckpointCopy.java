@@ -12,9 +12,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
-import org.crosscut.net.files.ContentName;
-import org.crosscut.net.files.Disk;
-import org.crosscut.net.files.FileCopy;
+import org.crosscut.base.files.ContentName;
+import org.crosscut.base.files.Disk;
+import org.crosscut.net.store.FileCopy;
 
 /**
  * Brings a checkpoint to a voter whose next entry has been purged. An empty {@code raft.checkpoint}

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.crosscut.net.files.ContentName;
-import org.crosscut.net.files.Disk;
+import org.crosscut.base.files.ContentName;
+import org.crosscut.base.files.Disk;
 import org.jspecify.annotations.Nullable;
 
 /**

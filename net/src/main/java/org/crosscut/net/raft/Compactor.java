@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.crosscut.net.files.Disk;
+import org.crosscut.base.files.Disk;
 
 /** Decides when to take a checkpoint, and how much of the log to delete behind it. */
 final class Compactor {

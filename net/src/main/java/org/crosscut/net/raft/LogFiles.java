@@ -13,7 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Properties;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.crosscut.net.files.Disk;
+import org.crosscut.base.files.Disk;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,8 @@
 package org.crosscut.net.raft;
 
 import org.apache.ratis.server.protocol.TermIndex;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 
 /** Places in the log, ordered as Raft orders logs: by term, then by index. */
 final class Positions {

@@ -31,7 +31,8 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
-import org.crosscut.net.files.Disk;
+import org.crosscut.base.Unavailable;
+import org.crosscut.base.files.Disk;
 import org.crosscut.net.raft.Report.Standing;
 import org.jspecify.annotations.Nullable;
 

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.crosscut.base.Unavailable;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.socket.Threads;
 

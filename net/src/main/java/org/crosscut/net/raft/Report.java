@@ -1,9 +1,9 @@
 package org.crosscut.net.raft;
 
 import org.apache.ratis.server.protocol.TermIndex;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
-import org.crosscut.graph.codec.Envelope;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
 
 /**
  * What a voter holds, as told to one that wants to rejoin. Version 1:

@@ -18,7 +18,7 @@ public final class Threads {
   private Threads() {}
 
   /**
-   * A new thread inherits its starter's priority. A round's {@link org.crosscut.graph.Background}
+   * A new thread inherits its starter's priority. A round's {@link org.crosscut.base.Background}
    * threads use this pool as the log does, so one thread of ordinary priority starts them all.
    */
   private static final class Pool extends ThreadPoolExecutor {

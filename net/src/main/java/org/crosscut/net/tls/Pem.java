@@ -23,7 +23,7 @@ import java.util.List;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
-import org.crosscut.net.files.Disk;
+import org.crosscut.base.files.Disk;
 
 /** PEM files (RFC 7468) of X.509 certificates and PKCS #8 keys, readable by their owner alone. */
 final class Pem {

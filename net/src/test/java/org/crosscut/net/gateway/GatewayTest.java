@@ -17,7 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import org.crosscut.graph.Aborted;
+import org.crosscut.base.Aborted;
 import org.crosscut.net.TestNetwork;
 import org.crosscut.net.link.LinkControl;
 import org.crosscut.net.socket.Threads;

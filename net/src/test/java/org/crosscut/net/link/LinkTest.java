@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.crosscut.graph.codec.FormatException;
+import org.crosscut.base.codec.FormatException;
 import org.junit.jupiter.api.Test;
 
 class LinkTest {

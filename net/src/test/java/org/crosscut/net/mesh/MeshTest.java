@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Aborted;
+import org.crosscut.base.Aborted;
 import org.crosscut.net.TestNetwork;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.socket.Threads;

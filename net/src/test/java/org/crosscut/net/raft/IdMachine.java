@@ -7,9 +7,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.crosscut.base.files.Disk;
 import org.crosscut.net.TestNetwork;
-import org.crosscut.net.files.Disk;
-import org.crosscut.net.files.FileCopy;
+import org.crosscut.net.store.FileCopy;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the id that starts each entry, and replies with its place in that list. */

@@ -16,10 +16,10 @@ import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.crosscut.graph.codec.FormatException;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.files.ContentName;
+import org.crosscut.base.files.Disk;
 import org.crosscut.net.TestNetwork;
-import org.crosscut.net.files.ContentName;
-import org.crosscut.net.files.Disk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -23,9 +23,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.crosscut.base.Unavailable;
+import org.crosscut.base.files.Disk;
 import org.crosscut.net.Relay;
 import org.crosscut.net.TestNetwork;
-import org.crosscut.net.files.Disk;
 import org.crosscut.net.rpc.Rpc;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,11 @@
 package org.crosscut.protocol.wire;
 
 import java.util.List;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
-import org.crosscut.graph.codec.Envelope;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.Segments;
 import org.crosscut.protocol.outcome.Lineage;
 
 /**

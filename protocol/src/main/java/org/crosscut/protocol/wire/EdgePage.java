@@ -1,8 +1,8 @@
 package org.crosscut.protocol.wire;
 
 import java.util.function.IntConsumer;
-import org.crosscut.graph.codec.FormatException;
-import org.crosscut.graph.codec.WeightCode;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.codec.WeightCode;
 
 /**
  * The kept edges of up to {@link #ROWS} consecutive rows of one bank. Pages are coded apart from

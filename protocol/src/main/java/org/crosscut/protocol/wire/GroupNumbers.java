@@ -1,6 +1,6 @@
 package org.crosscut.protocol.wire;
 
-import org.crosscut.graph.codec.FormatException;
+import org.crosscut.base.codec.FormatException;
 
 /**
  * The lists of numbers that only a round with groups sends.

@@ -2,7 +2,7 @@ package org.crosscut.protocol.wire;
 
 import java.util.Arrays;
 import java.util.function.Supplier;
-import org.crosscut.graph.codec.Packed;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.protocol.Courier;
 
 /**

@@ -2,8 +2,8 @@ package org.crosscut.protocol.wire;
 
 import java.util.Arrays;
 import java.util.List;
-import org.crosscut.graph.Counts;
-import org.crosscut.graph.Parallel;
+import org.crosscut.base.Counts;
+import org.crosscut.base.Parallel;
 
 /**
  * A bank's vertices, by pseudonym, as the hub needs to know them.

@@ -2,9 +2,9 @@ package org.crosscut.protocol.wire;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import org.crosscut.graph.Counts;
-import org.crosscut.graph.codec.Envelope;
-import org.crosscut.protocol.stage.Tables;
+import org.crosscut.base.Counts;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.graph.Tables;
 
 /**
  * The rows of the accounts that peers pay, among one range of a bank's pseudonyms. A page needs no

@@ -1,7 +1,7 @@
 package org.crosscut.protocol.wire;
 
-import org.crosscut.graph.codec.FormatException;
-import org.crosscut.graph.codec.WeightCode;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.codec.WeightCode;
 
 /**
  * Writes or reads the rows of one {@link EdgePage} in order, and holds the contexts that both

@@ -1,10 +1,10 @@
 package org.crosscut.protocol.wire;
 
 import java.util.Arrays;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.Envelope;
-import org.crosscut.graph.codec.FormatException;
-import org.crosscut.graph.codec.Packed;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.codec.Packed;
 
 /** Reads what {@link SymbolWriter} wrote. Any mismatch throws {@link FormatException}. */
 public final class SymbolReader {

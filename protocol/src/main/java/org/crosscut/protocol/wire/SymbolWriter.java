@@ -2,9 +2,9 @@ package org.crosscut.protocol.wire;
 
 import java.util.Arrays;
 import java.util.stream.LongStream;
-import org.crosscut.graph.codec.ByteWriter;
-import org.crosscut.graph.codec.Envelope;
-import org.crosscut.graph.codec.Packed;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.Packed;
 
 /**
  * Entropy-codes a sequence of numbers, each under one of 256 <em>contexts</em>. Numbers that share

@@ -1,7 +1,7 @@
 package org.crosscut.protocol.wire;
 
 import java.util.Arrays;
-import org.crosscut.graph.codec.WeightCode;
+import org.crosscut.base.codec.WeightCode;
 
 /**
  * A bank's answer to a {@link Watchlist}: three sums of its raw edges for each tally.

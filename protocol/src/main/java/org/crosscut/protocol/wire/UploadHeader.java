@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 
 /**
  * What a bank says about its upload.

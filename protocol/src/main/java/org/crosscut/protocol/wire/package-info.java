@@ -22,7 +22,7 @@
  * {@code RowCoder} and labels through {@code LabelRuns}. In their grammars, {@code Symbols(...)}
  * encloses such numbers, a {@code set} is a count and ascending gaps, and an {@code amount} is a
  * step of a {@link org.crosscut.protocol.wire.LogScale}. {@link org.crosscut.protocol.wire.Parcels}
- * cuts long messages into pieces, and {@link org.crosscut.protocol.wire.Segments} lets several
- * threads or ranks code one.
+ * cuts long messages into pieces, and {@link org.crosscut.base.codec.Segments} lets several threads
+ * or ranks code one.
  */
 package org.crosscut.protocol.wire;

@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Instant;
 import java.util.List;
-import org.crosscut.graph.Method;
-import org.crosscut.graph.Weighting;
+import org.crosscut.base.Method;
+import org.crosscut.base.Weighting;
 import org.crosscut.protocol.RoundSpec;
 import org.junit.jupiter.api.Test;
 

@@ -6,8 +6,8 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.crosscut.graph.Method;
-import org.crosscut.graph.Weighting;
+import org.crosscut.base.Method;
+import org.crosscut.base.Weighting;
 import org.crosscut.protocol.RoundSpec;
 
 /** A hub whose result is the list of the uploads that it merged. */

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.Arrays;
 import java.util.List;
-import org.crosscut.graph.codec.FormatException;
+import org.crosscut.base.codec.FormatException;
 import org.crosscut.protocol.wire.ClusterSums;
 import org.junit.jupiter.api.Test;
 

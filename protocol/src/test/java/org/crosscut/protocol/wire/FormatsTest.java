@@ -14,10 +14,10 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.crosscut.graph.codec.FormatException;
-import org.crosscut.graph.codec.WeightCode;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.codec.WeightCode;
+import org.crosscut.graph.Tables;
 import org.crosscut.protocol.Courier;
-import org.crosscut.protocol.stage.Tables;
 import org.junit.jupiter.api.Test;
 
 /** Each message comes back as it was written, and is refused if any of its end is missing. */

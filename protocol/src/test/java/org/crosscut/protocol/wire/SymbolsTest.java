@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.crosscut.graph.codec.FormatException;
+import org.crosscut.base.codec.FormatException;
 import org.junit.jupiter.api.Test;
 
 class SymbolsTest {

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.zip.CRC32C;
-import org.crosscut.graph.codec.FormatException;
+import org.crosscut.base.codec.FormatException;
 import org.crosscut.protocol.Json;
 
 /**

@@ -16,7 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
-import org.crosscut.net.files.Disk;
+import org.crosscut.base.files.Disk;
 import org.crosscut.net.socket.Threads;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -13,7 +13,7 @@ import org.crosscut.protocol.outcome.Candidate;
 /** The ranked ring candidates, which every site serves. They name no account. */
 public final class CandidateRoutes {
   /** The path of one candidate. */
-  public static final String PATH = Shelf.PATH + "/candidates/{rank}";
+  public static final String PATH = ServedClusterings.PATH + "/candidates/{rank}";
 
   private static final Map<String, Column> COLUMNS =
       Map.of(
@@ -47,14 +47,14 @@ public final class CandidateRoutes {
 
   private record One(long clustering, boolean stale, @JsonUnwrapped Row candidate) {}
 
-  private final Shelf shelf;
+  private final ServedClusterings servedClusterings;
 
-  public CandidateRoutes(Shelf shelf) {
-    this.shelf = shelf;
+  public CandidateRoutes(ServedClusterings servedClusterings) {
+    this.servedClusterings = servedClusterings;
   }
 
   public void add(Api api) {
-    api.get(Shelf.PATH + "/candidates", Api.ANALYSIS, this::page);
+    api.get(ServedClusterings.PATH + "/candidates", Api.ANALYSIS, this::page);
     api.get(PATH, Api.ANALYSIS, this::one);
   }
 
@@ -71,8 +71,8 @@ public final class CandidateRoutes {
 
   private void page(Context request) {
     Paging paging = Paging.of(request);
-    Shelf.Picked picked = shelf.pick(request);
-    List<Candidate> all = shelf.outcome(picked.clustering()).candidates();
+    ServedClusterings.Picked picked = servedClusterings.pick(request);
+    List<Candidate> all = servedClusterings.outcome(picked.clustering()).candidates();
     int[] places = select(request, all);
     List<Row> rows = paging.rows(places.length, i -> row(all, places[i] + 1));
     Api.json(request, new Page(picked.id(), picked.stale(), places.length, rows));
@@ -81,7 +81,8 @@ public final class CandidateRoutes {
   private int[] select(Context request, List<Candidate> all) {
     Optional<Integer> cluster = Parameters.optionalNumber(request, "cluster");
     Optional<Integer> bank =
-        Parameters.choice(request, "bank", shelf.banks()).map(shelf.banks()::indexOf);
+        Parameters.choice(request, "bank", servedClusterings.banks())
+            .map(servedClusterings.banks()::indexOf);
     int[] places =
         IntStream.range(0, all.size())
             .filter(place -> cluster.isEmpty() || all.get(place).cluster() == cluster.get())
@@ -93,8 +94,8 @@ public final class CandidateRoutes {
   }
 
   private void one(Context request) {
-    Shelf.Picked picked = shelf.pick(request);
-    List<Candidate> all = shelf.outcome(picked.clustering()).candidates();
+    ServedClusterings.Picked picked = servedClusterings.pick(request);
+    List<Candidate> all = servedClusterings.outcome(picked.clustering()).candidates();
     Api.json(request, new One(picked.id(), picked.stale(), row(all, rank(request, all))));
   }
 
@@ -104,7 +105,7 @@ public final class CandidateRoutes {
         rank,
         candidate.accounts(),
         candidate.banks(),
-        candidate.accountsByName(shelf.banks()),
+        candidate.accountsByName(servedClusterings.banks()),
         candidate.volume(),
         candidate.cut(),
         candidate.conductance(),

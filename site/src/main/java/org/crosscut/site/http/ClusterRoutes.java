@@ -53,24 +53,24 @@ final class ClusterRoutes {
   private record Query(
       Clustering clustering, @Nullable String kind, @Nullable String change, Sorting sorting) {}
 
-  private final Shelf shelf;
+  private final ServedClusterings servedClusterings;
 
   /** There may be millions of islands, so turning a page must not sort them again. */
   private final Opened<Query, int[]> orders = new Opened<>(this::select);
 
-  ClusterRoutes(Shelf shelf) {
-    this.shelf = shelf;
+  ClusterRoutes(ServedClusterings servedClusterings) {
+    this.servedClusterings = servedClusterings;
   }
 
   void add(Api api) {
-    api.get(Shelf.PATH + "/clusters", Api.ANALYSIS, this::page);
-    api.get(Shelf.PATH + "/clusters/{cluster}", Api.ANALYSIS, this::one);
+    api.get(ServedClusterings.PATH + "/clusters", Api.ANALYSIS, this::page);
+    api.get(ServedClusterings.PATH + "/clusters/{cluster}", Api.ANALYSIS, this::one);
   }
 
   private void page(Context request) {
     Paging paging = Paging.of(request);
-    Shelf.Picked picked = shelf.pick(request);
-    Outcome outcome = shelf.outcome(picked.clustering());
+    ServedClusterings.Picked picked = servedClusterings.pick(request);
+    Outcome outcome = servedClusterings.outcome(picked.clustering());
     int[] ids =
         orders.get(
             new Query(
@@ -84,7 +84,7 @@ final class ClusterRoutes {
   }
 
   private int[] select(Query query) {
-    Outcome outcome = shelf.outcome(query.clustering);
+    Outcome outcome = servedClusterings.outcome(query.clustering);
     int size = outcome.clusters().size();
     int k = Math.min(outcome.k(), size);
     int[] ids =
@@ -97,8 +97,8 @@ final class ClusterRoutes {
 
   private void one(Context request) {
     int id = Parameters.number(request, CLUSTER);
-    Shelf.Picked picked = shelf.pick(request);
-    Outcome outcome = shelf.outcome(picked.clustering());
+    ServedClusterings.Picked picked = servedClusterings.pick(request);
+    Outcome outcome = servedClusterings.outcome(picked.clustering());
     if (id >= outcome.clusters().size()) {
       throw new ApiError(404, "clustering " + picked.id() + " has no cluster " + id);
     }
@@ -115,7 +115,7 @@ final class ClusterRoutes {
         cluster.volume(),
         cluster.cut(),
         cluster.conductance(),
-        cluster.accountsByName(shelf.banks()),
+        cluster.accountsByName(servedClusterings.banks()),
         Summary.change(outcome, id),
         outcome.lineage().from(id));
   }

@@ -9,18 +9,22 @@ public final class ClusteringRoutes {
 
   private ClusteringRoutes() {}
 
-  public static void add(Api api, Shelf shelf) {
-    Opened<Clustering, Summary> summaries = new Opened<>(kept -> Summary.of(shelf.outcome(kept)));
-    api.get(Shelf.PATH, Api.ANALYSIS_OR_ADMIN, r -> Api.json(r, shelf.pick(r).manifest()));
+  public static void add(Api api, ServedClusterings servedClusterings) {
+    Opened<Clustering, Summary> summaries =
+        new Opened<>(kept -> Summary.of(servedClusterings.outcome(kept)));
     api.get(
-        Shelf.PATH + "/summary",
+        ServedClusterings.PATH,
+        Api.ANALYSIS_OR_ADMIN,
+        r -> Api.json(r, servedClusterings.pick(r).manifest()));
+    api.get(
+        ServedClusterings.PATH + "/summary",
         Api.ANALYSIS,
         request -> {
-          Shelf.Picked picked = shelf.pick(request);
+          ServedClusterings.Picked picked = servedClusterings.pick(request);
           Summary summary = summaries.get(picked.clustering());
           Api.json(request, new Summed(picked.id(), picked.stale(), summary));
         });
-    new ClusterRoutes(shelf).add(api);
-    new CandidateRoutes(shelf).add(api);
+    new ClusterRoutes(servedClusterings).add(api);
+    new CandidateRoutes(servedClusterings).add(api);
   }
 }

@@ -3,7 +3,7 @@ package org.crosscut.site.http;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import java.util.Map;
-import org.crosscut.net.raft.Unavailable;
+import org.crosscut.base.Unavailable;
 import org.crosscut.protocol.Json;
 
 /** An error reply. */

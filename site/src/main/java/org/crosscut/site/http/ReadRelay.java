@@ -28,7 +28,7 @@ final class ReadRelay {
   private static final String RELAYED = "Crosscut-Relayed";
 
   private static final List<String> REPLY_HEADERS =
-      List.of("Content-Type", Shelf.CLUSTERING_HEADER, Shelf.STALE_HEADER);
+      List.of("Content-Type", ServedClusterings.CLUSTERING_HEADER, ServedClusterings.STALE_HEADER);
   private static final int CONNECT_MILLIS = 1000;
   private static final int SILENCE_MILLIS = 5000;
 
@@ -97,7 +97,7 @@ final class ReadRelay {
       if (value != null) request.header(name, value);
     }
     Call call = Call.of(request);
-    long clustering = asked.getHeaderFieldLong(Shelf.CLUSTERING_HEADER, 0);
+    long clustering = asked.getHeaderFieldLong(ServedClusterings.CLUSTERING_HEADER, 0);
     if (clustering > 0) call.aboutRound(clustering);
     call.download =
         out -> {

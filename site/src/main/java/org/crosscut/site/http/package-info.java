@@ -7,8 +7,8 @@
  *       {@code Problem}. {@code Jetty} holds TLS and the other settings of the server below. A read
  *       that fails with {@link org.crosscut.site.http.CatchingUp} goes to the {@code ReadRelay}.
  *   <li>Each {@code *Routes} class adds one group of calls. They pick a clustering from the {@link
- *       org.crosscut.site.http.Shelf}, and read the request with {@code Parameters}, {@code Paging}
- *       and {@code Sorting}.
+ *       org.crosscut.site.http.ServedClusterings}, and read the request with {@code Parameters},
+ *       {@code Paging} and {@code Sorting}.
  *   <li>{@code Assets} serves this package's resources: {@code openapi.json}, and the web console,
  *       whose {@code main.js} maps its modules.
  * </ul>

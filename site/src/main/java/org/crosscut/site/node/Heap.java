@@ -4,8 +4,8 @@ import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.crosscut.graph.Background;
-import org.crosscut.graph.Parallel;
+import org.crosscut.base.Background;
+import org.crosscut.base.Parallel;
 
 /**
  * Has the operating system map a round's memory before the round needs it.

@@ -4,9 +4,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.crosscut.graph.Aborted;
-import org.crosscut.graph.Background;
-import org.crosscut.graph.Refusal;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.Background;
+import org.crosscut.base.Refusal;
 import org.crosscut.net.gateway.AttemptCourier;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
@@ -57,14 +57,14 @@ final class Job<R> {
       var assignment = new Worker.Assignment(term, team, picked, spec);
       assign(assignment);
       var orders =
-          new Captain.Orders(assignment, voter.state().version(), voter.heapBytes(accounts));
-      R result = voter.captain().run(orders, courier, this::stage, calledOff);
+          new RankZero.Orders(assignment, voter.state().version(), voter.heapBytes(accounts));
+      R result = voter.rankZero().run(orders, courier, this::stage, calledOff);
       courier.finish();
       return new Work.Done<>(result);
     } catch (Refusal e) {
       return new Work.Refused<>(String.valueOf(e.getMessage()));
-    } catch (Captain.Unfit e) {
-      crew.passOver(captain(), spec.round());
+    } catch (RankZero.Unfit e) {
+      crew.passOver(rankZero(), spec.round());
       return new Work.Lost<>(String.valueOf(e.getMessage()));
     } catch (Aborted | InterruptedException e) {
       return new Work.Lost<>(String.valueOf(e.getMessage()));
@@ -93,7 +93,7 @@ final class Job<R> {
     }
   }
 
-  private synchronized String captain() {
+  private synchronized String rankZero() {
     return nodes.getFirst();
   }
 

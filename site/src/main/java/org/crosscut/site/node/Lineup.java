@@ -72,10 +72,10 @@ record Lineup(List<Member> members, Member self, boolean hasClients) {
         available.stream().filter(node -> !node.voter()).count() >= WORKERS_TO_SPARE_VOTERS;
     Stream<Member> others =
         available.stream().filter(node -> !node.voter() || (!spared && chosen.contains(node)));
-    return Stream.concat(Stream.of(captain(chosen, useful)), others).distinct().toList();
+    return Stream.concat(Stream.of(rankZero(chosen, useful)), others).distinct().toList();
   }
 
-  private Member captain(List<Member> followers, int useful) {
+  private Member rankZero(List<Member> followers, int useful) {
     long machines = members.stream().filter(Member::voter).map(Member::place).distinct().count();
     boolean spared =
         hasClients

@@ -15,7 +15,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
-import org.crosscut.graph.Aborted;
+import org.crosscut.base.Aborted;
 import org.crosscut.net.mesh.Mesh;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.tls.Credentials;

@@ -1,7 +1,7 @@
 package org.crosscut.site.node;
 
-import org.crosscut.graph.Progress;
-import org.crosscut.graph.Team;
+import org.crosscut.base.Progress;
+import org.crosscut.bsp.Team;
 import org.crosscut.net.raft.Machine;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Courier;

@@ -3,7 +3,7 @@ package org.crosscut.site.node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.crosscut.graph.codec.Envelope;
+import org.crosscut.base.codec.Envelope;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.SiteState;
 import org.jspecify.annotations.Nullable;

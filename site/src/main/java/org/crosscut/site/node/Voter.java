@@ -12,14 +12,14 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Progress;
-import org.crosscut.graph.Team;
-import org.crosscut.graph.codec.FormatException;
+import org.crosscut.base.Progress;
+import org.crosscut.base.Unavailable;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.bsp.Team;
 import org.crosscut.net.gateway.Gateway;
 import org.crosscut.net.gateway.GatewayConfig;
 import org.crosscut.net.raft.LogConfig;
 import org.crosscut.net.raft.ReplicatedLog;
-import org.crosscut.net.raft.Unavailable;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Courier;
@@ -59,9 +59,9 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final ReplicatedLog log;
   private final FileStore files;
   private final Gateway gateway;
-  private final Stock<S> stock;
+  private final ServedState<S> servedState;
   private final Tally tally;
-  private final Captain<R> captain;
+  private final RankZero<R> rankZero;
   private final Lease lease = new Lease();
   private final BlockingQueue<Heard> heard = new ArrayBlockingQueue<>(MOST_WAITING_SIGNALS);
   private final Semaphore wakeups = new Semaphore(0);
@@ -80,8 +80,8 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     tally = new Tally(gateway.meter()::since);
     LogConfig logConfig = LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), voters);
     log = node.own(ReplicatedLog.start(logConfig, role, node.rpc()));
-    stock = node.own(new Stock<>(role.rounds()::get, log::caughtUp, files));
-    captain = new Captain<>(this, node, worker);
+    servedState = node.own(new ServedState<>(role.rounds()::get, log::caughtUp, files));
+    rankZero = new RankZero<>(this, node, worker);
   }
 
   /** Starts a voter that closes with the node. */
@@ -94,8 +94,8 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     node.rpc()
         .handle(
             Bulletin.VOTER_METHOD, (_, body) -> voter.follow(Json.read(body, Bulletin.Sent.class)));
-    voter.captain.listen();
-    voter.stock.start();
+    voter.rankZero.listen();
+    voter.servedState.start();
     Thread.ofPlatform().name("voter").start(voter::run);
     return voter;
   }
@@ -134,8 +134,8 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     return role;
   }
 
-  Captain<R> captain() {
-    return captain;
+  RankZero<R> rankZero() {
+    return rankZero;
   }
 
   R lead(RoundSpec spec, Team team, Courier courier, Progress progress) {
@@ -190,7 +190,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
    * marked stale, when the node loses its leader or has yet to get a newer clustering's files.
    */
   public Optional<S> served() {
-    return stock.served();
+    return servedState.served();
   }
 
   /** Whether reads here are marked stale. */
@@ -236,7 +236,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   private void onChange() {
     wake();
-    stock.wake();
+    servedState.wake();
   }
 
   private void receive(int site, byte[] bytes) {
@@ -258,7 +258,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     if (log.caughtUp() && bulletin.version() > state().version()) {
       tryToCatchUp();
     }
-    stock.awaitFiles(deadlineMillis);
+    servedState.awaitFiles(deadlineMillis);
     worker.hear(bulletin);
     if (sent.chosen()) {
       node.expectToCompute();

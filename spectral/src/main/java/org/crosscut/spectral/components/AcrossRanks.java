@@ -2,11 +2,11 @@ package org.crosscut.spectral.components;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Collectives;
+import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Indices;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Team;
 
 /**
  * Joins the components that the ranks have found among their own vertices.

@@ -1,8 +1,8 @@
 package org.crosscut.spectral.components;
 
+import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Indices;
-import org.crosscut.graph.Parallel;
 
 /**
  * Connected components, in which an edge of weight zero joins nothing. Each rank first joins its

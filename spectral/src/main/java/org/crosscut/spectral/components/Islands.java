@@ -1,12 +1,12 @@
 package org.crosscut.spectral.components;
 
 import java.util.Arrays;
-import org.crosscut.graph.Collectives;
+import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Indices;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Partition;
-import org.crosscut.graph.Team;
 
 /**
  * The components that are published whole: those with fewer than n / (10 k) accounts, and those not

@@ -4,8 +4,8 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntBinaryOperator;
+import org.crosscut.bsp.Remote;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Remote;
 
 /**
  * The distinct roots that some of this rank's vertices point to. Addressing each once a rank keeps

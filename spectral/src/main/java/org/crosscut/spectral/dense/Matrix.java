@@ -1,7 +1,7 @@
 package org.crosscut.spectral.dense;
 
 import java.util.Arrays;
-import org.crosscut.graph.Parallel;
+import org.crosscut.base.Parallel;
 import org.crosscut.spectral.dense.DoubleKernel.Product;
 
 /** A row-major matrix over one flat array, which callers may read and write. */

@@ -3,7 +3,7 @@ package org.crosscut.spectral.dense;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Parallel;
+import org.crosscut.base.Parallel;
 
 /**
  * All eigenpairs of a symmetric matrix, by Householder reduction and the implicit QL iteration.

@@ -1,6 +1,6 @@
 package org.crosscut.spectral.dense;
 
-import org.crosscut.graph.Parallel;
+import org.crosscut.base.Parallel;
 
 /** A symmetric matrix reduced to tridiagonal form by Householder reflections I - v v'. */
 final class Tridiagonal {

@@ -1,6 +1,6 @@
 package org.crosscut.spectral.dense;
 
-import org.crosscut.graph.Parallel;
+import org.crosscut.base.Parallel;
 
 /** Arithmetic on long vectors of equal length, on all cores. */
 public final class Vectors {

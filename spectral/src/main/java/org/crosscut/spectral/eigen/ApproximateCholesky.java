@@ -4,8 +4,8 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.Arrays;
+import org.crosscut.base.Hashing;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Hashing;
 
 /**
  * A sparse factor of L + shift D, after Kyng and Sachdeva, "Approximate Gaussian elimination for

@@ -2,10 +2,10 @@ package org.crosscut.spectral.eigen;
 
 import java.util.Arrays;
 import java.util.Locale;
+import org.crosscut.base.Hashing;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.Refusal;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Hashing;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Refusal;
 import org.crosscut.spectral.dense.Matrix;
 
 /**

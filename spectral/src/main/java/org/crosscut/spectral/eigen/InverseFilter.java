@@ -2,12 +2,12 @@ package org.crosscut.spectral.eigen;
 
 import java.util.Arrays;
 import java.util.List;
-import org.crosscut.graph.Collectives;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Partition;
-import org.crosscut.graph.Team;
 import org.crosscut.spectral.dense.Matrix;
 import org.jspecify.annotations.Nullable;
 

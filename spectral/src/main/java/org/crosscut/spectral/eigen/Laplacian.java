@@ -1,7 +1,7 @@
 package org.crosscut.spectral.eigen;
 
+import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
 import org.crosscut.spectral.dense.DoubleKernel;
 import org.crosscut.spectral.dense.DoubleKernel.Recurrence;
 import org.crosscut.spectral.dense.Matrix;

@@ -2,8 +2,8 @@ package org.crosscut.spectral.eigen;
 
 import java.util.Arrays;
 import java.util.function.UnaryOperator;
+import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
 import org.crosscut.spectral.dense.Matrix;
 import org.crosscut.spectral.dense.Vectors;
 

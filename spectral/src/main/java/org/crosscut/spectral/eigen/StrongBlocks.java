@@ -1,8 +1,8 @@
 package org.crosscut.spectral.eigen;
 
 import java.util.Arrays;
+import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
 import org.crosscut.spectral.components.DisjointSets;
 
 /**

@@ -1,10 +1,10 @@
 package org.crosscut.spectral.kmeans;
 
 import java.util.Arrays;
-import org.crosscut.graph.Collectives;
-import org.crosscut.graph.Hashing;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Team;
+import org.crosscut.base.Hashing;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Team;
 import org.crosscut.spectral.dense.Matrix;
 
 /**

@@ -1,9 +1,9 @@
 package org.crosscut.spectral.kmeans;
 
 import java.util.Arrays;
-import org.crosscut.graph.Collectives;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Team;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Team;
 import org.crosscut.spectral.dense.Matrix;
 
 /** Lloyd's iteration for weighted points. Every cluster ends with at least one. */

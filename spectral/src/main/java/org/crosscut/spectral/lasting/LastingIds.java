@@ -2,10 +2,10 @@ package org.crosscut.spectral.lasting;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Collectives;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Team;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.refine.Refinement;

@@ -3,9 +3,9 @@ package org.crosscut.spectral.lasting;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
-import org.crosscut.graph.Collectives;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Team;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Team;
 
 /**
  * The contingency table of two clusterings: cell i has {@code accounts[i]} accounts, labelled

@@ -3,7 +3,7 @@ package org.crosscut.spectral.multilevel;
 import static org.crosscut.spectral.multilevel.Regions.FREE;
 
 import java.util.function.IntPredicate;
-import org.crosscut.graph.Collectives;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 
 /**

@@ -2,11 +2,11 @@ package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Collectives;
+import org.crosscut.base.Indices;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Remote;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Indices;
-import org.crosscut.graph.Partition;
-import org.crosscut.graph.Remote;
 
 /**
  * Peels leaves, round after round, so that each dangling tree follows the vertex that it hangs on.

@@ -1,12 +1,12 @@
 package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
-import org.crosscut.graph.Collectives;
+import org.crosscut.base.Hashing;
+import org.crosscut.base.Indices;
+import org.crosscut.base.Progress;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Hashing;
-import org.crosscut.graph.Indices;
-import org.crosscut.graph.Progress;
-import org.crosscut.graph.Team;
 
 /**
  * The runs from seeds to clusters of aggregates. Most graphs need one. All methods are collective.

@@ -1,9 +1,9 @@
 package org.crosscut.spectral.multilevel;
 
 import java.util.stream.IntStream;
-import org.crosscut.graph.Collectives;
+import org.crosscut.base.Indices;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Indices;
 import org.crosscut.spectral.rings.HeavyEdges;
 import org.crosscut.spectral.rings.Ungrouped;
 

@@ -1,8 +1,8 @@
 package org.crosscut.spectral.multilevel;
 
-import org.crosscut.graph.Counts;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Partition;
+import org.crosscut.base.Counts;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Partition;
 
 /**
  * Indices sorted by their labels, and ascending within each.

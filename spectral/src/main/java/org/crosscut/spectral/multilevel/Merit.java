@@ -1,8 +1,8 @@
 package org.crosscut.spectral.multilevel;
 
 import java.util.function.Supplier;
-import org.crosscut.graph.Collectives;
-import org.crosscut.graph.Team;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Team;
 
 /**
  * What {@link Drafts} are compared by: the sum of their communities' conductances, and a price for

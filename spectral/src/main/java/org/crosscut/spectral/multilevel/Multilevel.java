@@ -1,10 +1,10 @@
 package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
-import org.crosscut.graph.Collectives;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.Progress;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Progress;
 import org.crosscut.spectral.multilevel.Drafts.Draft;
 import org.crosscut.spectral.refine.Refinement;
 

@@ -3,12 +3,12 @@ package org.crosscut.spectral.multilevel;
 import static org.crosscut.spectral.multilevel.Ballot.TURNS_A_SWEEP;
 
 import java.util.Arrays;
-import org.crosscut.graph.Collectives;
+import org.crosscut.base.Hashing;
+import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Hashing;
-import org.crosscut.graph.Indices;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Partition;
 
 /**
  * A cover of the graph by regions, grown from random seeds by plurality vote.

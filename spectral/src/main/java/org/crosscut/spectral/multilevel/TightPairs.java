@@ -3,9 +3,9 @@ package org.crosscut.spectral.multilevel;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Collectives;
+import org.crosscut.base.Indices;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Indices;
 
 /**
  * Gives the labels that no community needs to the pairs of lowest conductance.

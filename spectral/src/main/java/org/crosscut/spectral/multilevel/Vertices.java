@@ -1,7 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
 import java.util.function.IntUnaryOperator;
-import org.crosscut.graph.Parallel;
+import org.crosscut.base.Parallel;
 
 /** Parallel loops that make one array from a function of each index. */
 final class Vertices {

@@ -1,7 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
 
 /**
  * Edge weights that count counterparties more than amounts, for finding communities.

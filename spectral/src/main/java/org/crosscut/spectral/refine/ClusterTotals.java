@@ -1,12 +1,12 @@
 package org.crosscut.spectral.refine;
 
 import java.util.Arrays;
-import org.crosscut.graph.Collectives;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.codec.ByteReader;
-import org.crosscut.graph.codec.ByteWriter;
-import org.crosscut.graph.codec.FormatException;
 
 /**
  * The accounts, volume and cut of each of the k clusters. Version 1 on the wire:

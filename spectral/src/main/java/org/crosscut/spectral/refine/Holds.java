@@ -2,10 +2,10 @@ package org.crosscut.spectral.refine;
 
 import java.util.Arrays;
 import java.util.List;
-import org.crosscut.graph.Collectives;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Parallel;
 
 /**
  * How firmly an account is held in its cluster by edges that its bank does not own.

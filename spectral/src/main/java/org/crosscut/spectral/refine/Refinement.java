@@ -8,10 +8,10 @@ import static org.crosscut.spectral.refine.ClusterTotals.VOLUME;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Collectives;
+import org.crosscut.base.Hashing;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Hashing;
-import org.crosscut.graph.Parallel;
 
 /**
  * Moves single vertices between clusters to lower the sum of cut / volume.

@@ -4,8 +4,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.crosscut.bsp.Partition;
 import org.crosscut.graph.EdgeList;
-import org.crosscut.graph.Partition;
 import org.crosscut.spectral.components.DisjointSets;
 
 /**

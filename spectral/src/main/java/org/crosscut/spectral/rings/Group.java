@@ -1,6 +1,6 @@
 package org.crosscut.spectral.rings;
 
-import org.crosscut.graph.Partition;
+import org.crosscut.bsp.Partition;
 
 /**
  * A ring candidate as the sparsifier shows it, and the rules for being one.

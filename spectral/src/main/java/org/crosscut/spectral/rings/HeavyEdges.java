@@ -4,12 +4,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Collectives;
+import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Indices;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Team;
 
 /**
  * A graph's heaviest edges whose ends both carry most of their weight on such edges, gathered at

@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosscut.graph.Collectives;
+import org.crosscut.base.Indices;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Indices;
-import org.crosscut.graph.Partition;
 
 /**
  * The search for ring candidates in a whole graph.

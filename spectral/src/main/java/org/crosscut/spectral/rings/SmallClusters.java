@@ -9,11 +9,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Collectives;
+import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Indices;
-import org.crosscut.graph.Parallel;
-import org.crosscut.graph.Partition;
 
 /**
  * The clusters and islands that are ring candidates as they stand. They cover what single linkage

@@ -1,9 +1,9 @@
 package org.crosscut.spectral.rings;
 
 import java.util.Arrays;
-import org.crosscut.graph.Collectives;
+import org.crosscut.base.Indices;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Indices;
 
 /**
  * Hides groups from a search for rings. An edge between two groups sums many payments, and would

@@ -1,6 +1,7 @@
 package org.crosscut.spectral.sparsify;
 
-import org.crosscut.graph.codec.WeightCode;
+import org.crosscut.base.codec.WeightCode;
+import org.crosscut.spectral.sparsify.draw.EdgeRates;
 
 /**
  * How one epsilon is spent: the constants that theory leaves open.
@@ -16,7 +17,7 @@ import org.crosscut.graph.codec.WeightCode;
  *     bank makes at an account of another.
  * @param payers how many equal parts an account's allowance for such errors is split into
  */
-record Budget(
+public record Budget(
     double limit, float rowVariance, float single, float slow, float ghost, float payers) {
   private static final double LIMIT_IN_EPSILONS = 0.88;
   private static final double ROW_DEVIATION_IN_EPSILONS = 0.41;
@@ -32,7 +33,7 @@ record Budget(
   /** Beyond this the lower end of the range nears zero, and too few edges remain for fitting. */
   private static final double LOOSEST_EPSILON = 0.7;
 
-  static Budget of(double epsilon, int banks) {
+  public static Budget of(double epsilon, int banks) {
     // Independent errors add in quadrature, so beyond two peers a part shrinks only as a root.
     double payers = Math.max(1, Math.min(banks - 1, Math.sqrt(2.0 * (banks - 1))));
     double aim = Math.min(epsilon, LOOSEST_EPSILON);
@@ -49,7 +50,7 @@ record Budget(
   }
 
   /** The price that is right for a vertex with half of its weight in edges that are kept whole. */
-  float firstPrice() {
+  public float firstPrice() {
     float quantum = FIRST_QUANTUM_IN_VARIANCES * rowVariance;
     return 1 / (2 * quantum * quantum);
   }

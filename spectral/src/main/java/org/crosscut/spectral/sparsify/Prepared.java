@@ -1,6 +1,9 @@
 package org.crosscut.spectral.sparsify;
 
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.sparsify.resistance.CrossBankBound;
+import org.crosscut.spectral.sparsify.resistance.Resistances;
+import org.crosscut.spectral.sparsify.rows.Sweep;
 
 /** A share with its resistances. It never changes, so a later attempt can sample it again. */
 public record Prepared(

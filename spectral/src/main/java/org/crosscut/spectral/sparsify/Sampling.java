@@ -2,10 +2,19 @@ package org.crosscut.spectral.sparsify;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.crosscut.base.Hashing;
+import org.crosscut.base.Refusal;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Hashing;
-import org.crosscut.graph.Refusal;
+import org.crosscut.spectral.sparsify.draw.Draw;
+import org.crosscut.spectral.sparsify.draw.EdgeRates;
+import org.crosscut.spectral.sparsify.draw.KeptWeights;
+import org.crosscut.spectral.sparsify.measure.Comparison;
+import org.crosscut.spectral.sparsify.measure.Measurement;
+import org.crosscut.spectral.sparsify.resistance.CrossBankBound;
+import org.crosscut.spectral.sparsify.resistance.Remoteness;
+import org.crosscut.spectral.sparsify.resistance.Resistances;
+import org.crosscut.spectral.sparsify.rows.Sweep;
 
 /**
  * A sample whose inner edges are drawn, and which waits for the peers' classes. It is used once.

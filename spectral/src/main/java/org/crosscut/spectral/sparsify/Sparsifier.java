@@ -1,8 +1,9 @@
 package org.crosscut.spectral.sparsify;
 
+import org.crosscut.base.Hashing;
+import org.crosscut.base.Refusal;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Hashing;
-import org.crosscut.graph.Refusal;
+import org.crosscut.spectral.sparsify.resistance.Resistances;
 
 /**
  * Thins one bank's <em>share</em>, the pairs that it owns, so that the kept edges of all banks

@@ -5,10 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Random;
 import java.util.function.IntToDoubleFunction;
+import org.crosscut.bsp.LocalTeams;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.LocalTeams;
-import org.crosscut.graph.Team;
 import org.crosscut.spectral.SmallGraphs;
 import org.crosscut.spectral.dense.Matrix;
 import org.crosscut.spectral.dense.SymmetricEigen;

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Arrays;
-import org.crosscut.graph.Team;
+import org.crosscut.bsp.Team;
 import org.crosscut.spectral.dense.Matrix;
 import org.junit.jupiter.api.Test;
 

@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Collectives;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.LocalTeams;
+import org.crosscut.bsp.Partition;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.LocalTeams;
-import org.crosscut.graph.Partition;
 import org.crosscut.spectral.Solution;
 import org.junit.jupiter.api.Test;
 

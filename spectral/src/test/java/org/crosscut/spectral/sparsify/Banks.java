@@ -8,18 +8,18 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosscut.graph.Collectives;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.LastingTeam;
+import org.crosscut.bsp.LocalTeams;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.LastingTeam;
-import org.crosscut.graph.LocalTeams;
-import org.crosscut.graph.Partition;
-import org.crosscut.graph.Team;
 
 /** Deals a graph to banks, runs each bank's sparsifier, passes the classes on, and merges. */
-final class Banks {
+public final class Banks {
   /** The errors and counts are the largest, or the sum, over the banks. */
-  record Merged(Graph graph, double error, long boundedEdges, int repairs) {}
+  public record Merged(Graph graph, double error, long boundedEdges, int repairs) {}
 
   /** One rank's part of a share. */
   private record Part(Graph graph, Prepared prepared) {}
@@ -54,7 +54,7 @@ final class Banks {
   private final List<Share> shares = new ArrayList<>();
 
   /** Each payment belongs to the bank of its first end. */
-  Banks(int accounts, EdgeList payments, IntUnaryOperator bankOf) {
+  public Banks(int accounts, EdgeList payments, IntUnaryOperator bankOf) {
     this.accounts = accounts;
     this.payments = payments;
     int[] bank = IntStream.range(0, accounts).map(bankOf).toArray();
@@ -89,11 +89,11 @@ final class Banks {
     return new Share(edges, order.stream().mapToInt(v -> v).toArray(), ghostStarts);
   }
 
-  Graph whole() {
+  public Graph whole() {
     return merge(List.of(payments));
   }
 
-  Merged sparsify(double epsilon, long seed, int ranks) {
+  public Merged sparsify(double epsilon, long seed, int ranks) {
     byte[] classes = new byte[accounts];
     List<List<Part>> prepared = new ArrayList<>();
     List<LastingTeam> lasting = Stream.generate(LastingTeam::new).limit(ranks).toList();

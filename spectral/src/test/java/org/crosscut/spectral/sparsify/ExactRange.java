@@ -6,11 +6,11 @@ import org.crosscut.spectral.dense.Matrix;
 import org.crosscut.spectral.dense.SymmetricEigen;
 
 /** The true extremes of x'Hx / x'Gx, by dense algebra that shares nothing with the sparsifier. */
-record ExactRange(double low, double high) {
+public record ExactRange(double low, double high) {
   /** Doubles cannot tell a smaller eigenvalue of the normalized Laplacian from zero. */
   private static final double NULL_EIGENVALUE = 1e-11;
 
-  static ExactRange of(Graph exact, Graph thinned) {
+  public static ExactRange of(Graph exact, Graph thinned) {
     double[] degree = exact.degrees();
     SymmetricEigen modes = SymmetricEigen.of(normalizedLaplacian(exact, degree));
     int nulls = (int) Arrays.stream(modes.values()).filter(v -> v < NULL_EIGENVALUE).count();
@@ -22,7 +22,7 @@ record ExactRange(double low, double high) {
     return new ExactRange(ratios[0], ratios[ratios.length - 1]);
   }
 
-  double error() {
+  public double error() {
     return Math.max(1 - low, high - 1);
   }
 

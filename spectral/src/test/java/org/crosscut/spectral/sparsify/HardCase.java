@@ -6,7 +6,7 @@ import java.util.function.IntUnaryOperator;
 import org.crosscut.graph.EdgeList;
 
 /** Graphs on which some shortcut in estimating resistances fails, small enough to check exactly. */
-enum HardCase {
+public enum HardCase {
   COMMUNITIES,
   EQUAL_AMOUNTS,
   BANKS_BY_HASH,
@@ -22,7 +22,7 @@ enum HardCase {
   private static final int BANKS = 4;
   private static final int A_BANK = ACCOUNTS / BANKS;
 
-  Banks build(long seed) {
+  public Banks build(long seed) {
     Random random = new Random(seed);
     EdgeList edges = new EdgeList();
     DoubleSupplier amount = amounts(random);

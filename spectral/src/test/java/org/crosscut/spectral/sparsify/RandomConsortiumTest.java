@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.crosscut.base.Hashing;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.graph.Hashing;
 import org.crosscut.spectral.components.Components;
 import org.junit.jupiter.api.Test;
 

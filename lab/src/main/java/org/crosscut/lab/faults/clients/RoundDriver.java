@@ -16,6 +16,7 @@ import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
+import org.crosscut.cluster.Link;
 import org.crosscut.lab.faults.history.Call;
 import org.crosscut.lab.faults.history.History;
 import org.crosscut.lab.faults.history.Plan;
@@ -113,7 +114,12 @@ final class RoundDriver {
       }
       try {
         Export.write(
-            cluster, id, History.export(folder, id), Set.of(Export.Extra.AUDIT), Reporter.SILENT);
+            cluster,
+            Link::observedBytes,
+            id,
+            History.export(folder, id),
+            Set.of(Export.Extra.AUDIT),
+            Reporter.SILENT);
         unexported.remove();
       } catch (Failure e) {
         reporter.note("Clustering %d is not yet exported: %s".formatted(id, e.getMessage()));

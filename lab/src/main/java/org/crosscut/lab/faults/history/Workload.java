@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Hashing;
+import org.crosscut.base.Hashing;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.Payments;
 

@@ -6,7 +6,7 @@ import java.util.SplittableRandom;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
-import org.crosscut.client.cluster.LocalCluster;
+import org.crosscut.cluster.LocalCluster;
 import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.site.NodeConfig;
 

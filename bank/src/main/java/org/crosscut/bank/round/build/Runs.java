@@ -1,0 +1,94 @@
+package org.crosscut.bank.round.build;
+
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.crosscut.bsp.Partition;
+import org.crosscut.graph.Graph;
+import org.crosscut.spectral.sparsify.Sparsifier;
+
+/**
+ * Which of a share's vertices are whose. They stand block by block. A block is a <em>run</em> of
+ * the bank's own accounts, and then one run for each bank of the ghosts that those pay. So a ghost
+ * mostly falls to the rank of its payer. Every rank knows all runs.
+ *
+ * @param ranges the vertices, dealt to runs as if those were ranks
+ */
+public record Runs(int banks, Partition ranges) {
+  private static final int STRIDE = 256;
+
+  /** The run of a block's accounts on one side, as {@link AccountHashes} number those. */
+  static int number(int banks, int block, int side) {
+    return block * (banks + 1) + side;
+  }
+
+  public int vertices() {
+    return ranges.total();
+  }
+
+  int blocks() {
+    return ranges.ranks() / (banks + 1);
+  }
+
+  /** The block's first vertex. Its own accounts go on until {@link #firstGhost}. */
+  int first(int block) {
+    return ranges.first(number(banks, block, 0));
+  }
+
+  int firstGhost(int block) {
+    return ranges.first(number(banks, block, 1));
+  }
+
+  public int ownAccounts() {
+    return IntStream.range(0, blocks()).map(block -> firstGhost(block) - first(block)).sum();
+  }
+
+  /** Each block's first row, and then their number. Rows that are no vertex here join block 0. */
+  public int[] blockStarts(int rows) {
+    int[] starts = new int[blocks() + 1];
+    starts[blocks()] = rows;
+    for (int block = blocks() - 1; block > 0; block--) {
+      starts[block] = starts[block + 1] - (firstGhost(block) - first(block));
+    }
+    return starts;
+  }
+
+  /** Gives a vertex's block, without a search. */
+  public IntUnaryOperator blockFinder() {
+    int[] ends = IntStream.rangeClosed(1, blocks()).map(this::first).toArray();
+    int[] blockOfStride = new int[Math.ceilDiv(vertices(), STRIDE)];
+    Arrays.setAll(blockOfStride, stride -> ranges.owner(stride * STRIDE) / (banks + 1));
+    return vertex -> {
+      int block = blockOfStride[vertex / STRIDE];
+      while (vertex >= ends[block]) {
+        block++;
+      }
+      return block;
+    };
+  }
+
+  public boolean isOwn(int vertex) {
+    return bankOfRun(ranges.owner(vertex)) == Sparsifier.OWN;
+  }
+
+  /** For each of the graph's slots, a ghost's bank, or else {@link Sparsifier#OWN}. */
+  byte[] ghostBanks(Graph graph) {
+    byte[] bank = new byte[graph.slots()];
+    for (int slot = 0; slot < bank.length; ) {
+      int run = ranges.owner(graph.globalId(slot));
+      // Global ids ascend among the owned slots, and again in the halo.
+      int end = slot < graph.owned() ? graph.owned() : bank.length;
+      int from = slot;
+      while (slot < end && graph.globalId(slot) < ranges.first(run + 1)) {
+        slot++;
+      }
+      Arrays.fill(bank, from, slot, bankOfRun(run));
+    }
+    return bank;
+  }
+
+  private byte bankOfRun(int run) {
+    int side = run % (banks + 1);
+    return side == 0 ? Sparsifier.OWN : (byte) (side - 1);
+  }
+}

@@ -1,0 +1,120 @@
+package org.crosscut.bank.round.upload;
+
+import java.util.Arrays;
+import java.util.List;
+import org.crosscut.bank.round.build.Workers;
+import org.crosscut.bank.round.names.RowMap;
+import org.crosscut.base.Column;
+import org.crosscut.base.Counts;
+import org.crosscut.base.Depot;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.WeightCode;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Relay;
+import org.crosscut.bsp.Team;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.graph.Tables;
+import org.crosscut.protocol.wire.EdgePage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns kept edges into coded pages, over the team. Each edge travels to its page's rank as one
+ * sortable number: its row within the page, its target and its weight's step.
+ */
+final class Pages {
+  private static final int STEP_BITS = 16;
+  private static final int ROW_SHIFT = STEP_BITS + Integer.SIZE;
+
+  private Pages() {}
+
+  /**
+   * At rank 0, all pages in order. The edges are between the share's slots, and are used up. {@code
+   * seating} is null except at rank 0. Collective.
+   */
+  static List<byte[]> encode(
+      Graph share, List<EdgeList> edges, @Nullable RowMap rowMap, Depot depot) {
+    Team team = share.team();
+    int[] seat =
+        Tables.toSlots(share, (rowMap == null ? Column.EMPTY : rowMap.seatOfVertex())::range);
+    int[] blockStarts =
+        Collectives.broadcast(team, rowMap == null ? new int[0] : rowMap.blockStarts());
+    int seats = (int) Collectives.max(team, rowMap == null ? 0L : rowMap.seats());
+    int rows = blockStarts[blockStarts.length - 1];
+    Partition coders = Workers.deal(EdgePage.count(rows), team);
+    long[][] arrived = Collectives.exchange(team, deal(edges, seat, coders));
+    int first = coders.first(team.rank());
+    return Relay.gatherInTurns(
+        team,
+        depot,
+        Parallel.map(
+            coders.count(team.rank()),
+            i -> collect(arrived, i, first + i, rows).encode(blockStarts, seats)));
+  }
+
+  /** For each rank: where each of its pages begins, where the last one ends, and then the edges. */
+  private static long[][] deal(List<EdgeList> lists, int[] seat, Partition coders) {
+    int[][] next = new int[lists.size()][coders.total()];
+    Parallel.forEach(lists.size(), i -> seatAndCount(lists.get(i), seat, next[i]));
+    long[][] messages = new long[coders.ranks()][];
+    long[][] messageOfPage = new long[coders.total()][];
+    for (int rank = 0; rank < messages.length; rank++) {
+      messages[rank] = emptyMessage(coders.first(rank), coders.count(rank), next);
+      Arrays.fill(messageOfPage, coders.first(rank), coders.first(rank + 1), messages[rank]);
+    }
+    Parallel.forEach(lists.size(), i -> deal(lists.get(i), next[i], messageOfPage));
+    return messages;
+  }
+
+  private static void deal(EdgeList edges, int[] cursor, long[][] messageOfPage) {
+    for (int i = 0; i < edges.size(); i++) {
+      int page = edges.from()[i] >>> EdgePage.ROW_BITS;
+      messageOfPage[page][cursor[page]++] =
+          (long) (edges.from()[i] % EdgePage.ROWS) << ROW_SHIFT
+              | (long) edges.to()[i] << STEP_BITS
+              | (char) WeightCode.step(edges.weight()[i]);
+    }
+  }
+
+  /** Turns each edge to run from its lower seat to its higher. */
+  private static void seatAndCount(EdgeList edges, int[] seat, int[] byPage) {
+    for (int i = 0; i < edges.size(); i++) {
+      int a = seat[edges.from()[i]];
+      int b = seat[edges.to()[i]];
+      edges.from()[i] = Math.min(a, b);
+      edges.to()[i] = Math.max(a, b);
+      byPage[Math.min(a, b) >>> EdgePage.ROW_BITS]++;
+    }
+  }
+
+  /** Also turns the lists' counts for these pages into where their edges go. */
+  private static long[] emptyMessage(int firstPage, int pages, int[][] byList) {
+    long[] starts = new long[pages + 1];
+    int end = starts.length;
+    for (int i = 0; i < pages; i++) {
+      starts[i] = end;
+      end = Counts.toStartsInPlace(byList, firstPage + i, end);
+    }
+    starts[pages] = end;
+    return Arrays.copyOf(starts, end);
+  }
+
+  /** The {@code page}-th that this rank codes, which is the {@code index}-th of the bank. */
+  private static EdgePage collect(long[][] messages, int page, int index, int rows) {
+    int firstRow = index * EdgePage.ROWS;
+    int[] start = new int[Math.min(EdgePage.ROWS, rows - firstRow) + 1];
+    List<Counts.Range> ranges =
+        Arrays.stream(messages)
+            .map(message -> new Counts.Range(message, (int) message[page], (int) message[page + 1]))
+            .toList();
+    long[] keys = Counts.sortByRow(ranges, ROW_SHIFT, start);
+    int[] target = new int[keys.length];
+    int[] step = new int[keys.length];
+    for (int e = 0; e < keys.length; e++) {
+      target[e] = (int) (keys[e] >>> STEP_BITS);
+      step[e] = (short) keys[e];
+    }
+    return new EdgePage(firstRow, start, target, step);
+  }
+}

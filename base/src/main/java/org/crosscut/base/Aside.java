@@ -1,0 +1,37 @@
+package org.crosscut.base;
+
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
+
+/** Work on a {@link Background} thread of its own, for a caller that has other things to do. */
+public final class Aside<T> implements AutoCloseable {
+  private final FutureTask<T> task;
+
+  /** Starts the work. It must not use a {@code Team}, which belongs to the caller's thread. */
+  public Aside(String name, Supplier<T> work) {
+    task = new FutureTask<>(work::get);
+    Background.start(name, task);
+  }
+
+  /** The result, or else what the work threw. */
+  public T await() {
+    try {
+      return task.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      throw new IllegalStateException("work on another thread failed", e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Aborted("interrupted", e);
+    }
+  }
+
+  /** Interrupts work that is still running. */
+  @Override
+  public void close() {
+    task.cancel(true);
+  }
+}

@@ -1,0 +1,111 @@
+package org.crosscut.base;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Threads that give way to those that answer clients.
+ *
+ * <p>A low priority is not enough: a thread that wakes on a core where one is running may wait for
+ * the next tick, several times in one request. A thread in Linux's {@code SCHED_IDLE} class loses
+ * its core at once, but only to threads of its own scheduling group, and each node is a group. So
+ * it also takes a longer time slice than theirs, which since Linux 6.12 lets any of them go first.
+ * Elsewhere, and on a machine with few cores, these are ordinary threads.
+ *
+ * <p>The class is inherited and cannot be left without privileges, so a background thread must not
+ * start one that will serve clients.
+ */
+public final class Background {
+  /** With fewer, the compiler or a busy client could starve a round, or hold up a safepoint. */
+  private static final int FEWEST_CORES = 8;
+
+  /** Linux's own slice is at most 3 ms. */
+  private static final long SLICE_NANOS = 5_000_000;
+
+  private static final Map<String, Long> SCHED_SETATTR = Map.of("amd64", 314L, "aarch64", 274L);
+  private static final int SCHED_BATCH = 3;
+  private static final int SCHED_IDLE = 5;
+  private static final int LOWEST_PRIORITY = 19;
+  private static final long CALLING_THREAD = 0;
+  private static final long NO_FLAGS = 0;
+
+  // The layout of struct sched_attr, which begins with its own size.
+  private static final int ATTRIBUTES_BYTES = 48;
+  private static final int POLICY_OFFSET = 4;
+  private static final int NICE_OFFSET = 16;
+  private static final int SLICE_OFFSET = 24;
+
+  private static final @Nullable MethodHandle SET_ATTRIBUTES = findSetAttributes();
+
+  private Background() {}
+
+  /** Starts a daemon thread in the background. */
+  public static Thread start(String name, Runnable task) {
+    Thread thread = unstarted(name, task);
+    thread.start();
+    return thread;
+  }
+
+  /** A daemon thread that will run in the background. */
+  public static Thread unstarted(String name, Runnable task) {
+    return Thread.ofPlatform()
+        .daemon()
+        .name(name)
+        .unstarted(() -> {
+          enter();
+          task.run();
+        });
+  }
+
+  /** Moves the calling thread to the background for good. A system that refuses changes nothing. */
+  static void enter() {
+    if (SET_ATTRIBUTES == null) {
+      return;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+      attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
+      attributes.set(JAVA_INT, NICE_OFFSET, LOWEST_PRIORITY);
+      attributes.set(JAVA_LONG, SLICE_OFFSET, SLICE_NANOS);
+      // The idle class takes no slice, but keeps the one that it finds.
+      for (int policy : new int[] {SCHED_BATCH, SCHED_IDLE}) {
+        attributes.set(JAVA_INT, POLICY_OFFSET, policy);
+        var _ = (long) SET_ATTRIBUTES.invokeExact(CALLING_THREAD, attributes, NO_FLAGS);
+      }
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call sched_setattr", e);
+    }
+  }
+
+  /** Most C libraries have no function for {@code sched_setattr}, so it is called by number. */
+  @SuppressWarnings("restricted")
+  private static @Nullable MethodHandle findSetAttributes() {
+    Long number = SCHED_SETATTR.get(System.getProperty("os.arch"));
+    if (!"Linux".equals(System.getProperty("os.name"))
+        || number == null
+        || Runtime.getRuntime().availableProcessors() < FEWEST_CORES
+        || !Background.class.getModule().isNativeAccessEnabled()) {
+      return null;
+    }
+    Linker linker = Linker.nativeLinker();
+    FunctionDescriptor signature =
+        FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG);
+    return linker
+        .defaultLookup()
+        .find("syscall")
+        .map(
+            address -> linker.downcallHandle(address, signature, Linker.Option.firstVariadicArg(1)))
+        .map(call -> MethodHandles.insertArguments(call, 0, number))
+        .orElse(null);
+  }
+}

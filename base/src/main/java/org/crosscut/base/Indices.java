@@ -1,0 +1,61 @@
+package org.crosscut.base;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Scans of all vertices, on all cores. A stream would take 5 ns for each, on one. */
+public final class Indices {
+  private static final int GRAIN = 1 << 14;
+
+  private Indices() {}
+
+  /** The numbers below {@code count} that pass, ascending. Several threads call the test. */
+  public static int[] where(int count, IntPredicate test) {
+    List<int[]> chunks = Parallel.mapRanges(count, GRAIN, (from, to) -> where(from, to, test));
+    int[] all = new int[chunks.stream().mapToInt(chunk -> chunk.length).sum()];
+    int next = 0;
+    for (int[] chunk : chunks) {
+      System.arraycopy(chunk, 0, all, next, chunk.length);
+      next += chunk.length;
+    }
+    return all;
+  }
+
+  private static int[] where(int from, int to, IntPredicate test) {
+    int[] found = new int[16];
+    int size = 0;
+    for (int i = from; i < to; i++) {
+      if (test.test(i)) {
+        found = size < found.length ? found : Arrays.copyOf(found, 4 * size);
+        found[size++] = i;
+      }
+    }
+    return Arrays.copyOf(found, size);
+  }
+
+  /** The numbers below {@code count}, in slices that are made as they are asked for. */
+  public static Stream<int[]> slices(int count, int length) {
+    return IntStream.range(0, Math.ceilDiv(count, length))
+        .mapToObj(slice -> {
+          int[] numbers = new int[Math.min(length, count - slice * length)];
+          Arrays.setAll(numbers, i -> slice * length + i);
+          return numbers;
+        });
+  }
+
+  /** Exact up to 2^53. */
+  public static long sum(int[] values) {
+    Parallel.RangeSum range =
+        (from, to) -> {
+          long sum = 0;
+          for (int i = from; i < to; i++) {
+            sum += values[i];
+          }
+          return sum;
+        };
+    return (long) Parallel.sum(values.length, GRAIN << 2, range);
+  }
+}

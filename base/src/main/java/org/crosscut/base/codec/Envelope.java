@@ -1,0 +1,63 @@
+package org.crosscut.base.codec;
+
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/**
+ * The wrapping of a stored or sent format.
+ *
+ * <pre>
+ * Envelope = name:string version:varint payload crc32c:u32    the checksum covers all earlier bytes
+ * </pre>
+ */
+public final class Envelope {
+  private Envelope() {}
+
+  /** The payload may come in parts, which saves joining them first. */
+  public static byte[] seal(String name, int version, byte[]... payload) {
+    byte[][] parts = new byte[payload.length + 2][];
+    parts[0] = new ByteWriter().writeString(name).writeVarInt(version).toArray();
+    System.arraycopy(payload, 0, parts, 1, payload.length);
+    parts[parts.length - 1] = new byte[Integer.BYTES];
+    byte[] sealed = Packed.join(parts);
+    int end = sealed.length - Integer.BYTES;
+    Packed.view(sealed).putInt(end, checksum(sealed, end));
+    return sealed;
+  }
+
+  /** A reader of the payload, once the checksum, name and version have been checked. */
+  public static ByteReader read(String name, int version, byte[] sealed) {
+    int end = sealed.length - Integer.BYTES;
+    if (end < 0 || Packed.view(sealed).getInt(end) != checksum(sealed, end)) {
+      throw new FormatException(name + " is damaged or cut short: its checksum does not match");
+    }
+    ByteReader reader = new ByteReader(sealed, 0, end);
+    String foundName = reader.readString();
+    int foundVersion = reader.readVarInt();
+    if (!foundName.equals(name) || foundVersion != version) {
+      throw new FormatException(
+          "expected %s version %d, found %s version %d"
+              .formatted(name, version, foundName, foundVersion));
+    }
+    return reader;
+  }
+
+  /** The version that it claims, for a reader of several. {@link #read} checks the claim. */
+  public static int version(byte[] sealed) {
+    ByteReader reader = new ByteReader(sealed);
+    reader.readString();
+    return reader.readVarInt();
+  }
+
+  /** A copy of the payload, checked as by {@link #read}. */
+  public static byte[] open(String name, int version, byte[] sealed) {
+    int from = read(name, version, sealed).position();
+    return Arrays.copyOfRange(sealed, from, sealed.length - Integer.BYTES);
+  }
+
+  private static int checksum(byte[] bytes, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, length);
+    return (int) crc.getValue();
+  }
+}

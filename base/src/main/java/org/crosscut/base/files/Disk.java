@@ -1,0 +1,85 @@
+package org.crosscut.base.files;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Writes that outlast a power cut, and folder chores. */
+public final class Disk {
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  private Disk() {}
+
+  /** Makes a file's bytes, or a folder's list of names, durable. */
+  public static void sync(Path fileOrFolder) throws IOException {
+    try (FileChannel channel = FileChannel.open(fileOrFolder)) {
+      channel.force(true);
+    }
+  }
+
+  /** Creates a folder and its missing parents, durably. */
+  public static Path createFolder(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      Path parent = createFolder(parent(folder));
+      Files.createDirectories(folder);
+      sync(parent);
+    }
+    return folder;
+  }
+
+  /** Replaces a file's content, durably and all or nothing. */
+  public static void write(Path file, byte[] content) throws IOException {
+    write(file, List.of(content));
+  }
+
+  /** The same, with content that is the pieces, end to end. */
+  public static void write(Path file, List<byte[]> pieces) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".tmp");
+    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft), BUFFER_BYTES)) {
+      for (byte[] piece : pieces) out.write(piece);
+    }
+    publish(draft, file);
+  }
+
+  /** Syncs a finished file or folder, then gives it its final name, durably. */
+  public static void publish(Path draft, Path target) throws IOException {
+    sync(draft);
+    Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
+    sync(parent(target));
+  }
+
+  /** The children of a folder, sorted; none if it does not exist. */
+  public static List<Path> list(Path folder) throws IOException {
+    if (!Files.isDirectory(folder, LinkOption.NOFOLLOW_LINKS)) return List.of();
+    try (Stream<Path> children = Files.list(folder)) {
+      return children.sorted().toList();
+    }
+  }
+
+  /** Deletes a file, or a folder with all in it, if it exists. */
+  public static void deleteTree(Path path) throws IOException {
+    for (Path child : list(path)) deleteTree(child);
+    Files.deleteIfExists(path);
+  }
+
+  /** The size of a file, or of all files under a folder. Files may vanish meanwhile. */
+  public static long bytesUnder(Path path) throws IOException {
+    if (!Files.isDirectory(path)) return path.toFile().length();
+    long bytes = 0;
+    for (Path child : list(path)) bytes += bytesUnder(child);
+    return bytes;
+  }
+
+  /** The folder that holds a path. */
+  public static Path parent(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent());
+  }
+}

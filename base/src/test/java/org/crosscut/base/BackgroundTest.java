@@ -1,0 +1,37 @@
+package org.crosscut.base;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+
+class BackgroundTest {
+  private static final Path STATUS = Path.of("/proc/thread-self/stat");
+
+  /** Of the fields that follow the thread's name, counted from 0. */
+  private static final int NICE = 16;
+
+  private static final int POLICY = 38;
+
+  @Test
+  void itsThreadsAreIdleAndTheirStarterIsNot()
+      throws IOException, ExecutionException, InterruptedException {
+    assumeTrue(Files.exists(STATUS) && Runtime.getRuntime().availableProcessors() >= 8);
+    String before = scheduling();
+    FutureTask<String> inside = new FutureTask<>(BackgroundTest::scheduling);
+    Background.start("test", inside);
+    assertEquals("policy 5, nice 19", inside.get());
+    assertEquals(before, scheduling());
+  }
+
+  private static String scheduling() throws IOException {
+    String status = Files.readString(STATUS);
+    String[] fields = status.substring(status.lastIndexOf(')') + 2).split(" ");
+    return "policy " + fields[POLICY] + ", nice " + fields[NICE];
+  }
+}

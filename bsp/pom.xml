@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 http://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.crosscut</groupId>
+    <artifactId>crosscut</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>crosscut-bsp</artifactId>
+  <description>Bulk-synchronous computing: teams of ranks and their supersteps.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.crosscut</groupId>
+      <artifactId>crosscut-base</artifactId>
+    </dependency>
+  </dependencies>
+</project>

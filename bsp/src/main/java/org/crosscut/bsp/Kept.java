@@ -1,0 +1,64 @@
+package org.crosscut.bsp;
+
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One rank's part of a stage's result, kept for later attempts.
+ *
+ * <p>Each computation gets a random tag. The result is used again only if every rank holds its own
+ * part under one tag and the inputs are the same, so parts of two computations never meet.
+ */
+public final class Kept<T> {
+  private @Nullable Part<T> part;
+
+  private record Part<T>(T value, long tag, int rank, int size, @Nullable Object inputs) {}
+
+  /**
+   * The kept result, or else a new one. Collective.
+   *
+   * @param inputs what the result depends on, compared by {@code equals}; a rank that cannot know
+   *     them passes null
+   */
+  public T get(Team team, @Nullable Object inputs, Supplier<T> compute) {
+    long held = heldTag(team, inputs);
+    long drawn = team.rank() == 0 ? ThreadLocalRandom.current().nextLong() | 1 : Long.MIN_VALUE;
+    // The greatest tag held, the complement of the least, and rank 0's new one.
+    long[] tags = Collectives.reduce(team, new long[] {held, ~held, drawn}, Math::max);
+    boolean whole = held != 0 && tags[0] == ~tags[1];
+    if (!whole || part == null) {
+      part = null; // Frees the old result's memory before the new one needs it.
+      part = new Part<>(compute.get(), tags[2], team.rank(), team.size(), inputs);
+    }
+    return part.value;
+  }
+
+  /**
+   * As {@link #get}, for a result that only rank 0 needs, and which therefore outlives any change
+   * in the rest of the team. Other ranks get {@code elsewhere}.
+   */
+  public T getAtRankZero(Team team, @Nullable Object inputs, T elsewhere, Supplier<T> compute) {
+    boolean held = part != null && part.rank == 0 && Objects.equals(part.inputs, inputs);
+    if (Collectives.broadcast(team, new byte[] {(byte) (held ? 1 : 0)})[0] == 0) {
+      part = null;
+      part = new Part<>(compute.get(), 0, team.rank(), team.size(), inputs);
+    }
+    return team.rank() == 0 ? Objects.requireNonNull(part).value : elsewhere;
+  }
+
+  /** Lets the result go. */
+  public void drop() {
+    part = null;
+  }
+
+  private long heldTag(Team team, @Nullable Object inputs) {
+    return part != null
+            && part.rank == team.rank()
+            && part.size == team.size()
+            && Objects.equals(part.inputs, inputs)
+        ? part.tag
+        : 0;
+  }
+}

@@ -1,0 +1,107 @@
+package org.crosscut.bsp;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.crosscut.base.Aborted;
+import org.jspecify.annotations.Nullable;
+
+/** Teams whose ranks are threads of this process. */
+public final class LocalTeams {
+  /** A rank's last message to each other, known by its identity. */
+  private static final byte[] LEFT = new byte[0];
+
+  private LocalTeams() {}
+
+  /** Runs the program on each rank and returns the results by rank, or throws the first failure. */
+  public static <T> List<T> run(int size, Function<Team, T> program) {
+    List<BlockingQueue<byte[]>> queues =
+        Stream.<BlockingQueue<byte[]>>generate(LinkedBlockingQueue::new)
+            .limit((long) size * size)
+            .toList();
+    List<T> results = new ArrayList<>(Collections.nCopies(size, null));
+    AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    List<Thread> threads = new ArrayList<>();
+    for (int rank = 0; rank < size; rank++) {
+      Member member = new Member(rank, size, queues);
+      Runnable body =
+          () -> {
+            try {
+              results.set(member.rank, program.apply(member));
+            } catch (RuntimeException | Error e) {
+              failure.compareAndSet(null, e);
+            } finally {
+              member.leave();
+            }
+          };
+      threads.add(Thread.ofPlatform().daemon().name("rank-" + rank).start(body));
+    }
+    joinAll(threads);
+    if (failure.get() instanceof RuntimeException e) {
+      throw e;
+    }
+    if (failure.get() instanceof Error e) {
+      throw e;
+    }
+    return results;
+  }
+
+  private static void joinAll(List<Thread> threads) {
+    try {
+      for (Thread thread : threads) {
+        thread.join();
+      }
+    } catch (InterruptedException e) {
+      threads.forEach(Thread::interrupt);
+      Thread.currentThread().interrupt();
+      throw new Aborted("interrupted", e);
+    }
+  }
+
+  /** {@code queues} are by sender and then by receiver. */
+  private record Member(int rank, int size, List<BlockingQueue<byte[]>> queues) implements Team {
+    @Override
+    public byte[][] exchange(byte[][] toEachRank) {
+      for (int other = 0; other < size; other++) {
+        send(other, toEachRank[other]);
+      }
+      byte[][] received = new byte[size][];
+      Arrays.setAll(received, this::receive);
+      return received;
+    }
+
+    @Override
+    public void send(int other, byte[] message) {
+      queues.get(rank * size + other).add(message);
+    }
+
+    @Override
+    public byte[] receive(int other) {
+      BlockingQueue<byte[]> queue = queues.get(other * size + rank);
+      try {
+        byte[] message = queue.take();
+        if (message == LEFT) {
+          queue.add(LEFT);
+          throw new Aborted("another rank has stopped");
+        }
+        return message;
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new Aborted("interrupted", e);
+      }
+    }
+
+    /** What was sent is still delivered, and a rank that waits for more aborts. */
+    void leave() {
+      for (int other = 0; other < size; other++) {
+        send(other, LEFT);
+      }
+    }
+  }
+}

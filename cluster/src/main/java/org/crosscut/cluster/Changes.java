@@ -1,0 +1,28 @@
+package org.crosscut.cluster;
+
+import org.crosscut.client.Failure;
+
+/** Says how an existing cluster may change: its links, audit and policy, and only while down. */
+final class Changes {
+  private Changes() {}
+
+  static void check(ClusterSpec old, ClusterSpec wanted, boolean running) {
+    if (!old.banks().equals(wanted.banks())) {
+      throw new Failure(
+          "this cluster's banks are %s. Others need a new folder."
+              .formatted(String.join(",", old.banks())));
+    }
+    if (!old.bank().equals(wanted.bank()) || !old.hub().equals(wanted.hub())) {
+      throw new Failure(
+          "this cluster has %s at each bank and %s at the hub. Other numbers need a new folder."
+              .formatted(describe(old.bank()), describe(old.hub())));
+    }
+    if (running && !old.equals(wanted)) {
+      throw new Failure("the cluster is running with other options. Run 'crosscut down' first.");
+    }
+  }
+
+  private static String describe(ClusterSpec.Size size) {
+    return size.voters() + " voting and " + size.workers() + " other nodes";
+  }
+}

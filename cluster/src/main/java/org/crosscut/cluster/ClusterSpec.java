@@ -1,0 +1,113 @@
+package org.crosscut.cluster;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.crosscut.client.Failure;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.NodeConfig.Policy;
+
+/**
+ * What a local cluster should be. It is kept as JSON in the cluster's folder.
+ *
+ * @param bank the nodes of each bank
+ * @param wanMbps each link's rate, with the round trips of three continents; 0 leaves it unshaped
+ * @param audit whether nodes keep what {@code export --audit} needs
+ * @param small whether banks start cheaply at the price of computing slowly, which pays below a few
+ *     hundred thousand transfers
+ * @param apart the sites whose voters all compute, as if each had a machine; that is slower here,
+ *     and lets tests cover what real hosts do
+ */
+public record ClusterSpec(
+    List<String> banks,
+    Size bank,
+    Size hub,
+    double wanMbps,
+    boolean audit,
+    Policy policy,
+    boolean small,
+    Set<String> apart) {
+  public static final double DEFAULT_WAN_MBPS = 200;
+
+  /** How many nodes of a site keep its log, and how many more only compute. */
+  public record Size(int voters, int workers) {
+    private static final int MOST_VOTERS = 7;
+
+    public Size {
+      if (voters < 1 || voters > MOST_VOTERS) {
+        throw new Failure(
+            "a site has 1 to %d voting nodes, got %d. Add more as workers."
+                .formatted(MOST_VOTERS, voters));
+      }
+      if (workers < 0) {
+        throw new Failure("the number of workers cannot be negative, got " + workers + ".");
+      }
+    }
+
+    public int nodes() {
+      return voters + workers;
+    }
+  }
+
+  public ClusterSpec {
+    banks = List.copyOf(banks);
+    apart = Set.copyOf(Objects.requireNonNullElse(apart, Set.of()));
+    Topology.checkBanks(banks);
+    if (!(wanMbps >= 0 && Double.isFinite(wanMbps))) {
+      throw new Failure("the link rate must be a positive number, got " + wanMbps + ".");
+    }
+  }
+
+  /** Unshaped links, no workers and the default policy. */
+  public static ClusterSpec of(List<String> banks, int nodesPerSite) {
+    Size size = new Size(nodesPerSite, 0);
+    return new ClusterSpec(banks, size, size, 0, false, Policy.DEFAULT, false, Set.of());
+  }
+
+  public ClusterSpec withSizes(Size eachBank, Size theHub) {
+    return new ClusterSpec(banks, eachBank, theHub, wanMbps, audit, policy, small, apart);
+  }
+
+  public ClusterSpec withWan(double mbps) {
+    return new ClusterSpec(banks, bank, hub, mbps, audit, policy, small, apart);
+  }
+
+  public ClusterSpec withAudit(boolean keep) {
+    return new ClusterSpec(banks, bank, hub, wanMbps, keep, policy, small, apart);
+  }
+
+  public ClusterSpec forSmallGraphs() {
+    return new ClusterSpec(banks, bank, hub, wanMbps, audit, policy, true, apart);
+  }
+
+  /** Puts every second site {@link #apart}, beginning with the first if {@code turn} is even. */
+  public ClusterSpec withHalfApart(long turn) {
+    List<String> sites = sites();
+    Set<String> half =
+        sites.stream().filter(site -> (sites.indexOf(site) + turn) % 2 == 0).collect(toSet());
+    return new ClusterSpec(banks, bank, hub, wanMbps, audit, policy, small, half);
+  }
+
+  /** The banks, then the hub. */
+  List<String> sites() {
+    return Stream.concat(banks.stream(), Stream.of(NodeConfig.HUB)).toList();
+  }
+
+  Size size(String site) {
+    return site.equals(NodeConfig.HUB) ? hub : bank;
+  }
+
+  /** How many nodes may compute at once. */
+  int computingNodes() {
+    return sites().stream()
+        .mapToInt(site -> apart.contains(site) ? size(site).nodes() : 1 + size(site).workers())
+        .sum();
+  }
+
+  public int nodes() {
+    return banks.size() * bank.nodes() + hub.nodes();
+  }
+}

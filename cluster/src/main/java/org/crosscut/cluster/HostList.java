@@ -1,0 +1,64 @@
+package org.crosscut.cluster;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.crosscut.client.Failure;
+import org.crosscut.site.NodeConfig;
+
+/**
+ * A list of real hosts, one node a line.
+ *
+ * <pre>
+ * Line = [site (space | tab | ",")+ host] ["#" comment]
+ * </pre>
+ *
+ * <p>Banks take the order in which they first appear. A site's first lines are its voters. A host
+ * may appear more than once.
+ */
+public final class HostList {
+  private static final Pattern HOST = Pattern.compile("[A-Za-z0-9:][A-Za-z0-9.:-]*");
+
+  private HostList() {}
+
+  /**
+   * @param voters a site with fewer hosts gets the largest odd number that it can fill
+   * @param firstPort that of the first node on each host
+   */
+  public static Topology parse(List<String> lines, int voters, int firstPort) {
+    int wanted = new ClusterSpec.Size(voters, 0).voters();
+    Map<String, List<String>> hosts = hostsBySite(lines);
+    List<String> hub = hosts.remove(NodeConfig.HUB);
+    if (hub == null) {
+      throw new Failure("the list has no line for the hub, such as \"hub host1.example\".");
+    }
+    Topology.checkBanks(List.copyOf(hosts.keySet()));
+    hosts.put(NodeConfig.HUB, hub);
+    Map<String, Topology.Placement> placements = new LinkedHashMap<>();
+    hosts.forEach((site, own) -> {
+      int voting = own.size() >= wanted ? wanted : (own.size() - 1) | 1;
+      placements.put(site, new Topology.Placement(own, voting, false));
+    });
+    return Topology.of(placements, firstPort);
+  }
+
+  private static Map<String, List<String>> hostsBySite(List<String> lines) {
+    Map<String, List<String>> hosts = new LinkedHashMap<>();
+    for (int index = 0; index < lines.size(); index++) {
+      String line = lines.get(index).replaceFirst("#.*", "").strip();
+      if (line.isEmpty()) {
+        continue;
+      }
+      String[] words = line.split("[\\s,]+", -1);
+      if (words.length != 2 || !HOST.matcher(words[1]).matches()) {
+        throw new Failure(
+            "line %d of the list is \"%s\", but should be a site and then a host name or address."
+                .formatted(index + 1, line));
+      }
+      hosts.computeIfAbsent(words[0], _ -> new ArrayList<>()).add(words[1]);
+    }
+    return hosts;
+  }
+}

@@ -1,0 +1,106 @@
+package org.crosscut.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.crosscut.node.Preparation;
+import org.crosscut.node.ProcessMain;
+
+/**
+ * How a local cluster's process is run, with this JVM's own JDK and class path.
+ *
+ * @param small whether the cluster is meant for small graphs
+ * @param processes how many share this machine
+ * @param computing how many of them take part in a round
+ * @param options override the usual ones, as {@code CROSSCUT_NODE_OPTS} does in turn
+ */
+record Jvm(Kind kind, boolean small, int processes, int computing, List<String> options) {
+  enum Kind {
+    BANK,
+    HUB,
+    LINK
+  }
+
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final int MOST_GC_THREADS = 8;
+
+  /** A process with this many to itself can afford work that may turn out not to be needed. */
+  private static final int AMPLE_CORES = 2;
+
+  /** The least heap in node.options, which a small or crowded machine cannot give every node. */
+  private static final long LEAST_HEAP_MIB = 512;
+
+  private static final long LEAST_QUICK_HEAP_MIB = 64;
+
+  /**
+   * @param first options that lead the command, where even a shortened process listing shows them
+   */
+  List<String> command(List<String> first, List<String> arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(first);
+    command.addAll(nodeOptions());
+    // These nodes share one machine. Asking for short pointers also keeps each heap below 32 GiB.
+    command.add("-XX:+UseCompressedOops");
+    command.add("-XX:ParallelGCThreads=" + Math.min(MOST_GC_THREADS, CORES));
+    command.add("-Xms" + leastHeapMib() + "m");
+    boolean crowded = CORES < AMPLE_CORES * computing;
+    if (small || crowded) {
+      command.add("-D" + Preparation.CROWDED_PROPERTY + "=true");
+    }
+    if (crowded && kind == Kind.BANK) {
+      // A pause begins only when every running thread has had a core, and clients wait meanwhile.
+      // The hub has no such clients, and computes while the banks wait.
+      command.add("-Dcrosscut.threads=" + Math.ceilDiv(AMPLE_CORES * CORES, computing));
+    }
+    if (quick()) {
+      command.remove("--add-modules=jdk.incubator.vector");
+      command.add("-XX:TieredStopAtLevel=1");
+    }
+    command.addAll(options);
+    String extra = System.getenv().getOrDefault("CROSSCUT_NODE_OPTS", "").strip();
+    if (!extra.isEmpty()) {
+      command.addAll(List.of(extra.split("\\s+")));
+    }
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.add((kind == Kind.LINK ? LinkMain.class : ProcessMain.class).getName());
+    command.addAll(arguments);
+    return command;
+  }
+
+  /**
+   * Whether to start cheaply instead of computing fast. The optimizing compiler is most of the cost
+   * of a start, and without it scalar kernels beat the Vector API's. The link only copies bytes,
+   * but the hub's dense algebra can be heavy even on a small graph.
+   */
+  private boolean quick() {
+    return kind == Kind.LINK || (small && kind == Kind.BANK);
+  }
+
+  /** Together, at most a sixth of the machine's memory, and none extra for nodes that stand by. */
+  private long leastHeapMib() {
+    long machineMib =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    long togetherMib = Math.min(machineMib / 6, LEAST_HEAP_MIB * computing);
+    return Math.max(quick() ? 0 : togetherMib / processes, LEAST_QUICK_HEAP_MIB);
+  }
+
+  private static List<String> nodeOptions() {
+    try (InputStream file =
+        Objects.requireNonNull(ProcessMain.class.getResourceAsStream("node.options"))) {
+      return new String(file.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,327 @@
+package org.crosscut.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.http.ClusterClient;
+import org.crosscut.client.http.ClusterFile;
+import org.crosscut.client.http.ClusterFile.Node;
+import org.crosscut.client.http.SiteClient;
+import org.crosscut.cluster.Readiness.Goal;
+import org.crosscut.site.NodeConfig;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster on this machine: a JVM for each node, and one for the link between sites.
+ *
+ * <p>All state is in the folder, so any process can open a cluster that another started. Methods
+ * may be called from several threads.
+ *
+ * <pre>{@code
+ * try (var cluster = LocalCluster.at(folder, Lifetime.OWNED)) {
+ *   cluster.up(ClusterSpec.of(List.of("a", "b"), 3), Reporter.SILENT);
+ *   cluster.kill("a-1");
+ *   cluster.client().round(RoundRequest.of(10), Reporter.SILENT);
+ * }
+ * }</pre>
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration PORT_PATIENCE = Duration.ofSeconds(10);
+
+  private final ClusterFolder folder;
+  private final Lifetime lifetime;
+  private final Processes processes;
+  private final List<String> jvmOptions;
+  private @Nullable ClusterClient client;
+  private volatile boolean closed;
+
+  /** How long the processes that this object starts live. */
+  public enum Lifetime {
+    /** Until {@link LocalCluster#down}, which may come from another process. */
+    DETACHED,
+    /** At most until {@link LocalCluster#close}, or until this JVM ends in any way. */
+    OWNED
+  }
+
+  private LocalCluster(ClusterFolder folder, Lifetime lifetime, List<String> jvmOptions) {
+    this.folder = folder;
+    this.lifetime = lifetime;
+    this.jvmOptions = jvmOptions;
+    processes = new Processes(folder, lifetime == Lifetime.OWNED);
+  }
+
+  /**
+   * The cluster in a folder, which need not exist yet.
+   *
+   * @param jvmOptions for every node that this object starts, such as {@code -Dcrosscut.threads=2}
+   */
+  public static LocalCluster at(Path path, Lifetime lifetime, String... jvmOptions) {
+    return new LocalCluster(new ClusterFolder(realPath(path)), lifetime, List.of(jvmOptions));
+  }
+
+  /** Processes are known by their folder, so every spelling of it must come to the same. */
+  private static Path realPath(Path path) {
+    Path absolute = path.toAbsolutePath();
+    Path parent = absolute.getParent();
+    try {
+      return Files.exists(absolute) || parent == null
+          ? absolute.toRealPath()
+          : realPath(parent).resolve(absolute.getFileName()).normalize();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public ClusterFolder folder() {
+    return folder;
+  }
+
+  /** What the cluster was last started as; empty if the folder holds none yet. */
+  public Optional<ClusterSpec> spec() {
+    return folder.isMade() ? Optional.of(settings().spec()) : Optional.empty();
+  }
+
+  /** A client, which is closed with this object. Ask again after {@link #up}. */
+  public synchronized ClusterClient client() {
+    if (client == null) {
+      client = ClusterClient.open(folder.path());
+    }
+    return client;
+  }
+
+  /**
+   * Makes the cluster if need be, starts what is not running, and waits until all sites hear each
+   * other. If that fails, it stops what it started.
+   *
+   * @param spec may differ from an existing cluster's only in what {@link Changes} allows
+   */
+  public void up(ClusterSpec spec, Reporter reporter) {
+    createFolder();
+    List<String> started = new ArrayList<>();
+    List<PortBlock> claim = new ArrayList<>();
+    try {
+      folder.locked(() -> {
+        prepare(spec, reporter).ifPresent(claim::add);
+        allNodes().stream().map(Node::name).filter(this::spawn).forEach(started::add);
+      });
+      closeClient();
+      Readiness readiness = readiness(reporter);
+      Tasks.await(Readiness.PATIENCE, () -> linkAnswers(readiness));
+      Goal goal = link().cutSites().isEmpty() ? Goal.CONNECTED : Goal.READY;
+      readiness.await(nodes(), goal, Readiness.PATIENCE);
+    } catch (RuntimeException failure) {
+      processes.kill(started.stream().map(this::node).toList());
+      throw failure;
+    } finally {
+      claim.forEach(PortBlock::close);
+    }
+  }
+
+  /** Stops every process, and keeps the data. */
+  public void down() {
+    settings();
+    folder.locked(() -> processes.stop(allNodes()));
+  }
+
+  /**
+   * Starts a stopped node at its old address, and waits until it has caught up. If other voters of
+   * its site are silent it may need them for that, so then it only has to answer.
+   */
+  public void start(String node, Reporter reporter) {
+    launch(node);
+    SiteClient site = client().site(file().siteOf(node));
+    boolean whole =
+        site.nodes().stream()
+            .allMatch(voter -> voter.equals(node) || site.status(voter).isPresent());
+    readiness(reporter)
+        .await(List.of(node), whole ? Goal.READY : Goal.LISTENING, Readiness.PATIENCE);
+  }
+
+  /** Starts a node unless it is running, and does not wait. */
+  public void launch(String node) {
+    NodeConfig.Member self = settings().topology().member(node);
+    // A killed process leaves the process list a moment before the kernel closes its sockets.
+    if (!Tasks.await(
+        PORT_PATIENCE,
+        () ->
+            isRunning(node)
+                || IntStream.of(self.httpPort(), self.rpcPort(), self.gatewayPort())
+                    .allMatch(PortBlock::isFree))) {
+      throw new Failure("another program holds a port of " + node + "; 'down' and 'up' move it.");
+    }
+    folder.locked(() -> spawn(node));
+  }
+
+  /** Waits until all nodes, which must be running, have caught up and hear every site. */
+  public void awaitHealthy(Duration patience) {
+    readiness(Reporter.SILENT).await(nodes(), Goal.CONNECTED, patience);
+  }
+
+  /** Ends nodes with SIGKILL, all at once. */
+  public void kill(String... nodes) {
+    processes.kill(Stream.of(nodes).map(this::node).toList());
+  }
+
+  /** Lets a node shut down. */
+  public void stop(String node) {
+    processes.stop(List.of(node(node)));
+  }
+
+  /** Freezes a node, whose sockets stay open. */
+  public void pause(String node) {
+    processes.signal(node(node), "STOP");
+  }
+
+  public void resume(String node) {
+    processes.signal(node(node), "CONT");
+  }
+
+  public boolean isRunning(String node) {
+    return process(node).isPresent();
+  }
+
+  /** The process of a node, or of {@code "link"}, if it is running. */
+  public Optional<ProcessHandle> process(String node) {
+    return processes.find(node(node));
+  }
+
+  /** The names of all voters and workers. */
+  public List<String> nodes() {
+    return file().nodes().stream().map(Node::name).toList();
+  }
+
+  /** The folder that is a node's disk. */
+  public Path data(String node) {
+    return Path.of(node(node).data());
+  }
+
+  /** The file with a node's output. */
+  public Path log(String node) {
+    return processes.log(node(node).name());
+  }
+
+  public Link link() {
+    LocalSettings settings = settings();
+    if (!isRunning(Link.NAME)) {
+      throw new Failure("the link process is not running. Start it with 'crosscut up'.");
+    }
+    return new Link(folder.path(), settings);
+  }
+
+  /** Closes the client and, if the processes are {@link Lifetime#OWNED}, kills them. */
+  @Override
+  public void close() {
+    closed = true;
+    closeClient();
+    if (lifetime == Lifetime.OWNED && Files.isDirectory(folder.path())) {
+      folder.locked(() -> processes.kill(folder.isMade() ? allNodes() : List.of()));
+    }
+  }
+
+  private void createFolder() {
+    if (!folder.isMade()) {
+      folder.requireEmpty();
+    }
+    try {
+      Files.createDirectories(folder.path());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Writes the configuration, unless processes are running on it, and claims its ports. */
+  private Optional<PortBlock> prepare(ClusterSpec spec, Reporter reporter) {
+    requireOpen();
+    if (!folder.isMade()) {
+      return Optional.of(LocalSettings.makeCluster(folder, spec));
+    }
+    LocalSettings old = settings();
+    boolean running = allNodes().stream().anyMatch(node -> processes.find(node).isPresent());
+    Changes.check(old.spec(), spec, running);
+    if (running) {
+      return Optional.empty();
+    }
+    PortBlock block = PortBlock.reclaim(old.basePort(), spec.nodes());
+    if (block.base() != old.basePort()) {
+      reporter.note("The cluster's ports were taken, so it has new ones: see cluster.json.");
+    }
+    LocalSettings settings = new LocalSettings(old.version(), spec, block.base(), old.linkToken());
+    folder.reconfigure(settings.topology(), settings.shared());
+    settings.write(folder.path());
+    return Optional.of(block);
+  }
+
+  /** Starts a process unless it is running, and says whether it did. The lock must be held. */
+  private boolean spawn(String name) {
+    requireOpen();
+    if (isRunning(name)) {
+      return false;
+    }
+    ClusterSpec spec = settings().spec();
+    Jvm jvm = new Jvm(kindOf(name), spec.small(), spec.nodes(), spec.computingNodes(), jvmOptions);
+    long pid = processes.start(name, jvm);
+    file().withPids(Map.of(name, pid)).write(folder.path());
+    return true;
+  }
+
+  private Jvm.Kind kindOf(String name) {
+    if (name.equals(Link.NAME)) {
+      return Jvm.Kind.LINK;
+    }
+    return file().siteOf(name).equals(NodeConfig.HUB) ? Jvm.Kind.HUB : Jvm.Kind.BANK;
+  }
+
+  private boolean linkAnswers(Readiness readiness) {
+    readiness.requireRunning(node(Link.NAME));
+    return link().answers();
+  }
+
+  private void requireOpen() {
+    if (closed) {
+      throw new Failure("the cluster is being shut down.");
+    }
+  }
+
+  private synchronized void closeClient() {
+    if (client != null) {
+      client.close();
+      client = null;
+    }
+  }
+
+  private Readiness readiness(Reporter reporter) {
+    return new Readiness(client(), processes, reporter);
+  }
+
+  private LocalSettings settings() {
+    return LocalSettings.read(folder.path());
+  }
+
+  private ClusterFile file() {
+    return ClusterFile.read(folder.path());
+  }
+
+  /** The link and then the nodes, with their latest process ids. */
+  private List<Node> allNodes() {
+    ClusterFile file = file();
+    return Stream.concat(Stream.ofNullable(file.link()), file.nodes().stream()).toList();
+  }
+
+  private Node node(String name) {
+    return allNodes().stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> ClusterFile.noSuchNode(name));
+  }
+}

@@ -1,0 +1,114 @@
+package org.crosscut.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Tasks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A claim on consecutive loopback ports, held while a cluster's processes start.
+ *
+ * <p>The ports lie below the ephemeral range, so no outgoing connection takes one while its node is
+ * down. They come in aligned blocks, and the claim is a socket on a block's first port, which the
+ * kernel grants to one process and takes back when it dies. The link process listens on the second,
+ * so it keeps the block taken afterwards, however many nodes are stopped. A cluster too large for
+ * one block runs on into the next, which is then kept only by its nodes.
+ */
+final class PortBlock implements AutoCloseable {
+  private static final int FIRST_PORT = 10_240;
+  private static final int END_PORT = 32_768;
+  private static final int BLOCK_PORTS = 128;
+  private static final int RESERVED_PORTS = 2;
+  private static final Duration RELEASE_PATIENCE = Duration.ofSeconds(2);
+
+  private final ServerSocket claim;
+
+  private PortBlock(ServerSocket claim) {
+    this.claim = claim;
+  }
+
+  /** Claims any free block. Beginning at random rarely takes that of a cluster that is down. */
+  static PortBlock claimAny(int nodes) {
+    int blocks = (END_PORT - FIRST_PORT - size(nodes)) / BLOCK_PORTS + 1;
+    int start = ThreadLocalRandom.current().nextInt(Math.max(1, blocks));
+    for (int step = 0; step < blocks; step++) {
+      Optional<PortBlock> block = claim(FIRST_PORT + (start + step) % blocks * BLOCK_PORTS, nodes);
+      if (block.isPresent()) {
+        return block.get();
+      }
+    }
+    throw new Failure(
+        "no %d consecutive ports are free from %d to %d."
+            .formatted(size(nodes), FIRST_PORT, END_PORT - 1));
+  }
+
+  /** Claims the same block again, or any other if some program has taken part of it. */
+  static PortBlock reclaim(int base, int nodes) {
+    // The sockets of processes that were just killed take a moment to close.
+    Tasks.await(
+        RELEASE_PATIENCE,
+        () -> IntStream.range(base, base + size(nodes)).allMatch(PortBlock::isFree));
+    return claim(base, nodes).orElseGet(() -> claimAny(nodes));
+  }
+
+  private static Optional<PortBlock> claim(int base, int nodes) {
+    ServerSocket claim = bind(base);
+    if (claim == null) {
+      return Optional.empty();
+    }
+    PortBlock block = new PortBlock(claim);
+    if (IntStream.range(base + 1, base + size(nodes)).allMatch(PortBlock::isFree)) {
+      return Optional.of(block);
+    }
+    block.close();
+    return Optional.empty();
+  }
+
+  static int linkPort(int base) {
+    return base + 1;
+  }
+
+  static int firstNodePort(int base) {
+    return base + RESERVED_PORTS;
+  }
+
+  static boolean isFree(int port) {
+    try (ServerSocket socket = bind(port)) {
+      return socket != null;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  int base() {
+    return claim.getLocalPort();
+  }
+
+  private static int size(int nodes) {
+    return RESERVED_PORTS + nodes * Topology.PORTS_A_NODE;
+  }
+
+  private static @Nullable ServerSocket bind(int port) {
+    try {
+      return new ServerSocket(port, 1, InetAddress.getByName(Topology.LOOPBACK));
+    } catch (IOException taken) {
+      return null;
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      claim.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

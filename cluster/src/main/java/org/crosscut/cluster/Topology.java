@@ -1,0 +1,129 @@
+package org.crosscut.cluster;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.crosscut.client.Failure;
+import org.crosscut.client.http.ClusterFile;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.NodeConfig.Address;
+import org.crosscut.site.NodeConfig.Member;
+
+/**
+ * Every node's name, host and ports.
+ *
+ * @param sites the banks in configured order, then the hub
+ */
+public record Topology(Map<String, List<Member>> sites) {
+  public static final int MOST_BANKS = 64;
+
+  static final int PORTS_A_NODE = 3;
+  static final String LOOPBACK = "127.0.0.1";
+
+  private static final int LAST_PORT = 65_535;
+  private static final Pattern BANK_NAME =
+      Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}_. &+-]{0,47}");
+
+  /**
+   * The hosts of one site's nodes, of which the first {@code voters} vote.
+   *
+   * @param apart whether each node counts as a machine, even if it shares its host
+   */
+  record Placement(List<String> hosts, int voters, boolean apart) {}
+
+  /** Names nodes SITE-1, SITE-2, ... and gives those of each host consecutive ports. */
+  static Topology of(Map<String, Placement> placements, int firstPort) {
+    Map<String, Integer> nodesOnHost = new HashMap<>();
+    Map<String, List<Member>> sites = new LinkedHashMap<>();
+    placements.forEach((site, placement) -> {
+      List<Member> members = new ArrayList<>();
+      for (String host : placement.hosts) {
+        int port = firstPort + PORTS_A_NODE * (nodesOnHost.merge(host, 1, Integer::sum) - 1);
+        if (port < 1 || port + PORTS_A_NODE - 1 > LAST_PORT) {
+          throw new Failure("the ports of " + host + " would not lie between 1 and 65535.");
+        }
+        String name = site + "-" + (members.size() + 1);
+        boolean voter = members.size() < placement.voters;
+        String machine = placement.apart ? name : null;
+        members.add(new Member(name, host, machine, voter, port, port + 1, port + 2));
+      }
+      sites.put(site, List.copyOf(members));
+    });
+    return new Topology(sites);
+  }
+
+  static Topology onLoopback(ClusterSpec spec, int firstPort) {
+    Map<String, Placement> placements = new LinkedHashMap<>();
+    spec.sites()
+        .forEach(site -> {
+          ClusterSpec.Size size = spec.size(site);
+          List<String> hosts = Collections.nCopies(size.nodes(), LOOPBACK);
+          placements.put(site, new Placement(hosts, size.voters(), spec.apart().contains(site)));
+        });
+    return of(placements, firstPort);
+  }
+
+  /** Refuses names that could not also be those of folders, on any file system. */
+  static void checkBanks(List<String> banks) {
+    if (banks.isEmpty() || banks.size() > MOST_BANKS) {
+      throw new Failure("a cluster has 1 to %d banks, got %d.".formatted(MOST_BANKS, banks.size()));
+    }
+    List<String> seen = new ArrayList<>();
+    for (String bank : banks) {
+      String folded = bank.toLowerCase(Locale.ROOT);
+      if (!BANK_NAME.matcher(bank).matches() || folded.equals(NodeConfig.HUB)) {
+        throw new Failure(
+            "\"%s\" cannot name a bank. Use up to 48 letters, digits, spaces and _ . & + -, and"
+                    .formatted(bank)
+                + " not \"hub\". In input files, --bank-names maps other names.");
+      }
+      if (seen.contains(folded)) {
+        throw new Failure("the bank " + bank + " is named twice, letter case aside.");
+      }
+      seen.add(folded);
+    }
+  }
+
+  public List<String> banks() {
+    return sites.keySet().stream().filter(site -> !site.equals(NodeConfig.HUB)).toList();
+  }
+
+  /** Loopback if that is where all nodes are, and otherwise every interface. */
+  public String defaultBind() {
+    boolean local =
+        sites.values().stream()
+            .flatMap(List::stream)
+            .allMatch(node -> node.host().equals(LOOPBACK) || node.host().equals("localhost"));
+    return local ? LOOPBACK : "0.0.0.0";
+  }
+
+  public List<Member> members(String site) {
+    return sites.getOrDefault(site, List.of());
+  }
+
+  Member member(String node) {
+    return sites.values().stream()
+        .flatMap(List::stream)
+        .filter(member -> member.name().equals(node))
+        .findFirst()
+        .orElseThrow(() -> ClusterFile.noSuchNode(node));
+  }
+
+  /** Each site's gateway addresses, in site order. */
+  Map<String, List<Address>> gateways() {
+    Map<String, List<Address>> gateways = new LinkedHashMap<>();
+    sites.forEach((site, members) ->
+        gateways.put(
+            site,
+            members.stream()
+                .filter(Member::voter)
+                .map(member -> new Address(member.host(), member.gatewayPort()))
+                .toList()));
+    return gateways;
+  }
+}

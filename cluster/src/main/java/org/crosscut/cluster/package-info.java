@@ -1,0 +1,11 @@
+/**
+ * Makes a cluster's folder, and runs the cluster if it is local.
+ *
+ * <p>A {@link org.crosscut.cluster.Topology} places nodes on hosts and ports, from a {@link
+ * org.crosscut.cluster.ClusterSpec} and a {@code PortBlock} on this machine, or from a {@link
+ * org.crosscut.cluster.HostList}. {@link org.crosscut.cluster.ClusterFolder} writes its keys and
+ * configuration. {@link org.crosscut.cluster.LocalCluster} starts, stops and disturbs {@code
+ * Processes}, each of which enters through {@link org.crosscut.node.ProcessMain} and begins its
+ * {@code Preparation} for rounds.
+ */
+package org.crosscut.cluster;

@@ -1,9 +1,0 @@
-package org.crosscut.graph;
-
-/** Hears which stage of a long computation has begun. */
-@FunctionalInterface
-public interface Progress {
-  Progress NONE = _ -> {};
-
-  void stage(String name);
-}

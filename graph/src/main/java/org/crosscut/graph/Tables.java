@@ -1,0 +1,140 @@
+package org.crosscut.graph;
+
+import java.util.Arrays;
+import java.util.List;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Narrow;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Remote;
+import org.crosscut.bsp.Team;
+
+/** Tables of one number for each id, of which each rank holds a range. Collective unless stated. */
+public final class Tables {
+  private static final int GRAIN = 1 << 16;
+
+  private Tables() {}
+
+  /** Rank 0's table of all the graph's vertices, as this rank's values by slot. */
+  public static int[] toSlots(Graph graph, int[] table) {
+    return withHalo(graph, Collectives.scatter(graph.team(), graph.partition(), table));
+  }
+
+  /** The same, of a table that rank 0 makes a range at a time. */
+  public static int[] toSlots(Graph graph, Parallel.RangeMap<int[]> table) {
+    return withHalo(graph, Collectives.scatter(graph.team(), graph.partition(), table));
+  }
+
+  private static int[] withHalo(Graph graph, int[] owned) {
+    int[] bySlot = Arrays.copyOf(owned, graph.slots());
+    graph.refresh(bySlot);
+    return bySlot;
+  }
+
+  /** Rank 0's table of small numbers for all the graph's vertices, by owned vertex. */
+  public static byte[] toOwned(Graph graph, byte[] table) {
+    Team team = graph.team();
+    if (team.rank() > 0) {
+      return team.receive(0);
+    }
+    Partition owners = graph.partition();
+    for (int rank = 1; rank < team.size(); rank++) {
+      team.send(rank, Arrays.copyOfRange(table, owners.first(rank), owners.first(rank + 1)));
+    }
+    return Arrays.copyOf(table, graph.owned());
+  }
+
+  /** At rank 0, the table of all the graph's vertices, from every rank's values by slot. */
+  public static int[] fromSlots(Graph graph, int[] bySlot) {
+    return Collectives.gather(graph.team(), Arrays.copyOf(bySlot, graph.owned()));
+  }
+
+  /** Consecutive entries of a table, from this id on. */
+  public record Piece(int first, int[] values) {}
+
+  /** This rank's range of a table whose pieces lie on any ranks. */
+  public static int[] assemble(Team team, Partition partition, List<Piece> pieces) {
+    int[] owned = new int[partition.count(team.rank())];
+    ByteWriter[] messages = new ByteWriter[team.size()];
+    Arrays.setAll(messages, _ -> new ByteWriter());
+    for (Piece piece : pieces) {
+      for (int from = 0, to; from < piece.values.length; from = to) {
+        int rank = partition.owner(piece.first + from);
+        int place = piece.first + from - partition.first(rank);
+        to = Math.min(piece.values.length, partition.first(rank + 1) - piece.first);
+        if (rank == team.rank()) {
+          System.arraycopy(piece.values, from, owned, place, to - from);
+        } else {
+          messages[rank].writeVarInt(place).writeBytes(Narrow.of(piece.values, from, to));
+        }
+      }
+    }
+    for (byte[] message :
+        team.exchange(Arrays.stream(messages).map(ByteWriter::toArray).toArray(byte[][]::new))) {
+      for (ByteReader in = new ByteReader(message); in.remaining() > 0; ) {
+        int place = in.readVarInt();
+        Narrow.unpack(in.readBytes(), owned, place);
+      }
+    }
+    return owned;
+  }
+
+  /** The entries for these ids, of a table of which this rank holds the range {@code owned}. */
+  public static int[] lookUp(Team team, Partition partition, int[] owned, int[] ids) {
+    return team.size() == 1 ? select(owned, ids) : new Remote(team, partition, ids).fetch(owned);
+  }
+
+  /** Replaces every id with the table's entry for it. */
+  public static void lookUpInPlace(Team team, Partition partition, int[] owned, List<int[]> lists) {
+    if (team.size() == 1) {
+      Parallel.forEach(lists.size(), i -> selectInto(lists.get(i), owned, lists.get(i)));
+      return;
+    }
+    int[] values = lookUp(team, partition, owned, join(lists));
+    int next = 0;
+    for (int[] list : lists) {
+      System.arraycopy(values, next, list, 0, list.length);
+      next += list.length;
+    }
+  }
+
+  /** The table's entries at the given places. Not collective. */
+  public static int[] select(int[] table, int[] places) {
+    int[] values = new int[places.length];
+    selectInto(values, table, places);
+    return values;
+  }
+
+  private static void selectInto(int[] values, int[] table, int[] places) {
+    Parallel.forRange(
+        places.length,
+        GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
+            values[i] = table[places[i]];
+          }
+        });
+  }
+
+  /** The table's entries at the given places. Not collective. */
+  public static byte[] select(byte[] table, int[] places) {
+    byte[] values = new byte[places.length];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = table[places[i]];
+    }
+    return values;
+  }
+
+  /** The arrays, end to end. Not collective. */
+  public static int[] join(List<int[]> parts) {
+    int[] joined = new int[Math.toIntExact(parts.stream().mapToLong(part -> part.length).sum())];
+    int next = 0;
+    for (int[] part : parts) {
+      System.arraycopy(part, 0, joined, next, part.length);
+      next += part.length;
+    }
+    return joined;
+  }
+}

@@ -1,0 +1,107 @@
+package org.crosscut.net.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.files.ContentName;
+import org.crosscut.base.files.Disk;
+import org.crosscut.net.rpc.Rpc;
+
+/**
+ * Copies files between nodes by {@link ContentName}, in pieces, so that neither end holds a file in
+ * memory and a broken copy resumes where it stopped. Version 1:
+ *
+ * <pre>
+ * SERVICE.piece   Envelope("piece") of name:string offset:varlong  →  up to 2 MiB; fewer at the end
+ * SERVICE.doubt   the name, in UTF-8  →  nothing; the source checks its own file
+ * </pre>
+ */
+public final class FileCopy {
+  public static final int PIECE_BYTES = 2 << 20;
+  private static final Duration PIECE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Finds the file that a peer asks for. */
+  public interface Source {
+    Path find(String peer, String name) throws IOException;
+  }
+
+  private final Rpc rpc;
+  private final String service;
+
+  /** Starts to serve. {@code onDamage} hears of each served file that turns out to be damaged. */
+  public FileCopy(Rpc rpc, String service, Source source, Consumer<Path> onDamage) {
+    this.rpc = rpc;
+    this.service = service;
+    rpc.handle(
+        service + ".piece",
+        (peer, body) -> {
+          ByteReader request = Envelope.read("piece", 1, body);
+          Path file = source.find(peer, ContentName.check(request.readString()));
+          return readPiece(file, request.readVarLong());
+        });
+    rpc.handle(
+        service + ".doubt",
+        (peer, body) -> {
+          String name = ContentName.check(new String(body, UTF_8));
+          Path file = source.find(peer, name);
+          if (!ContentName.matches(file, name)) onDamage.accept(file);
+          return new byte[0];
+        });
+  }
+
+  /**
+   * Copies a peer's file to {@code target}, which appears only once verified and durable. Until
+   * then the bytes are in a sibling that ends in {@code .part}.
+   */
+  public void fetch(String peer, String name, Path target, BooleanSupplier cancelled)
+      throws IOException {
+    Path partial = partial(target);
+    try (RandomAccessFile out = new RandomAccessFile(partial.toFile(), "rw")) {
+      out.seek(out.length());
+      for (int length = PIECE_BYTES; length == PIECE_BYTES; ) {
+        if (cancelled.getAsBoolean()) throw new IOException("the copy was cancelled");
+        byte[] piece = requestPiece(peer, name, out.getFilePointer()).join();
+        out.write(piece);
+        length = piece.length;
+      }
+    } catch (CompletionException e) {
+      throw new IOException("cannot copy from " + peer + ": " + e.getMessage(), e);
+    }
+    if (!ContentName.matches(partial, name)) {
+      Files.delete(partial);
+      var _ = rpc.call(peer, service + ".doubt", name.getBytes(UTF_8), PIECE_TIMEOUT);
+      throw new IOException("the copy of " + name + " from " + peer + " is damaged");
+    }
+    Disk.publish(partial, target);
+  }
+
+  /** Where a copy grows. A fetch goes on from whatever is there. */
+  public static Path partial(Path target) {
+    return target.resolveSibling(target.getFileName() + ".part");
+  }
+
+  private CompletableFuture<byte[]> requestPiece(String peer, String name, long offset) {
+    byte[] request = new ByteWriter().writeString(name).writeVarLong(offset).toArray();
+    return rpc.call(peer, service + ".piece", Envelope.seal("piece", 1, request), PIECE_TIMEOUT);
+  }
+
+  private static byte[] readPiece(Path file, long offset) throws IOException {
+    try (RandomAccessFile in = new RandomAccessFile(file.toFile(), "r")) {
+      byte[] piece = new byte[Math.clamp(in.length() - offset, 0, PIECE_BYTES)];
+      in.seek(offset);
+      in.readFully(piece);
+      return piece;
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package org.crosscut.node;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.crosscut.bank.node.BankNode;
+import org.crosscut.hub.node.HubNode;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.node.Node;
+import org.slf4j.LoggerFactory;
+
+/** Where a node's process begins: {@code ProcessMain CONFIG}. */
+public final class ProcessMain {
+  /** Set on a process that must end when its standard input does, as when its parent dies. */
+  public static final String OWNED_PROPERTY = "crosscut.owned";
+
+  private ProcessMain() {}
+
+  public static void main(String[] arguments) {
+    run(() -> startNode(Path.of(arguments[0])));
+  }
+
+  /** Starts a service as this process's only job, and runs it until the process is told to end. */
+  public static void run(Callable<AutoCloseable> start) {
+    if (Boolean.getBoolean(OWNED_PROPERTY)) {
+      Thread.ofPlatform().daemon().name("parent-watch").start(ProcessMain::haltWithParent);
+    }
+    try {
+      serve(start.call());
+    } catch (Exception failure) {
+      // The last line is the one that the starting command shows.
+      LoggerFactory.getLogger(ProcessMain.class).error("Cannot start", failure);
+      System.err.println(failure);
+      System.exit(1);
+    }
+  }
+
+  /** Runs a node until the process is told to end. */
+  public static void runNode(Path configFile) throws IOException, InterruptedException {
+    serve(startNode(configFile));
+  }
+
+  private static AutoCloseable startNode(Path configFile) throws IOException {
+    NodeConfig config = NodeConfig.read(configFile);
+    boolean hub = config.site().equals(NodeConfig.HUB);
+    Node node = hub ? HubNode.start(config) : BankNode.start(config);
+    Preparation.schedule(node);
+    return node;
+  }
+
+  private static void serve(AutoCloseable service) throws InterruptedException {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> close(service), "shutdown"));
+    Thread.currentThread().join();
+  }
+
+  private static void close(AutoCloseable service) {
+    try {
+      service.close();
+    } catch (Exception failure) {
+      LoggerFactory.getLogger(ProcessMain.class).warn("Did not stop cleanly", failure);
+    }
+  }
+
+  private static void haltWithParent() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException failure) {
+      LoggerFactory.getLogger(ProcessMain.class).warn("Lost the pipe from the parent", failure);
+    }
+    Runtime.getRuntime().halt(1);
+  }
+}

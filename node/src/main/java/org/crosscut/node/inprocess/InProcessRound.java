@@ -1,0 +1,167 @@
+package org.crosscut.node.inprocess;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+import org.crosscut.bank.round.BankResult;
+import org.crosscut.bank.round.BankRound;
+import org.crosscut.base.Depot;
+import org.crosscut.base.Progress;
+import org.crosscut.bsp.LocalTeams;
+import org.crosscut.bsp.Team;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.hub.round.HubResult;
+import org.crosscut.hub.round.HubRound;
+import org.crosscut.ledger.LabelTable;
+import org.crosscut.ledger.Shards;
+import org.crosscut.ledger.Snapshot;
+import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.outcome.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One round, with every node of every site as a thread. Nodes keep their state between attempts.
+ */
+public final class InProcessRound {
+  private final RoundSpec spec;
+  private final List<Snapshot> snapshots;
+  private final IntFunction<Progress> progress;
+  private final Map<Node, BankRound> bankNodes = new ConcurrentHashMap<>();
+  private final Map<Node, HubRound> hubNodes = new ConcurrentHashMap<>();
+
+  private @Nullable Outcome previousOutcome;
+  private IntFunction<@Nullable LabelTable> previousLabels = _ -> null;
+
+  private Depot depot = Depot.HEAP;
+
+  private record Node(int site, int rank) {}
+
+  /** What the sites would store. */
+  public record Result(HubResult hub, List<BankResult> banks) {}
+
+  /** {@code snapshots} are by bank, and {@code progress} gives each site's listener. */
+  public InProcessRound(RoundSpec spec, List<Snapshot> snapshots, IntFunction<Progress> progress) {
+    this.spec = spec;
+    this.snapshots = snapshots;
+    this.progress = progress;
+  }
+
+  /** Gives the sites what they stored in an earlier round; null for a site that has nothing. */
+  public InProcessRound after(@Nullable Outcome atHub, IntFunction<@Nullable LabelTable> atBank) {
+    previousOutcome = atHub;
+    previousLabels = atBank;
+    return this;
+  }
+
+  /** Gives every site what it stored in an earlier round. */
+  public InProcessRound after(Result earlier) {
+    return after(
+        Outcome.decode(earlier.hub.outcome()),
+        bank -> LabelTable.of(earlier.banks.get(bank).labelTable()));
+  }
+
+  /** Gives the banks' gateways another depot than the heap. */
+  public InProcessRound keepingIn(Depot other) {
+    depot = other;
+    return this;
+  }
+
+  /** Forgets what one node has kept, as a restart would. */
+  public void restart(int site, int rank) {
+    bankNodes.remove(new Node(site, rank));
+    hubNodes.remove(new Node(site, rank));
+  }
+
+  /** Runs one attempt. If a site fails, the others are called off and its failure is thrown. */
+  public Result attempt(Switchboard links, IntUnaryOperator ranksOfSite) {
+    Map<Integer, BankResult> banks = new ConcurrentHashMap<>();
+    AtomicReference<@Nullable HubResult> hub = new AtomicReference<>();
+    AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    LocalTeams.run(
+        spec.hub() + 1,
+        sites -> {
+          int site = sites.rank();
+          return LocalTeams.run(
+              ranksOfSite.applyAsInt(site),
+              team -> {
+                try {
+                  if (site == spec.hub()) {
+                    runHub(team, links.courier(site), hub);
+                  } else {
+                    runBank(site, team, links.courier(site), banks);
+                  }
+                  return true;
+                } catch (RuntimeException | Error e) {
+                  failure.compareAndSet(null, e);
+                  links.abort();
+                  return false;
+                }
+              });
+        });
+    if (failure.get() instanceof Error error) {
+      throw error;
+    }
+    if (failure.get() instanceof RuntimeException exception) {
+      throw exception;
+    }
+    List<BankResult> byBank = new ArrayList<>();
+    for (int bank = 0; bank < spec.hub(); bank++) {
+      byBank.add(Objects.requireNonNull(banks.get(bank)));
+    }
+    return new Result(Objects.requireNonNull(hub.get()), byBank);
+  }
+
+  /** Runs one site again from nothing, on one rank, with the messages of a finished attempt. */
+  void replay(int site, Switchboard finished) {
+    restart(site, 0);
+    Courier courier = finished.copyOfMessagesTo(site).courier(site);
+    if (site == spec.hub()) {
+      runHub(Team.SOLO, courier, new AtomicReference<>());
+    } else {
+      runBank(site, Team.SOLO, courier, new ConcurrentHashMap<>());
+    }
+  }
+
+  private void runHub(Team team, Courier courier, AtomicReference<@Nullable HubResult> result) {
+    HubRound node =
+        hubNodes.computeIfAbsent(new Node(spec.hub(), team.rank()), _ -> new HubRound(spec));
+    if (team.rank() == 0) {
+      result.set(node.lead(team, courier, previousOutcome, progress.apply(spec.hub())));
+    } else {
+      node.assist(team);
+    }
+  }
+
+  private void runBank(int bank, Team team, Courier courier, Map<Integer, BankResult> results) {
+    BankRound node =
+        bankNodes.computeIfAbsent(new Node(bank, team.rank()), _ -> new BankRound(spec, bank));
+    Snapshot snapshot = snapshots.get(bank);
+    IntFunction<EdgeList> shards = shard -> Shards.decode(snapshot.shard(shard), spec.weights());
+    if (team.rank() == 0) {
+      // Nothing here is private, and a fixed secret lets a failing round be run again.
+      byte[] secret = spec.banks().get(bank).getBytes(UTF_8);
+      results.put(
+          bank,
+          node.lead(
+              team,
+              courier,
+              snapshot,
+              shards,
+              secret,
+              previousLabels.apply(bank),
+              _ -> {},
+              depot,
+              progress.apply(bank)));
+    } else {
+      node.assist(team, shards);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package org.crosscut.node.inprocess;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.crosscut.base.Method;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.Progress;
+import org.crosscut.base.Weighting;
+import org.crosscut.base.files.Disk;
+import org.crosscut.ledger.LocalLedger;
+import org.crosscut.ledger.Snapshot;
+import org.crosscut.protocol.RoundSpec;
+
+/**
+ * A small round on made-up payments, which has a node compile its code before a real round needs
+ * it. A first round otherwise costs several times a later one.
+ *
+ * <p>A first and a later round each run once, with no parallel loops, since threads in code that is
+ * still being profiled fight over its counters. Then only one kind of site's part is repeated,
+ * against the messages that it got.
+ *
+ * @param hub whether that part is the hub's or a bank's
+ * @param team whether real rounds are shared among several nodes
+ */
+public record Rehearsal(boolean hub, boolean team) {
+  private static final List<String> BANKS = List.of("a", "b", "c");
+
+  /** Replaces, and then deletes, the scratch folder. An interruption ends it early. */
+  public void run(Path scratch) {
+    delete(scratch);
+    List<LocalLedger> ledgers = new ArrayList<>();
+    try {
+      for (String bank : BANKS) {
+        ledgers.add(new LocalLedger(scratch.resolve(bank), BANKS, ledgers.size()));
+      }
+      rehearse(ledgers);
+    } finally {
+      ledgers.forEach(LocalLedger::close);
+      delete(scratch);
+    }
+  }
+
+  private static void delete(Path scratch) {
+    try {
+      Disk.deleteTree(scratch);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void rehearse(List<LocalLedger> ledgers) {
+    // The hub's code needs many clusters to take all its paths; a bank's needs large ones.
+    int communities = hub ? 180 : 30;
+    MadeUpPayments.fill(ledgers, BANKS, communities);
+    List<Snapshot> snapshots = ledgers.stream().map(LocalLedger::cut).toList();
+    int k = communities + MadeUpPayments.RINGS;
+    InProcessRound first = round(1, k, snapshots);
+    InProcessRound later = round(2, k, snapshots);
+    Switchboard firstLinks = new Switchboard();
+    Switchboard laterLinks = new Switchboard();
+    Parallel.alone(
+        () -> later.after(first.attempt(firstLinks, _ -> 1)).attempt(laterLinks, _ -> 1));
+    if (team) {
+      round(3, k, snapshots).attempt(new Switchboard(), _ -> 2);
+    }
+    for (int bank = 0; bank < BANKS.size(); bank++) {
+      int site = hub ? BANKS.size() : bank;
+      first.replay(site, firstLinks);
+      later.replay(site, laterLinks);
+    }
+  }
+
+  private static InProcessRound round(long round, int k, List<Snapshot> snapshots) {
+    RoundSpec spec =
+        new RoundSpec(
+            round,
+            k,
+            RoundSpec.DEFAULT_EPSILON,
+            round,
+            Method.MULTILEVEL,
+            1,
+            BANKS,
+            false,
+            Weighting.AMOUNT);
+    return new InProcessRound(spec, snapshots, _ -> Progress.NONE);
+  }
+}

@@ -1,0 +1,105 @@
+package org.crosscut.node.inprocess;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.crosscut.base.Aborted;
+import org.crosscut.protocol.Courier;
+
+/** The couriers of one attempt, in memory. It keeps every message, for counting and inspection. */
+public final class Switchboard {
+  /** One message between two sites. */
+  public record Message(int from, int to, String topic, byte[] body) {
+    /** The topic without the numbers of its part or piece. */
+    public String kind() {
+      return topic.split("[/+]", 2)[0];
+    }
+  }
+
+  private record Address(int from, int to, String topic) {}
+
+  private final UnaryOperator<Message> link;
+  private final List<Message> sent = new ArrayList<>();
+  private final Map<Address, byte[]> waiting = new HashMap<>();
+  private boolean aborted;
+
+  public Switchboard() {
+    this(UnaryOperator.identity());
+  }
+
+  /** Every message passes through {@code link}, which may change it or throw at its sender. */
+  public Switchboard(UnaryOperator<Message> link) {
+    this.link = link;
+  }
+
+  public Courier courier(int self) {
+    return new Courier() {
+      @Override
+      public void send(int site, String topic, byte[] body) {
+        deliver(link.apply(new Message(self, site, topic, body)));
+      }
+
+      @Override
+      public byte[] receive(int site, String topic) {
+        return take(new Address(site, self, topic));
+      }
+    };
+  }
+
+  /** Makes every site's present and future waits throw {@link Aborted}. */
+  public synchronized void abort() {
+    aborted = true;
+    notifyAll();
+  }
+
+  public synchronized List<Message> messages() {
+    return List.copyOf(sent);
+  }
+
+  /** The bytes of all bodies, by {@link Message#kind}. */
+  public SortedMap<String, Long> bytesByKind() {
+    SortedMap<String, Long> bytes = new TreeMap<>();
+    messages()
+        .forEach(message -> bytes.merge(message.kind(), (long) message.body.length, Long::sum));
+    return bytes;
+  }
+
+  public long bytes() {
+    return messages().stream().mapToLong(message -> message.body.length).sum();
+  }
+
+  /** A new switchboard on which all that was sent to this site waits for it again. */
+  Switchboard copyOfMessagesTo(int site) {
+    Switchboard copy = new Switchboard();
+    messages().stream().filter(message -> message.to == site).forEach(copy::deliver);
+    return copy;
+  }
+
+  private synchronized void deliver(Message message) {
+    if (waiting.put(new Address(message.from, message.to, message.topic), message.body) != null) {
+      throw new IllegalStateException("topic " + message.topic + " was used twice");
+    }
+    sent.add(message);
+    notifyAll();
+  }
+
+  private synchronized byte[] take(Address address) {
+    try {
+      while (!aborted) {
+        byte[] body = waiting.remove(address);
+        if (body != null) {
+          return body;
+        }
+        wait();
+      }
+      throw new Aborted("the attempt was called off");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Aborted("interrupted", e);
+    }
+  }
+}

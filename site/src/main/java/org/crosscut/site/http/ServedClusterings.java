@@ -1,0 +1,117 @@
+package org.crosscut.site.http;
+
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.crosscut.protocol.Manifest;
+import org.crosscut.protocol.control.Clustering;
+import org.crosscut.protocol.control.SiteState;
+import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.site.node.Voter;
+
+/** The clusterings that a voter serves. A request picks one once, so no reply mixes two. */
+public final class ServedClusterings {
+  public static final String PATH = "/v1/clusterings/{id}";
+  static final String CLUSTERING_HEADER = "Crosscut-Clustering";
+  static final String STALE_HEADER = "Crosscut-Stale";
+
+  /** A clustering, and whether it was stale when it was picked. */
+  public record Picked(Clustering clustering, boolean stale) {
+    public Manifest manifest() {
+      return clustering.manifest().withStale(stale);
+    }
+
+    public long id() {
+      return clustering.manifest().id();
+    }
+  }
+
+  private final Voter<?, ?, ?> voter;
+  private final Opened<String, Outcome> outcomes;
+
+  public ServedClusterings(Voter<?, ?, ?> voter) {
+    this.voter = voter;
+    this.outcomes = new Opened<>(name -> Outcome.decode(read(voter.files().get(name))));
+  }
+
+  /** The clustering that the path names. It is stale if it is not the newest, too. */
+  public Picked pick(Context request) {
+    String id = request.pathParam("id");
+    Picked picked =
+        find(id)
+            .or(() -> {
+              voter.tryToCatchUp();
+              return find(id);
+            })
+            .orElseThrow(() -> mayBeNewer(id) ? new CatchingUp() : missing(id));
+    Call.of(request).aboutRound(picked.id());
+    request.header(CLUSTERING_HEADER, Long.toString(picked.id()));
+    request.header(STALE_HEADER, Boolean.toString(picked.stale));
+    return picked;
+  }
+
+  private Optional<Picked> find(String id) {
+    SiteState state = served();
+    Optional<Clustering> found =
+        id.equals("latest")
+            ? state.latest()
+            : state.clusterings().stream()
+                .filter(clustering -> Long.toString(clustering.manifest().id()).equals(id))
+                .findFirst();
+    return found.map(
+        c -> new Picked(c, voter.stale(state) || !c.attempt().equals(state.latestAttempt())));
+  }
+
+  /** Whether a peer may have the clustering that this voter lacks. */
+  private boolean mayBeNewer(String id) {
+    SiteState state = served();
+    if (id.equals("latest")) {
+      return voter.isOvertaken(state);
+    }
+    return !voter.ready()
+        && id.matches("\\d{1,18}")
+        && Long.parseLong(id) > state.latestAttempt().round();
+  }
+
+  private SiteState served() {
+    return voter.served().orElseThrow(CatchingUp::new);
+  }
+
+  private static ApiError missing(String id) {
+    return new ApiError(
+        404,
+        id.equals("latest")
+            ? "no clustering has been published yet"
+            : "this site keeps no clustering " + id);
+  }
+
+  /** The members' names, in the order of an outcome's counts. */
+  public List<String> banks() {
+    return voter.node().config().banks();
+  }
+
+  public Outcome outcome(Clustering clustering) {
+    return outcomes.get(clustering.outcome());
+  }
+
+  /** What the site kept for an audit of the clustering that the path names. */
+  public byte[] audit(Context request) {
+    String name = pick(request).clustering.files().audit();
+    if (name == null) {
+      throw new ApiError(404, "only a cluster started with --audit keeps this");
+    }
+    return read(voter.files().get(name));
+  }
+
+  public static byte[] read(Path file) {
+    try {
+      return Files.readAllBytes(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

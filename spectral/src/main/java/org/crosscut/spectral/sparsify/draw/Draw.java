@@ -1,0 +1,233 @@
+package org.crosscut.spectral.sparsify.draw;
+
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.crosscut.base.Hashing;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.spectral.components.Components;
+import org.crosscut.spectral.sparsify.resistance.Resistances;
+import org.crosscut.spectral.sparsify.rows.Strip;
+import org.crosscut.spectral.sparsify.rows.Sweep;
+
+/**
+ * One sample of a share's edges.
+ *
+ * <p>An edge lighter than its <em>quantum</em>, the inverse of its rate, is either dropped or
+ * raised to the quantum, so that its expected weight is right. One end decides, by a {@link Walk}
+ * along its row, so that end's count is right to within one. It is the end that can least afford an
+ * error: the ghost, or else the one with the higher resistance.
+ *
+ * <p>The other end is left to chance, and among millions some lose most of their edges. A second
+ * walk tops those up, and reconnects what has come apart.
+ */
+public final class Draw {
+  /** A vertex is topped up to half of this shortfall, as a part of the limit on its error. */
+  private static final double SHORTFALL_IN_LIMITS = 0.33;
+
+  /** A whole edge's quantum has this part of its weight added to it, so that none is zero. */
+  private static final float LEAST_QUANTUM = 0x1p-20f;
+
+  private final Graph share;
+  private final Resistances resistances;
+  private final EdgeRates rates;
+  private final KeptWeights kept;
+  private final float[] quantum;
+  private final long seed;
+
+  public Draw(Graph share, Resistances resistances, EdgeRates rates, KeptWeights kept, long seed) {
+    this.share = share;
+    this.resistances = resistances;
+    this.rates = rates;
+    this.kept = kept;
+    this.quantum = kept.byEntry();
+    this.seed = seed;
+  }
+
+  /**
+   * Begins a sample at the present rates with the inner edges, which need no word from a peer. The
+   * random draws are the same each time, so raising some rates changes little elsewhere.
+   * Collective.
+   */
+  public void begin() {
+    Twins.copyInPlace(share, quantum, Sweep.map(share, this::decideInner));
+  }
+
+  /**
+   * Samples the boundary edges, and mends what chance has done. Collective.
+   *
+   * @param limit the error that the sample is meant to stay within
+   * @return the number of pairs that were sampled by the cross-bank bound
+   */
+  public long finish(double limit) {
+    LongAdder bounded = new LongAdder();
+    List<EdgeList> boundary = Sweep.map(share, (from, to) -> decideBoundary(from, to, bounded));
+    Twins.copyInPlace(share, quantum, boundary);
+    kept.tallyAll();
+    add(Sweep.map(share, (from, to) -> topUp(from, to, SHORTFALL_IN_LIMITS * limit)));
+    int[] component = Components.of(share.withWeights(quantum));
+    add(resistances.forest().select((v, e) -> reconnects(v, e, component)));
+    return Collectives.sum(share.team(), bounded.sum());
+  }
+
+  private void add(List<EdgeList> chosen) {
+    kept.tally(Twins.copyInPlace(share, quantum, chosen));
+  }
+
+  /** Both ends see for themselves which edges stay whole, so only raised ones are listed. */
+  private EdgeList decideInner(int from, int to) {
+    Decider decider = new Decider(from, to);
+    EdgeRates.Inner inner = rates.new Inner(decider.strip);
+    while (decider.strip.next()) {
+      inner.write(decider.rate);
+      decider.keepHeavy();
+      decider.raiseLight();
+    }
+    return decider.chosen;
+  }
+
+  /** Lists every kept edge, as the payers have dropped them all. */
+  private EdgeList decideBoundary(int from, int to, LongAdder bounded) {
+    Decider decider = new Decider(from, to);
+    for (int first = from, end = from; first < to; first = end) {
+      while (end < to && rates.isGhost(end) == rates.isGhost(first)) {
+        end++;
+      }
+      decider.strip.restart(first, rates.isGhost(first) ? end : first);
+      while (decider.strip.next()) {
+        decider.rateOneByOne();
+        decider.keepHeavy();
+        bounded.add(decider.listHeavy());
+        decider.raiseLight();
+      }
+    }
+    return decider.chosen;
+  }
+
+  /** Decides the edges of a run of rows, a strip at a time. */
+  private final class Decider {
+    private final Strip strip;
+    private final float[] rate;
+    private final float[] whole;
+
+    /** For the light edges that this end decides, and zero for all others. */
+    private final float[] probability;
+
+    private final Walk walk = new Walk();
+    private final EdgeList chosen;
+
+    Decider(int from, int to) {
+      this.strip = new Strip(share, from, to);
+      this.rate = strip.newFloats();
+      this.whole = strip.newFloats();
+      this.probability = strip.newFloats();
+      this.chosen = new EdgeList(to - from);
+    }
+
+    void rateOneByOne() {
+      for (int v = strip.firstRow(); v < strip.endRow(); v++) {
+        for (int i = strip.from(v), to = strip.to(v); i < to; i++) {
+          rate[i] = rates.of(v, strip.first() + i);
+        }
+      }
+    }
+
+    /** Keeps the edges that are heavy enough to stay whole, and drops the others. */
+    void keepHeavy() {
+      strip.read(share.weight(), probability);
+      flagHeavy(strip.size(), probability, rate, whole);
+      splitInPlace(strip.size(), rate, probability, whole);
+      strip.write(whole, quantum);
+    }
+
+    /** Returns how many of the other edges are sampled on the strength of a peer's class. */
+    int listHeavy() {
+      int bounded = 0;
+      for (int v = strip.firstRow(); v < strip.endRow(); v++) {
+        for (int e = strip.first() + strip.from(v); e < strip.first() + strip.to(v); e++) {
+          if (quantum[e] > 0) {
+            chosen.add(v, e, quantum[e]);
+          } else if (rates.restsOnPeer(v, share.target()[e], e)) {
+            bounded++;
+          }
+        }
+      }
+      return bounded;
+    }
+
+    void raiseLight() {
+      for (int v = strip.firstRow(); v < strip.endRow(); v++) {
+        if (strip.begins(v)) {
+          walk.restart(Hashing.mix(seed, share.globalId(v)));
+        }
+        int to = strip.to(v);
+        for (int i = strip.from(v); (i = walk.next(probability, i, to)) < to; i++) {
+          chosen.add(v, strip.first() + i, 1 / rate[i]);
+        }
+      }
+    }
+  }
+
+  /** One for an edge that stays whole, and zero for any other. */
+  private static void flagHeavy(int size, float[] weight, float[] rate, float[] heavy) {
+    for (int i = 0; i < size; i++) {
+      heavy[i] = (float) (int) Math.min(weight[i] * Math.abs(rate[i]), 1);
+    }
+  }
+
+  /** Turns the weights into probabilities, and the flags into quanta. */
+  private static void splitInPlace(int size, float[] rate, float[] weight, float[] heavy) {
+    for (int i = 0; i < size; i++) {
+      float flag = heavy[i];
+      float least = LEAST_QUANTUM * weight[i] + Float.MIN_VALUE;
+      heavy[i] = flag * (Math.min(1 / Math.abs(rate[i]), weight[i]) + least);
+      weight[i] = Math.max(0, Math.min(weight[i] * rate[i], 1) - flag);
+    }
+  }
+
+  private EdgeList topUp(int from, int to, double shortfall) {
+    EdgeList added = new EdgeList();
+    Walk walk = new Walk();
+    for (int v = from; v < to; v++) {
+      double tolerated = shortfall / resistances.local(v);
+      if (kept.missing(v) > tolerated && !rates.isGhost(v)) {
+        topUp(v, kept.missing(v) - tolerated / 2, walk, added);
+      }
+    }
+    return added;
+  }
+
+  /** Keeps more of the edges that the neighbours dropped, so no two ends add the same one. */
+  private void topUp(int v, double wanted, Walk walk, EdgeList added) {
+    int first = share.start()[v];
+    float[] probability = new float[share.start()[v + 1] - first];
+    double available = 0;
+    for (int i = 0; i < probability.length; i++) {
+      int e = first + i;
+      if (quantum[e] == 0 && !rates.decides(v, share.target()[e])) {
+        available += share.weight()[e];
+        probability[i] = share.weight()[e] * -rates.of(v, e);
+      }
+    }
+    float part = (float) Math.min(1, wanted / available);
+    for (int i = 0; i < probability.length; i++) {
+      probability[i] *= part;
+    }
+    walk.restart(Hashing.mix(seed, share.globalId(v), 1));
+    for (int i = 0; (i = walk.next(probability, i, probability.length)) < probability.length; i++) {
+      added.add(v, first + i, -1 / rates.of(v, first + i));
+    }
+  }
+
+  /** Whether an edge of the spanning forest joins components that the sample has parted. */
+  private boolean reconnects(int v, int e, int[] component) {
+    int u = share.target()[e];
+    return component[u] != component[v] && !mayFallOff(v, u, e);
+  }
+
+  /** A ghost that joins nothing in the forest stays connected through its own bank's bulk. */
+  private boolean mayFallOff(int v, int u, int e) {
+    return resistances.forest().isTip(v) && rates.restsOnPeer(v, u, e);
+  }
+}

@@ -1,0 +1,212 @@
+package org.crosscut.spectral.sparsify.draw;
+
+import java.util.List;
+import org.crosscut.base.codec.WeightCode;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.graph.Graph;
+import org.crosscut.spectral.sparsify.Budget;
+import org.crosscut.spectral.sparsify.resistance.Resistances;
+import org.crosscut.spectral.sparsify.rows.Magnitudes;
+import org.crosscut.spectral.sparsify.rows.Strip;
+import org.crosscut.spectral.sparsify.rows.Sweep;
+
+/**
+ * A sample's weights, laid over the share's entries, and their fit to the exact degrees.
+ *
+ * <p>In the fit each vertex gets a <em>pull</em>, and an edge changes by its <em>mobility</em>
+ * times the pulls of its two ends: a least-squares correction, found by damped Jacobi sweeps.
+ * Mobility is the edge's quantum. Scaling whole weights would instead put the correction on the
+ * heaviest edges, where it does most harm: inside a heavy pair it leaves the pair's cut wrong, and
+ * on a bridge it is itself the error.
+ */
+public final class KeptWeights {
+  private static final int FIT_SWEEPS = 2;
+
+  /** The sweep's matrix has eigenvalues up to 2, so a full step would not converge. */
+  private static final float DAMPING = 0.75f;
+
+  /**
+   * A vertex that lost most of its edges is left short, rather than hung on the few that remain.
+   */
+  private static final float MAX_PULL = 1;
+
+  /** No edge is fitted to less than this part of its weight, so none vanishes. */
+  private static final float LEAST_PART = 0.25f;
+
+  /**
+   * A raised edge can overshoot by more than a dropped one falls short, so errors lean upward. The
+   * fit aims below the degree by this part of the limit on the error, times the local conductance.
+   */
+  private static final double LEAN_IN_LIMITS = 0.04;
+
+  private final Graph share;
+  private final EdgeRates rates;
+  private final Resistances resistances;
+  private final float lean;
+  private final float[] byEntry;
+
+  // By owned vertex: the degree aimed at less the sampled one, and the sum of its edges' quanta.
+  private final float[] missing;
+  private final float[] room;
+
+  public KeptWeights(Graph share, Resistances resistances, EdgeRates rates, Budget budget) {
+    this.share = share;
+    this.rates = rates;
+    this.resistances = resistances;
+    this.lean = (float) (LEAN_IN_LIMITS * budget.limit());
+    this.byEntry = new float[share.entries()];
+    this.missing = new float[share.owned()];
+    this.room = new float[share.owned()];
+  }
+
+  /**
+   * Zero for a dropped edge. For a kept one it is the quantum until the fit, and the edge weighs
+   * that or its own weight, whichever is more. After the fit it is the weight itself.
+   */
+  public float[] byEntry() {
+    return byEntry;
+  }
+
+  /** The weight that an owned vertex lacked when it was last tallied. */
+  float missing(int v) {
+    return missing[v];
+  }
+
+  void tallyAll() {
+    Sweep.rows(
+        share,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            tally(v);
+          }
+        });
+  }
+
+  void tally(boolean[] changedRows) {
+    Sweep.rows(
+        share,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            if (changedRows[v]) {
+              tally(v);
+            }
+          }
+        });
+  }
+
+  private void tally(int v) {
+    float[] weight = share.weight();
+    float dropped = 0;
+    float raised = 0;
+    float movable = 0;
+    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
+      dropped += Magnitudes.times(1 - Magnitudes.oneIfBelow(0, byEntry[e]), weight[e]);
+      raised += Magnitudes.max(0, byEntry[e] - weight[e]);
+      movable += byEntry[e];
+    }
+    missing[v] = dropped - raised - Math.min((dropped + raised) / 2, lean / resistances.local(v));
+    // Fitting such a ghost would undo its raised edges, which stand for other ghosts' dropped ones.
+    room[v] = rates.isVouchedFor(v) ? 0 : movable;
+  }
+
+  /**
+   * Fits the degrees, then rounds to the weight code. Returns the kept edges whose lower end this
+   * rank owns: by slot, and in row order. Collective.
+   */
+  public List<EdgeList> fitAndRoundInPlace() {
+    float[] pull = new float[share.slots()];
+    float[] spare = new float[share.slots()];
+    for (int sweep = 0; sweep < FIT_SWEEPS; sweep++) {
+      float[] before = pull;
+      float[] after = spare;
+      boolean first = sweep == 0;
+      Sweep.rows(
+          share,
+          (from, to) -> {
+            for (int v = from; v < to; v++) {
+              after[v] = room[v] > 0 ? nextPull(v, before[v], first ? 0 : gift(v, before)) : 0;
+            }
+          });
+      share.roundAndRefresh(after, 1);
+      pull = after;
+      spare = before;
+    }
+    float[] last = pull;
+    return Sweep.map(share, (from, to) -> apply(from, to, last));
+  }
+
+  /** What the neighbours' pulls add to a vertex's degree. */
+  private float gift(int v, float[] pull) {
+    int[] target = share.target();
+    float gift = 0;
+    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
+      gift += byEntry[e] * pull[target[e]];
+    }
+    return gift;
+  }
+
+  private float nextPull(int v, float pull, float gift) {
+    float wanted = (missing[v] - gift) / room[v];
+    return Math.clamp(pull + DAMPING * (wanted - pull), -MAX_PULL, MAX_PULL);
+  }
+
+  private EdgeList apply(int from, int to, float[] pull) {
+    Strip strip = new Strip(share, from, to);
+    float[] weight = strip.newFloats();
+    float[] quantum = strip.newFloats();
+    float[] nearPull = strip.newFloats();
+    float[] farPull = strip.newFloats();
+    int[] bits = strip.newInts();
+    int[] flags = strip.newInts();
+    EdgeList edges = new EdgeList((share.start()[to] - share.start()[from]) / 5);
+    while (strip.next()) {
+      strip.read(share.weight(), weight);
+      strip.read(byEntry, quantum);
+      strip.near(pull, nearPull);
+      strip.far(pull, farPull);
+      moveInPlace(strip.size(), quantum, nearPull, farPull, weight);
+      strip.asBits(weight, bits);
+      strip.asBits(quantum, flags);
+      roundInPlace(strip.size(), bits);
+      dropInPlace(strip.size(), bits, flags);
+      strip.asFloats(bits, weight);
+      strip.write(weight, byEntry);
+      list(strip, flags, edges);
+    }
+    return edges.trimmed();
+  }
+
+  private static void moveInPlace(
+      int size, float[] quantum, float[] nearPull, float[] farPull, float[] weight) {
+    for (int i = 0; i < size; i++) {
+      float raised = Math.max(weight[i], quantum[i]);
+      weight[i] = Math.max(raised + quantum[i] * (nearPull[i] + farPull[i]), LEAST_PART * raised);
+    }
+  }
+
+  private static void roundInPlace(int size, int[] bits) {
+    for (int i = 0; i < size; i++) {
+      bits[i] = WeightCode.roundBits(bits[i]);
+    }
+  }
+
+  /** Zeroes the weights that have no quantum, and leaves a flag of one for the others. */
+  private static void dropInPlace(int size, int[] weight, int[] quantum) {
+    for (int i = 0; i < size; i++) {
+      int flag = Math.min(quantum[i], 1);
+      weight[i] &= -flag;
+      quantum[i] = flag;
+    }
+  }
+
+  private void list(Strip strip, int[] flags, EdgeList edges) {
+    edges.makeRoom(strip.size());
+    for (int v = strip.firstRow(); v < strip.endRow(); v++) {
+      int id = share.globalId(v);
+      for (int i = strip.from(v), to = strip.to(v); i < to; i++) {
+        int u = share.target()[strip.first() + i];
+        edges.addIf(flags[i] & (id - share.globalId(u)) >>> 31, v, u, byEntry[strip.first() + i]);
+      }
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package org.crosscut.spectral.sparsify.hierarchy;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.graph.Graph;
+import org.crosscut.spectral.sparsify.rows.Locality;
+
+/**
+ * The resistance that the sets of a {@link Hierarchy} add, where they hang on by little.
+ *
+ * <p>Two vertices that a cut of weight W separates have a resistance of at least 1/W. Nothing is
+ * stored for an edge: most need no look at the hierarchy, and the others climb it from both ends
+ * until they meet.
+ */
+public final class WeakCuts {
+  /**
+   * The least factor from the variance that the filter leaves to a resistance. It covers weak sets
+   * that the forest missed, down to a conductance of about its inverse.
+   */
+  public static final float LEAST_SLOWNESS = 180;
+
+  /** Above this conductance, a set adds nothing to its members' local resistances. */
+  private static final double WEAK_CONDUCTANCE = 0.5;
+
+  /** At this conductance a set counts half. Above it, measurement finds the set's faults well. */
+  private static final double HIDDEN_CONDUCTANCE = 0.07;
+
+  /**
+   * Smooth modes add up. A chain of L hops, however thick, has a cut of conductance 1/L, and a
+   * resistance of about L times this times the variance that the filter leaves.
+   */
+  private static final double SLOWNESS_A_HOP = 12;
+
+  /** How much heavier than a vertex's own edges those of its set may typically be. */
+  private static final double TYPICAL_WEIGHT_SLACK = 4;
+
+  /**
+   * One round's sets.
+   *
+   * @param parent the number of each in the next round
+   * @param resistance what its cut adds between a member and any other vertex
+   * @param toBulk the same towards the bulk; zero for the set with most of the share's entries
+   * @param slowness one over the eigenvalue that a slow mode in it is feared to have
+   * @param slownessAWeight that, at most, for each unit of a member's mean weight. One vast payment
+   *     inside a set makes its volume vast, but its other members no farther.
+   */
+  private record Level(
+      int[] parent, float[] resistance, float[] toBulk, float[] slowness, float[] slownessAWeight) {
+    Level(int[] parent) {
+      this(
+          parent,
+          new float[parent.length],
+          new float[parent.length],
+          new float[parent.length],
+          new float[parent.length]);
+    }
+
+    float slowness(int set, float meanWeight) {
+      return Math.min(slowness[set], slownessAWeight[set] * meanWeight);
+    }
+
+    /** The larger of each figure of a set and of its parent. */
+    Level under(Level above) {
+      Level most = new Level(parent);
+      for (int set = 0; set < parent.length; set++) {
+        most.resistance[set] = Math.max(resistance[set], above.resistance[parent[set]]);
+        most.toBulk[set] = Math.max(toBulk[set], above.toBulk[parent[set]]);
+        most.slowness[set] = Math.max(slowness[set], above.slowness[parent[set]]);
+        most.slownessAWeight[set] =
+            Math.max(slownessAWeight[set], above.slownessAWeight[parent[set]]);
+      }
+      return most;
+    }
+  }
+
+  private final Locality locality;
+  private final int[] firstSet;
+  private final long allEntries;
+  private final List<Level> levels = new ArrayList<>();
+
+  /** By set of the first round, the most that it or any set above it has. */
+  private final Level worst;
+
+  /** Collective. */
+  public WeakCuts(Graph share, Locality locality, Hierarchy hierarchy) {
+    this.locality = locality;
+    this.firstSet = hierarchy.firstSet();
+    this.allEntries = Collectives.sum(share.team(), (long) share.entries());
+    hierarchy.weigh(share, locality);
+    double[] ofBulk = hierarchy.rounds().stream().mapToDouble(this::resistanceOfBulk).toArray();
+    ofBulk = Collectives.reduce(share.team(), ofBulk, Math::max);
+    for (int round = 0; round < ofBulk.length; round++) {
+      Sets sets = hierarchy.rounds().get(round);
+      levels.add(level(sets, hierarchy.parents().get(round), (float) ofBulk[round]));
+    }
+    this.worst =
+        levels.reversed().stream().reduce((above, level) -> level.under(above)).orElseThrow();
+  }
+
+  /**
+   * That of the set with most of the entries, or zero if this rank sees none. What lies outside it
+   * may never become one set, as its pieces can join the bulk in the round in which they meet.
+   */
+  private float resistanceOfBulk(Sets sets) {
+    for (int set = 0; set < sets.count(); set++) {
+      if (isBulk(sets, set)) {
+        return resistance(sets.cut(set), sets.volume(set));
+      }
+    }
+    return 0;
+  }
+
+  private Level level(Sets sets, int[] parent, float beyondBulk) {
+    Level level = new Level(parent);
+    for (int set = 0; set < sets.count(); set++) {
+      double cut = sets.cut(set);
+      level.resistance[set] = resistance(cut, sets.volume(set));
+      if (!isBulk(sets, set)) {
+        level.toBulk[set] = Math.max(level.resistance[set], beyondBulk);
+        if (cut > 0) {
+          level.slowness[set] = slownessOf(sets.volume(set) / cut);
+          level.slownessAWeight[set] = slownessOf(TYPICAL_WEIGHT_SLACK * sets.entries(set) / cut);
+        }
+      }
+    }
+    return level;
+  }
+
+  private static float slownessOf(double hops) {
+    return (float) Math.min(Float.MAX_VALUE, SLOWNESS_A_HOP * hops);
+  }
+
+  private boolean isBulk(Sets sets, int set) {
+    return 2 * sets.entries(set) > allEntries;
+  }
+
+  /** One over the cut, discounted for a set that is only a little weak. */
+  private static float resistance(double cut, double volume) {
+    if (cut == 0) {
+      return Float.POSITIVE_INFINITY;
+    }
+    double conductance = cut / volume;
+    double part =
+        Math.max(0, 1 - conductance / WEAK_CONDUCTANCE) / (1 + conductance / HIDDEN_CONDUCTANCE);
+    return (float) (part / cut);
+  }
+
+  /** The slow resistance between two neighbours, given their variance in the slow modes. */
+  public float between(int v, int u, float variance) {
+    float weakest = 0;
+    float slowness = LEAST_SLOWNESS;
+    for (int round = 0, a = firstSet[v], b = firstSet[u]; a != b; round++) {
+      Level level = levels.get(round);
+      weakest = Math.max(weakest, Math.max(level.resistance[a], level.resistance[b]));
+      slowness = Math.max(slowness, level.slowness(a, locality.meanWeight(v)));
+      slowness = Math.max(slowness, level.slowness(b, locality.meanWeight(u)));
+      a = level.parent[a];
+      b = level.parent[b];
+    }
+    return Math.max(weakest, slowness * variance);
+  }
+
+  /**
+   * What the cuts add between a vertex and the bulk. It is infinite outside the component, if there
+   * is one, that holds most of the entries.
+   */
+  public float toBulk(int slot) {
+    return worst.toBulk[firstSet[slot]];
+  }
+
+  /** The factor from a vertex's variance about the mean to a resistance. */
+  public float slowness(int slot) {
+    float slowness = LEAST_SLOWNESS;
+    int set = firstSet[slot];
+    if (worst.slowness(set, locality.meanWeight(slot)) > slowness) {
+      for (Level level : levels) {
+        slowness = Math.max(slowness, level.slowness(set, locality.meanWeight(slot)));
+        set = level.parent[set];
+      }
+    }
+    return slowness;
+  }
+
+  /**
+   * Whether {@link #between} can give an edge of this vertex more than both a harmless resistance
+   * and the least slowness do, on account of a set that holds it.
+   */
+  public boolean isBehindCut(int slot, float harmless) {
+    return toBulk(slot) > harmless || slowness(slot) > LEAST_SLOWNESS;
+  }
+}

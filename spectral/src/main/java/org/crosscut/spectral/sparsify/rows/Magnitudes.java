@@ -1,0 +1,89 @@
+package org.crosscut.spectral.sparsify.rows;
+
+/**
+ * Arithmetic on the bits of floats that are not negative, which order as the floats do.
+ *
+ * <p>A loop over edges cannot predict a comparison of weights, and {@link Math#max(float, float)}
+ * pays for a care with signs that magnitudes do not need. A <em>brief</em> is a magnitude in 16
+ * bits, right to 0.2%: tables of them stay in the cache. It is also the magnitude's logarithm, to
+ * within 6% of the magnitude, so adding briefs multiplies roughly.
+ */
+public final class Magnitudes {
+  public static final int INFINITE = 0xff00;
+  public static final int AN_OCTAVE = 0x100;
+
+  private static final int DROPPED_BITS = 15;
+  private static final int ONE = 0x7f00;
+
+  /** By how much a brief is below the true logarithm, on average. */
+  private static final int MEAN_SHORTFALL = 15;
+
+  private Magnitudes() {}
+
+  /** What is not a number becomes infinite. */
+  public static char brief(float magnitude) {
+    return (char) briefOfBits(bits(magnitude));
+  }
+
+  public static int briefOfBits(int bits) {
+    int rounded = (bits & Integer.MAX_VALUE) + (1 << (DROPPED_BITS - 1));
+    return Math.min(rounded >>> DROPPED_BITS, INFINITE);
+  }
+
+  public static float value(int brief) {
+    return Float.intBitsToFloat(bitsOf(brief));
+  }
+
+  /** The bits of its value. */
+  public static int bitsOf(int brief) {
+    return brief << DROPPED_BITS;
+  }
+
+  /** The brief of one magnitude over another. Its errors average out. */
+  public static int ratio(int brief, int divisor) {
+    return Math.max(0, ONE - MEAN_SHORTFALL + brief - divisor);
+  }
+
+  /** What to add to a brief to multiply it by a factor. */
+  public static int step(double factor) {
+    return (int) Math.round(AN_OCTAVE * StrictMath.log(factor) / StrictMath.log(2));
+  }
+
+  /** The same to within 1%, for the price of a few multiplications. */
+  public static int quickStep(float factor) {
+    int brief = brief(factor);
+    int part = brief % AN_OCTAVE;
+    return brief - ONE + (6 * MEAN_SHORTFALL * part * (AN_OCTAVE - part) >> Character.SIZE);
+  }
+
+  /** The brief, rounded down. */
+  public static int level(float magnitude) {
+    return levelOfBits(bits(magnitude));
+  }
+
+  public static int levelOfBits(int bits) {
+    return bits >>> DROPPED_BITS;
+  }
+
+  public static float max(float a, float b) {
+    return Float.intBitsToFloat(Math.max(bits(a), bits(b)));
+  }
+
+  /** One if a is less than b, and else zero. */
+  public static int oneIfBelow(float a, float b) {
+    return (bits(a) - bits(b)) >>> 31;
+  }
+
+  /** The number if the flag is one, and zero if it is zero. */
+  public static float times(int flag, float number) {
+    return Float.intBitsToFloat(bits(number) & -flag);
+  }
+
+  public static float withSignOf(int number, float magnitude) {
+    return Float.intBitsToFloat(bits(magnitude) | (number & Integer.MIN_VALUE));
+  }
+
+  private static int bits(float magnitude) {
+    return Float.floatToRawIntBits(magnitude);
+  }
+}
