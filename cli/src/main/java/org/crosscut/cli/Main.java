@@ -52,6 +52,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       HostsCommand.class,
       NodeCommand.class,
       GenerateCommand.class,
+      FeedCommand.class,
+      ScoreCommand.class,
       CentralCommand.class,
       VerifyCommand.class,
       TableCommand.class,

@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * Makes calls at a fixed rate whether or not earlier ones have returned, and times each from the
  * moment it was due. A stall therefore counts against every call that it delays.
  */
-final class OpenLoop {
+public final class OpenLoop {
   private static final int SIGNIFICANT_DIGITS = 3;
 
   private OpenLoop() {}
 
   /** {@code prepare} makes call number i ahead of its time. The first failed call is thrown. */
-  static Histogram run(double callsASecond, Duration length, IntFunction<Runnable> prepare) {
+  public static Histogram run(double callsASecond, Duration length, IntFunction<Runnable> prepare) {
     Histogram micros = new ConcurrentHistogram(SIGNIFICANT_DIGITS);
     AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
     long began = System.nanoTime();
@@ -47,7 +47,7 @@ final class OpenLoop {
     return micros;
   }
 
-  static String summary(Histogram micros) {
+  public static String summary(Histogram micros) {
     return "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, worst %.0f ms, of %,d"
         .formatted(
             micros.getValueAtPercentile(50) / 1e3,

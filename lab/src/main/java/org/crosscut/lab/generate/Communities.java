@@ -12,9 +12,6 @@ import org.crosscut.base.Hashing;
 final class Communities {
   private static final double SIZE_SPREAD = 0.5;
 
-  /** The share of a community's accounts that are not at its home bank. */
-  private static final double AWAY_SHARE = 0.05;
-
   /**
    * Activity has a Pareto tail of index 1.8: the account at place p has p^(-1/1.8). Summed, that is
    * p to this power.
@@ -62,15 +59,15 @@ final class Communities {
     return found >= 0 ? found : -found - 2;
   }
 
-  /** Each account's bank: its community's home, or for a few the community's one other bank. */
-  byte[] banks() {
+  /** Each account's bank: its community's home, or for a share of them its one other bank. */
+  byte[] banks(double awayShare) {
     int banks = firstOfBank.length - 1;
     byte[] bankOf = new byte[start[count()]];
     for (int community = 0; community < count(); community++) {
       int step = 1 + Math.floorMod(Hashing.mix(seed, community, 0), Math.max(1, banks - 1));
       int away = (home[community] + step) % banks;
       for (int account = start[community]; account < start[community + 1]; account++) {
-        boolean isAway = Hashing.unit(Hashing.mix(seed, account, 1)) < AWAY_SHARE;
+        boolean isAway = Hashing.unit(Hashing.mix(seed, account, 1)) < awayShare;
         bankOf[account] = (byte) (isAway ? away : home[community]);
       }
     }
@@ -100,6 +97,11 @@ final class Communities {
     double fraction = draw * draw * Math.sqrt(Math.sqrt(draw));
     int place = (int) (fraction * (size(community) + FIRST_PLACE) - FIRST_PLACE);
     return start[community] + Math.clamp(place, 0, size(community) - 1);
+  }
+
+  /** Any account of the communities, whatever its activity. */
+  int anyAccount(SplittableRandom random) {
+    return random.nextInt(start[count()]);
   }
 
   /** One of the less active half of all accounts. */

@@ -13,6 +13,11 @@ final class CsvRows {
 
   private byte[] bytes = new byte[64];
   private int size;
+  private final AccountIds ids;
+
+  CsvRows(AccountIds ids) {
+    this.ids = ids;
+  }
 
   void transfer(Dataset dataset, int payer, int payee, double amount) {
     account(dataset, payer);
@@ -33,13 +38,8 @@ final class CsvRows {
     text("bank");
     number(dataset.bankOf()[account], 1);
     text(",");
-    accountName(account);
+    ids.write(this, dataset.bankOf()[account], account);
     text(",");
-  }
-
-  void accountName(int account) {
-    text("AC");
-    number(Dataset.accountNumber(account), 10);
   }
 
   void text(String ascii) {
@@ -58,7 +58,7 @@ final class CsvRows {
     return new String(bytes, 0, size, StandardCharsets.US_ASCII);
   }
 
-  private void number(long value, int leastDigits) {
+  void number(long value, int leastDigits) {
     int digits = 1;
     for (long limit = 10; digits < 19 && value >= limit; limit *= 10) {
       digits++;

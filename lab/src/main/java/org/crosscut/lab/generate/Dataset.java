@@ -28,10 +28,7 @@ public record Dataset(
   public static final int UNPLANTED = -1;
 
   /** Keeps a chunk of ordinary transfers within one ingest batch. */
-  private static final int DRAWS_PER_CHUNK = 50_000;
-
-  /** Coprime with ten, so multiplying by it permutes the ten-digit numbers. */
-  private static final long NUMBER_STEP = 3_141_592_653L;
+  public static final int DRAWS_PER_CHUNK = 50_000;
 
   public int accounts() {
     return bankOf.length;
@@ -43,13 +40,7 @@ public record Dataset(
 
   /** The account's id at its bank. Its order says nothing of its cluster. */
   public static String accountName(int account) {
-    CsvRows text = new CsvRows();
-    text.accountName(account);
-    return text.toString();
-  }
-
-  static long accountNumber(int account) {
-    return (account + 1L) * NUMBER_STEP % 10_000_000_000L;
+    return AccountIds.NUMBERS.name(0, account);
   }
 
   /** The number of parts that {@link #transfers} can make independently. */

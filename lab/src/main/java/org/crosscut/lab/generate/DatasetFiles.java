@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
-import org.jspecify.annotations.Nullable;
 
 /** A dataset as the CSV that each bank would see. */
 public final class DatasetFiles {
@@ -56,7 +55,7 @@ public final class DatasetFiles {
         "bank,account,cluster,ring,shape\n",
         Math.ceilDiv(dataset.accounts(), ACCOUNTS_PER_CHUNK),
         chunk -> {
-          CsvRows rows = new CsvRows();
+          CsvRows rows = new CsvRows(AccountIds.NUMBERS);
           int first = chunk * ACCOUNTS_PER_CHUNK;
           int end = first + Math.min(ACCOUNTS_PER_CHUNK, dataset.accounts() - first);
           for (int account = first; account < end; account++) {
@@ -71,25 +70,9 @@ public final class DatasetFiles {
 
   private static List<byte[]> rows(
       Dataset dataset, int chunk, int[] banks, boolean mirrors, String header) {
-    @Nullable CsvRows[] byBank = new CsvRows[dataset.banks()];
-    List<CsvRows> wanted = Arrays.stream(banks).mapToObj(_ -> new CsvRows()).toList();
-    for (int index = 0; index < banks.length; index++) {
-      byBank[banks[index]] = wanted.get(index);
-      wanted.get(index).text(header);
-    }
-    dataset.transfers(
-        chunk,
-        (payer, payee, amount) -> {
-          CsvRows owner = byBank[dataset.bankOf()[payer]];
-          CsvRows mirror = mirrors ? byBank[dataset.bankOf()[payee]] : null;
-          if (owner != null) {
-            owner.transfer(dataset, payer, payee, amount);
-          }
-          if (mirror != null && mirror != owner) {
-            mirror.transfer(dataset, payer, payee, amount);
-          }
-        });
-    return wanted.stream().map(CsvRows::toBytes).toList();
+    Batches batches = new Batches(dataset, AccountIds.NUMBERS, banks, mirrors, header);
+    dataset.transfers(chunk, batches);
+    return batches.take().stream().map(Batches.Batch::csv).toList();
   }
 
   /** Makes a few chunks at once and appends them in order, so memory stays small. */

@@ -19,6 +19,9 @@ public final class Payments {
   /** With families, the share of a community's own transfers that goes to the wider family. */
   private static final double FAMILY_SHARE = 0.25;
 
+  /** Payments to processors for each ordinary one: at full size, 750,000 to each of 36. */
+  private static final double PROCESSED_SHARE = 0.0045;
+
   private final int accounts;
   private final int k;
   private final long seed;
@@ -26,6 +29,8 @@ public final class Payments {
   private @Nullable Integer rings;
   private double mixing = 0.2;
   private Amounts amounts = Amounts.USUAL;
+  private double awayShare = 0.05;
+  private int processorsABank;
   private int night;
   private int familySize = 1;
   private boolean hashedBanks;
@@ -82,6 +87,27 @@ public final class Payments {
     return this;
   }
 
+  /** The share of a community's accounts that are not at its home bank. */
+  public Payments away(double share) {
+    awayShare = share;
+    return this;
+  }
+
+  /** Gives each bank accounts that belong to no cluster, and that any of its customers may pay. */
+  public Payments processors(int countABank) {
+    require(countABank >= 0, "the number of processors cannot be " + countABank);
+    processorsABank = countABank;
+    return this;
+  }
+
+  /** Gives the first bank this share of the communities, and the others equal parts of the rest. */
+  public Payments firstBank(double share) {
+    require(share > 0 && share < 1 && banks > 1, "a bank's share must be between 0 and 1");
+    double[] shares = equalShares(banks);
+    shares[0] = (banks - 1) * share / (1 - share);
+    return bankShares(shares);
+  }
+
   /** The first banks' shares of the communities. Any banks after those have no accounts. */
   Payments bankShares(double... shares) {
     bankShares = shares;
@@ -102,7 +128,7 @@ public final class Payments {
 
   public Dataset build() {
     Communities communities = communities();
-    byte[] bankOf = communities.banks();
+    byte[] bankOf = communities.banks(awayShare);
     for (int account = 0; hashedBanks && account < accounts; account++) {
       bankOf[account] = (byte) Math.floorMod(Hashing.mix(seed, account, 2), banks);
     }
@@ -110,7 +136,20 @@ public final class Payments {
     Dataset base =
         new Dataset(
             banks, bankOf, communities::of, Map.of(), List.of(ordinary), Hashing.mix(seed, night));
-    return Rings.plant(base, communities, this, new SplittableRandom(~seed));
+    Dataset withRings = Rings.plant(base, communities, this, new SplittableRandom(~seed));
+    return processorsABank == 0 ? withRings : withProcessors(withRings, communities);
+  }
+
+  private Dataset withProcessors(Dataset base, Communities communities) {
+    return base.withAccounts(
+            banks * processorsABank, index -> index / processorsABank, _ -> Dataset.UNPLANTED)
+        .withFlow(
+            Math.round(PROCESSED_SHARE * transfers),
+            (_, random, sink) -> {
+              int payer = communities.anyAccount(random);
+              int index = base.bankOf()[payer] * processorsABank + random.nextInt(processorsABank);
+              sink.transfer(payer, accounts + index, amounts.draw(random));
+            });
   }
 
   Communities communities() {

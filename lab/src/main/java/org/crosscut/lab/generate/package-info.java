@@ -10,7 +10,8 @@
  *   <li>{@link org.crosscut.lab.generate.HardGraph}: the named hard cases; {@code Oddities} builds
  *       those that are more than a setting of the payments graph.
  *   <li>{@link org.crosscut.lab.generate.DatasetFiles}: a dataset as files or as batches, in {@code
- *       CsvRows}.
+ *       CsvRows}. {@link org.crosscut.lab.generate.Batches} deals transfers to the banks that see
+ *       them, and {@link org.crosscut.lab.generate.AccountIds} spells the accounts.
  * </ul>
  */
 package org.crosscut.lab.generate;

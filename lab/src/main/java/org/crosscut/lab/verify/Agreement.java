@@ -1,24 +1,65 @@
 package org.crosscut.lab.verify;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.crosscut.lab.central.Vertices;
 
 /** Compares labels with planted clusters. Accounts whose planted cluster is -1 are left out. */
-final class Agreement {
+public final class Agreement {
   /** A ring is found if some cluster shares this much of their union with it. */
   private static final double RING_OVERLAP = 0.8;
 
-  private Agreement() {}
+  /** Accounts by planted cluster, in the high half of the key, and by label. */
+  private final Long2IntOpenHashMap overlaps = new Long2IntOpenHashMap();
+
+  /** Counts accounts that are in this planted cluster and have this label. */
+  public void add(int planted, int label, int accounts) {
+    overlaps.addTo((long) planted << 32 | label, accounts);
+  }
+
+  /** All that was added, as the arguments of {@link #add}. */
+  public List<int[]> cells() {
+    return overlaps
+        .keySet()
+        .longStream()
+        .sorted()
+        .mapToObj(cell -> new int[] {(int) (cell >>> 32), (int) cell, overlaps.get(cell)})
+        .toList();
+  }
+
+  public double adjustedRandIndex() {
+    return adjustedRandIndex(
+        overlaps.values().toIntArray(),
+        sizes(0).values().toIntArray(),
+        sizes(1).values().toIntArray());
+  }
+
+  /** How many of these planted clusters are also clusters of the labels. */
+  public long found(Set<Integer> rings) {
+    Int2IntOpenHashMap planted = sizes(0);
+    Int2IntOpenHashMap labelled = sizes(1);
+    return cells().stream()
+        .filter(cell -> rings.contains(cell[0]))
+        .filter(cell -> isSameRing(cell[2], planted.get(cell[0]), labelled.get(cell[1])))
+        .count();
+  }
+
+  private Int2IntOpenHashMap sizes(int side) {
+    Int2IntOpenHashMap sizes = new Int2IntOpenHashMap();
+    cells().forEach(cell -> sizes.addTo(cell[side], cell[2]));
+    return sizes;
+  }
 
   static void measure(Path truthFile, Vertices vertices, int[] label, Report report) {
     Object2IntOpenHashMap<String> plantedIds = new Object2IntOpenHashMap<>();
     IntOpenHashSet rings = new IntOpenHashSet();
-    Long2IntOpenHashMap overlaps = new Long2IntOpenHashMap();
+    Agreement agreement = new Agreement();
     ResultFiles.read(
         truthFile,
         List.of("bank", "account", "cluster", "ring"),
@@ -27,34 +68,19 @@ final class Agreement {
           if (vertex != Vertices.ABSENT && !row[2].equals("-1")) {
             plantedIds.putIfAbsent(row[2], plantedIds.size());
             int planted = plantedIds.getInt(row[2]);
-            overlaps.addTo((long) planted << 32 | label[vertex], 1);
+            agreement.add(planted, label[vertex], 1);
             if (row[3].equals("1")) {
               rings.add(planted);
             }
           }
         });
-    if (overlaps.isEmpty()) {
+    if (plantedIds.isEmpty()) {
       report.skip("truth", truthFile + " puts no vertex of this graph in a cluster");
       return;
     }
-    int[] plantedSize = new int[plantedIds.size()];
-    int[] foundSize = new int[Arrays.stream(label).max().orElseThrow() + 1];
-    overlaps.forEach((cell, shared) -> {
-      plantedSize[(int) (cell >>> 32)] += shared;
-      foundSize[(int) cell] += shared;
-    });
-    report.figure("ari", adjustedRandIndex(overlaps.values().toIntArray(), plantedSize, foundSize));
-
-    IntOpenHashSet found = new IntOpenHashSet();
-    overlaps.forEach((cell, shared) -> {
-      int planted = (int) (cell >>> 32);
-      if (rings.contains(planted)
-          && isSameRing(shared, plantedSize[planted], foundSize[(int) cell])) {
-        found.add(planted);
-      }
-    });
+    report.figure("ari", agreement.adjustedRandIndex());
     if (!rings.isEmpty()) {
-      report.figure("rings_found", (double) found.size() / rings.size());
+      report.figure("rings_found", (double) agreement.found(rings) / rings.size());
     }
   }
 

@@ -18,7 +18,7 @@ import org.crosscut.client.Failure;
 import org.crosscut.lab.central.Vertices;
 
 /** Reads exported files and truth files. */
-final class ResultFiles {
+public final class ResultFiles {
   static final int UNLABELLED = -1;
 
   private ResultFiles() {}
@@ -56,7 +56,7 @@ final class ResultFiles {
   }
 
   /** Gives {@code sink} the named columns of each row below the header. The array is reused. */
-  static void read(Path file, List<String> names, Consumer<String[]> sink) {
+  public static void read(Path file, List<String> names, Consumer<String[]> sink) {
     read(file, names, List.of(), sink);
   }
 
