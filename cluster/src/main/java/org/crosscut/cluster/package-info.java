@@ -5,7 +5,7 @@
  * org.crosscut.cluster.ClusterSpec} and a {@code PortBlock} on this machine, or from a {@link
  * org.crosscut.cluster.HostList}. {@link org.crosscut.cluster.ClusterFolder} writes its keys and
  * configuration. {@link org.crosscut.cluster.LocalCluster} starts, stops and disturbs {@code
- * Processes}, each of which enters through {@link org.crosscut.node.ProcessMain} and begins its
- * {@code Preparation} for rounds.
+ * Processes}: the nodes, and the {@link org.crosscut.cluster.Link}, which enters through {@link
+ * org.crosscut.cluster.LinkMain}.
  */
 package org.crosscut.cluster;

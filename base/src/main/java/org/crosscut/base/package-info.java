@@ -1,0 +1,16 @@
+/**
+ * What every module needs.
+ *
+ * <p>{@link org.crosscut.base.Parallel} loops over one machine's cores, with results that do not
+ * depend on their number, and {@link org.crosscut.base.Indices} has the commonest loops. {@link
+ * org.crosscut.base.Background} threads give way to clients, and an {@link org.crosscut.base.Aside}
+ * works beside its caller.
+ *
+ * <p>{@link org.crosscut.base.HashOrder} and {@link org.crosscut.base.Counts} sort in linear time,
+ * and {@link org.crosscut.base.Hashing} draws random numbers. A {@link org.crosscut.base.Depot} and
+ * its {@link org.crosscut.base.Column} hold lists that need not stay in memory.
+ *
+ * <p>{@code Method} and {@code Weighting} say what a computation is asked, and {@code Progress} how
+ * far it is. {@code Refusal}, {@code Aborted} and {@code Unavailable} are how work fails.
+ */
+package org.crosscut.base;

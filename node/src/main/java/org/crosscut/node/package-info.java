@@ -1,0 +1,5 @@
+/**
+ * A node's process. It enters through {@link org.crosscut.node.ProcessMain}, with the JVM options
+ * in {@code node.options}, and begins its {@link org.crosscut.node.Preparation} for rounds.
+ */
+package org.crosscut.node;
