@@ -1,5 +1,6 @@
 package org.crosscut.lab.guarantees;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
@@ -23,61 +24,106 @@ import org.crosscut.lab.verify.Report;
 import org.crosscut.lab.verify.Verifier;
 import org.crosscut.protocol.Manifest;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
+import org.crosscut.site.NodeConfig.Policy;
+import org.crosscut.graph.Weighting;
+import org.crosscut.client.http.Request;
 
 /**
- * What a release stored opens, whole, today.
- *
- * <p>Each archive was made by its release, with three banks of one node and an audit. Two loads and
- * two rounds are in its checkpoints, and a third load only in its logs.
+ * What a release stored opens, whole, today. Each archive was made by its release, with three banks
+ * of one node and an audit.
  *
  * <pre>
  * data/NODE/   each node's data folder
- * out/         the export of clustering 2
- * night2/      the third load
- * all/         all three loads
+ * out/         the export of the last clustering
+ * nightN/      a load that is still in the graph
+ * all/         all loads that are still in the graph
+ * keys/KEY     the reply to a batch that was posted under that key
  * </pre>
  */
 class ReleasedDataTest {
   private static final ClusterSpec SPEC = ClusterSpec.of(Scene.BANKS, 1).withAudit(true);
   private static final List<String> TABLES =
       List.of("labels.csv", "clusters.csv", "candidates.csv", "members.csv", "sparsifier.csv");
+  private static final byte[] POSTED =
+      "from_bank,from_account,to_bank,to_account,amount\nbank1,x,bank0,y,12.50\n".getBytes(UTF_8);
 
   @TempDir Path folder;
 
-  @ParameterizedTest
-  @ValueSource(strings = "0.1.0")
-  void clusteringsKeysAndTransfersOfAReleaseAreAllThere(String release) throws IOException {
-    try (FileSystem zip =
-            FileSystems.newFileSystem(Path.of("src/test/resources/released", release + ".zip"));
+  /** Two loads and two rounds are in its checkpoints, and a third load only in its logs. */
+  @Test
+  void clusteringsKeysAndTransfersOfTheFirstReleaseAreAllThere() throws IOException {
+    try (FileSystem zip = archive("0.1.0");
         Scene scene = new Scene(SPEC)) {
-      scene.cluster().down();
-      for (String node : scene.cluster().nodes()) {
-        Folders.delete(scene.cluster().data(node));
-        unpack(zip.getPath("data", node), scene.cluster().data(node));
-      }
-      scene.cluster().up(SPEC.forSmallGraphs(), Reporter.SILENT);
-
-      Path old = export(scene, 2);
-      for (String table : TABLES) {
-        assertEquals(
-            sortedLines(zip.getPath("out", table)), sortedLines(old.resolve(table)), table);
-      }
-
-      try (Ingest again = Ingest.check(input(zip, "night2"), "", Reporter.SILENT)) {
-        assertEquals(again.rows(), again.send(scene.client()).savedBefore());
-      }
-
-      Manifest next = scene.client().round(RoundRequest.of(5), Reporter.SILENT);
-      Report report =
-          Verifier.verify(
-              WholeGraph.read(input(zip, "all")),
-              export(scene, next.id()),
-              new Verifier.References(null, null),
-              _ -> {});
-      assertEquals(List.of(), report.failures());
+      startOn(zip, scene, SPEC);
+      assertExportsAsBefore(zip, scene, 2);
+      assertSavedBefore(zip, scene, "night2");
+      assertNextRoundHoldsAll(zip, scene);
     }
+  }
+
+  /**
+   * Its ids are IBANs, a tenth of them with spaces, and it had a window of three days. One load
+   * expired before the checkpoint. The last round is only in the logs, and expired another.
+   */
+  @Test
+  void aWindowIbansAndKeysOfTheSecondReleaseAreAllThere() throws IOException {
+    try (FileSystem zip = archive("dc584d3");
+        Scene scene = new Scene(SPEC)) {
+      startOn(zip, scene, withWindow("P36500D"));
+      assertExportsAsBefore(zip, scene, 3);
+      for (Path key : Scene.files(zip.getPath("keys"))) {
+        Request again = Request.transfers(String.valueOf(key.getFileName()), POSTED);
+        assertEquals(Files.readString(key), scene.client().site("bank0").send(again).text());
+      }
+      assertSavedBefore(zip, scene, "night2");
+      assertSavedBefore(zip, scene, "night3");
+      Manifest next = assertNextRoundHoldsAll(zip, scene);
+      next.cuts().forEach((bank, cut) -> assertEquals(7, cut.windowStart(), bank));
+    }
+  }
+
+  private static FileSystem archive(String release) throws IOException {
+    return FileSystems.newFileSystem(Path.of("src/test/resources/released", release + ".zip"));
+  }
+
+  private static ClusterSpec withWindow(String window) {
+    Policy policy = new Policy(Policy.DEFAULT.keptClusterings(), Weighting.AMOUNT, window, null);
+    return new ClusterSpec(SPEC.banks(), SPEC.bank(), SPEC.hub(), 0, true, policy, true, Set.of());
+  }
+
+  private static void startOn(FileSystem zip, Scene scene, ClusterSpec spec) throws IOException {
+    scene.cluster().down();
+    for (String node : scene.cluster().nodes()) {
+      Folders.delete(scene.cluster().data(node));
+      unpack(zip.getPath("data", node), scene.cluster().data(node));
+    }
+    scene.cluster().up(spec.forSmallGraphs(), Reporter.SILENT);
+  }
+
+  private void assertExportsAsBefore(FileSystem zip, Scene scene, long id) throws IOException {
+    Path old = export(scene, id);
+    for (String table : TABLES) {
+      assertEquals(sortedLines(zip.getPath("out", table)), sortedLines(old.resolve(table)), table);
+    }
+  }
+
+  private void assertSavedBefore(FileSystem zip, Scene scene, String load) throws IOException {
+    try (Ingest again = Ingest.check(input(zip, load), "", Reporter.SILENT)) {
+      assertEquals(again.rows(), again.send(scene.client()).savedBefore(), load);
+    }
+  }
+
+  private Manifest assertNextRoundHoldsAll(FileSystem zip, Scene scene) throws IOException {
+    Manifest next = scene.client().round(RoundRequest.of(5), Reporter.SILENT);
+    Report report =
+        Verifier.verify(
+            WholeGraph.read(input(zip, "all")),
+            export(scene, next.id()),
+            new Verifier.References(null, null),
+            _ -> {});
+    assertEquals(List.of(), report.failures());
+    return next;
   }
 
   private Path export(Scene scene, long id) {
