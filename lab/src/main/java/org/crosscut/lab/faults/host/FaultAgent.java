@@ -1,0 +1,125 @@
+package org.crosscut.lab.faults.host;
+
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_long;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.instrument.ClassFileTransformer;
+import java.lang.instrument.Instrumentation;
+import java.lang.instrument.UnmodifiableClassException;
+import java.nio.file.Path;
+import java.security.ProtectionDomain;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Java agent that passes a node's syncs, free space and time of day through {@link Hooks}. The
+ * monotonic clock is left alone, as it is when an operator or a time server sets the date.
+ */
+public final class FaultAgent implements ClassFileTransformer {
+  private static final String CHANNEL = "sun.nio.ch.FileChannelImpl";
+  private static final String FILE = "java.io.File";
+  private static final List<String> CLOCK_READERS =
+      List.of(
+          "java.time.Instant",
+          "java.time.Clock$SystemClock",
+          "java.time.Clock$SystemInstantSource",
+          "java.util.Date");
+  private static final ClassDesc HOOKS = ClassDesc.of(Hooks.class.getName());
+  private static final ClassDesc INSTANT = ClassDesc.of("java.time.Instant");
+
+  private final ClassFile classFiles =
+      ClassFile.of(
+          ClassFile.ClassHierarchyResolverOption.of(
+              ClassHierarchyResolver.ofResourceParsing(ClassLoader.getSystemClassLoader())));
+
+  private FaultAgent() {}
+
+  /** {@code folder} is that of a {@link HostFaults}. */
+  public static void premain(String folder, Instrumentation jvm)
+      throws IOException, ClassNotFoundException, UnmodifiableClassException {
+    // A local cluster runs each node in a folder that has the node's name.
+    Hooks.obey(Path.of(folder).resolve(Path.of("").toAbsolutePath().getFileName()));
+    jvm.addTransformer(new FaultAgent(), true);
+    jvm.retransformClasses(Class.forName(CHANNEL), Class.forName(FILE));
+    for (String name : CLOCK_READERS) {
+      jvm.retransformClasses(Class.forName(name));
+    }
+  }
+
+  @Override
+  public byte @Nullable [] transform(
+      ClassLoader loader, String path, Class<?> loaded, ProtectionDomain domain, byte[] bytes) {
+    String name = String.valueOf(path).replace('/', '.');
+    if (name.equals(CHANNEL)) {
+      return rewrite(bytes, "force", FaultAgent::hookSync);
+    }
+    if (name.equals(FILE)) {
+      return rewrite(bytes, "getUsableSpace", FaultAgent::hookSpace);
+    }
+    boolean readsClock =
+        CLOCK_READERS.contains(name)
+            || (name.startsWith("org.crosscut.")
+                && new String(bytes, ISO_8859_1).contains("currentTimeMillis"));
+    return readsClock ? rewrite(bytes, ".*", FaultAgent::hookClock) : null;
+  }
+
+  private byte[] rewrite(byte[] bytes, String methods, CodeTransform change) {
+    return classFiles.transformClass(
+        classFiles.parse(bytes),
+        ClassTransform.transformingMethodBodies(
+            method -> method.methodName().stringValue().matches(methods), change));
+  }
+
+  private static void hookSync(CodeBuilder code, CodeElement next) {
+    if (calls(next, "ensureOpen")) {
+      ClassDesc channel = ClassDesc.of(CHANNEL);
+      ClassDesc anyChannel = ClassDesc.of("java.nio.channels.FileChannel");
+      code.aload(0)
+          .aload(0)
+          .getfield(channel, "path", CD_String)
+          .aload(0)
+          .getfield(channel, "writable", CD_boolean)
+          .invokestatic(
+              HOOKS, "beforeSync", MethodTypeDesc.of(CD_void, anyChannel, CD_String, CD_boolean));
+    }
+    code.with(next);
+  }
+
+  private static void hookSpace(CodeBuilder code, CodeElement next) {
+    if (next instanceof ReturnInstruction) {
+      code.invokestatic(HOOKS, "usableSpace", MethodTypeDesc.of(CD_long, CD_long));
+    }
+    code.with(next);
+  }
+
+  private static void hookClock(CodeBuilder code, CodeElement next) {
+    code.with(next);
+    if (calls(next, "currentTimeMillis")) {
+      pushOffset(code).ladd();
+    } else if (calls(next, "currentInstant")) {
+      pushOffset(code).invokevirtual(INSTANT, "plusMillis", MethodTypeDesc.of(INSTANT, CD_long));
+    }
+  }
+
+  private static CodeBuilder pushOffset(CodeBuilder code) {
+    return code.invokestatic(HOOKS, "clockOffsetMillis", MethodTypeDesc.of(CD_long));
+  }
+
+  private static boolean calls(CodeElement element, String method) {
+    return element instanceof InvokeInstruction call && call.name().equalsString(method);
+  }
+}

@@ -1,0 +1,94 @@
+package org.crosscut.lab.faults.host;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * What a node's JDK calls once {@link FaultAgent} has rewritten it. It is loaded beside the JDK's
+ * own classes, so it may use no other class of ours. Each node has a folder:
+ *
+ * <pre>
+ * switches       clockOffsetMillis:i64 disk:i64, mapped by both the node and the test
+ * FROM-TO-ID     a hard link to a file whose bytes FROM to TO a failed sync has dropped
+ * </pre>
+ */
+public final class Hooks {
+  static final String SWITCHES = "switches";
+  static final int CLOCK_AT = 0;
+  static final int DISK_AT = Long.BYTES;
+  static final long SOUND = 0;
+  static final long HUNG = 1;
+  static final long FAILING = 2;
+  static final long FULL = 3;
+
+  private static final int SWITCHES_BYTES = 2 * Long.BYTES;
+  private static final long POLL_NANOS = 10_000_000;
+
+  /** How much of each file its last good sync covered. */
+  private static final Map<String, Long> DURABLE_BYTES = new ConcurrentHashMap<>();
+
+  private static volatile ByteBuffer switches = ByteBuffer.allocate(SWITCHES_BYTES);
+  private static volatile Path folder = Path.of("");
+  private static volatile long startedMillis;
+
+  private Hooks() {}
+
+  static ByteBuffer switchesIn(Path nodeFolder) throws IOException {
+    Path file = Files.createDirectories(nodeFolder).resolve(SWITCHES);
+    try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
+      return channel.map(FileChannel.MapMode.READ_WRITE, 0, SWITCHES_BYTES);
+    }
+  }
+
+  static void obey(Path nodeFolder) throws IOException {
+    folder = nodeFolder;
+    startedMillis = System.currentTimeMillis();
+    switches = switchesIn(nodeFolder);
+  }
+
+  public static long clockOffsetMillis() {
+    return switches.getLong(CLOCK_AT);
+  }
+
+  public static long usableSpace(long trueBytes) {
+    return switches.getLong(DISK_AT) == FULL ? 0 : trueBytes;
+  }
+
+  /**
+   * Runs before each sync. When Linux fails one it marks the pages clean, so they still read back,
+   * later syncs succeed, and the disk never gets them. This notes which bytes those are.
+   */
+  public static void beforeSync(FileChannel channel, String path, boolean writable)
+      throws IOException {
+    while (switches.getLong(DISK_AT) == HUNG) {
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+    boolean failing = switches.getLong(DISK_AT) == FAILING;
+    Path file = Path.of(path);
+    if (Files.isRegularFile(file)) {
+      BasicFileAttributes seen = Files.readAttributes(file, BasicFileAttributes.class);
+      // A writer may have set room aside beyond its position.
+      long written = writable ? channel.position() : seen.size();
+      Long before = DURABLE_BYTES.put(seen.fileKey() + " " + seen.creationTime(), written);
+      if (failing && seen.lastModifiedTime().toMillis() >= startedMillis) {
+        long from = before == null ? 0 : before;
+        Files.createLink(folder.resolve(from + "-" + written + "-" + UUID.randomUUID()), file);
+      }
+    }
+    if (failing) {
+      throw new IOException("Input/output error");
+    }
+  }
+}
