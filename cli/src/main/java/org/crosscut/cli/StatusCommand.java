@@ -22,7 +22,9 @@ final class StatusCommand extends FolderAction {
 
   private static final String READY = "ready";
 
-  @Option(names = "--check", description = "Fail unless every node is ready and hears every site.")
+  @Option(
+      names = "--check",
+      description = "Fail unless every node is ready, hears every site and has no trouble.")
   private boolean check;
 
   @Override
@@ -86,9 +88,7 @@ final class StatusCommand extends FolderAction {
 
   private static String notes(NodeStatus status) {
     List<String> notes = new ArrayList<>();
-    if (!status.ready() || status.log().contains("full")) {
-      notes.add(status.log());
-    }
+    status.troubles().forEach(trouble -> notes.add(trouble.detail()));
     if (!status.ready()) {
       notes.add(status.log());
     }

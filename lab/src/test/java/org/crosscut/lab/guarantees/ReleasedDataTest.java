@@ -10,9 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import org.crosscut.base.Weighting;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.export.Export;
+import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.ingest.Ingest;
 import org.crosscut.client.input.InputOptions;
@@ -23,11 +25,9 @@ import org.crosscut.lab.central.WholeGraph;
 import org.crosscut.lab.verify.Report;
 import org.crosscut.lab.verify.Verifier;
 import org.crosscut.protocol.Manifest;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import org.crosscut.site.NodeConfig.Policy;
-import org.crosscut.graph.Weighting;
-import org.crosscut.client.http.Request;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * What a release stored opens, whole, today. Each archive was made by its release, with three banks

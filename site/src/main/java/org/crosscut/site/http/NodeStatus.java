@@ -1,6 +1,7 @@
 package org.crosscut.site.http;
 
 import java.util.List;
+import org.crosscut.base.Troubles.Trouble;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param leader that node's name
  * @param unreachable other sites
  * @param down this site's nodes that do not answer its leader
+ * @param troubles what an operator must mend here, since it stops ingest or rounds or soon will
  * @param log what this voter's log is doing, or waiting for
  * @param stage of the running round at this site, or empty
  * @param team at the leader, the nodes that computed its newest attempt, by rank
@@ -22,12 +24,13 @@ public record NodeStatus(
     boolean stale,
     List<String> unreachable,
     List<String> down,
+    List<Trouble> troubles,
     String log,
     String stage,
     List<String> team,
     @Nullable Long latest) {
   public boolean healthy() {
-    return ready && unreachable.isEmpty();
+    return ready && unreachable.isEmpty() && troubles.isEmpty();
   }
 
   public boolean leads() {

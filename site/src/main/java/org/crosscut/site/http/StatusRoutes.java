@@ -23,6 +23,12 @@ public final class StatusRoutes {
     api.get("/v1/status", Api.ANY_TOKEN, request -> Api.json(request, status(voter)));
     api.get(
         "/v1/token", Api.ANY_TOKEN, request -> Api.json(request, token(Call.of(request).caller())));
+    api.metrics()
+        .gauges(
+            "trouble",
+            "1 while this node has a trouble of that kind; its status says more.",
+            "kind",
+            voter.node().troubles()::byKind);
     VoterMetrics.add(api.metrics(), voter);
   }
 
@@ -45,6 +51,7 @@ public final class StatusRoutes {
             .map(config::siteName)
             .toList(),
         told.map(Bulletin::down).orElse(List.of()),
+        voter.node().troubles().current(),
         voter.log().status(),
         told.map(b -> b.health().stage()).orElse(""),
         voter.tenure().map(Tenure::team).orElse(List.of()),

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.Troubles;
 import org.crosscut.net.mesh.Mesh;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.tls.Credentials;
@@ -33,6 +34,7 @@ public final class Node implements AutoCloseable {
   private final Rpc rpc;
   private final Mesh mesh;
   private final Lineup lineup;
+  private final Troubles troubles = new Troubles();
   private final CompletableFuture<Void> chosen = new CompletableFuture<>();
   private final CompletableFuture<Void> engaged = new CompletableFuture<>();
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
@@ -72,6 +74,11 @@ public final class Node implements AutoCloseable {
 
   public Credentials credentials() {
     return credentials;
+  }
+
+  /** Where any part says what is wrong, for the status and the metrics. */
+  public Troubles troubles() {
+    return troubles;
   }
 
   public Rpc rpc() {
