@@ -22,7 +22,8 @@ final class InputFlags {
       split = ",",
       paramLabel = "COLUMN=NAME",
       description =
-          "The file's names for from_bank, from_account, to_bank, to_account, amount and currency.")
+          "The file's names for from_bank, from_account, to_bank, to_account, amount, currency"
+              + " and direction.")
   private Map<Column, String> columns = new HashMap<>();
 
   @Option(
@@ -56,8 +57,9 @@ final class InputFlags {
       split = ",",
       paramLabel = "KIND",
       description =
-          "Count and leave out rows: 'outsiders' name a bank that is no member, and 'incomplete'"
-              + " ones have an empty field.")
+          "Count and leave out rows: 'outsiders' name a bank that is no member, 'incomplete'"
+              + " ones have an empty field, 'placeholders' an id such as NULL, and 'credits' are"
+              + " marked so.")
   private Set<InputOptions.Skip> skip = new HashSet<>();
 
   @Option(
@@ -68,8 +70,16 @@ final class InputFlags {
 
   @Option(
       names = "--literal-ids",
-      description = "Take ids such as 1.2E+15 or =\"007\" exactly as they are.")
+      description = "Take ids such as NULL, 12345.0, 1.2E+15 or =\"007\" exactly as they are.")
   private boolean literalIds;
+
+  @Option(
+      names = "--credits",
+      paramLabel = "incoming|reversals|payments",
+      description =
+          "What rows marked as credits are: money from to_account, reversals, or payments like the"
+              + " rest.")
+  private InputOptions.@Nullable Credits credits;
 
   InputOptions options() {
     rates.forEach((currency, rate) -> {
@@ -78,6 +88,6 @@ final class InputFlags {
       }
     });
     return new InputOptions(
-        columns, bank, bankNames, decimalMark, rates, skip, encoding, literalIds);
+        columns, bank, bankNames, decimalMark, rates, skip, encoding, literalIds, credits);
   }
 }

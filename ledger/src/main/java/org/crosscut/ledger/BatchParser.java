@@ -2,6 +2,13 @@ package org.crosscut.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.crosscut.ledger.rows.Currencies;
+import org.crosscut.ledger.rows.Ibans;
+import org.crosscut.ledger.rows.Ids;
+import org.crosscut.ledger.rows.Misread;
+import org.crosscut.ledger.rows.Misread.Doubt;
+import org.crosscut.ledger.rows.OtherColumns;
+import org.crosscut.ledger.rows.RowShape;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -37,10 +44,27 @@ final class BatchParser {
   private final CsvScanner row;
   private final Decimal amount = new Decimal();
   private final int[] fieldOf = new int[COLUMNS.size()];
+  private final Terms terms;
+  private final Currencies currencies = new Currencies();
+  private final Name payer = new Name();
+  private final Name payee = new Name();
   private int headerFields;
   private int neededFields;
+  private int currencyField;
 
-  private BatchParser(Members members, byte[] csv) {
+  /** An account's id, as a range of an array. */
+  private static final class Name {
+    byte[] bytes = new byte[0];
+    int from;
+    int to;
+
+    boolean is(Name other) {
+      return Arrays.equals(bytes, from, to, other.bytes, other.from, other.to);
+    }
+  }
+
+  private BatchParser(Members members, byte[] csv, Terms terms) {
+    this.terms = terms;
     row = new CsvScanner(csv);
     this.members = members;
     bankNames = members.names().stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
@@ -49,9 +73,13 @@ final class BatchParser {
     rows = new ByteWriter(csv.length);
   }
 
-  static Batch parse(Members members, String key, byte[] csv) {
-    BatchParser parser = new BatchParser(members, csv);
-    parser.readAll();
+  static Batch parse(Members members, String key, byte[] csv, Terms terms) {
+    BatchParser parser = new BatchParser(members, csv, terms);
+    try {
+      parser.readAll();
+    } catch (Misread misread) {
+      throw new BadBatch(misread.line(), misread.getMessage() + remedy(misread.doubt()));
+    }
     return new Batch(
         Arrays.copyOf(sha256(key.getBytes(UTF_8)), Batch.KEY_DIGEST_BYTES),
         new ByteReader(sha256(csv)).readLong(),
@@ -59,29 +87,54 @@ final class BatchParser {
         parser.rows.toArray());
   }
 
+  private static String remedy(Doubt doubt) {
+    return switch (doubt) {
+      case SHAPE -> "";
+      case PLACEHOLDER, DAMAGED_ID -> ". If it is a real id, send the header Literal-Ids: true";
+      case CURRENCY_COLUMN -> ". Call the right one currency";
+      case CURRENCIES -> ". Convert all to one currency, and name that in a column called currency";
+      case CREDIT -> ". Put the payer in from_account, and leave that column out";
+    };
+  }
+
   private void readAll() {
+    if (!nextRow()) {
+      throw new BadBatch(1, "the batch is empty; it needs the header " + String.join(",", COLUMNS));
+    }
+    currencies.see(terms.currency(), row.line());
+    List<String> header = IntStream.range(0, row.fields()).mapToObj(row::text).toList();
+    int[] unused = readHeader(header);
+    currencyField = Currencies.column(header, unused, row.line());
+    RowShape shape =
+        new RowShape(
+            ',', header.size(), fieldOf[AMOUNT], fieldOf[FROM_ACCOUNT], fieldOf[TO_ACCOUNT]);
+    OtherColumns others =
+        new OtherColumns(header, currencyField == Currencies.NO_COLUMN ? unused : new int[0], unused);
+    while (nextRow()) {
+      shape.check(row);
+      readTransfer();
+      others.see(row);
+    }
+    others.finish(currencies);
+  }
+
+  /** Moves to the next row that is not blank, if there is one. */
+  private boolean nextRow() {
     while (row.next()) {
       if (row.longerThan(Intake.MAX_LINE_CHARS)) {
         throw row.bad("the row is longer than " + Intake.MAX_LINE_CHARS + " characters");
-      } else if (row.blankFrom(0)) {
-        continue;
-      } else if (headerFields == 0) {
-        readHeader();
-      } else {
-        readTransfer();
+      }
+      if (!row.blankFrom(0)) {
+        return true;
       }
     }
-    if (headerFields == 0) {
-      throw new BadBatch(1, "the batch is empty; it needs the header " + String.join(",", COLUMNS));
-    }
+    return false;
   }
 
-  private void readHeader() {
-    headerFields = row.fields();
-    List<String> names =
-        IntStream.range(0, headerFields)
-            .mapToObj(field -> row.text(field).strip().toLowerCase(Locale.ROOT))
-            .toList();
+  /** Finds the five columns, and returns the other fields. */
+  private int[] readHeader(List<String> header) {
+    headerFields = header.size();
+    List<String> names = header.stream().map(name -> name.strip().toLowerCase(Locale.ROOT)).toList();
     for (int column = 0; column < fieldOf.length; column++) {
       String name = COLUMNS.get(column);
       fieldOf[column] = names.indexOf(name);
@@ -93,37 +146,35 @@ final class BatchParser {
       }
       neededFields = Math.max(neededFields, fieldOf[column] + 1);
     }
+    return IntStream.range(0, headerFields).filter(at -> !COLUMNS.contains(names.get(at))).toArray();
   }
 
   private void readTransfer() {
-    checkFieldCount();
+    if (row.fields() < neededFields) {
+      throw row.bad("the row has " + row.fields() + " fields, and the header " + headerFields);
+    }
     int payerBank = readBank(FROM_BANK);
     int payeeBank = readBank(TO_BANK);
     boolean owned = payerBank == members.self();
     if (!owned && payeeBank != members.self()) {
       throw row.bad("neither end of the transfer is at " + members.names().get(members.self()));
     }
-    int payer = checkAccount(FROM_ACCOUNT);
-    int payee = checkAccount(TO_ACCOUNT);
+    readAccount(FROM_ACCOUNT, payer);
+    readAccount(TO_ACCOUNT, payee);
     readAmount();
+    if (currencyField != Currencies.NO_COLUMN && currencyField < row.fields()) {
+      currencies.see(row.text(currencyField), row.line());
+    }
 
     Tally tally = owned ? ownedToward[payeeBank] : mirroredFrom[payerBank];
     tally.rows++;
     tally.sum.add(amount);
-    boolean toSelf = payerBank == payeeBank && row.areEqual(payer, payee);
+    boolean toSelf = payerBank == payeeBank && payer.is(payee);
     if (!toSelf && amount.signum() != 0) {
       Batch.writeAccount(
-          rows, payerBank, row.bytes(), row.start(payer), owned ? row.length(payer) : 0);
-      Batch.writeAccount(rows, payeeBank, row.bytes(), row.start(payee), row.length(payee));
+          rows, payerBank, payer.bytes, payer.from, owned ? payer.to - payer.from : 0);
+      Batch.writeAccount(rows, payeeBank, payee.bytes, payee.from, payee.to - payee.from);
       amount.write(rows, false);
-    }
-  }
-
-  /** A field beyond the header's is refused, or an unquoted 1,234.50 would be read as 1. */
-  private void checkFieldCount() {
-    int fields = row.fields();
-    if (fields < neededFields || (fields > headerFields && !row.blankFrom(headerFields))) {
-      throw row.bad("the row has " + fields + " fields, and the header " + headerFields);
     }
   }
 
@@ -142,13 +193,20 @@ final class BatchParser {
             .formatted(COLUMNS.get(column), row.quote(field), members.names()));
   }
 
-  /** Returns the account's field. */
-  private int checkAccount(int column) {
-    String problem = accountProblem(row.length(fieldOf[column]));
+  private void readAccount(int column, Name into) {
+    int field = fieldOf[column];
+    String problem = accountProblem(row.length(field));
     if (problem != null) {
       throw row.bad(COLUMNS.get(column) + " " + problem);
     }
-    return fieldOf[column];
+    Doubt doubt = terms.literalIds() ? null : Ids.doubt(row.bytes(), row.start(field), row.end(field));
+    if (doubt != null) {
+      throw Ids.misread(doubt, row.text(field), row.line());
+    }
+    byte[] iban = Ibans.respelled(row.bytes(), row.start(field), row.end(field));
+    into.bytes = iban == null ? row.bytes() : iban;
+    into.from = iban == null ? row.start(field) : 0;
+    into.to = iban == null ? row.end(field) : iban.length;
   }
 
   static @Nullable String accountProblem(int lengthBytes) {

@@ -2,6 +2,8 @@ package org.crosscut.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.crosscut.ledger.rows.Row;
+import org.crosscut.ledger.rows.Misread;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
@@ -12,12 +14,10 @@ import org.crosscut.base.codec.Packed;
  * Walks the rows of UTF-8 CSV (RFC 4180, with any line ends). A field is a range of the text's own
  * bytes, so nothing is decoded or copied.
  */
-final class CsvScanner {
-
+final class CsvScanner implements Row {
   private static final long EACH_BYTE = 0x0101010101010101L;
   private static final long HIGH_BITS = EACH_BYTE << 7;
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
-  private static final int QUOTED_CHARS = 40;
 
   private byte[] bytes;
   private boolean copied;
@@ -138,7 +138,18 @@ final class CsvScanner {
     ranges[2 * fields++ + 1] = end;
   }
 
-  int fields() {
+  @Override
+  public long line() {
+    return line;
+  }
+
+  @Override
+  public boolean spansLines() {
+    return nextLine > line + 1;
+  }
+
+  @Override
+  public int fields() {
     return fields;
   }
 
@@ -175,7 +186,8 @@ final class CsvScanner {
     return end(field) - start(field);
   }
 
-  String text(int field) {
+  @Override
+  public String text(int field) {
     return new String(bytes, start(field), length(field), UTF_8);
   }
 
@@ -183,15 +195,9 @@ final class CsvScanner {
     return Arrays.equals(bytes, start(field), end(field), expected, 0, expected.length);
   }
 
-  boolean areEqual(int field, int other) {
-    return Arrays.equals(bytes, start(field), end(field), bytes, start(other), end(other));
-  }
-
   /** The start of the field, for a message. */
   String quote(int field) {
-    String text = text(field);
-    boolean whole = text.length() <= QUOTED_CHARS;
-    return "\"" + (whole ? text : text.substring(0, QUOTED_CHARS) + "...") + "\"";
+    return Misread.show(text(field));
   }
 
   BadBatch bad(String cause) {

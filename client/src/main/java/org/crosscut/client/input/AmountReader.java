@@ -1,6 +1,6 @@
 package org.crosscut.client.input;
 
-import static org.crosscut.client.input.BadInput.show;
+import static org.crosscut.ledger.rows.Misread.show;
 
 import java.util.function.Supplier;
 import java.util.regex.Matcher;

@@ -9,7 +9,9 @@ public enum Column {
   TO_BANK,
   TO_ACCOUNT,
   AMOUNT,
-  CURRENCY;
+  CURRENCY,
+  /** Debit or credit. */
+  DIRECTION;
 
   /** The column's name in a plain file's header. */
   @Override

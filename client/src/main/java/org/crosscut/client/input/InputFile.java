@@ -1,5 +1,7 @@
 package org.crosscut.client.input;
 
+import org.crosscut.ledger.rows.Misread;
+import java.util.function.BiConsumer;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,7 +36,7 @@ public final class InputFile {
    * What a file held.
    *
    * @param skipped the rows left out at the user's request
-   * @param currency the one currency of its amounts; empty if unnamed or converted by rates
+   * @param currency the one currency of its amounts; empty if it is not named
    * @param otherColumns a digest that tells apart files which differ only in columns that are
    *     ignored
    */
@@ -67,6 +69,13 @@ public final class InputFile {
     return holderName == null ? OptionalInt.empty() : OptionalInt.of(holder);
   }
 
+  /** Whether the file, or the folder that it is in, is named after this member. */
+  public boolean isNamedAfter(int bank) {
+    Path folder = path.toAbsolutePath().normalize().getParent();
+    return TransferInput.isNamedAfter(String.valueOf(path.getFileName()), banks.get(bank), options)
+        || (folder != null && folder.endsWith(banks.get(bank)));
+  }
+
   /** Whether a row of this file adds weight, as opposed to being a payee's mirror. */
   public boolean owns(Transfer transfer) {
     return owns(transfer.fromBank());
@@ -94,7 +103,7 @@ public final class InputFile {
    * @return empty if the file is not plain, and then what the sink has had must be discarded
    */
   public Optional<Summary> readIfPlain(PlainLines.Sink sink) {
-    if (!options.equals(InputOptions.DEFAULT)) {
+    if (!options.leavesPlainLines()) {
       return Optional.empty();
     }
     try (InputStream bytes = TextTable.bytesOf(path)) {
@@ -114,14 +123,23 @@ public final class InputFile {
    *     so do nothing lasting with the transfers until one reading has returned.
    */
   public Summary read(Consumer<Transfer> sink) {
+    return readAsWritten((transfer, _) -> sink.accept(transfer.canonical()));
+  }
+
+  /** The same, with IBANs as the file spells them, and with the values of each row's other fields. */
+  public Summary readAsWritten(BiConsumer<Transfer, String[]> sink) {
     return read(bank -> members.getOrDefault(bank, RowReader.OUTSIDER), sink);
   }
 
-  Summary read(ToIntFunction<String> bankIndex, Consumer<Transfer> sink) {
+  Summary read(ToIntFunction<String> bankIndex, BiConsumer<Transfer, String[]> sink) {
     try (Table table = Table.open(path, options, holderName != null)) {
-      RowReader rows = new RowReader(table, options, holderName, bankIndex);
-      long transfers = readRows(table, rows, sink);
-      return rows.finish(transfers, table.digestOfOtherColumns());
+      try {
+        RowReader rows = new RowReader(table, options, holderName, bankIndex);
+        long transfers = readRows(table, rows, sink);
+        return rows.finish(transfers, table.digestOfOtherColumns());
+      } catch (Misread misread) {
+        throw new BadInput(table.place(misread.line()) + ": " + BadInput.explain(misread));
+      }
     } catch (BadInput bad) {
       throw new Failure(path + ": " + bad.getMessage());
     } catch (IOException failure) {
@@ -131,20 +149,21 @@ public final class InputFile {
     }
   }
 
-  private static long readRows(Table table, RowReader rows, Consumer<Transfer> sink)
+  private static long readRows(Table table, RowReader rows, BiConsumer<Transfer, String[]> sink)
       throws IOException {
+    int[] otherFields = table.layout().otherFields();
     long transfers = 0;
     try {
-      for (String[] row = table.next(); row != null; row = table.next()) {
+      for (TableRow row = table.next(); row != null; row = table.next()) {
         Transfer transfer = rows.read(row);
         if (transfer != null) {
-          sink.accept(transfer);
+          sink.accept(transfer, row.select(otherFields));
           transfers++;
         }
       }
       return transfers;
     } catch (BadInput bad) {
-      throw new BadInput(table.place() + ": " + bad.getMessage());
+      throw new BadInput(table.place(table.line()) + ": " + bad.getMessage());
     }
   }
 

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param rates what one unit of each currency is worth
  * @param skip the kinds of row to leave out and count, instead of refusing the file
  * @param encoding of text files that have no byte-order mark
- * @param literalIds whether ids that look damaged by a spreadsheet are taken as they are
+ * @param literalIds whether ids that look like placeholders, or damaged, are taken as they are
+ * @param credits what a row that is marked as a credit stands for
  */
 public record InputOptions(
     Map<Column, String> columns,
@@ -27,12 +28,13 @@ public record InputOptions(
     Map<String, BigDecimal> rates,
     Set<Skip> skip,
     Charset encoding,
-    boolean literalIds) {
+    boolean literalIds,
+    @Nullable Credits credits) {
 
   /** Says nothing, so anything ambiguous is refused. */
   public static final InputOptions DEFAULT =
       new InputOptions(
-          Map.of(), null, Map.of(), null, Map.of(), Set.of(), StandardCharsets.UTF_8, false);
+          Map.of(), null, Map.of(), null, Map.of(), Set.of(), StandardCharsets.UTF_8, false, null);
 
   /** The mark before the fraction; the other one may group thousands. */
   public enum DecimalMark {
@@ -40,11 +42,34 @@ public record InputOptions(
     COMMA
   }
 
+  /** The things that a credit can be. */
+  public enum Credits {
+    /** Money that went from {@code to_account} to {@code from_account}. */
+    INCOMING,
+    /** The reversal of a payment from {@code from_account} to {@code to_account}. */
+    REVERSALS,
+    /** A payment like any other: the columns already say who paid. */
+    PAYMENTS
+  }
+
   /** Rows that cannot become transfers. */
   public enum Skip {
     /** A row that names a bank outside the consortium. */
     OUTSIDERS,
     /** A row with an empty bank, account or amount, such as a line of totals. */
-    INCOMPLETE
+    INCOMPLETE,
+    /** A row with an account such as NULL or N/A. */
+    PLACEHOLDERS,
+    /** A row marked as a credit, as where the file has each transfer's debit too. */
+    CREDITS
+  }
+
+  /** Whether a {@linkplain PlainLines plain} file's lines mean just what they say. */
+  boolean leavesPlainLines() {
+    return columns.isEmpty()
+        && bankNames.isEmpty()
+        && decimalMark != DecimalMark.COMMA
+        && rates.isEmpty()
+        && encoding.equals(StandardCharsets.UTF_8);
   }
 }

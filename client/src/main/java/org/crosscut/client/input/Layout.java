@@ -2,23 +2,25 @@ package org.crosscut.client.input;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.EnumSet;
+import org.crosscut.ledger.rows.Currencies;
+import org.crosscut.ledger.rows.Direction;
+import org.crosscut.ledger.rows.Misread;
+import org.crosscut.ledger.rows.Row;
+import org.crosscut.ledger.rows.RowShape;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Which field of a row holds each {@link Column}. */
 final class Layout {
-  static final int ABSENT = -1;
+  static final int ABSENT = Currencies.NO_COLUMN;
 
-  private static final Pattern NOT_LETTER_OR_DIGIT = Pattern.compile("[^\\p{L}\\p{N}]");
   private static final Predicate<String> LIKE_A_BANK =
       Pattern.compile("bank|^bic|bic$|swift|institut").asPredicate();
-  private static final Predicate<String> LIKE_A_CURRENCY =
-      Pattern.compile("(currency|ccy)(code)?$").asPredicate();
   private static final int MAX_SHOWN_COLUMNS = 20;
 
   private final List<String> header;
@@ -30,7 +32,8 @@ final class Layout {
   Layout(List<String> header, InputOptions options, boolean hasHolder) {
     this.header = header;
     for (Column column : Column.values()) {
-      fields[column.ordinal()] = find(column, options);
+      boolean byName = column != Column.DIRECTION || options.columns().containsKey(column);
+      fields[column.ordinal()] = byName ? find(column, options) : ABSENT;
     }
     List<Column> missing = new ArrayList<>();
     for (Column column : Column.values()) {
@@ -42,15 +45,19 @@ final class Layout {
       throw new BadInput(describeMissing(missing, options, hasHolder));
     }
     if (field(Column.CURRENCY) == ABSENT && !options.columns().containsKey(Column.CURRENCY)) {
-      fields[Column.CURRENCY.ordinal()] = findCurrency();
+      fields[Column.CURRENCY.ordinal()] = Currencies.column(header, otherFields(), 1);
+    }
+    int[] directions = unusedNamed(Direction::isColumn);
+    if (!options.columns().containsKey(Column.DIRECTION)) {
+      fields[Column.DIRECTION.ordinal()] = directions.length == 1 ? directions[0] : ABSENT;
     }
   }
 
-  /** How many of the wanted columns a row names: the header is the row that names most. */
+  /** How many of a transfer's five columns a row names: the header is the first that names most. */
   static int score(List<String> row, InputOptions options) {
-    List<String> names = row.stream().map(Layout::simplify).toList();
+    List<String> names = row.stream().map(Row::simplify).toList();
     return (int)
-        Arrays.stream(Column.values())
+        EnumSet.range(Column.FROM_BANK, Column.AMOUNT).stream()
             .map(column -> wantedName(column, options))
             .filter(name -> !name.isEmpty() && names.contains(name))
             .count();
@@ -64,12 +71,24 @@ final class Layout {
     return header;
   }
 
-  boolean uses(int field) {
+  private boolean uses(int field) {
     return Arrays.stream(fields).anyMatch(used -> used == field);
   }
 
-  int[] unusedFields() {
-    return unusedNamed(_ -> true);
+  /** The fields that are no part of a transfer or its currency. */
+  int[] otherFields() {
+    return IntStream.range(0, header.size())
+        .filter(field -> !uses(field) || field == field(Column.DIRECTION))
+        .toArray();
+  }
+
+  RowShape shape(char separator) {
+    return new RowShape(
+        separator,
+        header.size(),
+        field(Column.AMOUNT),
+        field(Column.FROM_ACCOUNT),
+        field(Column.TO_ACCOUNT));
   }
 
   private int find(Column column, InputOptions options) {
@@ -78,7 +97,7 @@ final class Layout {
     if (found.length > 1) {
       throw new BadInput(
           "columns %d and %d are both called %s. Rename one of them."
-              .formatted(found[0] + 1, found[1] + 1, BadInput.show(header.get(found[0]))));
+              .formatted(found[0] + 1, found[1] + 1, Misread.show(header.get(found[0]))));
     }
     return found.length == 0 ? ABSENT : found[0];
   }
@@ -86,23 +105,12 @@ final class Layout {
   private boolean mayBeAbsent(Column column, InputOptions options, boolean hasHolder) {
     String given = options.columns().get(column);
     return switch (column) {
-      case CURRENCY -> given == null || given.isEmpty();
+      case CURRENCY, DIRECTION -> given == null || given.isEmpty();
       // With a bank column under another name, "absent" would book others' accounts as our own.
       case FROM_BANK, TO_BANK ->
           hasHolder && (given == null ? unusedNamed(LIKE_A_BANK).length == 0 : given.isEmpty());
       default -> false;
     };
-  }
-
-  private int findCurrency() {
-    int[] found = unusedNamed(LIKE_A_CURRENCY);
-    if (found.length > 1) {
-      throw new BadInput(
-          "the amount's currency could be in any of "
-              + show(found)
-              + ". Say which with --columns currency=NAME.");
-    }
-    return found.length == 0 ? ABSENT : found[0];
   }
 
   private String describeMissing(List<Column> missing, InputOptions options, boolean hasHolder) {
@@ -128,7 +136,7 @@ final class Layout {
 
   private int[] fieldsNamed(Predicate<String> test) {
     return IntStream.range(0, header.size())
-        .filter(field -> test.test(simplify(header.get(field))))
+        .filter(field -> test.test(Row.simplify(header.get(field))))
         .toArray();
   }
 
@@ -139,17 +147,12 @@ final class Layout {
   private String show(int[] chosen) {
     return Arrays.stream(chosen)
             .limit(MAX_SHOWN_COLUMNS)
-            .mapToObj(field -> BadInput.show(header.get(field)))
+            .mapToObj(field -> Misread.show(header.get(field)))
             .collect(joining(", "))
         + (chosen.length > MAX_SHOWN_COLUMNS ? ", ..." : "");
   }
 
   private static String wantedName(Column column, InputOptions options) {
-    return simplify(options.columns().getOrDefault(column, column.toString()));
-  }
-
-  /** Makes "From Bank", "fromBank" and "from_bank" one name. */
-  private static String simplify(String name) {
-    return NOT_LETTER_OR_DIGIT.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+    return Row.simplify(options.columns().getOrDefault(column, column.toString()));
   }
 }

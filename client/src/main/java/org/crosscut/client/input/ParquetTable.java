@@ -1,33 +1,49 @@
 package org.crosscut.client.input;
 
-import blue.strategic.parquet.Hydrator;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.crosscut.ledger.rows.Misread.show;
+
 import blue.strategic.parquet.ParquetReader;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Iterator;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Spliterators;
+import java.util.stream.IntStream;
+import org.apache.parquet.ParquetReadOptions;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.ColumnReadStore;
+import org.apache.parquet.column.ColumnReader;
+import org.apache.parquet.column.impl.ColumnReadStoreImpl;
+import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.example.DummyRecordConverter;
+import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.base.files.ContentName;
+import org.crosscut.ledger.rows.Misread;
 import org.jspecify.annotations.Nullable;
 
-/** A Parquet file. Only the columns in use are decoded. */
+/** A Parquet file, with its pages' checksums verified. Nested columns read as empty. */
 final class ParquetTable implements Table {
   private final Path file;
+  private final ParquetFileReader reader;
   private final MessageType schema;
   private final Layout layout;
-  private final ParquetReader<String[], String[], Integer> reader;
-  private final Iterator<String[]> rows;
+  private final int[] flatFields;
+  private List<ColumnReader> columns = List.of();
+  private long leftInGroup;
   private long row;
 
-  ParquetTable(Path file, InputOptions options, boolean hasHolder) throws IOException {
+  private ParquetTable(Path file, ParquetFileReader reader, InputOptions options, boolean hasHolder) {
     this.file = file;
-    schema = readSchema(file);
+    this.reader = reader;
+    schema = reader.getFileMetaData().getSchema();
     layout =
         new Layout(schema.getFields().stream().map(Type::getName).toList(), options, hasHolder);
     for (Column column : Column.values()) {
@@ -35,21 +51,41 @@ final class ParquetTable implements Table {
         checkType(column, schema.getType(layout.field(column)));
       }
     }
-    reader = ParquetReader.spliterator(file.toFile(), new AsText(), this::fieldInUse);
-    rows = Spliterators.iterator(reader);
+    flatFields =
+        IntStream.range(0, schema.getFieldCount())
+            .filter(field -> isFlat(schema.getType(field)))
+            .toArray();
+    reader.setRequestedSchema(
+        new MessageType("flat", IntStream.of(flatFields).mapToObj(schema::getType).toList()));
   }
 
-  private static MessageType readSchema(Path file) throws IOException {
+  static ParquetTable open(Path file, InputOptions options, boolean hasHolder) throws IOException {
+    ParquetFileReader reader;
     try {
-      return ParquetReader.readMetadata(file.toFile()).getFileMetaData().getSchema();
+      reader =
+          ParquetFileReader.open(
+              ParquetReader.makeInputFile(file.toFile()),
+              ParquetReadOptions.builder(new PlainParquetConfiguration())
+                  .usePageChecksumVerification(true)
+                  .build());
     } catch (RuntimeException damaged) {
       throw new BadInput("this is not a whole Parquet file.");
     }
+    try {
+      return new ParquetTable(file, reader, options, hasHolder);
+    } catch (RuntimeException refused) {
+      reader.close();
+      throw refused instanceof Misread misread ? new BadInput(BadInput.explain(misread)) : refused;
+    }
+  }
+
+  private static boolean isFlat(Type type) {
+    return type.isPrimitive() && !type.isRepetition(Type.Repetition.REPEATED);
   }
 
   private static void checkType(Column column, Type type) {
-    String name = BadInput.show(type.getName());
-    if (!type.isPrimitive() || type.isRepetition(Type.Repetition.REPEATED)) {
+    String name = show(type.getName());
+    if (!isFlat(type)) {
       throw new BadInput("column " + name + " is nested, but " + column + " is a single value.");
     }
     boolean floating =
@@ -61,36 +97,99 @@ final class ParquetTable implements Table {
     }
   }
 
-  private @Nullable Integer fieldInUse(String[] path) {
-    int field = schema.getFieldIndex(path[0]);
-    return layout.uses(field) ? field : null;
-  }
-
   @Override
   public Layout layout() {
     return layout;
   }
 
   @Override
-  public String @Nullable [] next() {
+  public @Nullable TableRow next() throws IOException {
     row++;
     try {
-      return rows.hasNext() ? rows.next() : null;
+      while (leftInGroup == 0) {
+        PageReadStore group = reader.readNextRowGroup();
+        if (group == null) {
+          return null;
+        }
+        begin(group);
+      }
+      leftInGroup--;
+      String[] values = new String[schema.getFieldCount()];
+      Arrays.fill(values, "");
+      for (int column = 0; column < flatFields.length; column++) {
+        values[flatFields[column]] = textOf(columns.get(column));
+        columns.get(column).consume();
+      }
+      return new TableRow(values, row, false);
     } catch (RuntimeException | LinkageError unreadable) {
       // The library links its codecs by name, so one that it lacks shows as a missing class.
-      throw new BadInput("the data is damaged, or compressed with other than Snappy or Zstandard.");
+      throw new BadInput(
+          String.valueOf(unreadable.getMessage()).contains("CRC")
+              ? "a page's checksum fails, so the file is damaged. Copy or export it again."
+              : "the data is damaged, or compressed with other than Snappy or Zstandard.");
     }
+  }
+
+  private void begin(PageReadStore group) {
+    ColumnReadStore store =
+        new ColumnReadStoreImpl(
+            group,
+            new DummyRecordConverter(schema).getRootConverter(),
+            schema,
+            reader.getFileMetaData().getCreatedBy());
+    columns =
+        IntStream.of(flatFields)
+            .mapToObj(field -> schema.getColumnDescription(new String[] {schema.getFieldName(field)}))
+            .map(store::getColumnReader)
+            .toList();
+    leftInGroup = group.getRowCount();
+  }
+
+  private static String textOf(ColumnReader value) {
+    ColumnDescriptor column = value.getDescriptor();
+    if (value.getCurrentDefinitionLevel() < column.getMaxDefinitionLevel()) {
+      return "";
+    }
+    PrimitiveType type = column.getPrimitiveType();
+    return switch (type.getPrimitiveTypeName()) {
+      case BOOLEAN -> String.valueOf(value.getBoolean());
+      case INT32 -> type.stringifier().stringify(value.getInteger());
+      case INT64 -> type.stringifier().stringify(value.getLong());
+      case FLOAT -> String.valueOf(value.getFloat());
+      case DOUBLE ->
+          Double.isFinite(value.getDouble())
+              ? BigDecimal.valueOf(value.getDouble()).toString()
+              : String.valueOf(value.getDouble());
+      case INT96 -> type.stringifier().stringify(value.getBinary());
+      case BINARY, FIXED_LEN_BYTE_ARRAY ->
+          type.getLogicalTypeAnnotation() == null
+              ? textOf(value.getBinary().getBytes())
+              : type.stringifier().stringify(value.getBinary());
+    };
+  }
+
+  /** Many writers leave strings unmarked. Bytes that are no text, as in a hash, stay hexadecimal. */
+  private static String textOf(byte[] bytes) {
+    String text = new String(bytes, UTF_8);
+    return text.chars().anyMatch(each -> each == '\uFFFD' || each < ' ')
+        ? "0x" + HexFormat.of().withUpperCase().formatHex(bytes)
+        : text;
   }
 
   /** Other columns may be of types that cannot be decoded here, so the bytes stand in for them. */
   @Override
   public String digestOfOtherColumns() throws IOException {
-    return layout.unusedFields().length == 0 ? new Sha256().hex() : ContentName.of(file);
+    return layout.otherFields().length == 0 ? new Sha256().hex() : ContentName.of(file);
   }
 
   @Override
-  public String place() {
-    return "row " + row;
+  public long line() {
+    return row;
+  }
+
+  @Override
+  public String place(long line) {
+    return "row " + line;
   }
 
   @Override
@@ -101,36 +200,5 @@ final class ParquetTable implements Table {
   @Override
   public void close() throws IOException {
     reader.close();
-  }
-
-  private final class AsText implements Hydrator<String[], String[], Integer> {
-    @Override
-    public String[] start() {
-      String[] fields = new String[schema.getFieldCount()];
-      Arrays.fill(fields, "");
-      return fields;
-    }
-
-    @Override
-    public String[] add(String[] fields, Integer field, @Nullable Object value) {
-      // The library leaves decimals that are stored in integers unscaled.
-      fields[field] =
-          switch (value) {
-            case null -> "";
-            case Integer number ->
-                schema.getType(field).asPrimitiveType().stringifier().stringify(number.intValue());
-            case Long number ->
-                schema.getType(field).asPrimitiveType().stringifier().stringify(number.longValue());
-            case Double number when Double.isFinite(number) ->
-                BigDecimal.valueOf(number).toString();
-            default -> value.toString();
-          };
-      return fields;
-    }
-
-    @Override
-    public String[] finish(String[] fields) {
-      return fields;
-    }
   }
 }

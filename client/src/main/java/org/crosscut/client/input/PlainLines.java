@@ -2,6 +2,8 @@ package org.crosscut.client.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.crosscut.ledger.rows.Ids;
+import org.crosscut.ledger.rows.Ibans;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -16,7 +18,7 @@ import org.crosscut.ledger.Intake;
  *
  * <pre>
  * File = Header (bank "," id "," bank "," id "," "-"? digits ("." digits)? "\r"? "\n")*
- * id   = ASCII above the comma, so no space, quote or plus sign
+ * id   = ASCII above the comma, so no space, quote or plus sign; no placeholder; an IBAN in capitals
  * </pre>
  */
 public final class PlainLines {
@@ -87,8 +89,8 @@ public final class PlainLines {
   private boolean readTransfer() {
     int start = at;
     int fromBank = readBank();
-    int toBank = fromBank >= 0 && skipId() ? readBank() : -1;
-    if (toBank < 0 || !skipId() || !skipAmount()) {
+    int toBank = fromBank >= 0 && skipAccount() ? readBank() : -1;
+    if (toBank < 0 || !skipAccount() || !skipAmount()) {
       return false;
     }
     int end = at;
@@ -111,6 +113,13 @@ public final class PlainLines {
     return -1;
   }
 
+  private boolean skipAccount() {
+    int start = at;
+    return skipId()
+        && Ids.doubt(text, start, at - 1) == null
+        && Ibans.respelled(text, start, at - 1) == null;
+  }
+
   /** Skips the comma after it too. */
   private boolean skipId() {
     int length = skipBetween(',' + 1, '~');
@@ -120,7 +129,9 @@ public final class PlainLines {
   private boolean skipAmount() {
     int start = at;
     skip('-');
-    return skipBetween('0', '9') > 0
+    boolean leadingZero = text[at] == '0' && text[at + 1] >= '0';
+    return !leadingZero
+        && skipBetween('0', '9') > 0
         && (!skip('.') || skipBetween('0', '9') > 0)
         && at - start <= MAX_AMOUNT_CHARS;
   }

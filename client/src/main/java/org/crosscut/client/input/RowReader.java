@@ -1,7 +1,14 @@
 package org.crosscut.client.input;
 
-import static org.crosscut.client.input.BadInput.show;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.crosscut.ledger.rows.Misread.show;
 
+import org.crosscut.ledger.rows.Currencies;
+import org.crosscut.ledger.rows.Direction;
+import org.crosscut.ledger.rows.Ids;
+import org.crosscut.ledger.rows.Misread.Doubt;
+import org.crosscut.ledger.rows.OtherColumns;
+import org.crosscut.client.input.InputOptions.Credits;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -9,9 +16,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.HashMap;
 import java.util.function.ToIntFunction;
-import java.util.regex.Pattern;
 import org.crosscut.client.input.InputOptions.Skip;
 import org.crosscut.ledger.Intake;
 import org.jspecify.annotations.Nullable;
@@ -20,16 +26,18 @@ import org.jspecify.annotations.Nullable;
 final class RowReader {
   static final int OUTSIDER = -1;
 
-  private static final Pattern SPREADSHEET_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
-
   private final Layout layout;
   private final InputOptions options;
   private final @Nullable String holder;
   private final ToIntFunction<String> bankIndex;
   private final AmountReader amounts;
-  private final Map<String, BigDecimal> rates = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final Map<String, BigDecimal> rates = new HashMap<>();
   private final Map<Skip, Long> skipped = new EnumMap<>(Skip.class);
-  private String currency = "";
+  private final Currencies currencies = new Currencies();
+  private final OtherColumns others;
+
+  /** Whether the user has said what to do with credits, and there is a column that marks them. */
+  private final boolean knowsCredits;
 
   /**
    * @param bankIndex a member's index, or {@link #OUTSIDER}
@@ -40,13 +48,27 @@ final class RowReader {
     this.options = options;
     this.holder = holder;
     this.bankIndex = bankIndex;
-    amounts = new AmountReader(options.decimalMark(), table.suggestsDecimalComma(), table::place);
-    rates.putAll(options.rates());
+    amounts = new AmountReader(options.decimalMark(), table.suggestsDecimalComma(), () -> table.place(table.line()));
+    options.rates().forEach((name, rate) -> rates.put(Currencies.canonical(name), rate));
+    boolean skipsCredits = options.skip().contains(Skip.CREDITS);
+    boolean harmless = options.credits() == Credits.PAYMENTS && !skipsCredits;
+    knowsCredits =
+        layout.field(Column.DIRECTION) != Layout.ABSENT
+            && !harmless
+            && (options.credits() != null || skipsCredits);
+    others =
+        new OtherColumns(
+            layout.header(),
+            fieldsThatMayBe(Column.CURRENCY, layout.field(Column.CURRENCY) != Layout.ABSENT),
+            fieldsThatMayBe(Column.DIRECTION, knowsCredits || harmless));
+  }
+
+  private int[] fieldsThatMayBe(Column column, boolean settled) {
+    return settled || "".equals(options.columns().get(column)) ? new int[0] : layout.otherFields();
   }
 
   /** The row's transfer, or null if the row is blank, a repeated header or to be skipped. */
-  @Nullable Transfer read(String[] row) {
-    checkWidth(row);
+  @Nullable Transfer read(TableRow row) {
     String fromBank = bankName(row, Column.FROM_BANK);
     String toBank = bankName(row, Column.TO_BANK);
     String fromAccount = field(row, Column.FROM_ACCOUNT);
@@ -73,13 +95,34 @@ final class RowReader {
                   + " is given alone, without --bank and under a name that is no bank's.")
               .formatted(holder, fromBank, toBank));
     }
-    String value = convert(amounts.read(amount), field(row, Column.CURRENCY).strip());
-    Transfer transfer = new Transfer(from, account(fromAccount), to, account(toAccount), value);
-    // What a bank would refuse must show now, while nothing has been sent.
-    require("account", transfer.fromAccount(), Intake.accountProblem(transfer.fromAccount()));
-    require("account", transfer.toAccount(), Intake.accountProblem(transfer.toAccount()));
+    String payer = account(fromAccount, row.line());
+    String payee = account(toAccount, row.line());
+    if (payer == null || payee == null) {
+      return skipped(Skip.PLACEHOLDERS);
+    }
+    boolean credit = knowsCredits && isCredit(row);
+    if (credit && options.skip().contains(Skip.CREDITS)) {
+      return skipped(Skip.CREDITS);
+    }
+    String value = convert(amounts.read(amount), row);
     require("amount", amount, Intake.amountProblem(value));
-    return transfer;
+    others.see(row);
+    if (credit && options.credits() == Credits.INCOMING) {
+      return new Transfer(to, payee, from, payer, value);
+    }
+    if (credit && options.credits() == Credits.REVERSALS) {
+      value = value.startsWith("-") ? value : "-" + value;
+    }
+    return new Transfer(from, payer, to, payee, value);
+  }
+
+  private boolean isCredit(TableRow row) {
+    String mark = field(row, Column.DIRECTION);
+    Direction direction = Direction.of(mark);
+    if (direction == Direction.NEITHER) {
+      throw new BadInput("the direction " + show(mark) + " is neither a debit nor a credit.");
+    }
+    return direction == Direction.CREDIT;
   }
 
   private static void require(String what, String value, Optional<String> problem) {
@@ -90,38 +133,27 @@ final class RowReader {
 
   InputFile.Summary finish(long transfers, String otherColumns) {
     amounts.finish();
+    others.finish(currencies);
+    String currency = rates.isEmpty() ? currencies.one() : unitOfRates();
     return new InputFile.Summary(transfers, skipped, currency, otherColumns);
   }
 
-  /** An unquoted 1,234.50 makes two fields, and the first alone is a valid amount. */
-  private void checkWidth(String[] row) {
-    List<String> header = layout.header();
-    for (int field = header.size(); field < row.length; field++) {
-      if (!row[field].isEmpty()) {
-        throw new BadInput(
-            "the row has %d fields, but the header %d. Quote any value that holds the separator."
-                .formatted(row.length, header.size()));
-      }
-    }
+  private String field(TableRow row, Column column) {
+    return row.text(layout.field(column));
   }
 
-  private String field(String[] row, Column column) {
-    int field = layout.field(column);
-    return field == Layout.ABSENT || field >= row.length ? "" : row[field];
-  }
-
-  private String bankName(String[] row, Column column) {
+  private String bankName(TableRow row, Column column) {
     String name = field(row, column).strip();
     return name.isEmpty() && holder != null ? holder : options.bankNames().getOrDefault(name, name);
   }
 
-  private boolean isHeader(String[] row, String amount) {
+  private boolean isHeader(TableRow row, String amount) {
     return amount.equals(layout.header().get(layout.field(Column.AMOUNT)))
-        && Arrays.asList(row).equals(layout.header());
+        && Arrays.asList(row.values()).equals(layout.header());
   }
 
-  private @Nullable Transfer incomplete(String[] row) {
-    if (Arrays.stream(row).allMatch(String::isBlank)) {
+  private @Nullable Transfer incomplete(TableRow row) {
+    if (row.isBlank()) {
       return null;
     }
     Column empty =
@@ -146,53 +178,61 @@ final class RowReader {
     if (!options.skip().contains(kind)) {
       throw new BadInput(reasonBeforeKind + kind.name().toLowerCase(Locale.ROOT) + ".");
     }
+    return skipped(kind);
+  }
+
+  private @Nullable Transfer skipped(Skip kind) {
     skipped.merge(kind, 1L, Long::sum);
     return null;
   }
 
-  private String account(String id) {
-    if (id.indexOf('\uFFFD') >= 0) {
+  /** The id to save, or null if its row is skipped. */
+  private @Nullable String account(String written, long line) {
+    if (written.indexOf('\uFFFD') >= 0) {
       throw new BadInput(
           "the account %s is not %s text. Name the file's encoding, as in --encoding windows-1252."
-              .formatted(show(id), options.encoding()));
-    }
-    if (options.literalIds()) {
-      return id;
-    }
-    if (id.indexOf('+') > 0 && SPREADSHEET_NUMBER.matcher(id).matches()) {
-      throw new BadInput(
-          "the account %s looks like a long id that a spreadsheet has rounded.".formatted(show(id))
-              + " Save the column as text, or take ids as they are with --literal-ids.");
+              .formatted(show(written), options.encoding()));
     }
     // ="007" is how exports keep a spreadsheet from dropping the zeros.
-    boolean guarded = id.length() > 3 && id.startsWith("=\"") && id.endsWith("\"");
-    return guarded ? id.substring(2, id.length() - 1) : id;
+    boolean guarded = written.length() > 3 && written.startsWith("=\"") && written.endsWith("\"");
+    String id =
+        guarded && !options.literalIds() ? written.substring(2, written.length() - 1) : written;
+    // What a bank would refuse must show now, while nothing has been sent.
+    require("account", id, Intake.accountProblem(id));
+    byte[] bytes = id.getBytes(UTF_8);
+    Doubt doubt = Ids.doubt(bytes, 0, bytes.length);
+    if (doubt == Doubt.PLACEHOLDER && options.skip().contains(Skip.PLACEHOLDERS)) {
+      return null;
+    }
+    if (doubt != null && !options.literalIds()) {
+      throw Ids.misread(doubt, id, line);
+    }
+    return id;
   }
 
-  private String convert(String amount, String currencyField) {
-    String named = currencyField.isEmpty() ? amounts.unit() : currencyField;
-    if (!rates.isEmpty()) {
-      BigDecimal rate = rates.get(named);
-      if (rate == null) {
-        throw new BadInput(
-            named.isEmpty()
-                ? "the row names no currency for --rates. Give its column: --columns currency=NAME."
-                : "there is no rate for %s. Add '%s=RATE' to --rates."
-                    .formatted(show(named), named));
-      }
-      return new BigDecimal(amount).multiply(rate).stripTrailingZeros().toPlainString();
+  private String convert(String amount, TableRow row) {
+    String column = field(row, Column.CURRENCY).strip();
+    String named = column.isEmpty() ? amounts.unit() : column;
+    if (rates.isEmpty()) {
+      currencies.see(named, row.line());
+      return amount;
     }
-    if (currency.isEmpty()) {
-      currency = named;
-    } else if (!named.isEmpty() && !named.equalsIgnoreCase(currency)) {
-      throw new BadInput(severalCurrencies(currency, named));
+    BigDecimal rate = rates.get(Currencies.canonical(named));
+    if (rate == null) {
+      throw new BadInput(
+          named.isEmpty()
+              ? "the row names no currency for --rates. Give its column: --columns currency=NAME."
+              : "there is no rate for %s. Add '%s=RATE' to --rates.".formatted(show(named), named));
     }
-    return amount;
+    return new BigDecimal(amount).multiply(rate).stripTrailingZeros().toPlainString();
   }
 
-  static String severalCurrencies(String earlier, String later) {
-    return ("this is in %s, but earlier amounts are in %s. Give each currency's worth with"
-            + " --rates '%s=1,%s=RATE'.")
-        .formatted(show(later), show(earlier), earlier, later);
+  /** What {@code --rates} converts to: the one code that is worth 1, or else "". */
+  private String unitOfRates() {
+    List<String> units =
+        rates.keySet().stream()
+            .filter(name -> Currencies.isCode(name) && BigDecimal.ONE.compareTo(rates.get(name)) == 0)
+            .toList();
+    return units.size() == 1 ? units.getFirst() : "";
   }
 }

@@ -10,20 +10,23 @@ import org.jspecify.annotations.Nullable;
 interface Table extends Closeable {
   static Table open(Path file, InputOptions options, boolean hasHolder) throws IOException {
     return file.toString().toLowerCase(Locale.ROOT).endsWith(".parquet")
-        ? new ParquetTable(file, options, hasHolder)
+        ? ParquetTable.open(file, options, hasHolder)
         : TextTable.open(file, options, hasHolder);
   }
 
   Layout layout();
 
-  /** The next row's fields in the header's order, or null at the end. */
-  String @Nullable [] next() throws IOException;
+  /** The next row, or null at the end. */
+  @Nullable TableRow next() throws IOException;
 
   /** A digest of what the columns that are not in use held. Ask after the last row. */
   String digestOfOtherColumns() throws IOException;
 
-  /** Where the last row is, for messages: "line 7". */
-  String place();
+  /** The last row's {@link TableRow#line}. */
+  long line();
+
+  /** Where a row is, for messages: "line 7". */
+  String place(long line);
 
   /** Whether the file's form hints that it was saved where commas mark decimals. */
   boolean suggestsDecimalComma();

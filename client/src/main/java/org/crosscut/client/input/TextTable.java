@@ -1,5 +1,11 @@
 package org.crosscut.client.input;
 
+import java.io.UncheckedIOException;
+import org.crosscut.ledger.rows.Misread;
+import org.crosscut.ledger.rows.RowShape;
+import java.util.ArrayList;
+import java.io.BufferedInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -12,7 +18,6 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
 import org.crosscut.base.codec.Sha256;
 import org.jspecify.annotations.Nullable;
 
@@ -20,18 +25,26 @@ import org.jspecify.annotations.Nullable;
 final class TextTable implements Table {
   private static final String SEPARATORS = ",;\t|";
   private static final int MAX_ROWS_ABOVE_HEADER = 100;
+
+  /** A row that names this many of the five columns is a header, and no title. */
+  private static final int HEADER_SCORE = 3;
+
   private static final int GZIP_BUFFER_BYTES = 1 << 16;
 
+  private static final String ONE_TABLE = "Save each table as its own file, with its header first.";
+
   private final Fields fields = new Fields();
-  private final CsvReader<String[]> reader;
-  private final Iterator<String[]> rows;
+  private final CsvReader<TableRow> reader;
+  private final Iterator<TableRow> rows;
   private final Header header;
   private final Layout layout;
+  private final RowShape shape;
+  private final InputOptions options;
   private final int[] otherFields;
   private final Sha256 otherColumns = new Sha256();
 
   /** A row that may be the header, if {@code separator} is the file's. */
-  private record Header(char separator, int row, long line, List<String> names, int score) {
+  private record Header(char separator, List<TableRow> above, long line, List<String> names, int score) {
     boolean beats(@Nullable Header other) {
       return other == null
           || score > other.score
@@ -43,10 +56,12 @@ final class TextTable implements Table {
       throws IOException {
     this.header = header;
     this.layout = layout;
-    otherFields = layout.unusedFields();
+    this.options = options;
+    shape = layout.shape(header.separator);
+    otherFields = layout.otherFields();
     reader = reader(file, options, header.separator, fields);
     rows = reader.iterator();
-    for (int row = 0; row <= header.row; row++) {
+    for (int row = 0; row <= header.above.size(); row++) {
       rows.next();
     }
   }
@@ -64,26 +79,48 @@ final class TextTable implements Table {
           "there is no header. The first line should be"
               + " from_bank,from_account,to_bank,to_account,amount");
     }
-    try {
-      return new TextTable(file, options, best, new Layout(best.names, options, hasHolder));
-    } catch (BadInput refused) {
-      throw new BadInput("line " + best.line + ": " + refused.getMessage());
+    Layout layout = layoutOf(best, options, hasHolder);
+    for (TableRow title : best.above) {
+      if (isHeader(title, options) || layout.shape(best.separator).readsAsTransfer(title.values())) {
+        throw new BadInput(
+            "line %d: this reads as part of a table, but the header is below it, on line %d. %s"
+                .formatted(title.line(), best.line, ONE_TABLE));
+      }
     }
+    return new TextTable(file, options, best, layout);
+  }
+
+  private static Layout layoutOf(Header header, InputOptions options, boolean hasHolder) {
+    try {
+      return new Layout(header.names, options, hasHolder);
+    } catch (BadInput refused) {
+      throw new BadInput("line " + header.line + ": " + refused.getMessage());
+    } catch (Misread misread) {
+      throw new BadInput("line " + header.line + ": " + BadInput.explain(misread));
+    }
+  }
+
+  private static boolean isHeader(TableRow row, InputOptions options) {
+    return Layout.score(List.of(row.values()), options) >= HEADER_SCORE;
   }
 
   private static @Nullable Header findHeader(Path file, InputOptions options, char separator)
       throws IOException {
     Fields fields = new Fields();
     Header best = null;
-    try (CsvReader<String[]> reader = reader(file, options, separator, fields)) {
-      Iterator<String[]> rows = reader.iterator();
-      for (int row = 0; row <= MAX_ROWS_ABOVE_HEADER && rows.hasNext(); row++) {
-        List<String> names = List.of(rows.next());
+    try (CsvReader<TableRow> reader = reader(file, options, separator, fields)) {
+      Iterator<TableRow> rows = reader.iterator();
+      List<TableRow> above = new ArrayList<>();
+      while (above.size() <= MAX_ROWS_ABOVE_HEADER && rows.hasNext()) {
+        TableRow row = rows.next();
+        List<String> names = List.of(row.values());
         var candidate =
-            new Header(separator, row, fields.line(), names, Layout.score(names, options));
+            new Header(
+                separator, List.copyOf(above), row.line(), names, Layout.score(names, options));
         if (candidate.beats(best)) {
           best = candidate;
         }
+        above.add(row);
       }
       return best;
     } catch (CsvParseException wrongSeparatorOrBadRow) {
@@ -92,7 +129,7 @@ final class TextTable implements Table {
     }
   }
 
-  private static CsvReader<String[]> reader(
+  private static CsvReader<TableRow> reader(
       Path file, InputOptions options, char separator, Fields fields) throws IOException {
     InputStream bytes = bytesOf(file);
     try {
@@ -109,12 +146,12 @@ final class TextTable implements Table {
     }
   }
 
-  /** The file's bytes, uncompressed. */
+  /** The file's bytes, uncompressed. The JDK's gzip would pass over a last member that is cut. */
   static InputStream bytesOf(Path file) throws IOException {
     InputStream bytes = Files.newInputStream(file);
     try {
       boolean gzipped = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
-      return gzipped ? new GZIPInputStream(bytes, GZIP_BUFFER_BYTES) : bytes;
+      return gzipped ? new GzipCompressorInputStream(new BufferedInputStream(bytes, GZIP_BUFFER_BYTES), true) : bytes;
     } catch (IOException failure) {
       bytes.close();
       throw failure;
@@ -127,21 +164,36 @@ final class TextTable implements Table {
   }
 
   @Override
-  public String @Nullable [] next() {
+  public @Nullable TableRow next() {
     try {
       if (!rows.hasNext()) {
         return null;
       }
-      String[] row = rows.next();
+      TableRow row = rows.next();
       for (int field : otherFields) {
-        if (field < row.length && !row[field].isEmpty()) {
-          otherColumns.add(row[field]);
+        if (!row.text(field).isEmpty()) {
+          otherColumns.add(row.text(field));
         }
       }
+      checkShape(row);
       return row;
     } catch (CsvParseException malformed) {
       Throwable cause = malformed.getCause() == null ? malformed : malformed.getCause();
+      if (cause instanceof IOException unreadable) {
+        throw new UncheckedIOException(unreadable);
+      }
       throw new BadInput("the quotes are malformed (" + cause.getMessage() + ").");
+    }
+  }
+
+  private void checkShape(TableRow row) {
+    if (row.fields() != header.names.size()
+        && !shape.readsAsTransfer(row.values())
+        && isHeader(row, options)) {
+      throw new BadInput("this is a second header, with other columns. " + ONE_TABLE);
+    }
+    if (!row.isBlank()) {
+      shape.check(row);
     }
   }
 
@@ -151,8 +203,13 @@ final class TextTable implements Table {
   }
 
   @Override
-  public String place() {
-    return "line " + fields.line();
+  public long line() {
+    return fields.line();
+  }
+
+  @Override
+  public String place(long line) {
+    return "line " + line;
   }
 
   @Override
@@ -166,8 +223,9 @@ final class TextTable implements Table {
   }
 
   /** Collects a row. Spaces around a field are padding unless they are inside its quotes. */
-  private static final class Fields extends AbstractBaseCsvCallbackHandler<String[]> {
+  private static final class Fields extends AbstractBaseCsvCallbackHandler<TableRow> {
     private String[] row = new String[8];
+    private boolean spansLines;
 
     long line() {
       return getStartingLineNumber();
@@ -179,6 +237,7 @@ final class TextTable implements Table {
         row = Arrays.copyOf(row, 2 * index);
       }
       String field = new String(buffer, offset, length);
+      spansLines |= quoted && (field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0);
       row[index] = quoted ? field : unpad(field);
     }
 
@@ -195,8 +254,10 @@ final class TextTable implements Table {
     }
 
     @Override
-    protected String[] buildRecord() {
-      return Arrays.copyOf(row, getFieldCount());
+    protected TableRow buildRecord() {
+      TableRow built = new TableRow(Arrays.copyOf(row, getFieldCount()), line(), spansLines);
+      spansLines = false;
+      return built;
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.crosscut.client.input;
 
+import org.crosscut.ledger.rows.Ibans;
+
 /**
  * One row of an input file.
  *
@@ -9,4 +11,11 @@ package org.crosscut.client.input;
  *     {@link Double#parseDouble} read it
  */
 public record Transfer(
-    int fromBank, String fromAccount, int toBank, String toAccount, String amount) {}
+    int fromBank, String fromAccount, int toBank, String toAccount, String amount) {
+
+  /** The same transfer, between the ids under which banks keep its accounts. */
+  public Transfer canonical() {
+    return new Transfer(
+        fromBank, Ibans.canonical(fromAccount), toBank, Ibans.canonical(toAccount), amount);
+  }
+}

@@ -24,6 +24,14 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
   private static final Pattern BANK_FILE =
       Pattern.compile("(?i)(.+?)\\.(?:(?:csv|tsv)(?:\\.gz)?|parquet)");
 
+  /** Hidden files, spreadsheets' lock files, and what a delivery comes with. */
+  private static final Pattern NO_DATA =
+      Pattern.compile("(?i)^(\\.|~\\$)|\\.(sha\\d*(sum)?|md5|crc|sig|asc|done|ok)$");
+
+  /** Anywhere but inside a run of digits, of capitals or of small letters, or after an initial. */
+  private static final String WORD_EDGE =
+      "(?!(?<=\\d)\\d|(?<=\\p{L})\\p{Ll}|(?<=\\p{Lu})\\p{Lu})";
+
   /**
    * Opens an INPUT whose members are its files' names or, for one file, the banks that it names,
    * which takes one reading. Members are sorted by name.
@@ -43,7 +51,7 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
               banks.add(bank);
               return 0;
             },
-            _ -> {});
+            (_, _) -> {});
     return single(input, options, options.bank(), List.copyOf(banks));
   }
 
@@ -63,6 +71,7 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
       throw new Failure("--bank is for a single file; in a folder, each file's name is its bank.");
     }
     List<InputFile> files = new ArrayList<>();
+    refuseUnread(input, options, banks);
     bankFiles(input, options)
         .forEach((bank, file) -> files.addAll(single(file, options, bank, banks).files));
     return new TransferInput(banks, files);
@@ -75,9 +84,11 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
       String currency = summaryOfEachFile.get(file).currency();
       if (first.isEmpty()) {
         first = currency;
-      } else if (!currency.isEmpty() && !currency.equalsIgnoreCase(first)) {
+      } else if (!currency.isEmpty() && !currency.equals(first)) {
         throw new Failure(
-            files.get(file).path() + ": " + RowReader.severalCurrencies(first, currency));
+            ("%s: this is in %s, but earlier files are in %s. Give each currency's worth with"
+                    + " --rates '%3$s=1,%2$s=RATE'.")
+                .formatted(files.get(file).path(), currency, first));
       }
     }
   }
@@ -118,9 +129,36 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
     return files;
   }
 
+  /** What is named after a member and left unread would be missing from the graph in silence. */
+  private static void refuseUnread(Path folder, InputOptions options, List<String> banks) {
+    for (Path entry : list(folder)) {
+      String name = String.valueOf(entry.getFileName());
+      if (bankOf(entry, options) == null && !NO_DATA.matcher(name).find()) {
+        for (String bank : banks) {
+          if (isNamedAfter(name, bank, options)) {
+            throw new Failure(
+                ("%s is named after %s, but only BANK.csv, BANK.tsv, either with .gz, and"
+                        + " BANK.parquet are read. Save it as one of those, or move it out.")
+                    .formatted(entry, bank));
+          }
+        }
+      }
+    }
+  }
+
+  /** Whether a file's name has, as a word of its own, this member's name or another for it. */
+  static boolean isNamedAfter(String fileName, String bank, InputOptions options) {
+    Stream<String> others =
+        options.bankNames().keySet().stream()
+            .filter(other -> bank.equals(options.bankNames().get(other)));
+    return Stream.concat(Stream.of(bank), others)
+        .map(name -> WORD_EDGE + "(?i:" + Pattern.quote(name) + ")" + WORD_EDGE)
+        .anyMatch(word -> Pattern.compile(word).matcher(fileName).find());
+  }
+
   private static List<Path> list(Path folder) {
     try (Stream<Path> entries = Files.list(folder)) {
-      return entries.filter(Files::isRegularFile).sorted().toList();
+      return entries.sorted().toList();
     } catch (IOException failure) {
       throw new Failure("cannot list " + folder + ": " + failure);
     }
@@ -129,8 +167,7 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
   private static @Nullable String bankOf(Path file, InputOptions options) {
     String name = String.valueOf(file.getFileName());
     Matcher parts = BANK_FILE.matcher(name);
-    // Hidden files and spreadsheets' lock files.
-    if (name.startsWith(".") || name.startsWith("~$") || !parts.matches()) {
+    if (NO_DATA.matcher(name).find() || !parts.matches() || !Files.isRegularFile(file)) {
       return null;
     }
     return options.bankNames().getOrDefault(parts.group(1), parts.group(1));

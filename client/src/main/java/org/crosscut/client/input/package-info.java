@@ -5,7 +5,8 @@
  * {@link org.crosscut.client.input.InputFile} streams its {@link
  * org.crosscut.client.input.Transfer}s. Below them, {@code Table} hides the container ({@code
  * TextTable}, {@code ParquetTable}), {@code Layout} finds the columns, {@code RowReader} judges
- * each row and {@code AmountReader} its amount. Whatever could be read in two ways is refused with
+ * each {@code TableRow} and {@code AmountReader} its amount, with the rules that banks apply too in
+ * {@link org.crosscut.ledger.rows}. Whatever could be read in two ways is refused with
  * its line and the option that settles it. {@link org.crosscut.client.input.PlainLines} is a short
  * cut for files that need none of this.
  */
