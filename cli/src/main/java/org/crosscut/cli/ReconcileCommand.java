@@ -4,6 +4,8 @@ import java.util.List;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.Reconciliation;
+import org.crosscut.client.http.Reconciliation.Side;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -25,6 +27,9 @@ final class ReconcileCommand extends FolderAction {
   void run(Terminal terminal) {
     List<Reconciliation> pairs;
     try (ClusterClient cluster = client()) {
+      if (cluster.ownBanks().isEmpty()) {
+        throw new Failure("only banks have transfers, and cluster.json has no bank's token.");
+      }
       pairs = Reconciliation.fetch(cluster);
     }
     Columns table =
@@ -33,28 +38,45 @@ final class ReconcileCommand extends FolderAction {
       table.add(
           pair.payer(),
           pair.payee(),
-          pair.ownedRows(),
-          pair.mirroredRows(),
-          Columns.plain(pair.ownedAmount()),
-          Columns.plain(pair.mirroredAmount()),
+          rows(pair.owned()),
+          rows(pair.mirrored()),
+          sum(pair.owned()),
+          sum(pair.mirrored()),
           verdict(pair));
     }
     table.print(terminal);
-    long differing = pairs.stream().filter(pair -> !pair.agrees()).count();
-    terminal.print("%d of %d pairs agree.", pairs.size() - differing, pairs.size());
-    if (check && differing > 0) {
-      throw new Failure("the banks' feeds do not reconcile.");
+    long compared = pairs.stream().filter(Reconciliation::hasBothSides).count();
+    List<String> differing =
+        pairs.stream()
+            .filter(pair -> !pair.difference().isEmpty())
+            .map(pair -> pair.payer() + " to " + pair.payee())
+            .toList();
+    if (compared < pairs.size()) {
+      terminal.note("Where there is a token for only one bank, compare its side with the other's.");
+    }
+    if (compared > 0) {
+      terminal.print("%d of %d pairs agree.", compared - differing.size(), compared);
+    }
+    if (check && !differing.isEmpty()) {
+      throw new Failure("the banks' feeds do not reconcile: " + String.join(", ", differing) + ".");
+    }
+    if (check && compared == 0 && !pairs.isEmpty()) {
+      throw new Failure("nothing was compared: --check needs the tokens of at least two banks.");
     }
   }
 
+  private static Object rows(@Nullable Side side) {
+    return side == null ? "-" : side.rows();
+  }
+
+  private static Object sum(@Nullable Side side) {
+    return side == null ? "-" : Columns.plain(side.amount());
+  }
+
   private static String verdict(Reconciliation pair) {
-    long gap = pair.ownedRows() - pair.mirroredRows();
-    if (gap > 0) {
-      return "%s lacks %,d mirrors".formatted(pair.payee(), gap);
+    if (!pair.hasBothSides()) {
+      return "one side";
     }
-    if (gap < 0) {
-      return "%s lacks %,d transfers, so the graph does too".formatted(pair.payer(), -gap);
-    }
-    return pair.agrees() ? "agree" : "amounts differ";
+    return pair.difference().isEmpty() ? "agree" : pair.difference();
   }
 }

@@ -2,13 +2,6 @@ package org.crosscut.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.crosscut.ledger.rows.Currencies;
-import org.crosscut.ledger.rows.Ibans;
-import org.crosscut.ledger.rows.Ids;
-import org.crosscut.ledger.rows.Misread;
-import org.crosscut.ledger.rows.Misread.Doubt;
-import org.crosscut.ledger.rows.OtherColumns;
-import org.crosscut.ledger.rows.RowShape;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -18,6 +11,13 @@ import java.util.stream.Stream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.files.ContentName;
+import org.crosscut.ledger.rows.Currencies;
+import org.crosscut.ledger.rows.Ibans;
+import org.crosscut.ledger.rows.Ids;
+import org.crosscut.ledger.rows.Misread;
+import org.crosscut.ledger.rows.Misread.Doubt;
+import org.crosscut.ledger.rows.OtherColumns;
+import org.crosscut.ledger.rows.RowShape;
 import org.crosscut.ledger.store.Decimal;
 import org.jspecify.annotations.Nullable;
 
@@ -109,7 +109,8 @@ final class BatchParser {
         new RowShape(
             ',', header.size(), fieldOf[AMOUNT], fieldOf[FROM_ACCOUNT], fieldOf[TO_ACCOUNT]);
     OtherColumns others =
-        new OtherColumns(header, currencyField == Currencies.NO_COLUMN ? unused : new int[0], unused);
+        new OtherColumns(
+            header, currencyField == Currencies.NO_COLUMN ? unused : new int[0], unused);
     while (nextRow()) {
       shape.check(row);
       readTransfer();
@@ -134,7 +135,8 @@ final class BatchParser {
   /** Finds the five columns, and returns the other fields. */
   private int[] readHeader(List<String> header) {
     headerFields = header.size();
-    List<String> names = header.stream().map(name -> name.strip().toLowerCase(Locale.ROOT)).toList();
+    List<String> names =
+        header.stream().map(name -> name.strip().toLowerCase(Locale.ROOT)).toList();
     for (int column = 0; column < fieldOf.length; column++) {
       String name = COLUMNS.get(column);
       fieldOf[column] = names.indexOf(name);
@@ -146,7 +148,9 @@ final class BatchParser {
       }
       neededFields = Math.max(neededFields, fieldOf[column] + 1);
     }
-    return IntStream.range(0, headerFields).filter(at -> !COLUMNS.contains(names.get(at))).toArray();
+    return IntStream.range(0, headerFields)
+        .filter(at -> !COLUMNS.contains(names.get(at)))
+        .toArray();
   }
 
   private void readTransfer() {
@@ -199,7 +203,8 @@ final class BatchParser {
     if (problem != null) {
       throw row.bad(COLUMNS.get(column) + " " + problem);
     }
-    Doubt doubt = terms.literalIds() ? null : Ids.doubt(row.bytes(), row.start(field), row.end(field));
+    Doubt doubt =
+        terms.literalIds() ? null : Ids.doubt(row.bytes(), row.start(field), row.end(field));
     if (doubt != null) {
       throw Ids.misread(doubt, row.text(field), row.line());
     }

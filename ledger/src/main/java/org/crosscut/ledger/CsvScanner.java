@@ -2,13 +2,13 @@ package org.crosscut.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.crosscut.ledger.rows.Row;
-import org.crosscut.ledger.rows.Misread;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.ledger.rows.Misread;
+import org.crosscut.ledger.rows.Row;
 
 /**
  * Walks the rows of UTF-8 CSV (RFC 4180, with any line ends). A field is a range of the text's own

@@ -58,6 +58,11 @@ public final class Intake {
     return Optional.ofNullable(Amounts.read(amount, new Decimal()));
   }
 
+  /** Submits a batch that comes with no {@link Terms}. */
+  public Receipt submit(String key, byte[] csv) {
+    return submit(key, csv, Terms.NONE);
+  }
+
   /**
    * Saves all of a batch or none of it, and returns once it is committed. The same key and body
    * again give the same receipt and save nothing.
@@ -67,7 +72,7 @@ public final class Intake {
    * @throws KeyConflict if the key has saved another body
    * @throws Unavailable if the node is overloaded or the log fails; the batch may yet be saved
    */
-  public Receipt submit(String key, byte[] csv) {
+  public Receipt submit(String key, byte[] csv, Terms terms) {
     if (key.isBlank() || key.length() > MAX_KEY_CHARS) {
       throw new BadBatch(
           "a batch needs an Idempotency-Key of 1 to " + MAX_KEY_CHARS + " characters");
@@ -80,7 +85,7 @@ public final class Intake {
       throw new Unavailable("too many batches are in progress; send this one again shortly");
     }
     try {
-      Batch batch = BatchParser.parse(members, key, csv);
+      Batch batch = BatchParser.parse(members, key, csv, terms);
 
       Verdict verdict = log.commit(batch.encode());
       if (verdict.bodyDigest() != batch.bodyDigest()) {

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import org.crosscut.base.Depot;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.ledger.rows.Cells;
 import org.crosscut.ledger.store.BlockFile;
 
 /**
@@ -153,7 +154,8 @@ public final class LabelTable {
     CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(out);
     try {
       csv.writeRecord("bank", "account", "cluster");
-      forEach(label -> csv.writeRecord(bank, label.account(), Integer.toString(label.cluster())));
+      forEach(label ->
+          csv.writeRecord(bank, Cells.inert(label.account()), Integer.toString(label.cluster())));
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

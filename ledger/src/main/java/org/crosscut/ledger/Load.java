@@ -30,7 +30,8 @@ public record Load(String id, String note, long beganMillis, long position, List
      * @throws BadBatch if the text is not of that form
      */
     public static Part parse(String text) {
-      String form = "\\S{1,%d}( [1-9]\\d{0,15}){2} \\S{1,%d}".formatted(MAX_ID_CHARS, MAX_NOTE_CHARS);
+      String form =
+          "\\S{1,%d}( [1-9]\\d{0,15}){2} \\S{1,%d}".formatted(MAX_ID_CHARS, MAX_NOTE_CHARS);
       if (!text.matches(form)) {
         throw new BadBatch("a batch's place in a load is given as ID FIRST LAST NOTE");
       }

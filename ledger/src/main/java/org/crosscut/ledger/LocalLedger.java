@@ -61,7 +61,8 @@ public final class LocalLedger implements AutoCloseable {
   private void sendRows() {
     byte[] csv = (HEADER + unsent).getBytes(UTF_8);
     unsent.getBuffer().setLength(0);
-    addCsv(csv);
+    // Whoever added the rows has judged their ids.
+    intake.submit("batch " + position, csv, new Terms("", true, null));
   }
 
   private CompletableFuture<byte[]> append(byte[] entry) {

@@ -22,7 +22,7 @@ class BatchParserTest {
   private static final Members MEMBERS = new Members(Replica.BANKS, 0);
 
   private static Batch parse(String csv) {
-    return BatchParser.parse(MEMBERS, "key", csv.getBytes(UTF_8));
+    return BatchParser.parse(MEMBERS, "key", csv.getBytes(UTF_8), Terms.NONE);
   }
 
   @ParameterizedTest
@@ -86,7 +86,9 @@ class BatchParserTest {
   void textThatIsNotUtf8IsRefused() {
     byte[] csv = (HEADER + "a,x,a,y,1\na,Zoë,a,y,1\n").getBytes(ISO_8859_1);
     assertEquals(
-        3, assertThrows(BadBatch.class, () -> BatchParser.parse(MEMBERS, "k", csv)).line());
+        3,
+        assertThrows(BadBatch.class, () -> BatchParser.parse(MEMBERS, "k", csv, Terms.NONE))
+            .line());
   }
 
   @ParameterizedTest

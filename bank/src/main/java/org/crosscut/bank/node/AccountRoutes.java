@@ -4,6 +4,7 @@ import io.javalin.http.Context;
 import java.util.Objects;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.ledger.LabelTable;
+import org.crosscut.ledger.rows.Ibans;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
@@ -64,6 +65,7 @@ final class AccountRoutes {
     LabelTable.Label label =
         table(picked)
             .find(account)
+            .or(() -> table(picked).find(Ibans.canonical(account)))
             .orElseThrow(
                 () -> new ApiError(404, "clustering " + picked.id() + " has no such account"));
     Integer rank =

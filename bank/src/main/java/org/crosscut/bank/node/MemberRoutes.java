@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.function.Function;
 import org.crosscut.ledger.LabelTable;
+import org.crosscut.ledger.rows.Cells;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
@@ -56,7 +57,7 @@ record MemberRoutes(
     csv.writeRecord("bank", "account", "candidate");
     for (int rank = 1; rank <= candidates.size(); rank++) {
       for (LabelTable.Label member : table.ring(candidates.get(rank - 1).group()).members()) {
-        csv.writeRecord(bank, member.account(), Integer.toString(rank));
+        csv.writeRecord(bank, Cells.inert(member.account()), Integer.toString(rank));
       }
     }
     csv.flush();

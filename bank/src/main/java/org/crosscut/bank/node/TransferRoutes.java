@@ -32,7 +32,7 @@ final class TransferRoutes {
       throw new ApiError(400, "send an Idempotency-Key header, so that a retry counts once");
     }
     try {
-      Receipt receipt = intake.submit(key, body(request));
+      Receipt receipt = intake.submit(key, body(request), TermHeaders.read(request));
       if (receipt.replayed()) {
         request.header("Idempotent-Replayed", "true");
       } else {

@@ -14,6 +14,7 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
 import org.apache.parquet.schema.Types;
+import org.crosscut.ledger.rows.Cells;
 
 /** Other forms of the exported CSV files, written beside them. */
 final class Copies {
@@ -44,7 +45,9 @@ final class Copies {
     }
   }
 
-  private static String literal(String text) {
+  /** Inside a literal the id's first character is harmless, but not a later cell's. */
+  private static String literal(String cell) {
+    String text = Cells.inert("x" + Cells.exact(cell)).substring(1);
     return "=\"" + text.replace("\"", "\"\"") + '"';
   }
 
@@ -84,6 +87,6 @@ final class Copies {
     if (WHOLE_NUMBERS.contains(column)) {
       return Long.valueOf(text);
     }
-    return REAL_NUMBERS.contains(column) ? Double.valueOf(text) : text;
+    return REAL_NUMBERS.contains(column) ? Double.valueOf(text) : Cells.exact(text);
   }
 }

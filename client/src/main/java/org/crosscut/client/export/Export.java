@@ -5,23 +5,29 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
+import org.crosscut.client.http.ClusterFile;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Writes the files of one clustering, whatever is published meanwhile.
+ *
+ * <p>Accounts come from the banks for which there is a token, so a bank can export its own side.
  *
  * <p>Files are gathered in a hidden folder first. Then any earlier export's files go, manifest
  * first, and the new ones move in, manifest last. So a folder with a manifest never mixes two.
@@ -85,11 +91,36 @@ public final class Export {
         Folders.delete(draft);
       }
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw cannotWrite(out, e);
+    } catch (UncheckedIOException e) {
+      throw cannotWrite(out, Objects.requireNonNull(e.getCause()));
     }
   }
 
+  /** Trouble with a site is a {@link Failure}, so this is the local disk's. */
+  private static RuntimeException cannotWrite(Path out, IOException cause) {
+    return cause instanceof FileSystemException named && named.getReason() == null
+        ? new UncheckedIOException(cause)
+        : new Failure(
+            "cannot write to %s on this machine: %s.".formatted(out, cause.getMessage()), cause);
+  }
+
   private Manifest gather(Set<Extra> extras, Reporter reporter) throws IOException {
+    List<String> lacking =
+        cluster.file().sites().keySet().stream().filter(site -> !cluster.hasToken(site)).toList();
+    if (cluster.ownBanks().isEmpty()) {
+      throw new Failure(
+          "only banks have accounts, and " + ClusterFile.NAME + " has no bank's token.");
+    }
+    if (extras.contains(Extra.AUDIT) && !lacking.isEmpty()) {
+      throw new Failure(
+          "--audit needs every site's token, and lacks " + String.join(", ", lacking) + ".");
+    }
+    if (!cluster.ownBanks().equals(cluster.banks())) {
+      reporter.note(
+          "Only the accounts of %s are exported: there is no token for the other banks."
+              .formatted(String.join(", ", cluster.ownBanks())));
+    }
     reporter.progress("Exporting clustering " + id);
     ObjectNode manifest = manifest(reporter);
     Files.writeString(draft.resolve(MANIFEST), Json.pretty(manifest));
@@ -102,8 +133,8 @@ public final class Export {
         Copies.writeForSpreadsheets(csv(table), draft.resolve(table + Copies.SPREADSHEET));
       }
     }
-    PagedTable.clusters(cluster.hub(), id).write(csv(CLUSTERS));
-    PagedTable.candidates(cluster.hub(), id).write(csv(CANDIDATES));
+    PagedTable.clusters(cluster.overview(), id).write(csv(CLUSTERS));
+    PagedTable.candidates(cluster.overview(), id).write(csv(CANDIDATES));
     if (extras.contains(Extra.PARQUET)) {
       for (String table : TABLES) {
         reporter.progress("Writing " + table + Copies.PARQUET);
@@ -113,11 +144,11 @@ public final class Export {
     return Json.MAPPER.treeToValue(manifest, Manifest.class);
   }
 
-  /** The hub's manifest, with each bank's exact cut and the link process's count. */
+  /** The manifest, with each bank's exact cut and the link process's count. */
   private ObjectNode manifest(Reporter reporter) {
     Manifest hub = cluster.finishedManifest(id);
     ObjectNode manifest = Json.MAPPER.valueToTree(hub);
-    List<String> banks = cluster.banks();
+    List<String> banks = cluster.ownBanks();
     List<Manifest> own = Tasks.map(banks, bank -> cluster.manifest(bank, id));
     for (int bank = 0; bank < banks.size(); bank++) {
       String name = banks.get(bank);
@@ -142,7 +173,7 @@ public final class Export {
   private void gatherFromBanks(String table) throws IOException {
     List<Path> parts =
         Tasks.map(
-            cluster.banks(),
+            cluster.ownBanks(),
             bank -> {
               Path part = draft.resolve(table + " of " + bank);
               cluster.site(bank).download("/v1/clusterings/" + id + "/" + table, part).orFail();

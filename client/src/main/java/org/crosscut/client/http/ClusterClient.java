@@ -50,6 +50,21 @@ public final class ClusterClient implements AutoCloseable {
     return file.banks();
   }
 
+  /** A bank's own copy of cluster.json leaves the other sites' tokens blank. */
+  public boolean hasToken(String site) {
+    return !file.site(site).token().isBlank();
+  }
+
+  /** The banks for which there is a token. */
+  public List<String> ownBanks() {
+    return banks().stream().filter(this::hasToken).toList();
+  }
+
+  /** Where to read what every site serves: the hub or, without its token, a bank. */
+  public SiteClient overview() {
+    return hasToken(NodeConfig.HUB) || ownBanks().isEmpty() ? hub() : site(ownBanks().getFirst());
+  }
+
   public SiteClient site(String name) {
     return sites.computeIfAbsent(name, _ -> new SiteClient(folder, name, file.site(name)));
   }
@@ -107,19 +122,20 @@ public final class ClusterClient implements AutoCloseable {
     }
   }
 
-  /** The id of the newest clustering that the hub has committed. */
+  /** The id of the newest clustering that is committed. */
   public long latestId() {
-    Reply reply = hub().send(Request.get("/v1/clusterings/latest"));
+    Reply reply = overview().send(Request.get("/v1/clusterings/latest"));
     if (reply.status() == NOT_FOUND) {
       throw new Failure("no clustering has been published yet. Run 'crosscut round' first.");
     }
     return reply.orFail().as(Manifest.class).id();
   }
 
-  /** The hub's manifest, after a short wait for the figures that are added after the commit. */
+  /** The manifest, after a short wait for the figures that are added after the commit. */
   public Manifest finishedManifest(long id) {
-    Tasks.await(FIGURES_PATIENCE, () -> manifest(NodeConfig.HUB, id).finishedAt() != null);
-    return manifest(NodeConfig.HUB, id);
+    String site = overview().site();
+    Tasks.await(FIGURES_PATIENCE, () -> manifest(site, id).finishedAt() != null);
+    return manifest(site, id);
   }
 
   /** A site's manifest of a committed clustering, waiting for the site to hear of the commit. */

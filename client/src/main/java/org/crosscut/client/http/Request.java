@@ -1,6 +1,7 @@
 package org.crosscut.client.http;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import org.crosscut.protocol.Json;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,12 @@ public record Request(
   public static Request transfers(String key, byte[] csv) {
     return new Request(
         "/v1/transfers", Map.of("Content-Type", "text/csv", "Idempotency-Key", key), csv, TIMEOUT);
+  }
+
+  public Request withHeader(String name, String value) {
+    Map<String, String> more = new HashMap<>(headers);
+    more.put(name, value);
+    return new Request(path, more, body, timeout);
   }
 
   public Request withTimeout(Duration other) {

@@ -12,7 +12,6 @@ import java.net.http.HttpResponse.BodySubscribers;
 import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
@@ -153,7 +152,8 @@ public final class SiteClient implements AutoCloseable {
       for (int step = 0; step < nodes.size(); step++) {
         int index = (first + step) % nodes.size();
         try {
-          Reply reply = exchange(nodes.get(index), request, file);
+          Reply reply =
+              file == null ? ask(nodes.get(index), request) : save(nodes.get(index), request, file);
           if (reply.status() != UNAVAILABLE) {
             preferred.compareAndSet(first, index);
             return reply;
@@ -174,7 +174,17 @@ public final class SiteClient implements AutoCloseable {
     }
   }
 
-  private Reply exchange(String node, Request request, @Nullable Path file) throws IOException {
+  private Reply save(String node, Request request, Path file) throws IOException {
+    Download download = new Download(file);
+    // Not try-with-resources: the disk's failure must replace the connection's.
+    try {
+      return exchange(node, request, download);
+    } finally {
+      download.close();
+    }
+  }
+
+  private Reply exchange(String node, Request request, @Nullable Download file) throws IOException {
     HttpRequest.Builder builder =
         HttpRequest.newBuilder(URI.create(urls.get(node) + request.path()))
             .timeout(request.timeout())
@@ -201,17 +211,8 @@ public final class SiteClient implements AutoCloseable {
     }
   }
 
-  private static BodySubscriber<byte[]> bodyOf(int status, @Nullable Path file) {
-    if (file == null || status / 100 != 2) {
-      return BodySubscribers.ofByteArray();
-    }
-    return BodySubscribers.mapping(
-        BodySubscribers.ofFile(
-            file,
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.TRUNCATE_EXISTING),
-        _ -> new byte[0]);
+  private static BodySubscriber<byte[]> bodyOf(int status, @Nullable Download file) {
+    return file == null || status / 100 != 2 ? BodySubscribers.ofByteArray() : file.subscriber();
   }
 
   private static String describe(IOException failure) {

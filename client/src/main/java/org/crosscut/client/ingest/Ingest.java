@@ -86,7 +86,7 @@ public final class Ingest implements AutoCloseable {
     quick.discard();
     Filling filling = new Filling(file, loadId);
     try (Relay<Transfer> relay = new Relay<>(filling::add)) {
-      InputFile.Summary summary = file.read(relay);
+      InputFile.Summary summary = file.readAsWritten((transfer, _) -> relay.accept(transfer));
       relay.finish();
       return filling.finish(summary);
     }

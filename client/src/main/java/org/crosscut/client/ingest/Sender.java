@@ -43,7 +43,11 @@ record Sender(SiteClient bank, Spool spool, IntConsumer onSaved) {
   }
 
   private Totals post(Batch batch) {
-    Request request = Request.transfers(spool.key(batch), batch.csv()).withTimeout(TIMEOUT);
+    // The ids have been judged here already, under the user's options.
+    Request request =
+        Request.transfers(spool.key(batch), batch.csv())
+            .withHeader("Literal-Ids", "true")
+            .withTimeout(TIMEOUT);
     Reply reply = bank.send(request, PATIENCE).orFail();
     JsonNode receipt = reply.json();
     boolean replayed = reply.headers().firstValue("Idempotent-Replayed").isPresent();

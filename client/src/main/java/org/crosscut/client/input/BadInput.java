@@ -18,7 +18,8 @@ final class BadInput extends RuntimeException {
           case PLACEHOLDER ->
               " Leave such rows out with --skip placeholders, or take ids as they are with"
                   + " --literal-ids.";
-          case DAMAGED_ID -> " Save the column as text, or take ids as they are with --literal-ids.";
+          case DAMAGED_ID ->
+              " Save the column as text, or take ids as they are with --literal-ids.";
           case CURRENCY_COLUMN -> " Say which with --columns currency=NAME.";
           case CURRENCIES ->
               " Give each currency's worth, as in --rates EUR=1,USD=0.92, and its column, if that"

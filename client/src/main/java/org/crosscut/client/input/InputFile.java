@@ -1,7 +1,5 @@
 package org.crosscut.client.input;
 
-import org.crosscut.ledger.rows.Misread;
-import java.util.function.BiConsumer;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,12 +13,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.input.InputOptions.Skip;
+import org.crosscut.ledger.rows.Misread;
 import org.jspecify.annotations.Nullable;
 
 /** One file of an INPUT. It can be read any number of times, from any thread. */
@@ -126,7 +126,9 @@ public final class InputFile {
     return readAsWritten((transfer, _) -> sink.accept(transfer.canonical()));
   }
 
-  /** The same, with IBANs as the file spells them, and with the values of each row's other fields. */
+  /**
+   * The same, with IBANs as the file spells them, and with the values of each row's other fields.
+   */
   public Summary readAsWritten(BiConsumer<Transfer, String[]> sink) {
     return read(bank -> members.getOrDefault(bank, RowReader.OUTSIDER), sink);
   }

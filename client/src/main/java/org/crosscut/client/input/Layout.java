@@ -2,18 +2,18 @@ package org.crosscut.client.input;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.Direction;
 import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Row;
 import org.crosscut.ledger.rows.RowShape;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /** Which field of a row holds each {@link Column}. */
 final class Layout {
@@ -121,7 +121,7 @@ final class Layout {
                     .map(column -> options.columns().getOrDefault(column, ""))
                     .filter(name -> !name.isEmpty())
                     .findFirst()
-                    .map(BadInput::show)
+                    .map(Misread::show)
                     .orElse("for " + missing.stream().map(Column::toString).collect(joining(", "))),
                 show(IntStream.range(0, header.size()).toArray()),
                 missing.stream().map(column -> column + "=NAME").collect(joining(",")));

@@ -40,7 +40,8 @@ final class ParquetTable implements Table {
   private long leftInGroup;
   private long row;
 
-  private ParquetTable(Path file, ParquetFileReader reader, InputOptions options, boolean hasHolder) {
+  private ParquetTable(
+      Path file, ParquetFileReader reader, InputOptions options, boolean hasHolder) {
     this.file = file;
     this.reader = reader;
     schema = reader.getFileMetaData().getSchema();
@@ -139,7 +140,8 @@ final class ParquetTable implements Table {
             reader.getFileMetaData().getCreatedBy());
     columns =
         IntStream.of(flatFields)
-            .mapToObj(field -> schema.getColumnDescription(new String[] {schema.getFieldName(field)}))
+            .mapToObj(
+                field -> schema.getColumnDescription(new String[] {schema.getFieldName(field)}))
             .map(store::getColumnReader)
             .toList();
     leftInGroup = group.getRowCount();
@@ -168,7 +170,9 @@ final class ParquetTable implements Table {
     };
   }
 
-  /** Many writers leave strings unmarked. Bytes that are no text, as in a hash, stay hexadecimal. */
+  /**
+   * Many writers leave strings unmarked. Bytes that are no text, as in a hash, stay hexadecimal.
+   */
   private static String textOf(byte[] bytes) {
     String text = new String(bytes, UTF_8);
     return text.chars().anyMatch(each -> each == '\uFFFD' || each < ' ')

@@ -2,13 +2,13 @@ package org.crosscut.client.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.crosscut.ledger.rows.Ids;
-import org.crosscut.ledger.rows.Ibans;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
 import org.crosscut.ledger.Intake;
+import org.crosscut.ledger.rows.Ibans;
+import org.crosscut.ledger.rows.Ids;
 
 /**
  * A short cut through a file that is already in the form that banks take: the five columns in their

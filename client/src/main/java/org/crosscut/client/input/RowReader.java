@@ -3,23 +3,23 @@ package org.crosscut.client.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.crosscut.ledger.rows.Misread.show;
 
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToIntFunction;
+import org.crosscut.client.input.InputOptions.Credits;
+import org.crosscut.client.input.InputOptions.Skip;
+import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.Direction;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.rows.Misread.Doubt;
 import org.crosscut.ledger.rows.OtherColumns;
-import org.crosscut.client.input.InputOptions.Credits;
-import java.math.BigDecimal;
-import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.function.ToIntFunction;
-import org.crosscut.client.input.InputOptions.Skip;
-import org.crosscut.ledger.Intake;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of one table into transfers, or says what is wrong with them. */
@@ -48,7 +48,9 @@ final class RowReader {
     this.options = options;
     this.holder = holder;
     this.bankIndex = bankIndex;
-    amounts = new AmountReader(options.decimalMark(), table.suggestsDecimalComma(), () -> table.place(table.line()));
+    amounts =
+        new AmountReader(
+            options.decimalMark(), table.suggestsDecimalComma(), () -> table.place(table.line()));
     options.rates().forEach((name, rate) -> rates.put(Currencies.canonical(name), rate));
     boolean skipsCredits = options.skip().contains(Skip.CREDITS);
     boolean harmless = options.credits() == Credits.PAYMENTS && !skipsCredits;
@@ -231,7 +233,8 @@ final class RowReader {
   private String unitOfRates() {
     List<String> units =
         rates.keySet().stream()
-            .filter(name -> Currencies.isCode(name) && BigDecimal.ONE.compareTo(rates.get(name)) == 0)
+            .filter(
+                name -> Currencies.isCode(name) && BigDecimal.ONE.compareTo(rates.get(name)) == 0)
             .toList();
     return units.size() == 1 ? units.getFirst() : "";
   }

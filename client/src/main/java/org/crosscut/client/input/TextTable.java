@@ -1,24 +1,24 @@
 package org.crosscut.client.input;
 
-import java.io.UncheckedIOException;
-import org.crosscut.ledger.rows.Misread;
-import org.crosscut.ledger.rows.RowShape;
-import java.util.ArrayList;
-import java.io.BufferedInputStream;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.crosscut.base.codec.Sha256;
+import org.crosscut.ledger.rows.Misread;
+import org.crosscut.ledger.rows.RowShape;
 import org.jspecify.annotations.Nullable;
 
 /** Separated values, perhaps gzipped, with any title lines above the header skipped. */
@@ -44,7 +44,8 @@ final class TextTable implements Table {
   private final Sha256 otherColumns = new Sha256();
 
   /** A row that may be the header, if {@code separator} is the file's. */
-  private record Header(char separator, List<TableRow> above, long line, List<String> names, int score) {
+  private record Header(
+      char separator, List<TableRow> above, long line, List<String> names, int score) {
     boolean beats(@Nullable Header other) {
       return other == null
           || score > other.score
@@ -81,7 +82,8 @@ final class TextTable implements Table {
     }
     Layout layout = layoutOf(best, options, hasHolder);
     for (TableRow title : best.above) {
-      if (isHeader(title, options) || layout.shape(best.separator).readsAsTransfer(title.values())) {
+      if (isHeader(title, options)
+          || layout.shape(best.separator).readsAsTransfer(title.values())) {
         throw new BadInput(
             "line %d: this reads as part of a table, but the header is below it, on line %d. %s"
                 .formatted(title.line(), best.line, ONE_TABLE));
@@ -151,7 +153,9 @@ final class TextTable implements Table {
     InputStream bytes = Files.newInputStream(file);
     try {
       boolean gzipped = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
-      return gzipped ? new GzipCompressorInputStream(new BufferedInputStream(bytes, GZIP_BUFFER_BYTES), true) : bytes;
+      return gzipped
+          ? new GzipCompressorInputStream(new BufferedInputStream(bytes, GZIP_BUFFER_BYTES), true)
+          : bytes;
     } catch (IOException failure) {
       bytes.close();
       throw failure;

@@ -29,8 +29,7 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
       Pattern.compile("(?i)^(\\.|~\\$)|\\.(sha\\d*(sum)?|md5|crc|sig|asc|done|ok)$");
 
   /** Anywhere but inside a run of digits, of capitals or of small letters, or after an initial. */
-  private static final String WORD_EDGE =
-      "(?!(?<=\\d)\\d|(?<=\\p{L})\\p{Ll}|(?<=\\p{Lu})\\p{Lu})";
+  private static final String WORD_EDGE = "(?!(?<=\\d)\\d|(?<=\\p{L})\\p{Ll}|(?<=\\p{Lu})\\p{Lu})";
 
   /**
    * Opens an INPUT whose members are its files' names or, for one file, the banks that it names,

@@ -38,6 +38,12 @@ class CopiesTest {
     assertEquals(List.of("cluster=1", "conductance=1.0E-9"), firstRow("clusters.csv"));
   }
 
+  @Test
+  void parquetHasTheExactIdOfAGuardedCell() throws IOException {
+    Files.writeString(folder.resolve("labels.csv"), "bank,account,cluster\na,'@home,1\n");
+    assertEquals(List.of("bank=a", "account=@home", "cluster=1"), firstRow("labels.csv"));
+  }
+
   private List<String> firstRow(String name) throws IOException {
     Path copy = folder.resolve(name + Copies.PARQUET);
     Copies.writeParquet(folder.resolve(name), copy);

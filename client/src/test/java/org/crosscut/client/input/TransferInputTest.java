@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import blue.strategic.parquet.ParquetWriter;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.crosscut.client.Failure;
+import org.crosscut.client.input.InputOptions.Credits;
 import org.crosscut.client.input.InputOptions.Skip;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -143,7 +145,8 @@ class TransferInputTest {
     Path file = Files.write(folder.resolve("all.csv"), CLEAN.getBytes(ISO_8859_1));
     assertRefused(file, InputOptions.DEFAULT, "line 2", "--encoding");
     var latin =
-        new InputOptions(Map.of(), null, Map.of(), null, Map.of(), Set.of(), ISO_8859_1, false);
+        new InputOptions(
+            Map.of(), null, Map.of(), null, Map.of(), Set.of(), ISO_8859_1, false, null);
     assertEquals(EXPECTED, read(file, latin));
   }
 
@@ -208,17 +211,88 @@ class TransferInputTest {
     assertThrows(Failure.class, () -> TransferInput.open(folder, InputOptions.DEFAULT));
   }
 
+  @Test
+  void refusesAGzipFileWhoseLastMemberIsCutAnywhere() throws IOException {
+    ByteArrayOutputStream members = new ByteArrayOutputStream();
+    int firstEnd = 0;
+    for (String part : List.of(HEADER, CLEAN.substring(HEADER.length()))) {
+      firstEnd = members.size();
+      try (OutputStream out = new GZIPOutputStream(members)) {
+        out.write(part.getBytes(UTF_8));
+      }
+    }
+    Path file = Files.write(folder.resolve("all.csv.gz"), members.toByteArray());
+    assertEquals(EXPECTED, read(file, InputOptions.DEFAULT));
+    for (int length = firstEnd + 1; length < members.size(); length++) {
+      Files.write(file, Arrays.copyOf(members.toByteArray(), length));
+      assertRefused(file, InputOptions.DEFAULT, "cannot read");
+    }
+  }
+
+  @Test
+  void takesNoTransferForATitle() throws IOException {
+    String wider = HEADER.strip() + ",currency\na,1,b,2,3,EUR\n";
+    assertRefused(write(CLEAN + wider), InputOptions.DEFAULT, "line 4", "second header");
+    assertRefused(write("a,1,b,2,3\n" + CLEAN), InputOptions.DEFAULT, "line 1", "header is below");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b.txt", "B.xlsx", "b.csv.zip", "export_b_2026.dat"})
+  void passesOverNothingThatIsNamedAfterAMember(String name) throws IOException {
+    Files.writeString(folder.resolve("a.csv"), CLEAN);
+    Files.writeString(folder.resolve("a.csv.sha256"), "");
+    Files.writeString(folder.resolve("about.txt"), "");
+    assertEquals(EXPECTED, read(folder, InputOptions.DEFAULT));
+    Files.writeString(folder.resolve(name), CLEAN);
+    assertRefused(folder, InputOptions.DEFAULT, name, "named after b");
+  }
+
+  @Test
+  void readsACreditAsItIsTold() throws IOException {
+    Path file = write(HEADER.strip() + ",Debit/Credit\na,1,b,2,5,D\na,1,b,3,4,C\n");
+    assertRefused(file, InputOptions.DEFAULT, "line 3", "--credits");
+    Map<Credits, Transfer> meanings =
+        Map.of(
+            Credits.INCOMING, new Transfer(1, "3", 0, "1", "4"),
+            Credits.REVERSALS, new Transfer(0, "1", 1, "3", "-4"),
+            Credits.PAYMENTS, new Transfer(0, "1", 1, "3", "4"));
+    Transfer debit = new Transfer(0, "1", 1, "2", "5");
+    meanings.forEach((credits, credit) -> {
+      var told =
+          new InputOptions(
+              Map.of(), null, Map.of(), null, Map.of(), Set.of(), UTF_8, false, credits);
+      assertEquals(List.of(debit, credit), read(file, told));
+    });
+    assertEquals(List.of(debit), read(file, own(null, Map.of(), Set.of(Skip.CREDITS))));
+  }
+
+  @Test
+  void takesOrSkipsAPlaceholderOnlyWhenTold() throws IOException {
+    Path file = write(CLEAN + "a,1,b,N/A,5\n");
+    assertRefused(file, InputOptions.DEFAULT, "line 4", "--skip placeholders", "--literal-ids");
+    assertEquals(EXPECTED, read(file, own(null, Map.of(), Set.of(Skip.PLACEHOLDERS))));
+    var literal =
+        new InputOptions(Map.of(), null, Map.of(), null, Map.of(), Set.of(), UTF_8, true, null);
+    assertEquals("N/A", read(file, literal).getLast().toAccount());
+  }
+
+  @Test
+  void givesAnIbanItsOneSpelling() throws IOException {
+    Path file = write(HEADER + "a,1,b,gb82 west 1234 5698 7654 32,5\n");
+    assertEquals("GB82WEST12345698765432", read(file, InputOptions.DEFAULT).getFirst().toAccount());
+  }
+
   private Path write(String text) throws IOException {
     return Files.writeString(folder.resolve("all.csv"), text);
   }
 
   private static InputOptions rates(Map<String, BigDecimal> rates) {
-    return new InputOptions(Map.of(), null, Map.of(), null, rates, Set.of(), UTF_8, false);
+    return new InputOptions(Map.of(), null, Map.of(), null, rates, Set.of(), UTF_8, false, null);
   }
 
   private static InputOptions own(
       @Nullable String bank, Map<Column, String> columns, Set<Skip> skip) {
-    return new InputOptions(columns, bank, Map.of(), null, Map.of(), skip, UTF_8, false);
+    return new InputOptions(columns, bank, Map.of(), null, Map.of(), skip, UTF_8, false, null);
   }
 
   private static List<Transfer> read(Path file, InputOptions options) {

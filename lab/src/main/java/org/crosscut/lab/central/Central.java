@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.graph.Graph;
+import org.crosscut.ledger.rows.Cells;
 import org.crosscut.spectral.Solver;
 import org.crosscut.spectral.refine.RawRefinement;
 
@@ -39,7 +40,9 @@ public final class Central {
       for (int vertex = 0; vertex < label.length; vertex++) {
         int bank = vertices.bank(vertex);
         csv.writeRecord(
-            vertices.banks().get(bank), vertices.account(vertex), Integer.toString(label[vertex]));
+            vertices.banks().get(bank),
+            Cells.inert(vertices.account(vertex)),
+            Integer.toString(label[vertex]));
         banks[label[vertex]] += lastBank[label[vertex]] == bank ? 0 : 1;
         lastBank[label[vertex]] = bank;
       }

@@ -28,7 +28,9 @@ public final class Cells {
 
   /** The id from which {@link #inert} made this cell. */
   public static String exact(String cell) {
-    return cell.indexOf('\'') >= 0 && !NUMBER.test(cell) ? GUARD.matcher(cell).replaceAll("") : cell;
+    return cell.indexOf('\'') >= 0 && !NUMBER.test(cell)
+        ? GUARD.matcher(cell).replaceAll("")
+        : cell;
   }
 
   /** Spares ordinary ids, with or without hyphens, the regular expressions. */

@@ -48,7 +48,9 @@ public final class Currencies {
   public static String canonical(String name) {
     String capitals = name.strip().toUpperCase(Locale.ROOT);
     String code = OTHER_NAMES.getOrDefault(capitals, capitals);
-    return Ids.isPlaceholder(code) ? "" : code.substring(0, Math.min(code.length(), MAX_NAME_CHARS));
+    return Ids.isPlaceholder(code)
+        ? ""
+        : code.substring(0, Math.min(code.length(), MAX_NAME_CHARS));
   }
 
   /** Whether a {@linkplain #canonical canonical} name is an ISO 4217 code. */

@@ -16,9 +16,29 @@ import org.jspecify.annotations.Nullable;
 public final class Ids {
   private static final Set<String> PLACEHOLDERS =
       Set.of(
-          "null", "(null)", "<null>", "[null]", "\\n", "n/a", "n.a.", "na", "<na>", "nan", "none",
-          "nil", "undefined", "unknown", "notprovided", "-", "--", "?", "#n/a", "#ref!", "#value!",
-          "#name?", "#null!");
+          "null",
+          "(null)",
+          "<null>",
+          "[null]",
+          "\\n",
+          "n/a",
+          "n.a.",
+          "na",
+          "<na>",
+          "nan",
+          "none",
+          "nil",
+          "undefined",
+          "unknown",
+          "notprovided",
+          "-",
+          "--",
+          "?",
+          "#n/a",
+          "#ref!",
+          "#value!",
+          "#name?",
+          "#null!");
   private static final int LONGEST_PLACEHOLDER = 11;
   private static final Predicate<String> NUMBER =
       Pattern.compile("\\d+\\.0{1,2}|\\d[.,]\\d+[eE]\\+?\\d+|\\d[eE]\\+\\d+").asMatchPredicate();
@@ -55,7 +75,8 @@ public final class Ids {
 
   /** Every damaged form has a mark in one of these places. */
   private static boolean hasMark(byte[] text, int from, int to) {
-    return to - from > 2 && (!isDigit(text[from + 1]) || text[to - 2] == '.' || text[to - 3] == '.');
+    return to - from > 2
+        && (!isDigit(text[from + 1]) || text[to - 2] == '.' || text[to - 3] == '.');
   }
 
   private static boolean isDigit(byte character) {

@@ -61,7 +61,9 @@ public final class OtherColumns {
     if (first.clash != null) {
       String column = Misread.show(header.get(first.field));
       throw new Misread(
-          Doubt.CURRENCIES, first.clash.line(), "by column " + column + ", " + first.clash.getMessage());
+          Doubt.CURRENCIES,
+          first.clash.line(),
+          "by column " + column + ", " + first.clash.getMessage());
     }
     into.see(first.named.one(), first.named.firstLine());
   }
@@ -91,7 +93,8 @@ public final class OtherColumns {
       if (name.isEmpty()) {
         return true;
       }
-      boolean sign = text.length() == 1 && Character.getType(text.charAt(0)) == Character.CURRENCY_SYMBOL;
+      boolean sign =
+          text.length() == 1 && Character.getType(text.charAt(0)) == Character.CURRENCY_SYMBOL;
       // Three digits are a currency only in a column that says so.
       if (!sign && (!Currencies.isCode(name) || Character.isDigit(text.charAt(0)))) {
         return false;

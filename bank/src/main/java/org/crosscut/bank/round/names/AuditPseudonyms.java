@@ -10,6 +10,7 @@ import java.util.function.IntUnaryOperator;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
+import org.crosscut.ledger.rows.Cells;
 
 /**
  * The account, or the group of accounts, behind each row of a bank's upload, which names the hub's
@@ -39,7 +40,7 @@ public final class AuditPseudonyms {
     try {
       csv.writeRecord("pseudonym", "account");
       while (in.remaining() > 0) {
-        csv.writeRecord(Integer.toString(in.readVarInt()), in.readString());
+        csv.writeRecord(Integer.toString(in.readVarInt()), Cells.inert(in.readString()));
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();

@@ -1,0 +1,95 @@
+package org.crosscut.client.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.crosscut.client.Failure;
+import org.crosscut.ledger.BadBatch;
+import org.crosscut.ledger.Intake;
+import org.crosscut.ledger.LocalLedger;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A file and a batch with the same text get the same verdict. A slash stands for a line's end. */
+class SameRulesTest {
+  private static final List<String> BANKS = List.of("a", "b");
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ,note    | a,1,b,2,7,x / a,1,b,2,2,500.25,                   | 3 | 7 fields
+          ,note    | a,1,b,2,12,50,                                    | 2 | 7 fields
+          ,note,id | a,1,b,2,3,000,000,,                               | 2 | 9 fields
+          ,note    | a,1,b,2,2,500.25 / a,1,b,2,7                      | 2 | one number
+          ,note    | a,1,b,2,7,x / a,1,b,2,7,"odd / a,3,b,4,9,5 ft 2"  | 3 | 2 transfers
+          ''       | a,1,b,2,7 / a,"1,b,2,7 / a,3,b,4,9 / a,5",b,6,1   | 3 | 3 transfers
+          ''       | a,1,b,2,7 / a,1,b,null,7                          | 3 | missing id
+          ''       | a,\\N,b,2,7                                       | 2 | missing id
+          ''       | a,NaN,b,2,7                                       | 2 | missing id
+          ''       | a,880.0,b,2,7                                     | 2 | stored as a number
+          ''       | a,1,b,4.2e+17,7                                   | 2 | stored as a number
+          ,CCY     | a,1,b,2,7,chf / a,1,b,2,7, / a,1,b,2,7,SEK        | 4 | in "SEK"
+          ,Devise  | a,1,b,2,7,CHF / a,1,b,2,7,CHF / a,1,b,2,7,sek     | 4 | by column "Devise"
+          ,x,y     | a,1,b,2,7,CHF,SEK                                 | 2 | any of "x", "y"
+          ,Dr_Cr   | a,1,b,2,7,CR                                      | 2 | as a credit
+          ,Art     | a,1,b,2,7,Soll / a,1,b,2,7,Haben                  | 3 | as a credit
+          """)
+  void bothRefuse(String columns, String rows, int line, String cause) throws IOException {
+    String text = text(columns, rows);
+    InputFile file = file(text);
+    Intake intake = new Intake(BANKS, 0, _ -> CompletableFuture.failedFuture(new AssertionError()));
+    for (Exception refusal :
+        List.of(
+            assertThrows(Failure.class, () -> file.read(_ -> {})),
+            assertThrows(BadBatch.class, () -> intake.submit("key", text.getBytes(UTF_8))))) {
+      String message = String.valueOf(refusal.getMessage());
+      assertTrue(message.contains("line " + line + ": ") && message.contains(cause), message);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ,note    | a,1,b,2,7,rent, / a,1,b,2,7.50,120,
+          ,balance | a,1,b,2,2,500.25 / a,1,b,2,7,493.25
+          ,note    | a,1,b,2,7,"Flat 2, Hill Road, Ely / thanks, 12" / a,1,b,2,7,
+          ''       | a,nullah,b,12.05,7 / a,5e10,b,0,7
+          ,note    | a,1,b,2,7,ALL / a,1,b,2,7,TOP
+          ,note    | a,1,b,2,7,USD / a,1,b,2,7,EUR / a,1,b,2,7,rent
+          ,code    | a,1,b,2,7,978 / a,1,b,2,7,840
+          ,ccy,fee | a,1,b,2,7,EUR,USD / a,1,b,2,7,€,GBP
+          ,status  | a,1,b,2,7,C / a,1,b,2,7,C
+          ,dc      | a,1,b,2,7,D
+          """)
+  void bothAccept(String columns, String rows) throws IOException {
+    String text = text(columns, rows);
+    long transfers = text.lines().filter(line -> line.startsWith("a,")).count();
+    assertEquals(transfers, file(text).read(_ -> {}).transfers());
+    try (LocalLedger ledger = new LocalLedger(folder, BANKS, 0)) {
+      assertEquals(transfers, ledger.addCsv(text.getBytes(UTF_8)).owned());
+    }
+  }
+
+  private static String text(String columns, String rows) {
+    return PlainLines.HEADER + columns + "\n" + rows.replace(" / ", "\n") + "\n";
+  }
+
+  private InputFile file(String text) throws IOException {
+    Path path = Files.writeString(folder.resolve("all.csv"), text);
+    return TransferInput.open(path, InputOptions.DEFAULT, BANKS).files().getFirst();
+  }
+}
