@@ -10,7 +10,10 @@ import java.util.function.UnaryOperator;
 import org.crosscut.base.Aborted;
 import org.crosscut.protocol.Courier;
 
-/** The couriers of one attempt, in memory. It keeps every message, for counting and inspection. */
+/**
+ * The couriers of one attempt, in memory. Any of a site's ranks may send, and any may receive a
+ * message, however often. Every message is kept, for counting and inspection too.
+ */
 public final class Switchboard {
   /** One message between two sites. */
   public record Message(int from, int to, String topic, byte[] body) {
@@ -24,7 +27,7 @@ public final class Switchboard {
 
   private final UnaryOperator<Message> link;
   private final List<Message> sent = new ArrayList<>();
-  private final Map<Address, byte[]> waiting = new HashMap<>();
+  private final Map<Address, byte[]> bodies = new HashMap<>();
   private boolean aborted;
 
   public Switchboard() {
@@ -80,7 +83,7 @@ public final class Switchboard {
   }
 
   private synchronized void deliver(Message message) {
-    if (waiting.put(new Address(message.from, message.to, message.topic), message.body) != null) {
+    if (bodies.put(new Address(message.from, message.to, message.topic), message.body) != null) {
       throw new IllegalStateException("topic " + message.topic + " was used twice");
     }
     sent.add(message);
@@ -90,7 +93,7 @@ public final class Switchboard {
   private synchronized byte[] take(Address address) {
     try {
       while (!aborted) {
-        byte[] body = waiting.remove(address);
+        byte[] body = bodies.get(address);
         if (body != null) {
           return body;
         }
