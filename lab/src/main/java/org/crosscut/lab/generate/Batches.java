@@ -15,6 +15,9 @@ public final class Batches implements Flow.Sink {
    */
   public record Batch(int bank, long owned, long cents, byte[] csv) {}
 
+  /** So many transfers' banks are looked up together, since each look-up misses the cache. */
+  private static final int WAITING = 256;
+
   private final Dataset dataset;
   private final AccountIds ids;
   private final int[] banks;
@@ -23,6 +26,10 @@ public final class Batches implements Flow.Sink {
   private final @Nullable CsvRows[] rows;
   private final long[] owned;
   private final long[] cents;
+  private final int[] ends = new int[2 * WAITING];
+  private final byte[] bankOfEnd = new byte[2 * WAITING];
+  private final double[] amounts = new double[WAITING];
+  private int waiting;
 
   /** Each batch is a body for {@code POST /v1/transfers}, with mirrors. */
   public Batches(Dataset dataset, AccountIds ids, int[] banks) {
@@ -43,21 +50,38 @@ public final class Batches implements Flow.Sink {
 
   @Override
   public void transfer(int payer, int payee, double amount) {
-    int bank = dataset.bankOf()[payer];
-    CsvRows owner = rows[bank];
-    CsvRows mirror = mirrors ? rows[dataset.bankOf()[payee]] : null;
-    if (owner != null) {
-      owner.transfer(dataset, payer, payee, amount);
-      owned[bank]++;
-      cents[bank] += Math.round(amount * 100);
+    ends[2 * waiting] = payer;
+    ends[2 * waiting + 1] = payee;
+    amounts[waiting++] = amount;
+    if (waiting == WAITING) {
+      dealWaiting();
     }
-    if (mirror != null && mirror != owner) {
-      mirror.transfer(dataset, payer, payee, amount);
+  }
+
+  private void dealWaiting() {
+    byte[] bankOf = dataset.bankOf();
+    for (int end = 0; end < 2 * waiting; end++) {
+      bankOfEnd[end] = bankOf[ends[end]];
     }
+    for (int i = 0; i < waiting; i++) {
+      int bank = bankOfEnd[2 * i];
+      CsvRows owner = rows[bank];
+      CsvRows mirror = mirrors ? rows[bankOfEnd[2 * i + 1]] : null;
+      if (owner != null) {
+        owner.transfer(dataset, ends[2 * i], ends[2 * i + 1], amounts[i]);
+        owned[bank]++;
+        cents[bank] += Math.round(amounts[i] * 100);
+      }
+      if (mirror != null && mirror != owner) {
+        mirror.transfer(dataset, ends[2 * i], ends[2 * i + 1], amounts[i]);
+      }
+    }
+    waiting = 0;
   }
 
   /** Ends each bank's batch, and begins its next. */
   public List<Batch> take() {
+    dealWaiting();
     List<Batch> taken = Arrays.stream(banks).mapToObj(this::batch).toList();
     Arrays.stream(banks).forEach(this::begin);
     return taken;
