@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.crosscut</groupId>
   <artifactId>crosscut</artifactId>
-  <version>0.1.0</version>
+  <version>${revision}</version>
   <packaging>pom</packaging>
   <name>Crosscut</name>
   <description>Spectral clustering of a payments graph that no one party may hold.</description>
@@ -36,6 +36,8 @@
   </modules>
 
   <properties>
+    <!-- Nodes talk only to those of the same version, so every release needs its own. -->
+    <revision>0.3.0</revision>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.crosscut</groupId>
     <artifactId>crosscut</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>crosscut-base</artifactId>
   <description>What every module needs: parallel loops, byte formats, durable files and errors.</description>
@@ -16,4 +16,13 @@
       <artifactId>fastutil-core</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
+  </build>
 </project>

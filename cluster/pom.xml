@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.crosscut</groupId>
     <artifactId>crosscut</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>crosscut-cluster</artifactId>
   <description>Cluster folders and local clusters.</description>

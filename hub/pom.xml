@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.crosscut</groupId>
     <artifactId>crosscut</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>crosscut-hub</artifactId>
   <description>The hub's node and its half of a round.</description>

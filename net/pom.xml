@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.crosscut</groupId>
     <artifactId>crosscut</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>crosscut-net</artifactId>
   <description>Keys, calls between nodes, the gateway and the replicated log.</description>

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.crosscut.base.Refusal;
+import org.crosscut.base.Release;
 import org.crosscut.client.Failure;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -123,12 +124,10 @@ public final class Main {
     };
   }
 
-  /** Reads the version that the build wrote into the jar. */
   static final class Version implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = Main.class.getPackage().getImplementationVersion();
-      return new String[] {"crosscut " + (version == null ? "(not packaged)" : version)};
+      return new String[] {"crosscut " + Release.VERSION};
     }
   }
 }
