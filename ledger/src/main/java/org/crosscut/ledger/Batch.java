@@ -10,27 +10,35 @@ import org.crosscut.base.codec.ByteWriter;
  * that holds it gives it its version and checksum.
  *
  * <pre>
- * Batch   = keyDigest:u8{12} bodyDigest:u64 totals:List rows:bytes    both digests from SHA-256
+ * Batch   = keyDigest:u8{12} bodyDigest:u64 totals:List rows:bytes origin:bytes
  * rows    = (payer:Account payee:Account amount:Decimal)*
  * Account = length:u8 bank:u8 name:u8{length - 1}                     a mirror's payer has no name
  * </pre>
  *
+ * <p>Both digests are from SHA-256. A batch in an entry of version 1 has no origin, and reads as if
+ * it were empty.
+ *
  * <p>A row is never longer than its line of CSV. Self-transfers and zero amounts are counted in the
  * totals and have no row.
  */
-record Batch(byte[] keyDigest, long bodyDigest, List<PeerTotals> totals, byte[] rows) {
+record Batch(
+    byte[] keyDigest, long bodyDigest, List<PeerTotals> totals, byte[] rows, byte[] origin) {
   static final int KEY_DIGEST_BYTES = 12;
 
-  static Batch read(ByteReader in) {
+  static Batch read(ByteReader in, int entryVersion) {
     return new Batch(
-        in.readRaw(KEY_DIGEST_BYTES), in.readLong(), PeerTotals.read(in), in.readBytes());
+        in.readRaw(KEY_DIGEST_BYTES),
+        in.readLong(),
+        PeerTotals.read(in),
+        in.readBytes(),
+        entryVersion == 1 ? new byte[0] : in.readBytes());
   }
 
   byte[] encode() {
     ByteWriter out = new ByteWriter(rows.length + 1024);
     out.writeRaw(keyDigest, 0, KEY_DIGEST_BYTES).writeLong(bodyDigest);
     PeerTotals.write(totals, out);
-    return out.writeBytes(rows).toArray();
+    return out.writeBytes(rows).writeBytes(origin).toArray();
   }
 
   static void writeAccount(ByteWriter rows, int bank, byte[] text, int nameStart, int nameLength) {

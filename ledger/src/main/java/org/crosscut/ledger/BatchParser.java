@@ -84,7 +84,8 @@ final class BatchParser {
         Arrays.copyOf(sha256(key.getBytes(UTF_8)), Batch.KEY_DIGEST_BYTES),
         new ByteReader(sha256(csv)).readLong(),
         parser.totals(),
-        parser.rows.toArray());
+        parser.rows.toArray(),
+        new byte[0]);
   }
 
   private static String remedy(Doubt doubt) {

@@ -7,31 +7,32 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 
 /**
- * One entry of a bank's log, version 1. Its first byte is the length of the format's name, which is
+ * One entry of a bank's log, version 2. Its first byte is the length of the format's name, which is
  * below 64 as the ledger's entries must be.
  *
  * <pre>
- * Entry = Envelope(timeMillis:zigzag Batch*)    the time is that of the node that took the batches
- * Reply = Verdict*                              one for each batch
+ * Entry = Envelope(Stamp Batch*)    version 1 has only dateMillis:zigzag for a stamp
+ * Reply = Verdict*                  one for each batch
  * </pre>
  */
-record Entry(long timeMillis, List<Batch> batches) {
+record Entry(Stamp stamp, List<Batch> batches) {
   private static final String FORMAT = "crosscut.transfers";
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
-  static byte[] encode(long timeMillis, List<byte[]> encodedBatches) {
+  static byte[] encode(Stamp stamp, List<byte[]> encodedBatches) {
     List<byte[]> parts = new ArrayList<>(encodedBatches);
-    parts.addFirst(new ByteWriter().writeSignedVarLong(timeMillis).toArray());
+    parts.addFirst(stamp.write(new ByteWriter()).toArray());
     return Envelope.seal(FORMAT, VERSION, parts.toArray(byte[][]::new));
   }
 
   static Entry decode(byte[] bytes) {
-    ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
-    long timeMillis = in.readSignedVarLong();
+    int version = Envelope.version(bytes) == 1 ? 1 : VERSION;
+    ByteReader in = Envelope.read(FORMAT, version, bytes);
+    Stamp stamp = version == 1 ? Stamp.dateOnly(in.readSignedVarLong()) : Stamp.read(in);
     List<Batch> batches = new ArrayList<>();
     while (in.remaining() > 0) {
-      batches.add(Batch.read(in));
+      batches.add(Batch.read(in, version));
     }
-    return new Entry(timeMillis, batches);
+    return new Entry(stamp, batches);
   }
 }

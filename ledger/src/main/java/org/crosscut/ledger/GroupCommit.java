@@ -1,7 +1,6 @@
 package org.crosscut.ledger;
 
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteReader;
 
@@ -39,11 +39,11 @@ final class GroupCommit {
   }
 
   private final Function<byte[], CompletableFuture<byte[]>> append;
-  private final InstantSource clock;
+  private final Supplier<Stamp> clock;
   private final ArrayDeque<Waiter> queue = new ArrayDeque<>();
   private int entriesInFlight;
 
-  GroupCommit(Function<byte[], CompletableFuture<byte[]>> append, InstantSource clock) {
+  GroupCommit(Function<byte[], CompletableFuture<byte[]>> append, Supplier<Stamp> clock) {
     this.append = append;
     this.clock = clock;
   }
@@ -104,7 +104,7 @@ final class GroupCommit {
   private void send(List<Waiter> group) throws InterruptedException {
     Throwable failure = new Unavailable("the log did not answer" + RETRY);
     try {
-      byte[] entry = Entry.encode(clock.millis(), group.stream().map(each -> each.batch).toList());
+      byte[] entry = Entry.encode(clock.get(), group.stream().map(each -> each.batch).toList());
       byte[] reply = append.apply(entry).get(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       ByteReader verdicts = new ByteReader(reply);
       group.forEach(each -> each.verdict.complete(Verdict.read(verdicts)));

@@ -2,12 +2,12 @@ package org.crosscut.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.store.Decimal;
 
@@ -33,15 +33,15 @@ public final class Intake {
 
   /** {@code append} commits an entry and yields what {@link Ledger#apply} returned for it. */
   public Intake(List<String> banks, int bank, Function<byte[], CompletableFuture<byte[]>> append) {
-    this(banks, bank, append, InstantSource.system());
+    this(banks, bank, append, () -> Stamp.at(System.currentTimeMillis()));
   }
 
-  /** Entries are stamped by {@code clock}, and keys and the window age by those stamps alone. */
+  /** Keys and the window age only by what {@code clock} says, which is {@link Ledger#stamp}. */
   public Intake(
       List<String> banks,
       int bank,
       Function<byte[], CompletableFuture<byte[]>> append,
-      InstantSource clock) {
+      Supplier<Stamp> clock) {
     members = new Members(banks, bank);
     log = new GroupCommit(append, clock);
   }

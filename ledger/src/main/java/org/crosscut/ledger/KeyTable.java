@@ -2,79 +2,88 @@ package org.crosscut.ledger;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.time.Duration;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.ledger.store.Dictionary;
+import org.crosscut.ledger.store.DigestRecord;
+import org.crosscut.ledger.store.DigestTable;
 import org.crosscut.ledger.store.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The idempotency keys of recent batches.
- *
- * <p>Keys are kept in generations of at least a day of logged time, and a fixed number of
- * generations is kept. Forgetting by age instead would let one entry from a voter with a wild clock
- * erase every key; here it costs one generation, and one is spare. In a checkpoint:
+ * The idempotency keys of recent batches. They are on disk, and are forgotten by {@link Ages}.
  *
  * <pre>
- * KeyTable = count:varint (startMillis:zigzag Dictionary){count}    record = keyDigest Verdict
+ * KeyTable = DatedKeys DigestTable           in a checkpoint; version 1 has only the first
+ * value    = bodyDigest:u64 owned:varint mirrored:varint
  * </pre>
  */
-final class KeyTable {
-  private static final int PROMISED_DAYS = 7;
+final class KeyTable implements AutoCloseable {
+  /** The promised week, and an hour for clocks that run fast. */
+  private static final long KEPT_MILLIS = Duration.ofDays(7).plusHours(1).toMillis();
 
-  /** The promised days, the day in progress and the spare. */
-  private static final int GENERATIONS = PROMISED_DAYS + 2;
+  private final DatedKeys dated;
+  private final DigestTable table;
 
-  private record Generation(long startMillis, Dictionary keys) {
-    Generation(long startMillis) {
-      this(startMillis, new Dictionary(Batch.KEY_DIGEST_BYTES));
+  KeyTable(Scratch scratch, int memtableKeys) {
+    dated = new DatedKeys(scratch);
+    table = new DigestTable(scratch, memtableKeys);
+  }
+
+  /** What later batches with this key are told, if it has saved one. */
+  @Nullable Verdict find(byte[] keyDigest) throws IOException {
+    DigestRecord found = table.find(keyDigest);
+    if (found == null) {
+      return dated.find(keyDigest);
+    }
+    ByteReader in = new ByteReader(found.value());
+    return new Verdict(
+        in.readLong(), new Receipt(found.position(), in.readVarInt(), in.readVarInt(), true));
+  }
+
+  void add(byte[] keyDigest, Verdict verdict, Stamp stamp) throws IOException {
+    if (stamp.isDateOnly()) {
+      dated.add(keyDigest, verdict.replayed(), stamp.dateMillis());
+      return;
+    }
+    Receipt receipt = verdict.receipt();
+    ByteWriter value = new ByteWriter().writeLong(verdict.bodyDigest());
+    value.writeVarInt(receipt.owned()).writeVarInt(receipt.mirrored());
+    table.add(DigestRecord.of(keyDigest, receipt.position(), value.toArray()));
+  }
+
+  void forgetOld(Ages ages) throws IOException {
+    table.forgetUpTo(ages.olderThan(KEPT_MILLIS));
+    // All dated keys were logged before any time was proven.
+    if (ages.totalMillis() > KEPT_MILLIS) {
+      dated.clear();
     }
   }
 
-  private final Scratch scratch;
-  private final List<Generation> generations = new ArrayList<>();
-
-  KeyTable(Scratch scratch) {
-    this.scratch = scratch;
+  long heapBytes() {
+    return dated.heapBytes();
   }
 
-  @Nullable Verdict find(byte[] keyDigest) {
-    for (Generation generation : generations) {
-      int id = generation.keys.find(keyDigest, generation.keys.size());
-      if (id >= 0) {
-        return Verdict.read(new ByteReader(generation.keys.get(id, keyDigest.length)));
-      }
-    }
-    return null;
-  }
-
-  void add(byte[] keyDigest, Verdict verdict, long timeMillis) throws IOException {
-    if (generations.isEmpty()
-        || timeMillis >= generations.getLast().startMillis + Window.DAY_MILLIS) {
-      generations.add(new Generation(timeMillis));
-    }
-    if (generations.size() > GENERATIONS) {
-      generations.removeFirst().keys.deleteFiles();
-    }
-    ByteWriter record = verdict.write(new ByteWriter().writeRaw(keyDigest, 0, keyDigest.length));
-    generations.getLast().keys.intern(record.toArray(), 0, record.size());
+  /** Whether no merge is under way. */
+  boolean isTidy() {
+    return table.isTidy();
   }
 
   void checkpoint(Path folder, ByteWriter manifest) throws IOException {
-    manifest.writeVarInt(generations.size());
-    for (Generation generation : generations) {
-      manifest.writeSignedVarLong(generation.startMillis);
-      generation.keys.checkpoint(scratch, folder, manifest);
+    dated.checkpoint(folder, manifest);
+    table.checkpoint(folder, manifest);
+  }
+
+  /** Fills a new table from a checkpoint of that version. */
+  void restore(Path folder, ByteReader manifest, int version) throws IOException {
+    dated.restore(folder, manifest);
+    if (version > 1) {
+      table.restore(folder, manifest);
     }
   }
 
-  /** Fills a new table from a checkpoint. */
-  void restore(Path folder, ByteReader manifest) throws IOException {
-    for (int left = manifest.readVarInt(); left > 0; left--) {
-      generations.add(new Generation(manifest.readSignedVarLong()));
-      generations.getLast().keys.restore(scratch, folder, manifest);
-    }
+  @Override
+  public void close() {
+    table.close();
   }
 }

@@ -3,6 +3,7 @@ package org.crosscut.ledger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.codec.ByteWriter;
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * One bank's transfers, as a deterministic state machine over its log.
  *
  * <p>The log's apply thread makes every call that changes it, in log order. Any thread may call
- * {@link #snapshot}, {@link #heldRounds}, {@link #compact} and the counts. A new ledger is empty:
- * after a restart, the log restores the last checkpoint and applies the entries after it.
+ * {@link #stamp}, {@link #snapshot}, {@link #heldRounds}, {@link #compact} and the counts. A new
+ * ledger is empty: after a restart, the log restores the last checkpoint and applies the entries
+ * after it.
  */
 public final class Ledger implements AutoCloseable {
   private static final int MEMTABLE_ROWS = 1 << 18;
@@ -22,27 +24,40 @@ public final class Ledger implements AutoCloseable {
   private final Path scratchFolder;
   private final Members members;
   private final int memtableRows;
+  private final Stamper stamper;
   private volatile LedgerState state;
 
   /** {@code folder} must be on the file system that holds the checkpoints. */
   public Ledger(Path folder, List<String> banks, int bank) {
-    this(folder, banks, bank, MEMTABLE_ROWS);
+    this(
+        folder,
+        banks,
+        bank,
+        MEMTABLE_ROWS,
+        new Stamper(InstantSource.system(), () -> System.nanoTime() / 1_000_000));
   }
 
-  Ledger(Path folder, List<String> banks, int bank, int memtableRows) {
+  Ledger(Path folder, List<String> banks, int bank, int memtableRows, Stamper stamper) {
+    this.stamper = stamper;
     this.scratchFolder = folder.resolve("ledger-scratch");
     this.members = new Members(banks, bank);
     this.memtableRows = memtableRows;
     this.state = emptyState();
   }
 
+  /** The stamp for an entry or a cut that this node is about to log. */
+  public Stamp stamp() {
+    return stamper.now();
+  }
+
   /** Applies an entry that an {@link Intake} appended, and returns the reply that it awaits. */
   public synchronized byte[] apply(long position, byte[] entry) {
     Entry decoded = Entry.decode(entry);
     ByteWriter reply = new ByteWriter();
+    age(position, decoded.stamp());
     try {
       for (Batch batch : decoded.batches()) {
-        state.apply(position, decoded.timeMillis(), batch).write(reply);
+        state.apply(position, decoded.stamp(), batch).write(reply);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -58,11 +73,12 @@ public final class Ledger implements AutoCloseable {
    * @param windowDays the age at which published transfers leave the graph and the disk; 0 for
    *     never
    */
-  public synchronized void cut(long round, long position, long timeMillis, int windowDays) {
+  public synchronized void cut(long round, long position, Stamp stamp, int windowDays) {
     if (windowDays < 0) {
       throw new IllegalArgumentException("windowDays must be >= 0, got " + windowDays);
     }
-    state.cut(round, position, timeMillis, windowDays);
+    age(position, stamp);
+    state.cut(round, position, stamp, windowDays);
   }
 
   /** The round's snapshot; {@link Aborted} if it is not cut yet or has been released. */
@@ -103,6 +119,11 @@ public final class Ledger implements AutoCloseable {
     return state.accounts();
   }
 
+  /** About how much heap its accounts take, with all else that grows with the log. */
+  public long heapBytes() {
+    return state.heapBytes();
+  }
+
   /** Links or writes immutable files into the folder. Making them durable is the caller's job. */
   public synchronized void checkpoint(Path folder) {
     try {
@@ -121,6 +142,7 @@ public final class Ledger implements AutoCloseable {
         restored.restore(folder);
       }
       state = restored;
+      stamper.applied(state.provenUpTo(), state.provenUpTo());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot restore the ledger from " + folder, e);
     } finally {
@@ -142,6 +164,15 @@ public final class Ledger implements AutoCloseable {
   @Override
   public synchronized void close() {
     state.close();
+  }
+
+  private void age(long position, Stamp stamp) {
+    try {
+      state.age(position, stamp);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    stamper.applied(position, state.provenUpTo());
   }
 
   private LedgerState emptyState() {

@@ -18,44 +18,59 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All that a {@link Ledger} holds, so that a restore can replace it in one step. A checkpoint is
- * the file {@code ledger.manifest}, version 1, beside the pages and segments that it names:
+ * the file {@code ledger.manifest}, version 2, beside the pages and segments that it names:
  *
  * <pre>
  * Manifest = Envelope(members:string totals:List Window accounts:Dictionary KeyTable Store
- *                     count:varint Cut{count})
+ *                     count:varint Cut{count} Ages)                 version 1 has no Ages
  * </pre>
  */
 final class LedgerState implements AutoCloseable {
   private static final String MANIFEST_FILE = "ledger.manifest";
   private static final String FORMAT = "crosscut.ledger";
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** A key takes several times the heap of a row. */
+  private static final int ROWS_A_KEY = 8;
 
   private final Members members;
   private final Scratch scratch;
   private final Dictionary accounts = new Dictionary(Integer.MAX_VALUE);
-  private final Window window = new Window();
+  private final Ages ages = new Ages();
+  private final Window window = new Window(ages);
   private final KeyTable keys;
   private final PairStore pairs;
   private final RowLoader loader;
   private final Map<Long, Cut> cuts = new ConcurrentSkipListMap<>();
   private volatile List<PeerTotals> totals;
+  private volatile long heapBytes;
 
   LedgerState(Members members, Scratch scratch, int memtableRows) {
     this.members = members;
     this.scratch = scratch;
-    keys = new KeyTable(scratch);
+    keys = new KeyTable(scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY));
     pairs = new PairStore(scratch, memtableRows);
     loader = new RowLoader(members.self(), accounts, pairs);
     totals = IntStream.range(0, members.names().size()).mapToObj(PeerTotals::zero).toList();
   }
 
+  /** Takes in the time that an entry proves. This comes before the entry's other effects. */
+  void age(long position, Stamp stamp) throws IOException {
+    ages.apply(position, stamp);
+    keys.forgetOld(ages);
+  }
+
+  long provenUpTo() {
+    return ages.provenUpTo();
+  }
+
   /** Saves the batch unless its key is known, and returns what is saved under that key. */
-  Verdict apply(long position, long timeMillis, Batch batch) throws IOException {
+  Verdict apply(long position, Stamp stamp, Batch batch) throws IOException {
     Verdict earlier = keys.find(batch.keyDigest());
     if (earlier != null) {
       return earlier;
     }
-    if (window.add(position, timeMillis, batch.ownedRows(), batch.ownedAmount())) {
+    if (window.add(position, stamp.dateMillis(), batch.ownedRows(), batch.ownedAmount())) {
       pairs.startEpoch(position);
     }
     loader.load(batch.rows());
@@ -64,20 +79,20 @@ final class LedgerState implements AutoCloseable {
     totals = List.copyOf(sums);
     Receipt receipt = new Receipt(position, batch.ownedRows(), batch.mirroredRows(), false);
     Verdict verdict = new Verdict(batch.bodyDigest(), receipt);
-    keys.add(batch.keyDigest(), verdict.replayed(), timeMillis);
+    keys.add(batch.keyDigest(), verdict, stamp);
+    measureHeap();
     return verdict;
   }
 
-  void cut(long round, long position, long timeMillis, int windowDays) {
+  void cut(long round, long position, Stamp stamp, int windowDays) {
     if (cuts.containsKey(round)) {
       return;
     }
-    window.cut(round, position, timeMillis, windowDays);
+    Window.View view = window.cut(round, position, stamp, windowDays);
     pairs.keepEpochs(window.epochIds());
-    pairs.pin(round);
+    pairs.pin(round, view.start());
     Cut.Header header =
-        new Cut.Header(
-            round, position, window.start(), window.transfers(), window.amount(), totals);
+        new Cut.Header(round, position, view.start(), view.transfers(), view.amount(), totals);
     cuts.put(round, new Cut(header, new Accounts(accounts, accounts.size()), pairs));
   }
 
@@ -107,8 +122,12 @@ final class LedgerState implements AutoCloseable {
     return totals;
   }
 
+  long heapBytes() {
+    return heapBytes;
+  }
+
   boolean compact() {
-    return pairs.compact();
+    return pairs.compact() && keys.isTidy();
   }
 
   void checkpoint(Path folder) throws IOException {
@@ -120,32 +139,43 @@ final class LedgerState implements AutoCloseable {
     pairs.checkpoint(folder, manifest);
     manifest.writeVarInt(cuts.size());
     cuts.values().forEach(cut -> cut.write(manifest));
+    ages.write(manifest);
     Files.write(folder.resolve(MANIFEST_FILE), Envelope.seal(FORMAT, VERSION, manifest.toArray()));
   }
 
   /** Fills a new state from a checkpoint. */
   void restore(Path folder) throws IOException {
     byte[] sealed = Files.readAllBytes(folder.resolve(MANIFEST_FILE));
-    ByteReader manifest = Envelope.read(FORMAT, VERSION, sealed);
+    int version = Envelope.version(sealed) == 1 ? 1 : VERSION;
+    ByteReader manifest = Envelope.read(FORMAT, version, sealed);
     String saved = manifest.readString();
     if (!saved.equals(members.toString())) {
       throw new IllegalArgumentException(
           "this node is configured as " + members + ", but its data belongs to " + saved);
     }
     totals = PeerTotals.read(manifest);
-    window.read(manifest);
+    window.read(manifest, version);
     accounts.restore(scratch, folder, manifest);
-    keys.restore(folder, manifest);
+    keys.restore(folder, manifest, version);
     pairs.restore(folder, manifest);
     for (int left = manifest.readVarInt(); left > 0; left--) {
       Cut cut = Cut.read(manifest, accounts, pairs);
       cuts.put(cut.round(), cut);
     }
+    if (version > 1) {
+      ages.read(manifest);
+    }
     manifest.expectEnd();
+    measureHeap();
   }
 
   @Override
   public void close() {
     pairs.close();
+    keys.close();
+  }
+
+  private void measureHeap() {
+    heapBytes = accounts.heapBytes() + keys.heapBytes();
   }
 }

@@ -8,7 +8,10 @@
  * <p><b>In the log's apply thread.</b> {@link org.crosscut.ledger.Ledger} is the deterministic
  * state machine. Its {@code LedgerState} is the accounts, the summed pairs, the {@code KeyTable}
  * that makes retries harmless, the {@link org.crosscut.ledger.PeerTotals} and the {@code Window}.
- * {@code RowLoader} is its inner loop.
+ * {@code RowLoader} is its inner loop. Keys and transfers are erased by {@code Ages}, the time that
+ * entries' {@link org.crosscut.ledger.Stamp}s prove to have passed, which each node's {@code
+ * Stamper} measures. {@code DatedKeys} holds the keys of entries from before there were such
+ * stamps.
  *
  * <p><b>In a round.</b> A {@link org.crosscut.ledger.Snapshot} is the ledger at one cut: {@link
  * org.crosscut.ledger.Accounts}, and {@link org.crosscut.ledger.Shards} that any worker can turn

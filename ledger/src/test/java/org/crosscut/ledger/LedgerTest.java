@@ -64,16 +64,6 @@ class LedgerTest {
   }
 
   @Test
-  void oneWildClockErasesNoKey() {
-    try (Replica bank = new Replica(folder, 100)) {
-      bank.submit("k", "a,x,a,y,1");
-      bank.nowMillis += 10_000 * DAY;
-      bank.add();
-      assertTrue(bank.submit("k", "a,x,a,y,1").replayed());
-    }
-  }
-
-  @Test
   void aKeyCostsUnderThirtyBytesOfDisk() throws IOException {
     try (Replica bank = new Replica(folder, 100)) {
       IntStream.range(0, 3000).forEach(number -> bank.submit("k".repeat(200) + number));

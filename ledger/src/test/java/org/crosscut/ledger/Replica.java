@@ -27,13 +27,17 @@ final class Replica implements AutoCloseable {
   Ledger ledger;
   long position;
   long nowMillis = 20_000 * Window.DAY_MILLIS;
+
+  /** How far the date is ahead of the true time. */
+  long wrongByMillis;
+
   private final int memtableRows;
 
   Replica(Path folder, int memtableRows) {
     this.folder = folder;
     this.memtableRows = memtableRows;
-    ledger = new Ledger(folder, BANKS, 0, memtableRows);
-    intake = new Intake(BANKS, 0, this::append, () -> Instant.ofEpochMilli(nowMillis));
+    ledger = newLedger();
+    intake = new Intake(BANKS, 0, this::append, this::stamp);
   }
 
   Receipt submit(String key, String... rows) {
@@ -45,7 +49,7 @@ final class Replica implements AutoCloseable {
   }
 
   Snapshot cut(long round, int windowDays) {
-    ledger.cut(round, ++position, nowMillis, windowDays);
+    ledger.cut(round, ++position, stamp(), windowDays);
     return ledger.snapshot(round);
   }
 
@@ -59,7 +63,7 @@ final class Replica implements AutoCloseable {
   void restart() throws IOException {
     Path checkpoint = checkpoint();
     ledger.close();
-    ledger = new Ledger(folder, BANKS, 0, memtableRows);
+    ledger = newLedger();
     ledger.restore(checkpoint);
     Disk.deleteTree(checkpoint);
   }
@@ -105,6 +109,16 @@ final class Replica implements AutoCloseable {
   @Override
   public void close() {
     ledger.close();
+  }
+
+  private Ledger newLedger() {
+    Stamper stamper =
+        new Stamper(() -> Instant.ofEpochMilli(nowMillis + wrongByMillis), () -> nowMillis);
+    return new Ledger(folder, BANKS, 0, memtableRows, stamper);
+  }
+
+  private Stamp stamp() {
+    return ledger.stamp();
   }
 
   private CompletableFuture<byte[]> append(byte[] entry) {

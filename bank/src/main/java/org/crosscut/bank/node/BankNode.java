@@ -51,7 +51,8 @@ public final class BankNode {
       ServedClusterings servedClusterings = new ServedClusterings(voter);
       StatusRoutes.add(api, voter);
       ClusteringRoutes.add(api, servedClusterings);
-      TransferRoutes.add(api, new Intake(config.banks(), config.siteNumber(), voter.log()::append));
+      TransferRoutes.add(
+          api, new Intake(config.banks(), config.siteNumber(), voter.log()::append, ledger::stamp));
       new AccountRoutes(voter, servedClusterings).add(api);
       ReconciliationRoutes.add(api, voter, ledger);
       api.start();

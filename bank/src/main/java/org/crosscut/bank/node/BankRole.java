@@ -56,7 +56,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   @Override
   public byte[] entry(BankEvent event) {
-    return new RoundEntry(System.currentTimeMillis(), config.policy().windowDays(), event).encode();
+    return new RoundEntry(ledger.stamp(), config.policy().windowDays(), event).encode();
   }
 
   @Override
@@ -69,7 +69,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     BankState after = before.apply(logged.event(), config.site());
     long round = after.attempt().round();
     if (after.open() && !before.open()) {
-      ledger.cut(round, index, logged.timeMillis(), logged.windowDays());
+      ledger.cut(round, index, logged.stamp(), logged.windowDays());
     }
     rounds.set(after);
     if (after.latestAttempt().isAfter(before.latestAttempt())) {

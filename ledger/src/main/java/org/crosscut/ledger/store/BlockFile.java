@@ -123,7 +123,7 @@ public final class BlockFile {
     return bytes.asSlice(from, to - from).toArray(ValueLayout.JAVA_BYTE);
   }
 
-  private static int checksum(byte[] bytes, int from, int to) {
+  static int checksum(byte[] bytes, int from, int to) {
     CRC32C crc = new CRC32C();
     crc.update(bytes, from, to - from);
     return (int) crc.getValue();

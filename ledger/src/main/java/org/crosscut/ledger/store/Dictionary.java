@@ -44,6 +44,7 @@ public final class Dictionary {
   private volatile Page[] pages = new Page[0];
   private Index index = new Index(0, this::hashes);
   private int size;
+  private long fullPagesBytes;
 
   /** Java has no prefetch, so loads stand in for it, and storing their sum keeps them alive. */
   @SuppressWarnings("UnusedVariable")
@@ -56,6 +57,11 @@ public final class Dictionary {
 
   public int size() {
     return size;
+  }
+
+  /** About how much heap it holds. For the thread that adds. */
+  public long heapBytes() {
+    return index.heapBytes() + fullPagesBytes + (size == 0 ? 0 : pageOf(size - 1).heapBytes());
   }
 
   /** The number of the record with the same key, which is this record if there was none. */
@@ -217,6 +223,7 @@ public final class Dictionary {
   }
 
   private void addPage(Page page) {
+    fullPagesBytes += size == 0 ? 0 : pageOf(size - 1).heapBytes();
     Page[] more = Arrays.copyOf(pages, pages.length + 1);
     more[more.length - 1] = page;
     pages = more;

@@ -26,6 +26,7 @@ final class Index {
   private final AtomicReferenceArray<int[]> stripes = new AtomicReferenceArray<>(1 << STRIPE_BITS);
   private final int[] sizes = new int[1 << STRIPE_BITS];
   private final Function<int[], long[]> hashesOf;
+  private long allSlots;
 
   /** Makes room for about {@code expected} records. */
   Index(int expected, Function<int[], long[]> hashesOf) {
@@ -36,7 +37,12 @@ final class Index {
         length = grown(length);
       }
       stripes.set(stripe, new int[length]);
+      allSlots += length;
     }
+  }
+
+  long heapBytes() {
+    return allSlots * Integer.BYTES;
   }
 
   /** The first of the hash's records that passes the test, or -1. */
@@ -84,6 +90,7 @@ final class Index {
     }
     long[] hashes = hashesOf.apply(Arrays.copyOf(ids, count));
     int[] grown = new int[grown(slots.length)];
+    allSlots += grown.length - slots.length;
     for (int i = 0; i < count; i++) {
       place(grown, hashes[i], ids[i]);
     }

@@ -43,6 +43,9 @@ final class Page {
 
   private static final int REMEMBERED_STEMS = 1 << 15;
 
+  /** As set in a node's options. */
+  private static final long HEAP_REGION_BYTES = 8 << 20;
+
   /** Where a record's stem begins, above its digits, the last of which is lowest. */
   private final long[] cells = new long[RECORDS];
 
@@ -119,6 +122,15 @@ final class Page {
 
   int size() {
     return size;
+  }
+
+  long heapBytes() {
+    // The collector gives an array of half a region or more whole regions to itself.
+    long stemBytes =
+        2L * stems.length < HEAP_REGION_BYTES
+            ? stems.length
+            : Math.ceilDiv(stems.length, HEAP_REGION_BYTES) * HEAP_REGION_BYTES;
+    return stemBytes + (long) Long.BYTES * cells.length + (long) Integer.BYTES * recentStems.length;
   }
 
   /** A record's first byte, which is always in its stem. */

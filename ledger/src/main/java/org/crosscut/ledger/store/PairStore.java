@@ -14,15 +14,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
-import org.crosscut.base.Background;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * An exact sum for each (partition, key), as a log-structured merge tree.
@@ -44,17 +40,13 @@ public final class PairStore implements AutoCloseable {
   /** Beyond this the writer sorts for itself, which bounds memory by slowing it. */
   private static final int MAX_WAITING_MEMTABLES = 3;
 
-  private static final Logger LOG = LoggerFactory.getLogger(PairStore.class);
-
   private final Scratch scratch;
   private final int memtableRows;
   private final ExecutorService saver =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("ledger-save").daemon().factory());
-  private final ExecutorService merger =
-      Executors.newSingleThreadExecutor(task -> Background.unstarted("ledger-merge", task));
+  private final Tidier tidier = new Tidier("ledger-merge", this::tidy);
   private final AtomicInteger waitingMemtables = new AtomicInteger();
-  private final AtomicInteger unfinishedTidies = new AtomicInteger();
-  private final AtomicBoolean tidyScheduled = new AtomicBoolean();
+
   private volatile boolean closed;
   private Memtable memtable = new Memtable();
 
@@ -101,19 +93,20 @@ public final class PairStore implements AutoCloseable {
         }
       }
     }
-    scheduleTidy();
+    tidier.wake();
   }
 
-  public void pin(long id) {
+  /** Holds the epochs from {@code firstEpoch} on. */
+  public void pin(long id, long firstEpoch) {
     sealMemtable();
     synchronized (this) {
-      pins.put(id, epochs.values().stream().flatMap(List::stream).toList());
+      pins.put(id, epochs.tailMap(firstEpoch).values().stream().flatMap(List::stream).toList());
     }
   }
 
   public synchronized void unpin(long id) {
     pins.remove(id);
-    scheduleTidy();
+    tidier.wake();
   }
 
   /** The runs whose {@link Sums} are one partition as it was pinned. */
@@ -137,7 +130,7 @@ public final class PairStore implements AutoCloseable {
     if (!closed) {
       sealMemtable();
     }
-    return waitingMemtables.get() == 0 && unfinishedTidies.get() == 0;
+    return waitingMemtables.get() == 0 && tidier.isIdle();
   }
 
   public void checkpoint(Path folder, ByteWriter manifest) throws IOException {
@@ -171,19 +164,19 @@ public final class PairStore implements AutoCloseable {
       epochs.putAll(readLists(manifest, files));
       pins.putAll(readLists(manifest, files));
     }
-    scheduleTidy();
+    tidier.wake();
   }
 
   @Override
   public void close() {
     closed = true;
     saver.close();
-    merger.close();
+    tidier.close();
     synchronized (this) {
       epochs.clear();
       pins.clear();
     }
-    attempt("delete segments", this::deleteUnused);
+    Tidier.attempt("delete segments", this::deleteUnused);
   }
 
   private void sealMemtable() {
@@ -204,21 +197,10 @@ public final class PairStore implements AutoCloseable {
       segment.sort();
     }
     saver.execute(() -> {
-      attempt("save a segment", segment::save);
-      scheduleTidy();
+      Tidier.attempt("save a segment", segment::save);
+      tidier.wake();
       waitingMemtables.decrementAndGet();
     });
-  }
-
-  private void scheduleTidy() {
-    if (!closed && tidyScheduled.compareAndSet(false, true)) {
-      unfinishedTidies.incrementAndGet();
-      merger.execute(() -> {
-        tidyScheduled.set(false);
-        attempt("merge segments", this::tidy);
-        unfinishedTidies.decrementAndGet();
-      });
-    }
   }
 
   /** Only the merging thread deletes, so the inputs of a merge stay readable throughout. */
@@ -299,20 +281,5 @@ public final class PairStore implements AutoCloseable {
       }
     }
     return lists;
-  }
-
-  private interface Chore {
-    void run() throws IOException;
-  }
-
-  /** A failed chore leaves its inputs in use, for the next merge or checkpoint to try again. */
-  private static void attempt(String what, Chore chore) {
-    try {
-      chore.run();
-    } catch (CancellationException closing) {
-      LOG.debug("Stopped before it could {}", what);
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("Could not {}", what, e);
-    }
   }
 }

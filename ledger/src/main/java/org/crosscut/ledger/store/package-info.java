@@ -9,6 +9,10 @@
  * strings in {@code Page}s, finds them by its {@code Index} and shows them to a {@code Visitor}.
  * {@link org.crosscut.ledger.store.BlockFile} is the checksummed container of large files.
  *
+ * <p>{@link org.crosscut.ledger.store.DigestTable} finds a {@link
+ * org.crosscut.ledger.store.DigestRecord} among billions, in {@code DigestFile}s. Each of the two
+ * stores has a {@code Tidier} to merge its files.
+ *
  * <p>Every file is written once into a {@link org.crosscut.ledger.store.Scratch} folder and never
  * changed, so a checkpoint is a set of hard links.
  */

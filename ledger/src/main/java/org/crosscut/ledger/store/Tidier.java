@@ -1,0 +1,65 @@
+package org.crosscut.ledger.store;
+
+import java.io.IOException;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.crosscut.base.Background;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a store's merges and deletions on a background thread, once more after each wake-up. */
+final class Tidier implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Tidier.class);
+
+  interface Chore {
+    void run() throws IOException;
+  }
+
+  private final Chore chore;
+  private final ExecutorService thread;
+  private final AtomicBoolean due = new AtomicBoolean();
+  private final AtomicInteger unfinished = new AtomicInteger();
+
+  Tidier(String name, Chore chore) {
+    this.chore = chore;
+    thread = Executors.newSingleThreadExecutor(task -> Background.unstarted(name, task));
+  }
+
+  /** A failed chore leaves its inputs in use, for the next merge or checkpoint to try again. */
+  static void attempt(String what, Chore chore) {
+    try {
+      chore.run();
+    } catch (CancellationException closing) {
+      LOG.debug("Stopped before it could {}", what);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Could not {}", what, e);
+    }
+  }
+
+  synchronized void wake() {
+    if (!thread.isShutdown() && due.compareAndSet(false, true)) {
+      unfinished.incrementAndGet();
+      thread.execute(() -> {
+        due.set(false);
+        attempt("merge or delete files", chore);
+        unfinished.decrementAndGet();
+      });
+    }
+  }
+
+  boolean isIdle() {
+    return unfinished.get() == 0;
+  }
+
+  /** Waits for the chore, which the store should first tell to give up. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      thread.shutdown();
+    }
+    thread.close();
+  }
+}
