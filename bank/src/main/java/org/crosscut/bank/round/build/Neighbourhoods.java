@@ -4,28 +4,42 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.crosscut.base.Hashing;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Remote;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Tables;
 
 /**
  * Finds sets of a bank's accounts that mostly pay each other, by label propagation (Raghavan,
- * Albert and Kumara, 2007). They serve compression and cache locality, never the clustering.
+ * Albert and Kumara, 2007). They serve compression and locality, never the clustering.
  *
  * <p>Each account takes the commonest label among its payees. Ties go to the label that began at
- * the busier account, which saves sweeps. An account that pays nobody in the bank, and every ghost,
- * then joins one of its payers. Nothing depends on how the accounts are numbered or dealt to ranks.
+ * the busier account, which saves sweeps. But no account may carry a label far, or a payment
+ * processor's would conquer the bank. So a <em>hub</em>, with many times the mean degree, has a
+ * label that loses every tie, and does not vote until the last step.
+ *
+ * <p>Without its hubs a large community would need many sweeps to agree, so its {@link Fragments}
+ * are merged on the way. An account that pays nobody in the bank, and every ghost, at last joins
+ * one of its payers. Nothing depends on how the accounts are numbered or dealt to ranks.
  */
 final class Neighbourhoods {
   /** The label of an account that has none. Any other is larger, and wins a tie. */
   static final int NONE = 0;
 
-  private static final int SWEEPS = 3;
-
-  /** A sweep moves a third of the accounts at a time, so that news travels within it. */
+  /** A step moves a third of the accounts, so that news travels within a sweep. */
   private static final int PHASES = 3;
+
+  private static final int STEPS_BEFORE_MERGING = 5;
+  private static final int STEPS = STEPS_BEFORE_MERGING + PHASES;
+
+  // In place of a phase.
+  private static final byte LAST_STEP = PHASES;
+  private static final byte NEVER = PHASES + 1;
+
+  private static final int HUB_IN_MEAN_DEGREES = 16;
 
   /** A first label has its account's degree in quarter octaves, up to this, above random bits. */
   private static final int BUSIEST = 63;
@@ -39,40 +53,52 @@ final class Neighbourhoods {
   private static final int GRAIN = 1 << 14;
 
   private final Graph rows;
+  private final long[] hash;
+  private final int tagBits;
+  private final long pairs;
 
-  /** By owned slot, when it votes; {@link #PHASES} for an account that pays nobody. */
+  /** By owned slot, when it votes. */
   private final byte[] phase;
 
   private final int[] label;
-  private final boolean[] voted;
 
-  private Neighbourhoods(Graph rows, long[] badge, int[] degree) {
-    int tagBits = tagBits(rows, degree);
+  /** By owned slot, whether it has voted or is a hub, and so need not join a payer. */
+  private final boolean[] settled;
+
+  private Neighbourhoods(Graph rows, long[] hash, int[] degree) {
     this.rows = rows;
+    this.hash = hash;
     this.phase = new byte[rows.owned()];
     this.label = new int[rows.slots()];
-    Parallel.forRange(
-        rows.owned(),
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            int tag = AccountHashes.tag(badge[v]);
-            label[v] = firstLabel(tag, tagBits, degree[v]);
-            phase[v] = (byte) (rows.start()[v + 1] > rows.start()[v] ? tag % PHASES : PHASES);
-          }
-        });
+    this.settled = new boolean[rows.owned()];
+    // Only accounts that have edges count, as mirrors add others.
+    long[] here = {0, 0, rows.entries()};
+    for (int v = 0; v < rows.owned(); v++) {
+      int ownDegree = AccountHashes.side(hash[v]) == 0 ? degree[v] : 0;
+      here[0] += Math.min(1, ownDegree);
+      here[1] += ownDegree;
+    }
+    long[] all = Collectives.sum(rows.team(), here);
+    int bits = Long.SIZE - Long.numberOfLeadingZeros(2 * all[0] / ACCOUNTS_A_TAG);
+    this.tagBits = Math.clamp(bits, FEWEST_TAG_BITS, MOST_TAG_BITS);
+    this.pairs = all[2];
+    long hubDegree = HUB_IN_MEAN_DEGREES * all[1] / Math.max(1, all[0]);
+    Parallel.forRange(rows.owned(), GRAIN, (from, to) -> begin(from, to, degree, hubDegree));
     rows.refresh(label);
-    this.voted = new boolean[rows.owned()];
   }
 
   /** A label for each owned slot. Collective. */
-  static int[] find(PayerRows payers, long[] badge, int[] degree) {
+  static int[] find(PayerRows payers, long[] hash, int[] degree) {
     Graph rows = payers.rows();
-    Neighbourhoods search = new Neighbourhoods(rows, badge, degree);
-    for (int step = 0; step < SWEEPS * PHASES; step++) {
-      List<int[]> moves = search.move(step % PHASES);
+    Neighbourhoods search = new Neighbourhoods(rows, hash, degree);
+    for (int step = 0; step < STEPS; step++) {
+      if (step == STEPS_BEFORE_MERGING) {
+        search.mergeFragments();
+      }
+      boolean isLast = step + 1 == STEPS;
+      List<int[]> moves = search.move(1 << step % PHASES | (isLast ? 1 << LAST_STEP : 0));
       // No vote follows the last moves, so no other rank needs them.
-      if (step + 1 < SWEEPS * PHASES) {
+      if (!isLast) {
         rows.refreshChanged(search.label, mark -> moves.forEach(pairs -> movers(pairs, mark)));
       }
     }
@@ -80,27 +106,49 @@ final class Neighbourhoods {
     return search.label;
   }
 
-  /** It follows the accounts that have edges, as mirrors add others. Collective. */
-  private static int tagBits(Graph rows, int[] degree) {
-    long here = 0;
-    for (int v = 0; v < rows.owned(); v++) {
-      here += Math.min(1, degree[v]);
+  /** Two accounts may begin with one label, which does little harm. */
+  private void begin(int from, int to, int[] degree, long hubDegree) {
+    for (int v = from; v < to; v++) {
+      int tag = AccountHashes.tag(hash[v]);
+      boolean isHub = degree[v] > hubDegree;
+      int octaves = (Float.floatToRawIntBits(degree[v]) - Float.floatToRawIntBits(1)) >>> 21;
+      int priority = isHub ? 0 : Math.min(1 + octaves, BUSIEST);
+      int random = Math.max(1, tag >>> (Integer.SIZE - 1 - tagBits));
+      label[v] = tag < 0 || degree[v] == 0 ? NONE : priority << tagBits | random;
+      boolean pays = rows.start()[v + 1] > rows.start()[v];
+      phase[v] = !pays ? NEVER : isHub ? LAST_STEP : (byte) (tag % PHASES);
+      settled[v] = isHub && tag >= 0;
     }
-    long accounts = Collectives.sum(rows.team(), here);
-    int bits = Long.SIZE - Long.numberOfLeadingZeros(accounts / ACCOUNTS_A_TAG);
-    return Math.clamp(bits, FEWEST_TAG_BITS, MOST_TAG_BITS);
   }
 
-  /** Higher for a busier account. Two may begin with one label, which does little harm. */
-  private static int firstLabel(int tag, int tagBits, int degree) {
-    if (tag < 0 || degree == 0) {
-      return NONE;
-    }
-    int quarterOctaves = (Float.floatToRawIntBits(degree) - Float.floatToRawIntBits(1)) >>> 21;
-    return Math.min(1 + quarterOctaves, BUSIEST) << tagBits | tag >>> (Integer.SIZE - 1 - tagBits);
+  /** Every rank renames its halo too, so no label has to travel. Collective. */
+  private void mergeFragments() {
+    double part = Fragments.sampledPart(pairs);
+    List<int[]> sample =
+        Parallel.mapRanges(rows.owned(), GRAIN, (from, to) -> sampleRows(from, to, part));
+    Fragments.mergeInPlace(rows.team(), Tables.join(sample), label);
   }
 
-  /** Lets one phase's accounts vote, and then moves them. Returns lists of slots and new labels. */
+  /** The labels at both ends of some rows' pairs. */
+  private int[] sampleRows(int from, int to, double part) {
+    IntArrayList ends = new IntArrayList();
+    for (int v = from; v < to; v++) {
+      if (label[v] != NONE && Hashing.unit(Hashing.mix(0, hash[v])) < part) {
+        for (int e = rows.start()[v]; e < rows.start()[v + 1]; e++) {
+          if (label[rows.target()[e]] != NONE) {
+            ends.add(label[v]);
+            ends.add(label[rows.target()[e]]);
+          }
+        }
+      }
+    }
+    return ends.toIntArray();
+  }
+
+  /**
+   * Lets the accounts vote whose phases' bits are set, and then moves them. Returns lists of slots
+   * and new labels.
+   */
   private List<int[]> move(int now) {
     List<int[]> moves = Parallel.mapRanges(rows.owned(), GRAIN, (from, to) -> vote(now, from, to));
     for (int[] pairs : moves) {
@@ -122,7 +170,7 @@ final class Neighbourhoods {
     int count = 0;
     for (int v = from; v < to; v++) {
       voters[count] = v;
-      count += ((phase[v] ^ now) - 1) >>> 31;
+      count += now >>> phase[v] & 1;
     }
     IntArrayList moves = new IntArrayList(2 * count);
     Ballots ballots = new Ballots(rows, label);
@@ -132,8 +180,8 @@ final class Neighbourhoods {
       for (int i = first; i < end; i++) {
         int v = voters[i];
         int winner = ballots.winner(i - first, label[v]);
-        voted[v] = winner != NONE;
-        if (voted[v] && winner != label[v]) {
+        settled[v] |= winner != NONE;
+        if (winner != NONE && winner != label[v]) {
           moves.add(v);
           moves.add(winner);
         }
@@ -142,11 +190,11 @@ final class Neighbourhoods {
     return moves.toIntArray();
   }
 
-  /** Most accounts have voted, so other ranks are told only about those that have not. */
+  /** Most accounts are settled, so other ranks are told only about those that are not. */
   private void join(int[] highest) {
     int[] isLeft = new int[rows.slots()];
     for (int v = 0; v < rows.owned(); v++) {
-      isLeft[v] = voted[v] ? 0 : 1;
+      isLeft[v] = settled[v] ? 0 : 1;
     }
     rows.refresh(isLeft);
     int[] left = Indices.where(rows.slots() - rows.owned(), i -> isLeft[rows.owned() + i] > 0);
@@ -158,7 +206,7 @@ final class Neighbourhoods {
         GRAIN,
         (from, to) -> {
           for (int v = from; v < to; v++) {
-            label[v] = voted[v] || highest[v] == NONE ? label[v] : highest[v];
+            label[v] = settled[v] || highest[v] == NONE ? label[v] : highest[v];
           }
         });
   }
