@@ -2,6 +2,7 @@ package org.crosscut.cli;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.ingest.Ingest;
 import org.crosscut.client.input.TransferInput;
@@ -33,12 +34,28 @@ final class IngestCommand extends FolderAction {
       description = "Makes this a new load, even of transfers that were sent before.")
   private String loadId = "";
 
+  @Option(
+      names = "--resume",
+      description =
+          "Takes rows that a moved or re-saved file shares with an earlier load as that load's,"
+              + " and adds only the rest.")
+  private boolean resume;
+
+  @Option(
+      names = "--all-banks",
+      description = "The file is for all banks, though it looks like one bank's own.")
+  private boolean allBanks;
+
   @Mixin private InputFlags flags;
 
   @Override
   void run(Terminal terminal) {
     try (ClusterClient cluster = client()) {
       TransferInput transfers = TransferInput.open(input, flags.options(), cluster.banks());
+      if (allBanks && transfers.files().getFirst().holder().isPresent()) {
+        throw new Failure(
+            "--all-banks is for a single file, without --bank and under a name that is no bank's.");
+      }
       if (!Files.isDirectory(input)) {
         transfers
             .files()
@@ -49,7 +66,12 @@ final class IngestCommand extends FolderAction {
                     "%s is %s's own file, and goes only there."
                         .formatted(input, cluster.banks().get(bank))));
       }
-      Steps.ingest(cluster, Ingest.check(transfers, loadId, terminal), terminal);
+      try (Ingest checked = Ingest.check(transfers, loadId, terminal)) {
+        if (!allBanks) {
+          checked.refuseIfOneBanks();
+        }
+        Steps.ingest(cluster, checked, resume, terminal);
+      }
     }
   }
 }

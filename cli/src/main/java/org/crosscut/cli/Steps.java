@@ -23,10 +23,14 @@ final class Steps {
 
   /** Sends the input, and closes it. */
   static void ingest(ClusterClient cluster, Ingest checked, Terminal terminal) {
+    ingest(cluster, checked, false, terminal);
+  }
+
+  static void ingest(ClusterClient cluster, Ingest checked, boolean resume, Terminal terminal) {
     long start = System.nanoTime();
     Ingest.Totals totals;
     try (checked) {
-      totals = checked.send(cluster);
+      totals = checked.send(cluster, resume);
     }
     long rows = totals.owned() + totals.mirrored();
     if (rows > 0 && totals.savedBefore() == rows) {

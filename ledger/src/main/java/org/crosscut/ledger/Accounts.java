@@ -15,10 +15,12 @@ public final class Accounts implements NameSource {
   private static final int BANK_BYTES = 1;
 
   private final Dictionary dictionary;
+  private final Spellings spellings;
   private final int size;
 
-  Accounts(Dictionary dictionary, int size) {
-    this.dictionary = dictionary;
+  Accounts(Spellings spellings, int size) {
+    this.spellings = spellings;
+    this.dictionary = spellings.stored();
     this.size = size;
   }
 
@@ -36,11 +38,13 @@ public final class Accounts implements NameSource {
     for (int id : ids) {
       Objects.checkIndex(id, size);
     }
-    dictionary.forEach(ids, BANK_BYTES, visitor);
+    dictionary.forEach(ids, BANK_BYTES, spellings.renaming(ids, visitor));
   }
 
   /** The account's number, or -1. */
   public int find(int bank, byte[] name) {
-    return dictionary.find(Packed.join(new byte[] {(byte) bank}, name), size);
+    byte[] record = Packed.join(new byte[] {(byte) bank}, name);
+    int renamed = spellings.find(record);
+    return renamed >= 0 && renamed < size ? renamed : dictionary.find(record, size);
   }
 }

@@ -6,12 +6,15 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.ledger.rows.Currencies;
+import org.crosscut.ledger.rows.Digests;
 import org.crosscut.ledger.rows.Ibans;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.rows.Misread;
@@ -34,6 +37,7 @@ final class BatchParser {
   private static final class Tally {
     final Decimal sum = new Decimal();
     long rows;
+    long payees;
   }
 
   private final Members members;
@@ -46,6 +50,7 @@ final class BatchParser {
   private final int[] fieldOf = new int[COLUMNS.size()];
   private final Terms terms;
   private final Currencies currencies = new Currencies();
+  private final Digests digests = new Digests();
   private final Name payer = new Name();
   private final Name payee = new Name();
   private int headerFields;
@@ -85,7 +90,7 @@ final class BatchParser {
         new ByteReader(sha256(csv)).readLong(),
         parser.totals(),
         parser.rows.toArray(),
-        new byte[0]);
+        parser.origin().encode());
   }
 
   private static String remedy(Doubt doubt) {
@@ -174,6 +179,9 @@ final class BatchParser {
     Tally tally = owned ? ownedToward[payeeBank] : mirroredFrom[payerBank];
     tally.rows++;
     tally.sum.add(amount);
+    if (payerBank != payeeBank) {
+      tally.payees += digests.of(payee.bytes, payee.from, payee.to);
+    }
     boolean toSelf = payerBank == payeeBank && payer.is(payee);
     if (!toSelf && amount.signum() != 0) {
       Batch.writeAccount(
@@ -243,6 +251,25 @@ final class BatchParser {
                 mirroredFrom[bank].rows,
                 mirroredFrom[bank].sum.toBigDecimal()))
         .toList();
+  }
+
+  private Origin origin() {
+    Map<Integer, Payees> payees = new TreeMap<>();
+    long count = 0;
+    for (int bank = 0; bank < bankNames.length; bank++) {
+      Tally owned = ownedToward[bank];
+      Tally mirrored = mirroredFrom[bank];
+      count += owned.rows + mirrored.rows;
+      if (bank != members.self() && owned.rows + mirrored.rows > 0) {
+        payees.put(bank, new Payees(owned.rows, owned.payees, mirrored.rows, mirrored.payees));
+      }
+    }
+    Load.Part part = terms.part();
+    if (part != null && part.rows().count() != count) {
+      throw new BadBatch(
+          "the batch has " + count + " rows, which do not fill its place in the load");
+    }
+    return new Origin(currencies.one(), currencies.firstLine(), part, payees);
   }
 
   private static byte[] sha256(byte[] bytes) {

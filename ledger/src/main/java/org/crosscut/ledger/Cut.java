@@ -6,7 +6,6 @@ import java.util.List;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.store.Decimal;
-import org.crosscut.ledger.store.Dictionary;
 import org.crosscut.ledger.store.PairStore;
 
 /**
@@ -37,7 +36,7 @@ final class Cut implements Snapshot {
     this.pairs = pairs;
   }
 
-  static Cut read(ByteReader in, Dictionary names, PairStore pairs) {
+  static Cut read(ByteReader in, Spellings names, PairStore pairs) {
     Header header =
         new Header(
             in.readVarLong(),

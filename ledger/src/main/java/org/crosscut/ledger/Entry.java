@@ -12,8 +12,9 @@ import org.crosscut.base.codec.Envelope;
  *
  * <pre>
  * Entry = Envelope(Stamp Batch*)    version 1 has only dateMillis:zigzag for a stamp
- * Reply = Verdict*                  one for each batch
  * </pre>
+ *
+ * <p>Its reply is one {@link Verdict} for each batch.
  */
 record Entry(Stamp stamp, List<Batch> batches) {
   private static final String FORMAT = "crosscut.transfers";

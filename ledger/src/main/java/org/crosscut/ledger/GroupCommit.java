@@ -107,7 +107,7 @@ final class GroupCommit {
       byte[] entry = Entry.encode(clock.get(), group.stream().map(each -> each.batch).toList());
       byte[] reply = append.apply(entry).get(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       ByteReader verdicts = new ByteReader(reply);
-      group.forEach(each -> each.verdict.complete(Verdict.read(verdicts)));
+      group.forEach(each -> each.verdict.complete(Verdict.readReply(verdicts)));
     } catch (ExecutionException e) {
       failure = e.getCause() == null ? e : e.getCause();
     } catch (TimeoutException e) {

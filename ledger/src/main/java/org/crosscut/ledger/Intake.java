@@ -67,7 +67,7 @@ public final class Intake {
    * Saves all of a batch or none of it, and returns once it is committed. The same key and body
    * again give the same receipt and save nothing.
    *
-   * @throws BadBatch if the key or a row is wrong
+   * @throws BadBatch if the key or a row is wrong, or it names another currency
    * @throws TooLarge if the batch is over {@link #MAX_BATCH_BYTES}
    * @throws KeyConflict if the key has saved another body
    * @throws Unavailable if the node is overloaded or the log fails; the batch may yet be saved
@@ -88,6 +88,9 @@ public final class Intake {
       Batch batch = BatchParser.parse(members, key, csv, terms);
 
       Verdict verdict = log.commit(batch.encode());
+      if (!verdict.objection().isEmpty()) {
+        throw new BadBatch(verdict.objection());
+      }
       if (verdict.bodyDigest() != batch.bodyDigest()) {
         throw new KeyConflict(verdict.receipt().position());
       }

@@ -57,7 +57,7 @@ public final class Ledger implements AutoCloseable {
     age(position, decoded.stamp());
     try {
       for (Batch batch : decoded.batches()) {
-        state.apply(position, decoded.stamp(), batch).write(reply);
+        state.apply(position, decoded.stamp(), batch).writeReply(reply);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -107,6 +107,11 @@ public final class Ledger implements AutoCloseable {
   /** The totals as of the last applied batch: one for each bank, in order. */
   public List<PeerTotals> totals() {
     return state.totals();
+  }
+
+  /** The currency, loads and payees as of the last applied batch. */
+  public Provenance provenance() {
+    return state.provenance();
   }
 
   /** How many transfers this bank has ever owned. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Manifest = Envelope(members:string totals:List Window accounts:Dictionary KeyTable Store
- *                     count:varint Cut{count} Ages)                 version 1 has no Ages
+ *                     count:varint Cut{count} Ages spelledAsSent:varint)   version 1 ends before Ages
  * </pre>
  */
 final class LedgerState implements AutoCloseable {
@@ -38,6 +38,8 @@ final class LedgerState implements AutoCloseable {
   private final Dictionary accounts = new Dictionary(Integer.MAX_VALUE);
   private final Ages ages = new Ages();
   private final Window window = new Window(ages);
+  private final Provenance provenance = new Provenance();
+  private final Spellings spellings = new Spellings(accounts);
   private final KeyTable keys;
   private final PairStore pairs;
   private final RowLoader loader;
@@ -64,16 +66,38 @@ final class LedgerState implements AutoCloseable {
     return ages.provenUpTo();
   }
 
-  /** Saves the batch unless its key is known, and returns what is saved under that key. */
+  /** Saves the batch unless its key or its rows are known, or there is an objection. */
   Verdict apply(long position, Stamp stamp, Batch batch) throws IOException {
+    Origin origin = Origin.of(batch);
     Verdict earlier = keys.find(batch.keyDigest());
     if (earlier != null) {
+      if (earlier.bodyDigest() == batch.bodyDigest()) {
+        provenance.addKnown(origin, earlier.receipt().position(), stamp.dateMillis());
+      }
       return earlier;
     }
+    Load holder = provenance.holder(origin);
+    if (holder != null) {
+      Receipt again = new Receipt(holder.position(), batch.ownedRows(), batch.mirroredRows(), true);
+      return new Verdict(batch.bodyDigest(), again);
+    }
+    String objection = provenance.objection(origin);
+    if (!objection.isEmpty()) {
+      return Verdict.refusal(objection);
+    }
+    provenance.add(origin, position, stamp.dateMillis());
+    return save(position, stamp, batch);
+  }
+
+  private Verdict save(long position, Stamp stamp, Batch batch) throws IOException {
     if (window.add(position, stamp.dateMillis(), batch.ownedRows(), batch.ownedAmount())) {
       pairs.startEpoch(position);
     }
-    loader.load(batch.rows());
+    boolean asSent = batch.origin().length == 0;
+    loader.load(asSent ? batch.rows() : spellings.asStored(batch.rows()));
+    if (asSent) {
+      spellings.cover(accounts.size());
+    }
     List<PeerTotals> sums = new ArrayList<>(totals);
     batch.totals().forEach(more -> sums.set(more.bank(), sums.get(more.bank()).plus(more)));
     totals = List.copyOf(sums);
@@ -90,10 +114,11 @@ final class LedgerState implements AutoCloseable {
     }
     Window.View view = window.cut(round, position, stamp, windowDays);
     pairs.keepEpochs(window.epochIds());
+    provenance.forgetBefore(window.erasedBefore());
     pairs.pin(round, view.start());
     Cut.Header header =
         new Cut.Header(round, position, view.start(), view.transfers(), view.amount(), totals);
-    cuts.put(round, new Cut(header, new Accounts(accounts, accounts.size()), pairs));
+    cuts.put(round, new Cut(header, new Accounts(spellings, accounts.size()), pairs));
   }
 
   @Nullable Snapshot snapshot(long round) {
@@ -118,6 +143,10 @@ final class LedgerState implements AutoCloseable {
     return accounts.size();
   }
 
+  Provenance provenance() {
+    return provenance;
+  }
+
   List<PeerTotals> totals() {
     return totals;
   }
@@ -140,6 +169,8 @@ final class LedgerState implements AutoCloseable {
     manifest.writeVarInt(cuts.size());
     cuts.values().forEach(cut -> cut.write(manifest));
     ages.write(manifest);
+    manifest.writeVarInt(spellings.covered());
+    provenance.checkpoint(folder);
     Files.write(folder.resolve(MANIFEST_FILE), Envelope.seal(FORMAT, VERSION, manifest.toArray()));
   }
 
@@ -159,12 +190,14 @@ final class LedgerState implements AutoCloseable {
     keys.restore(folder, manifest, version);
     pairs.restore(folder, manifest);
     for (int left = manifest.readVarInt(); left > 0; left--) {
-      Cut cut = Cut.read(manifest, accounts, pairs);
+      Cut cut = Cut.read(manifest, spellings, pairs);
       cuts.put(cut.round(), cut);
     }
     if (version > 1) {
       ages.read(manifest);
+      provenance.restore(folder);
     }
+    spellings.cover(version == 1 ? accounts.size() : manifest.readVarInt());
     manifest.expectEnd();
     measureHeap();
   }
@@ -176,6 +209,7 @@ final class LedgerState implements AutoCloseable {
   }
 
   private void measureHeap() {
-    heapBytes = accounts.heapBytes() + keys.heapBytes();
+    heapBytes =
+        accounts.heapBytes() + keys.heapBytes() + provenance.heapBytes() + spellings.heapBytes();
   }
 }

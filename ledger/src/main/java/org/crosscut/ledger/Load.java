@@ -17,7 +17,7 @@ public record Load(String id, String note, long beganMillis, long position, List
   private static final int MAX_ID_CHARS = 64;
   private static final int MAX_NOTE_CHARS = 2048;
 
-  /** A range of a load's rows, with both ends, counted from 1. */
+  /** A range of a load's rows, with both ends, counted from 1. It may be empty. */
   public record Rows(long first, long last) {
     public long count() {
       return last - first + 1;
@@ -63,6 +63,9 @@ public record Load(String id, String note, long beganMillis, long position, List
   }
 
   Load with(Rows more, long atPosition) {
+    if (more.count() == 0) {
+      return new Load(id, note, beganMillis, atPosition, saved);
+    }
     List<Rows> ranges = new ArrayList<>();
     Rows joined = more;
     for (Rows rows : saved) {

@@ -9,9 +9,32 @@ import org.crosscut.base.codec.ByteWriter;
  *
  * <pre>
  * Verdict = bodyDigest:u64 position:varint owned:varint mirrored:varint replayed:u8
+ * Reply   = "":string Verdict | objection:string
  * </pre>
+ *
+ * @param objection why the batch was refused and its key is still unused, or ""
  */
-record Verdict(long bodyDigest, Receipt receipt) {
+record Verdict(long bodyDigest, Receipt receipt, String objection) {
+  Verdict(long bodyDigest, Receipt receipt) {
+    this(bodyDigest, receipt, "");
+  }
+
+  static Verdict refusal(String objection) {
+    return new Verdict(0, new Receipt(0, 0, 0, false), objection);
+  }
+
+  static Verdict readReply(ByteReader in) {
+    String objection = in.readString();
+    return objection.isEmpty() ? read(in) : refusal(objection);
+  }
+
+  void writeReply(ByteWriter out) {
+    out.writeString(objection);
+    if (objection.isEmpty()) {
+      write(out);
+    }
+  }
+
   static Verdict read(ByteReader in) {
     return new Verdict(
         in.readLong(),

@@ -2,8 +2,9 @@
  * A bank's transfers, from a client's CSV to a round's edges, and its published labels.
  *
  * <p><b>In request threads.</b> {@link org.crosscut.ledger.Intake} has {@code BatchParser} turn
- * {@code CsvScanner}'s rows into a {@code Batch}, and {@code GroupCommit} pack waiting batches into
- * one {@code Entry} for the replicated log.
+ * {@code CsvScanner}'s rows into a {@code Batch}, by the rules in {@link org.crosscut.ledger.rows}
+ * and the sender's {@link org.crosscut.ledger.Terms}, and {@code GroupCommit} pack waiting batches
+ * into one {@code Entry} for the replicated log.
  *
  * <p><b>In the log's apply thread.</b> {@link org.crosscut.ledger.Ledger} is the deterministic
  * state machine. Its {@code LedgerState} is the accounts, the summed pairs, the {@code KeyTable}
@@ -11,7 +12,9 @@
  * {@code RowLoader} is its inner loop. Keys and transfers are erased by {@code Ages}, the time that
  * entries' {@link org.crosscut.ledger.Stamp}s prove to have passed, which each node's {@code
  * Stamper} measures. {@code DatedKeys} holds the keys of entries from before there were such
- * stamps.
+ * stamps. {@link org.crosscut.ledger.Provenance} learns from each batch's {@code Origin} the
+ * currency, the {@link org.crosscut.ledger.Load}s and the {@link org.crosscut.ledger.Payees}.
+ * {@code Spellings} joins new rows to IBANs that were stored in another spelling.
  *
  * <p><b>In a round.</b> A {@link org.crosscut.ledger.Snapshot} is the ledger at one cut: {@link
  * org.crosscut.ledger.Accounts}, and {@link org.crosscut.ledger.Shards} that any worker can turn

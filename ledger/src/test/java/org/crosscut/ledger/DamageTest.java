@@ -52,7 +52,7 @@ class DamageTest {
             });
         Disk.write(file, whole);
       }
-      assertEquals(Set.of("digests", "manifest", "page", "segment"), kinds);
+      assertEquals(Set.of("digests", "manifest", "page", "segment", "provenance"), kinds);
       bank.ledger.restore(checkpoint);
       assertEquals(
           Map.of("x>a:y", 1.5f, "x>b:y", 1e20f),

@@ -2,6 +2,7 @@ package org.crosscut.bank.node;
 
 import java.util.List;
 import org.crosscut.ledger.Ledger;
+import org.crosscut.ledger.Payees;
 import org.crosscut.ledger.PeerTotals;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.Api;
@@ -9,7 +10,7 @@ import org.crosscut.site.http.Dealings;
 import org.crosscut.site.http.Dealings.Peer;
 import org.crosscut.site.node.Voter;
 
-/** {@code GET /v1/reconciliation}: this bank's side of its dealings with each bank, as of now. */
+/** What this bank has saved, as of now: its side of its dealings with each bank, and its loads. */
 final class ReconciliationRoutes {
   private ReconciliationRoutes() {}
 
@@ -20,17 +21,29 @@ final class ReconciliationRoutes {
         Api.ADMIN,
         request -> {
           voter.log().awaitCurrent();
-          List<Peer> peers = ledger.totals().stream().map(t -> peer(config, t)).toList();
+          List<Peer> peers =
+              ledger.totals().stream()
+                  .map(totals -> peer(config, totals, ledger.provenance().payees(totals.bank())))
+                  .toList();
           Api.json(request, new Dealings(config.site(), peers));
+        });
+    api.get(
+        "/v1/loads",
+        Api.INGEST,
+        request -> {
+          voter.log().awaitCurrent();
+          Api.json(request, ledger.provenance().holdings());
         });
   }
 
-  private static Peer peer(NodeConfig config, PeerTotals totals) {
+  private static Peer peer(NodeConfig config, PeerTotals totals, Payees payees) {
     return new Peer(
         config.siteName(totals.bank()),
         totals.ownedRows(),
         totals.ownedAmount(),
         totals.mirroredRows(),
-        totals.mirroredAmount());
+        totals.mirroredAmount(),
+        Dealings.Payees.of(payees.ownedRows(), payees.owned()),
+        Dealings.Payees.of(payees.mirroredRows(), payees.mirrored()));
   }
 }

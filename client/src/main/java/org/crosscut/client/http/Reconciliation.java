@@ -21,7 +21,7 @@ public record Reconciliation(
     String payer, String payee, @Nullable Side owned, @Nullable Side mirrored) {
 
   /** What one bank has. */
-  public record Side(long rows, BigDecimal amount) {}
+  public record Side(long rows, BigDecimal amount, Dealings.Payees payees) {}
 
   /** Every ordered pair of different banks of which at least one can be asked. */
   public static List<Reconciliation> fetch(ClusterClient cluster) {
@@ -50,11 +50,11 @@ public record Reconciliation(
   }
 
   private static Side owned(Peer peer) {
-    return new Side(peer.ownedRows(), peer.ownedAmount());
+    return new Side(peer.ownedRows(), peer.ownedAmount(), peer.ownedPayees());
   }
 
   private static Side mirrored(Peer peer) {
-    return new Side(peer.mirroredRows(), peer.mirroredAmount());
+    return new Side(peer.mirroredRows(), peer.mirroredAmount(), peer.mirroredPayees());
   }
 
   public boolean hasBothSides() {
@@ -73,6 +73,11 @@ public record Reconciliation(
     if (gap < 0) {
       return "%s lacks %,d transfers, so the graph does too".formatted(payer, -gap);
     }
-    return owned.amount.compareTo(mirrored.amount) == 0 ? "" : "amounts differ";
+    if (owned.amount.compareTo(mirrored.amount) != 0) {
+      return "amounts differ";
+    }
+    return owned.payees.rows() == mirrored.payees.rows() && !owned.payees.equals(mirrored.payees)
+        ? "%s and %s have different ids for the payees".formatted(payer, payee)
+        : "";
   }
 }

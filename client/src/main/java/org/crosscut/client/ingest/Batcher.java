@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.crosscut.client.input.PlainLines;
 import org.crosscut.client.input.Transfer;
+import org.crosscut.ledger.Load.Rows;
 
 /**
  * Cuts the rows for one bank into batches of plain CSV. It takes transfers or lines, not both.
@@ -31,7 +32,34 @@ final class Batcher {
   private int chars;
 
   /** Rows {@code firstRow} to {@code firstRow + rows - 1} of a bank's, counted from 1. */
-  record Batch(long firstRow, int rows, byte[] csv) {}
+  record Batch(long firstRow, int rows, byte[] csv) {
+    Rows range() {
+      return new Rows(firstRow, firstRow + rows - 1);
+    }
+
+    /** A batch of some of its rows. */
+    Batch slice(Rows part) {
+      if (part.equals(range())) {
+        return this;
+      }
+      int header = skipRows(0, 1);
+      int from = skipRows(header, part.first() - firstRow);
+      ByteArrayOutputStream text = new ByteArrayOutputStream();
+      text.write(csv, 0, header);
+      text.write(csv, from, skipRows(from, part.count()) - from);
+      return new Batch(part.first(), (int) part.count(), text.toByteArray());
+    }
+
+    private int skipRows(int from, long count) {
+      int at = from;
+      boolean quoted = false;
+      for (long left = count; left > 0; at++) {
+        quoted ^= csv[at] == '"';
+        left -= csv[at] == '\n' && !quoted ? 1 : 0;
+      }
+      return at;
+    }
+  }
 
   Batcher(List<String> banks, Consumer<Batch> sink) {
     this.banks = banks;

@@ -1,57 +1,46 @@
 package org.crosscut.client.ingest;
 
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
-import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
-import org.crosscut.client.ingest.Batcher.Batch;
+import org.crosscut.client.http.Reply;
+import org.crosscut.client.http.Request;
 import org.crosscut.client.input.InputFile;
-import org.crosscut.client.input.Transfer;
 import org.crosscut.client.input.TransferInput;
+import org.crosscut.ledger.Holdings;
+import org.crosscut.ledger.Load;
 
-/**
- * An INPUT whose every row has been checked, and which can now be sent.
- *
- * <pre>
- * Key = first 32 hex digits of SHA-256(loadId 0x00 batch* otherColumns 0x00) "-" firstRow "-" lastRow
- * </pre>
- *
- * <p>The digest covers all of a file's batches, for whichever bank, and its unused columns, so two
- * nights' files are two loads even if they differ only in their dates. It does not cover the file's
- * bytes, so the same text saved another way, or compressed, is the same load.
- */
+/** An INPUT whose every row has been checked, and which can now be sent. */
 public final class Ingest implements AutoCloseable {
-  private static final int KEY_DIGITS = 32;
+  private static final Request HOLDINGS = Request.get("/v1/loads");
 
   private final List<String> banks;
   private final List<Spool> spools;
   private final Reporter reporter;
   private final AtomicLong rows = new AtomicLong();
+  private List<Checked> files = List.of();
+  private String currency = "";
 
   /**
-   * What the banks acknowledged.
+   * What the banks now have of the input.
    *
    * @param owned the transfers, each counted at its payer's bank
    * @param mirrored the payees' copies
    * @param savedBefore the rows of either kind that a bank already had
    */
-  public record Totals(long owned, long mirrored, long savedBefore) {
-    static final Totals NONE = new Totals(0, 0, 0);
+  public record Totals(long owned, long mirrored, long savedBefore) {}
 
-    static Totals sum(List<Totals> parts) {
-      return parts.stream().reduce(NONE, Totals::plus);
-    }
-
-    Totals plus(Totals other) {
-      return new Totals(
-          owned + other.owned, mirrored + other.mirrored, savedBefore + other.savedBefore);
-    }
-  }
+  private record Checked(Filling filling, InputFile.Summary summary) {}
 
   private Ingest(List<String> banks, Reporter reporter) {
     this.banks = banks;
@@ -68,115 +57,123 @@ public final class Ingest implements AutoCloseable {
   public static Ingest check(TransferInput input, String loadId, Reporter reporter) {
     Ingest ingest = new Ingest(input.banks(), reporter);
     try {
-      input.requireOneCurrency(Tasks.map(input.files(), file -> ingest.spool(file, loadId)));
+      ingest.files = Tasks.map(input.files(), file -> ingest.spool(file, loadId));
+      ingest.currency =
+          input.requireOneCurrency(ingest.files.stream().map(Checked::summary).toList());
     } catch (RuntimeException failure) {
       ingest.close();
       throw failure;
     }
-
     return ingest;
   }
 
-  private InputFile.Summary spool(InputFile file, String loadId) {
-    Filling quick = new Filling(file, loadId);
-    Optional<InputFile.Summary> plain = file.readIfPlain(quick::addLine);
+  private Checked spool(InputFile file, String loadId) {
+    Filling filling = new Filling(file, loadId, banks, spools, this::checked);
+    Optional<InputFile.Summary> plain = filling.readIfPlain(gone -> rows.addAndGet(-gone));
     if (plain.isPresent()) {
-      return quick.finish(plain.get());
+      return new Checked(filling, plain.get());
     }
-    quick.discard();
-    Filling filling = new Filling(file, loadId);
-    try (Relay<Transfer> relay = new Relay<>(filling::add)) {
-      InputFile.Summary summary = file.readAsWritten((transfer, _) -> relay.accept(transfer));
-      relay.finish();
-      return filling.finish(summary);
-    }
+    filling = new Filling(file, loadId, banks, spools, this::checked);
+    InputFile.Summary summary = filling.read();
+    summary.noteSkipped(file.path(), reporter);
+    return new Checked(filling, summary);
   }
 
-  /** One reading of a file. Those of a folder run at once, but each fills only its bank's spool. */
-  private final class Filling {
-    private final InputFile file;
-    private final Sha256 content;
-    private final List<Batcher> batchers;
-    private long keptRows;
-
-    Filling(InputFile file, String loadId) {
-      this.file = file;
-      content = new Sha256().add(loadId);
-      batchers =
-          spools.stream().map(spool -> new Batcher(banks, batch -> keep(batch, spool))).toList();
-    }
-
-    void add(Transfer transfer) {
-      if (file.owns(transfer)) {
-        batchers.get(transfer.fromBank()).add(transfer);
-      }
-      if (file.mirrors(transfer)) {
-        batchers.get(transfer.toBank()).add(transfer);
-      }
-    }
-
-    void addLine(int fromBank, int toBank, byte[] text, int from, int to) {
-      if (file.owns(fromBank)) {
-        batchers.get(fromBank).addLine(text, from, to);
-      }
-      if (file.mirrors(fromBank, toBank)) {
-        batchers.get(toBank).addLine(text, from, to);
-      }
-    }
-
-    InputFile.Summary finish(InputFile.Summary summary) {
-      batchers.forEach(Batcher::flush);
-      String prefix = content.add(summary.otherColumns()).hex().substring(0, KEY_DIGITS);
-      filled().forEach(spool -> spool.seal(prefix));
-      summary.noteSkipped(file.path(), reporter);
-      return summary;
-    }
-
-    void discard() {
-      filled().forEach(Spool::clear);
-      rows.addAndGet(-keptRows);
-    }
-
-    private List<Spool> filled() {
-      return file.holder().isPresent() ? List.of(spoolOf(file.holder().getAsInt())) : spools;
-    }
-
-    private void keep(Batch batch, Spool spool) {
-      content.add(batch.csv());
-      spool.add(batch);
-      keptRows += batch.rows();
-      reporter.progress("Checked %,d rows".formatted(rows.addAndGet(batch.rows())));
-    }
+  private void checked(int more) {
+    reporter.progress("Checked %,d rows".formatted(rows.addAndGet(more)));
   }
 
   Spool spoolOf(int bank) {
     return spools.get(bank);
   }
 
-  /** The rows that will be sent, mirrors included. */
+  /** The input's rows, mirrors included. */
   public long rows() {
     return rows.get();
   }
 
-  /** Sends all banks their rows at once, and returns when every row is acknowledged. */
+  /** Refuses a single file that is taken to be for all banks, but looks like one bank's export. */
+  public void refuseIfOneBanks() {
+    files.forEach(file -> file.filling.refuseIfOneBanks());
+  }
+
+  /** Sends all banks the rows that they lack, at once, and returns when each is acknowledged. */
   public Totals send(ClusterClient cluster) {
-    AtomicLong saved = new AtomicLong();
-    List<Sender> senders =
-        IntStream.range(0, banks.size())
-            .filter(bank -> spoolOf(bank).batches() > 0)
-            .mapToObj(bank ->
-                new Sender(
-                    cluster.site(banks.get(bank)),
-                    spoolOf(bank),
-                    more -> report(saved.addAndGet(more))))
-            .toList();
+    return send(cluster, false);
+  }
+
+  /**
+   * The same.
+   *
+   * @param resume whether rows that may or may not be an earlier load's are taken to be so
+   * @throws Failure before anything is saved, if that is in doubt or the currency is wrong
+   */
+  public Totals send(ClusterClient cluster, boolean resume) {
+    Map<Integer, Holdings> held = new ConcurrentHashMap<>();
+    Tasks.map(
+        files.stream().flatMap(file -> file.filling.banks().stream()).toList(),
+        bank ->
+            held.put(
+                bank, cluster.site(banks.get(bank)).send(HOLDINGS).orFail().as(Holdings.class)));
+    if (!currency.isEmpty()) {
+      checkCurrency(cluster, held);
+    }
+    List<Sender> senders = new ArrayList<>();
+    files.forEach(file -> senders.addAll(plan(file.filling, cluster, held, resume)));
+    long unsent = senders.stream().mapToLong(Sender::rows).sum();
+    AtomicLong saved = new AtomicLong(rows() - unsent);
     try {
-      return Totals.sum(Tasks.map(senders, Sender::sendAll));
+      List<Long> added =
+          Tasks.map(senders, sender -> sender.sendAll(more -> report(saved.addAndGet(more))));
+      long owned = files.stream().mapToLong(file -> file.filling.owned()).sum();
+      return new Totals(
+          owned, rows() - owned, rows() - added.stream().mapToLong(Long::longValue).sum());
     } catch (Failure failure) {
       throw new Failure(
           "%s%nAt least %,d of %,d rows are saved. The same command resumes, and doubles nothing."
               .formatted(failure.getMessage(), saved.get(), rows()),
           failure);
+    }
+  }
+
+  private List<Sender> plan(
+      Filling file, ClusterClient cluster, Map<Integer, Holdings> held, boolean resume) {
+    Map<Integer, List<Load>> loads = new LinkedHashMap<>();
+    file.banks().forEach(bank -> loads.put(bank, Objects.requireNonNull(held.get(bank)).loads()));
+    Planner planner = file.planner(loads.values().stream().flatMap(List::stream).toList(), resume);
+    List<Sender> senders = new ArrayList<>();
+    List<String> remarks = new ArrayList<>();
+    loads.forEach((bank, known) -> {
+      Planner.Plan plan = planner.plan(banks.get(bank), spoolOf(bank).rows(), known);
+      senders.add(new Sender(cluster.site(banks.get(bank)), spoolOf(bank), currency, plan.steps()));
+      remarks.add(plan.remark());
+    });
+    remarks.stream().filter(remark -> !remark.isEmpty()).findFirst().ifPresent(reporter::note);
+    return senders;
+  }
+
+  /** Banks tell each other their currency within seconds. Until then, ask those that we can. */
+  private void checkCurrency(ClusterClient cluster, Map<Integer, Holdings> held) {
+    List<String> kept = held.values().stream().map(Holdings::currency).toList();
+    if (kept.stream().allMatch(String::isEmpty)) {
+      kept = Tasks.map(cluster.ownBanks(), bank -> currencyIfUp(cluster, bank));
+    }
+    for (String other : kept) {
+      if (!other.isEmpty() && !other.equals(currency)) {
+        throw new Failure(
+            "the input is in %s, but the cluster keeps %s. Convert it with --rates '%2$s=1,%1$s=RATE'."
+                .formatted(currency, other));
+      }
+    }
+  }
+
+  /** One bank's load does not wait for another bank that is down. */
+  private static String currencyIfUp(ClusterClient cluster, String bank) {
+    try {
+      Reply reply = cluster.site(bank).send(HOLDINGS, Duration.ZERO);
+      return reply.succeeded() ? reply.as(Holdings.class).currency() : "";
+    } catch (Failure silent) {
+      return "";
     }
   }
 

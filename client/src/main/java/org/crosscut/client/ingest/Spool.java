@@ -9,8 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.crosscut.client.Failure;
 import org.crosscut.client.ingest.Batcher.Batch;
+import org.crosscut.ledger.Load.Rows;
 
 /**
  * The batches that one load sends to one bank. They wait in a temporary file that has no name, so
@@ -23,6 +25,9 @@ final class Spool implements AutoCloseable {
   private String prefix = "";
 
   private record Place(long firstRow, int rows, long offset, int bytes) {}
+
+  /** Some or all of the rows of one batch. */
+  record Piece(int batch, Rows rows) {}
 
   Spool() {
     try {
@@ -38,7 +43,6 @@ final class Spool implements AutoCloseable {
   }
 
   void add(Batch batch) {
-
     try {
       places.add(new Place(batch.firstRow(), batch.rows(), file.position(), batch.csv().length));
       ByteBuffer bytes = ByteBuffer.wrap(batch.csv());
@@ -50,7 +54,9 @@ final class Spool implements AutoCloseable {
     }
   }
 
-  void clear() {
+  /** Empties the spool, and tells {@code onDiscarded} how many rows it had. */
+  void clear(LongConsumer onDiscarded) {
+    onDiscarded.accept(rows());
     try {
       places.clear();
       file.truncate(0);
@@ -67,6 +73,27 @@ final class Spool implements AutoCloseable {
     return places.size();
   }
 
+  long rows() {
+    return places.isEmpty() ? 0 : places.getLast().firstRow + places.getLast().rows - 1;
+  }
+
+  /** A range of rows, divided where batches end. An empty one at the end is one empty piece. */
+  List<Piece> pieces(Rows wanted) {
+    if (wanted.count() == 0) {
+      return List.of(new Piece(places.size() - 1, wanted));
+    }
+    List<Piece> pieces = new ArrayList<>();
+    for (int batch = 0; batch < places.size(); batch++) {
+      Place place = places.get(batch);
+      long first = Math.max(wanted.first(), place.firstRow);
+      long last = Math.min(wanted.last(), place.firstRow + place.rows - 1);
+      if (first <= last) {
+        pieces.add(new Piece(batch, new Rows(first, last)));
+      }
+    }
+    return pieces;
+  }
+
   Batch batch(int index) throws IOException {
     Place place = places.get(index);
     ByteBuffer bytes = ByteBuffer.allocate(place.bytes);
@@ -79,7 +106,7 @@ final class Spool implements AutoCloseable {
   }
 
   String key(Batch batch) {
-    return prefix + "-" + batch.firstRow() + "-" + (batch.firstRow() + batch.rows() - 1);
+    return prefix + "-" + batch.firstRow() + "-" + batch.range().last();
   }
 
   @Override

@@ -1,7 +1,9 @@
 /**
  * Sends an INPUT to the banks, so that no transfer is lost or doubled however often it is run.
  *
- * <p>{@link org.crosscut.client.ingest.Ingest} first checks every row, while a {@code Batcher} cuts
- * each bank's rows into its {@code Spool}. Only then does a {@code Sender} for each bank begin.
+ * <p>{@link org.crosscut.client.ingest.Ingest} first checks every row. Each file's {@code Filling}
+ * has a {@code Batcher} cut each bank's rows into its {@code Spool}, and takes a {@code
+ * Fingerprint} of them. A {@code Planner} compares that {@code KnownFile} with the {@code Note}s of
+ * the loads that banks know. Only then does a {@code Sender} for each bank begin.
  */
 package org.crosscut.client.ingest;

@@ -76,8 +76,8 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
     return new TransferInput(banks, files);
   }
 
-  /** Refuses files that each keep to one currency, but not to the same one. */
-  public void requireOneCurrency(List<InputFile.Summary> summaryOfEachFile) {
+  /** Refuses files that name different currencies, and returns the one that they name, or "". */
+  public String requireOneCurrency(List<InputFile.Summary> summaryOfEachFile) {
     String first = "";
     for (int file = 0; file < files.size(); file++) {
       String currency = summaryOfEachFile.get(file).currency();
@@ -90,6 +90,7 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
                 .formatted(files.get(file).path(), currency, first));
       }
     }
+    return first;
   }
 
   private static TransferInput single(

@@ -8,6 +8,7 @@
  * They object with a {@link org.crosscut.ledger.rows.Misread}, to which the reader adds its own way
  * of settling the doubt. {@link org.crosscut.ledger.rows.Ibans}, {@link
  * org.crosscut.ledger.rows.Currencies} and {@link org.crosscut.ledger.rows.Direction} know the
- * spellings of their values. {@link org.crosscut.ledger.rows.Cells} is for ids on their way out.
+ * spellings of their values. {@link org.crosscut.ledger.rows.Cells} is for ids on their way out,
+ * and {@link org.crosscut.ledger.rows.Digests} for comparing sets of rows.
  */
 package org.crosscut.ledger.rows;

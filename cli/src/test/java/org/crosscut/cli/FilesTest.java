@@ -1,0 +1,233 @@
+package org.crosscut.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.crosscut.cli.Commands.assertContains;
+import static org.crosscut.cli.Commands.refuse;
+import static org.crosscut.cli.Commands.succeed;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.crosscut.base.codec.Sha256;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.http.ClusterClient;
+import org.crosscut.client.http.ClusterFile;
+import org.crosscut.client.http.Request;
+import org.crosscut.client.input.PlainLines;
+import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.cluster.TemporaryCluster;
+import org.crosscut.site.http.Dealings;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Files in and out of one running cluster. Each test has its own accounts. */
+@Timeout(300)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class FilesTest {
+  private final TemporaryCluster temporary = new TemporaryCluster();
+  private final ClusterClient client;
+  private final Path cluster;
+  private BigDecimal before = BigDecimal.ZERO;
+
+  @TempDir Path scratch;
+
+  FilesTest() throws IOException {
+    temporary
+        .cluster()
+        .up(ClusterSpec.of(List.of("east", "west"), 1).forSmallGraphs(), Reporter.SILENT);
+    client = temporary.cluster().client();
+    cluster = client.folder();
+  }
+
+  @BeforeEach
+  void noteTheSum() {
+    before = sum();
+  }
+
+  @AfterAll
+  void stop() {
+    temporary.close();
+  }
+
+  @Test
+  @Order(1)
+  void twoBanksExportsOfOneDayCountOnce() throws IOException {
+    String[] rows = {"east,d1,west,d2,1", "west,d3,east,d4,2"};
+    Path east = write("20260301_EastExport.csv", "", rows);
+    Path west = write("west/day.csv", "", rows);
+    refuse("--bank east", "ingest", cluster, east);
+    refuse("--bank west", "ingest", cluster, west);
+    succeed("ingest", cluster, east, "--bank", "east");
+    succeed("ingest", cluster, west, "--bank", "west");
+    assertAdded(3);
+
+    Path unnamed = write("out.csv", "", "west,d5,east,d6,1\n".repeat(9) + "east,d6,east,d7,1");
+    refuse("--all-banks", "ingest", cluster, unnamed);
+    succeed("ingest", cluster, unnamed, "--all-banks");
+    assertAdded(13);
+    succeed("reconcile", cluster, "--check");
+  }
+
+  @Test
+  @Order(2)
+  void aPayeeSpelledOtherwiseByItsOwnBankFailsToReconcileUnlessItIsAnIban() throws IOException {
+    write("iban/east.csv", "", "east,p,west,gb82 west 1234 5698 7654 32,1");
+    write("iban/west.csv", "", "east,p,west,GB82WEST12345698765432,1");
+    succeed("ingest", cluster, scratch.resolve("iban"));
+    succeed("reconcile", cluster, "--check");
+
+    write("plain/east.csv", "", "east,p,west,q 1,1");
+    write("plain/west.csv", "", "east,p,west,Q1,1");
+    succeed("ingest", cluster, scratch.resolve("plain"));
+    refuse("reconcile: east to west.", "reconcile", cluster, "--check");
+  }
+
+  @Test
+  void aFileThatGrowsAtEitherEndAddsOnlyItsNewRows() throws IOException {
+    String one = "east,g1,west,\"g\n2\",1,2026-03-01";
+    String two = "east,g3,east,g4,2,2026-03-02";
+    String three = "west,g5,west,g6,4,2026-03-03";
+    String four = "west,g7,east,g8,8,2026-03-04";
+    Path first = write("1.csv", ",day", one, two);
+    succeed("ingest", cluster, first);
+    succeed("ingest", cluster, write("2.csv", ",day", one, two, three));
+    succeed("ingest", cluster, write("3.csv", ",day", four, one, two, three));
+    assertContains(succeed("ingest", cluster, first), "already saved");
+    refuse("the longer", "ingest", cluster, write("4.csv", ",day", four, one));
+    refuse("shares rows", "ingest", cluster, write("5.csv", ",day", two, three, three + " late"));
+    assertAdded(15);
+  }
+
+  @Test
+  void undatedRowsUnderAnotherPathAreInDoubt() throws IOException {
+    String rent = "east,u1,west,u2,1";
+    succeed("ingest", cluster, write("march/orders.csv", "", rent));
+    Path april = write("april/orders.csv", "", rent);
+    refuse("march/orders.csv, which east saved at 2", "ingest", cluster, april);
+    assertContains(succeed("ingest", cluster, april, "--resume"), "already saved");
+    refuse("--load-id", "ingest", cluster, write("more.csv", "", rent, "east,u1,west,u3,2"));
+    assertAdded(1);
+    succeed("ingest", cluster, april, "--load-id", "april");
+    succeed("ingest", cluster, write("march/orders.csv", "", rent, "east,u1,west,u3,2"));
+    assertAdded(4);
+  }
+
+  @Test
+  void aResavedFileIsTheSameLoadAndAnotherNightIsNot() throws IOException {
+    String[] rows = {"east,r1,west,r2,1.50,2026-03-01", "east,r3,west,r4,0100.00,2026-03-01"};
+    succeed("ingest", cluster, write("in.csv", ",day", rows));
+    Path sorted =
+        write(
+            "in.csv", ",day", "east,r3,west,r4,1E+2,2026-03-01", "east,r1,west,r2,1.5,2026-03-01");
+    assertContains(succeed("ingest", cluster, sorted), "already saved");
+    Path redated = write("in.csv", ",day", String.join("\n", rows).replace("2026-03-01", "1/3/26"));
+    refuse("--resume", "ingest", cluster, redated);
+    assertAdded(101.5);
+    succeed(
+        "ingest", cluster, write("in.csv", ",day", String.join("\n", rows).replace("-01", "-02")));
+    assertAdded(203);
+  }
+
+  /** That release sent a key and nothing else, and cut batches at a million characters. */
+  @Test
+  void aLoadThatTheLastReleaseBeganIsResumed() throws IOException {
+    List<String> batches = List.of(rowsOf25Chars(0, 40_000), rowsOf25Chars(40_000, 50_000));
+    Sha256 content = new Sha256().add("");
+    batches.forEach(rows -> content.add((PlainLines.HEADER + "\n" + rows).getBytes(UTF_8)));
+    String key = content.add(new Sha256().hex()).hex().substring(0, 32) + "-40001-50000";
+    byte[] second = (PlainLines.HEADER + "\n" + batches.get(1)).getBytes(UTF_8);
+    client.site("east").send(Request.transfers(key, second)).orFail();
+
+    Path file = write("east.csv", "", String.join("", batches));
+    assertContains(succeed("ingest", cluster, file), "10,000 were already saved");
+    Files.writeString(file, Files.readString(file).replace(",1\n", ",1.0\n"));
+    assertContains(succeed("ingest", cluster, file), "already saved");
+    assertAdded(50_000);
+  }
+
+  @Test
+  void aSecondCurrencyIsRefusedAtAnyBankUnlessItIsConverted() throws IOException {
+    succeed("ingest", cluster, write("east.csv", ",Moeda", "east,c1,east,c2,1,NOK"));
+    Path west = write("west.csv", ",currency", "west,c3,west,c4,8,SEK");
+    refuse("the cluster keeps NOK", "ingest", cluster, west);
+    succeed("ingest", cluster, west, "--rates", "NOK=1,SEK=0.25");
+    assertAdded(3);
+  }
+
+  @Test
+  @Order(3)
+  void oneBankExportsItsOwnSideWithNoLiveFormula() throws IOException {
+    succeed("ingest", cluster, write("east.csv", "", "east,=cmd(),east,007,1"));
+    succeed("round", cluster, "--k", 1);
+    Path own = Files.createDirectory(scratch.resolve("own"));
+    ClusterFile file = client.file();
+    for (String name : List.of("west", "hub")) {
+      ClusterFile.Site site = file.site(name);
+      file =
+          file.withSite(
+              name, new ClusterFile.Site(site.ca(), "", Map.of(), site.nodes(), site.workers()));
+    }
+    file.write(own);
+
+    succeed("export", own, "--out", scratch.resolve("out"));
+    String labels = Files.readString(scratch.resolve("out/labels.csv"));
+    assertContains(labels, "east,'=cmd(),");
+    assertContains(labels, "east,007,");
+    assertFalse(labels.contains("west,"), labels);
+    assertContains(succeed("reconcile", own), "one side");
+    refuse("two banks", "reconcile", own, "--check");
+  }
+
+  @Test
+  @Order(4)
+  void aFullDiskIsNotBlamedOnABank() {
+    Path full = Path.of("/dev/full");
+    assumeTrue(Files.isWritable(full));
+    assertThrows(
+        UncheckedIOException.class, () -> client.site("east").download("/v1/status", full));
+  }
+
+  private static String rowsOf25Chars(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj("east,o%05d,east,oooo1,1\n"::formatted)
+        .collect(joining());
+  }
+
+  private Path write(String name, String moreColumns, String... rows) throws IOException {
+    Path file = scratch.resolve(name);
+    Files.createDirectories(file.getParent());
+    return Files.writeString(
+        file, PlainLines.HEADER + moreColumns + "\n" + String.join("\n", rows));
+  }
+
+  private void assertAdded(double amount) {
+    assertEquals(amount, sum().subtract(before).doubleValue());
+  }
+
+  /** Of all transfers that the banks own. */
+  private BigDecimal sum() {
+    Request request = Request.get("/v1/reconciliation");
+    return client.banks().stream()
+        .flatMap(bank -> client.site(bank).send(request).as(Dealings.class).peers().stream())
+        .map(Dealings.Peer::ownedAmount)
+        .reduce(BigDecimal.ZERO, BigDecimal::add);
+  }
+}

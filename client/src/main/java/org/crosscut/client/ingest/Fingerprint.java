@@ -1,0 +1,179 @@
+package org.crosscut.client.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.crosscut.base.Hashing;
+import org.crosscut.client.input.Transfer;
+import org.crosscut.ledger.rows.Digests;
+
+/**
+ * Running digests of a file's transfers, whatever their spelling: 20000.00 is 20000, and an IBAN is
+ * its canonical form. Banks store them, so they must never change.
+ */
+final class Fingerprint {
+  private static final int SAMPLED_ROWS = 16;
+  private static final Predicate<String> DATE =
+      Pattern.compile("\\d{1,4}([-/. ])\\w{1,3}\\1\\d{2,4}|^(19|20)\\d\\d[01]\\d[0-3]\\d")
+          .asPredicate();
+
+  /**
+   * The digests of a stretch of rows. All but {@code order} are sums over rows, so sorting a file
+   * leaves them alone, and those of its last rows are a difference.
+   *
+   * @param transfers of the five columns
+   * @param order of the same, in sequence
+   * @param others of the other columns' values; 0 if there are none
+   * @param form of those values with all digits alike, and all letters. Another night's dates have
+   *     the same form, and dates that a spreadsheet has written anew do not.
+   */
+  record Sums(long rows, long transfers, long order, long others, long form) {
+    /** Those of the rows after the {@code opening}, whose order is unknown. */
+    Sums after(Sums opening) {
+      return new Sums(
+          rows - opening.rows,
+          transfers - opening.transfers,
+          0,
+          others - opening.others,
+          form - opening.form);
+    }
+  }
+
+  private final List<String> banks;
+  private final LongSet stops;
+  private final Map<Long, Sums> atStops = new HashMap<>();
+  private final Digests digests = new Digests();
+  private final IntArrayList openings = new IntArrayList();
+  private final LongSortedSet sample = new LongAVLTreeSet();
+  private long rows;
+  private long transfers;
+  private long order;
+  private long others;
+  private long form;
+  private long firstRow;
+  private long lastRow;
+  private boolean dated;
+
+  /** It keeps its sums as they are after each of these numbers of rows. */
+  Fingerprint(List<String> banks, Collection<Long> stops) {
+    this.banks = banks;
+    this.stops = new LongOpenHashSet(stops);
+  }
+
+  void add(Transfer written, String[] otherValues) {
+    Transfer transfer = written.canonical();
+    String amount = transfer.amount();
+    int first = amount.charAt(0) == '-' ? 1 : 0;
+    boolean usual =
+        amount.charAt(first) != '0' && amount.indexOf('e') < 0 && amount.indexOf('E') < 0;
+    byte[] line =
+        String.join(
+                ",",
+                banks.get(transfer.fromBank()),
+                transfer.fromAccount(),
+                banks.get(transfer.toBank()),
+                transfer.toAccount(),
+                usual ? amount : new BigDecimal(amount).toPlainString())
+            .getBytes(UTF_8);
+    long row = digestOfLine(line, 0, line.length);
+    dated |= rows == 0 && Arrays.stream(otherValues).anyMatch(DATE);
+    long othersBefore = others;
+    for (String value : otherValues) {
+      if (!value.isEmpty()) {
+        byte[] text = value.getBytes(UTF_8);
+        others += Hashing.mix(row, digests.of(text, 0, text.length));
+        for (int at = 0; at < text.length; at++) {
+          text[at] = formOf(text[at]);
+        }
+        form += digests.of(text, 0, text.length);
+      }
+    }
+    if (dated) {
+      sample(others - othersBefore);
+    }
+    addRow(row);
+  }
+
+  /** Keeps the least digests, so two files sample the same ones among the rows that they share. */
+  private void sample(long wholeRow) {
+    if (sample.size() < SAMPLED_ROWS || wholeRow < sample.lastLong()) {
+      sample.add(wholeRow);
+    }
+    if (sample.size() > SAMPLED_ROWS) {
+      sample.remove(sample.lastLong());
+    }
+  }
+
+  /** Adds one of {@link org.crosscut.client.input.PlainLines}. */
+  void addLine(byte[] text, int from, int to) {
+    addRow(digestOfLine(text, from, to));
+  }
+
+  private long digestOfLine(byte[] text, int from, int to) {
+    int point = to - 1;
+    while (text[point] >= '0') {
+      point--;
+    }
+    int end = to;
+    while (text[point] == '.' && end > point && (text[end - 1] == '0' || end - 1 == point)) {
+      end--;
+    }
+    return digests.of(text, from, end);
+  }
+
+  private static byte formOf(byte character) {
+    if (Character.isDigit(character)) {
+      return '0';
+    }
+    return (byte)
+        (Character.isLowerCase(character)
+            ? 'a'
+            : Character.isUpperCase(character) ? 'A' : character);
+  }
+
+  private void addRow(long row) {
+    firstRow = rows++ == 0 ? row : firstRow;
+    lastRow = row;
+    transfers += row;
+    order = Hashing.mix(order, row);
+    if (Long.bitCount(rows) == 1) {
+      openings.add((int) Hashing.mix(order, others));
+    }
+    if (!stops.isEmpty() && stops.contains(rows)) {
+      atStops.put(rows, sums());
+    }
+  }
+
+  Sums sums() {
+    return new Sums(rows, transfers, order, others, form);
+  }
+
+  Map<Long, Sums> atStops() {
+    return atStops;
+  }
+
+  /** What the file is known by from now on. */
+  KnownFile known(String path, String loadId) {
+    byte[] id = loadId.getBytes(UTF_8);
+    return new KnownFile(
+        path,
+        digests.of(id, 0, id.length),
+        sums(),
+        firstRow,
+        lastRow,
+        List.copyOf(openings),
+        List.copyOf(sample));
+  }
+}

@@ -1,0 +1,152 @@
+package org.crosscut.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.crosscut.base.Weighting;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.ledger.Load.Rows;
+import org.crosscut.ledger.store.Decimal;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ProvenanceTest {
+  private static final String IBAN = "GB82WEST12345698765432";
+  private static final String SPACED = "GB82 WEST 1234 5698 7654 32";
+
+  private final Replica bank;
+
+  ProvenanceTest(@TempDir Path folder) {
+    bank = new Replica(folder, 64);
+  }
+
+  @AfterEach
+  void close() {
+    bank.close();
+  }
+
+  @Test
+  void aLoadOutlastsItsKeysAndEndsWithItsTransfers() throws IOException {
+    assertFalse(submit("first", part(1, 2), "a,x,a,y,1", "a,x,a,z,1").replayed());
+    passDays(12, 30);
+    bank.restart();
+    assertTrue(submit("first", part(1, 2), "a,x,a,y,1", "a,x,a,z,1").replayed());
+    assertTrue(submit("other text", part(2, 2), "a,x,a,z,1.00").replayed());
+    assertThrows(BadBatch.class, () -> submit("astride", part(2, 3), "a,x,a,z,1", "a,x,a,w,1"));
+    assertEquals(2, bank.ledger.ownedRows());
+
+    passDays(22, 30);
+    assertEquals(List.of(), bank.ledger.provenance().holdings().loads());
+  }
+
+  @Test
+  void aBatchMustFillItsPlace() {
+    assertThrows(BadBatch.class, () -> submit("key", part(1, 2), "a,x,a,y,1"));
+  }
+
+  @Test
+  void savedRangesJoinAndLeaveExactlyTheGaps() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int trial = 0; trial < 500; trial++) {
+      Load load = new Load("id", "note", 0, 0, List.of());
+      BitSet missing = new BitSet();
+      missing.set(5, 31);
+      for (int step = 0; step < 8; step++) {
+        int first = random.nextInt(1, 36);
+        int last = first + random.nextInt(5);
+        load = load.with(new Rows(first, last), step);
+        missing.clear(first, last + 1);
+      }
+      List<Rows> gaps = new ArrayList<>();
+      for (int at = missing.nextSetBit(0);
+          at > 0;
+          at = missing.nextSetBit(missing.nextClearBit(at))) {
+        gaps.add(new Rows(at, missing.nextClearBit(at) - 1));
+      }
+      assertEquals(gaps, load.missing(new Rows(5, 30)));
+    }
+  }
+
+  @Test
+  void theFirstCurrencyIsKeptAndAnotherSavesNothing() throws IOException {
+    bank.add("a,x,a,y,1");
+    submit("euros", new Terms("€", false, null), "a,x,a,y,1");
+    bank.restart();
+    byte[] francs = (Replica.HEADER.strip() + ",Divisa\n\na,x,a,y,1,CHF\n").getBytes(UTF_8);
+    BadBatch refusal = assertThrows(BadBatch.class, () -> bank.intake.submit("key", francs));
+    assertEquals(
+        "line 3: this is in CHF, but the cluster keeps EUR. Convert the amounts first",
+        refusal.getMessage());
+    assertFalse(bank.submit("key", "a,x,a,y,1").replayed());
+    assertEquals(3, bank.ledger.ownedRows());
+  }
+
+  @Test
+  void anIbanStoredWithSpacesJoinsItsOtherSpellingsUnderOneName() throws IOException {
+    applyAsFirstVersion("x", SPACED);
+    bank.add("a,x,b," + IBAN + ",2");
+    bank.restart();
+    bank.add("a,x,b,gb82west12345698765432,4", "a,x,b," + SPACED + ",8");
+    Snapshot cut = bank.cut(1, 0);
+    assertEquals(Map.of("x>b:" + IBAN, 15f), Replica.edges(cut, Weighting.AMOUNT));
+    assertEquals(1, cut.accounts().find(1, IBAN.getBytes(UTF_8)));
+  }
+
+  /** Voters checkpoint at different places, so a replay must number accounts as it first did. */
+  @Test
+  void spellingsThatWereStoredApartReplayApart() {
+    applyAsFirstVersion("x", SPACED);
+    applyAsFirstVersion("x", IBAN);
+    bank.add("a,x,b," + SPACED + ",2");
+    assertEquals(
+        Map.of("x>b:" + SPACED, 1f, "x>b:" + IBAN, 3f),
+        Replica.edges(bank.cut(1, 0), Weighting.AMOUNT));
+  }
+
+  /** A payment of 1 from this bank to "b", logged with its ids as they were sent. */
+  private void applyAsFirstVersion(String payer, String payee) {
+    ByteWriter rows = new ByteWriter();
+    Batch.writeAccount(rows, 0, payer.getBytes(UTF_8), 0, payer.length());
+    Batch.writeAccount(rows, 1, payee.getBytes(UTF_8), 0, payee.length());
+    Decimal one = new Decimal();
+    one.set(1, 0);
+    one.write(rows, false);
+    ByteWriter entry = new ByteWriter().writeSignedVarLong(bank.nowMillis);
+    entry.writeInt(0).writeLong(++bank.position).writeLong(0);
+    PeerTotals.write(List.of(), entry);
+    entry.writeBytes(rows.toArray());
+    bank.ledger.apply(bank.position, Envelope.seal("crosscut.transfers", 1, entry.toArray()));
+  }
+
+  private void passDays(int days, int windowDays) {
+    for (int day = 0; day < days; day++) {
+      bank.nowMillis += Window.DAY_MILLIS;
+      bank.add("b,p,a,q,1");
+      long round = bank.position;
+      bank.cut(round, windowDays);
+      bank.ledger.published(round);
+      bank.ledger.release(round);
+    }
+  }
+
+  private static Terms part(long first, long last) {
+    return new Terms("", false, new Load.Part("load", new Rows(first, last), "note"));
+  }
+
+  private Receipt submit(String key, Terms terms, String... rows) {
+    return bank.intake.submit(
+        key, (Replica.HEADER + String.join("\n", rows)).getBytes(UTF_8), terms);
+  }
+}
