@@ -1,30 +1,24 @@
 package org.crosscut.protocol;
 
-import java.util.function.Supplier;
-import org.crosscut.base.Aborted;
-
 /**
- * Carries the messages of one attempt at a round between sites. Messages of other rounds or
- * attempts never appear. Only a site's rank 0 has one; any of its threads may use it.
+ * Carries a round's messages between sites, for one site's attempt at it. Any thread of any rank
+ * may use it.
  *
- * <p>A topic is used once for each sender and receiver. Large data goes as numbered topics of a few
- * megabytes each.
+ * <p>An attempt has one body for each receiver and topic. Every attempt sends all its messages, and
+ * receives all that its result depends on. Other sites carry on undisturbed as long as the bodies
+ * are those that an earlier attempt sent. Large data goes as numbered topics of about a megabyte.
  */
 public interface Courier {
-  /** Queues the message without waiting for its delivery. The body must not change afterwards. */
+  /**
+   * Queues the message without waiting for its delivery. Sending the same again does nothing. The
+   * body must not change afterwards.
+   *
+   * @throws Aborted if the attempt is called off, or has sent another body on this topic
+   */
   void send(int site, String topic, byte[] body);
 
   /**
-   * The same, for a body that need not stay in memory until the attempt ends.
-   *
-   * @param again gives the same bytes, whenever and however often they are needed
-   */
-  default void send(int site, String topic, byte[] body, Supplier<byte[]> again) {
-    send(site, topic, body);
-  }
-
-  /**
-   * Waits for the message, which can be taken once.
+   * Waits for the message, which can be received any number of times.
    *
    * @throws Aborted if the attempt is called off or the thread is interrupted
    */

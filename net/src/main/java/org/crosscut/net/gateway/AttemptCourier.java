@@ -1,74 +1,91 @@
 package org.crosscut.net.gateway;
 
+import java.io.IOException;
 import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.crosscut.base.Aborted;
 import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.control.AttemptId;
+import org.crosscut.protocol.control.Basis;
+import org.crosscut.protocol.control.Letters;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The gateway as one attempt sees it. Messages keep flowing, through broken connections, until the
- * attempt is aborted or replaced, or its round is released. A received body must not be changed.
+ * The gateway as one attempt sees it. What it sends goes on being delivered, through broken
+ * connections and after it has ended, until its round is released or this node stops leading.
  */
 public final class AttemptCourier implements Courier {
-  private final Stamp stamp;
+  private final AttemptId attempt;
   private final IntFunction<Peer> peer;
   private final Collection<Peer> peers;
   private final Capture capture;
   private final AtomicReference<@Nullable String> abortReason = new AtomicReference<>();
 
-  AttemptCourier(Stamp stamp, IntFunction<Peer> peer, Collection<Peer> peers, Capture capture) {
-    this.stamp = stamp;
+  AttemptCourier(
+      AttemptId attempt, IntFunction<Peer> peer, Collection<Peer> peers, Capture capture) {
+    this.attempt = attempt;
     this.peer = peer;
     this.peers = peers;
     this.capture = capture;
   }
 
-  Stamp stamp() {
-    return stamp;
-  }
-
+  /** Returns once the body is on this node's disk. */
   @Override
   public void send(int site, String topic, byte[] body) {
-    send(site, topic, body, () -> body);
-  }
-
-  @Override
-  public void send(int site, String topic, byte[] body, Supplier<byte[]> again) {
-    if (!peer.apply(site).mail().send(stamp, topic, body, again)) throw aborted();
-    capture.message(true, site, stamp, topic, body);
+    if (abortReason.get() != null) throw aborted();
+    try {
+      if (peer.apply(site).mail().send(attempt, topic, body)) {
+        capture.message(true, site, attempt, topic, () -> body);
+      }
+    } catch (IOException e) {
+      throw abortReason.get() != null ? aborted() : Spool.failure(e);
+    }
   }
 
   @Override
   public byte[] receive(int site, String topic) {
     try {
-      byte[] body = peer.apply(site).mail().receive(stamp, topic);
+      byte[] body = peer.apply(site).mail().receive(attempt, topic);
       if (body == null) throw aborted();
       return body;
+    } catch (IOException e) {
+      throw abortReason.get() != null ? aborted() : Spool.failure(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Aborted("interrupted while waiting for site " + site, e);
     }
   }
 
-  /**
-   * Says that the computation here is over, so every site has joined the attempt. What was sent
-   * goes on being delivered, but not to a site's next leader, which cannot take the attempt up.
-   */
-  public void finish() {
-    peers.forEach(other -> other.mail().finish(stamp));
+  /** What the attempt has taken. This holds until another is opened. */
+  public Basis basis() {
+    Map<Integer, Letters.Use> uses = new TreeMap<>();
+    peers.forEach(other -> uses.put(other.site(), other.mail().use(attempt)));
+    return Basis.of(uses);
   }
 
-  /** Wakes every receiver with {@link Aborted}, and drops what has not been sent yet. */
+  /** Why messages that the attempt has sent will never leave, if so. */
+  public Optional<String> failure() {
+    return peers.stream()
+        .flatMap(other -> other.mail().failure().stream())
+        .findFirst()
+        .map(cause -> String.valueOf(Spool.failure(cause).getMessage()));
+  }
+
+  /** Has no effect, since delivery goes on however an attempt ends. */
+  public void finish() {}
+
+  /** Ends this attempt's calls, now and later, with {@link Aborted}. */
   public void abort(String reason) {
     abortReason.compareAndSet(null, reason);
-    peers.forEach(other -> other.mail().dropBefore(stamp.nextAttempt()));
+    peers.forEach(other -> other.mail().end(attempt));
   }
 
   private Aborted aborted() {
     String reason = abortReason.get();
-    return new Aborted(reason != null ? reason : stamp + " is over");
+    return new Aborted(reason != null ? reason : "attempt " + attempt + " is over");
   }
 }

@@ -13,6 +13,7 @@ import java.util.Set;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
+import org.crosscut.protocol.control.AttemptId;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,11 @@ public final class Capture {
 
   /** Something that was sent to, or received from, another site. */
   public record Entry(boolean sent, int site, long round, int attempt, String topic, byte[] body) {}
+
+  /** A body that is read only if it is recorded. */
+  interface Content {
+    byte[] read() throws IOException;
+  }
 
   private volatile @Nullable OutputStream out;
 
@@ -78,19 +84,22 @@ public final class Capture {
   void packet(boolean sent, int site, Packet packet) {
     if (out == null) return;
     if (packet instanceof Packet.Signal signal) {
-      message(sent, site, Stamp.FIRST, SIGNAL, signal.body());
+      message(sent, site, AttemptId.NONE, SIGNAL, signal::body);
     } else {
-      message(sent, site, Stamp.FIRST, GATEWAY, packet.head());
+      message(sent, site, AttemptId.NONE, GATEWAY, packet::head);
     }
   }
 
-  void message(boolean sent, int site, Stamp stamp, String topic, byte[] body) {
+  void message(boolean sent, int site, AttemptId attempt, String topic, Content body) {
     if (out == null) return;
     ByteWriter record = new ByteWriter().writeBoolean(sent).writeVarInt(site);
-    record.writeVarLong(stamp.round()).writeVarInt(stamp.attempt());
-    byte[] sealed =
-        Envelope.seal(FORMAT, VERSION, record.writeString(topic).writeBytes(body).toArray());
-    append(new ByteWriter().writeBytes(sealed).toArray());
+    record.writeVarLong(attempt.round()).writeVarInt(attempt.number()).writeString(topic);
+    try {
+      byte[] sealed = Envelope.seal(FORMAT, VERSION, record.writeBytes(body.read()).toArray());
+      append(new ByteWriter().writeBytes(sealed).toArray());
+    } catch (IOException e) {
+      LOG.warn("the traffic capture lacks {} of attempt {}: {}", topic, attempt, e.toString());
+    }
   }
 
   synchronized void close() {

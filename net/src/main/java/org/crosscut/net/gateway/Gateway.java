@@ -2,7 +2,6 @@ package org.crosscut.net.gateway;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
@@ -14,6 +13,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.crosscut.base.Aborted;
 import org.crosscut.net.tls.Credentials;
+import org.crosscut.protocol.control.AttemptId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,8 @@ public final class Gateway implements AutoCloseable {
   private boolean active;
   private boolean banksAdmitted = true;
   private long term;
-  private Stamp nextStamp = Stamp.FIRST;
+  private AttemptId newest = AttemptId.NONE;
+  private long roundsOver;
   private @Nullable AttemptCourier courier;
 
   /** Starts to listen and to dial. The credentials say which site this is. */
@@ -62,10 +63,13 @@ public final class Gateway implements AutoCloseable {
             new ThreadPoolExecutor.DiscardOldestPolicy());
     meter = new Meter(credentials.site(), sites, () -> System.nanoTime() / 1_000_000);
     capture = new Capture(config.capture());
-    long heapBytes = Runtime.getRuntime().maxMemory();
     for (int site = 0; site < sites; site++) {
       if (site == credentials.site()) continue;
-      Mail mail = new Mail(site, heapBytes / 2, heapBytes / 4 / sites);
+      int from = site;
+      Mail mail =
+          new Mail(
+              config.spool(),
+              (attempt, topic, body) -> capture.message(false, from, attempt, topic, body));
       peers.put(site, new Peer(site, mail, new Dispatch(), capture));
     }
     connector = new Connector(config, credentials, meter, this::peer);
@@ -84,7 +88,7 @@ public final class Gateway implements AutoCloseable {
     return meter;
   }
 
-  /** The bytes of the open attempt's messages that have yet to leave. */
+  /** The bytes of messages that have yet to leave. */
   public long unsentBytes() {
     return peers.values().stream().mapToLong(peer -> peer.mail().unsentBytes()).sum();
   }
@@ -109,8 +113,8 @@ public final class Gateway implements AutoCloseable {
   }
 
   /**
-   * How long ago data came from the site for an attempt that was not over. That shows the link to
-   * work but not the sender to live, since its kernel may hold many seconds' worth.
+   * How long ago data came from the site for a round that was not over. That shows the link to work
+   * but not the sender to live, since its kernel may hold many seconds' worth.
    */
   public long millisSinceData(int site) {
     return peer(site).mail().millisSinceChunk();
@@ -135,35 +139,29 @@ public final class Gateway implements AutoCloseable {
   }
 
   /**
-   * Begins an attempt and aborts the one before. Messages for it that came early are kept.
+   * Begins an attempt and aborts the one before. It can receive all that has come in its round.
    *
-   * <p>A later attempt at the same round tells each site which of its bodies are already here, so
-   * open it before signalling it to others.
-   *
+   * @param since the number of the oldest attempt, at any site, whose messages are not void
    * @throws Aborted if this node is not active, or has opened this attempt or a later one
    */
-  public synchronized AttemptCourier open(long round, int attempt) {
-    Stamp stamp = new Stamp(round, attempt);
+  public synchronized AttemptCourier open(AttemptId attempt, int since) {
     if (!active) throw new Aborted("this node does not lead its site");
-    if (stamp.isBefore(nextStamp)) throw new Aborted(stamp + " is over");
-    boolean retry = courier != null && courier.stamp().round() == round;
-    if (courier != null) courier.abort("replaced by " + stamp);
-    nextStamp = stamp.nextAttempt();
-    peers.values().forEach(peer -> peer.mail().open(stamp, term));
-    if (retry) {
-      List.copyOf(peers.values()).parallelStream()
-          .forEach(peer -> peer.mail().held().hashNewBodies());
-      peers.values().forEach(Peer::announceHeldBodies);
+    if (!attempt.isAfter(newest) || attempt.round() <= roundsOver) {
+      throw new Aborted("attempt " + attempt + " is over");
     }
-    courier = new AttemptCourier(stamp, this::peer, peers.values(), capture);
+    if (courier != null) courier.abort("replaced by attempt " + attempt);
+    newest = attempt;
+    peers.values().forEach(peer -> peer.open(attempt, since));
+    courier = new AttemptCourier(attempt, this::peer, peers.values(), capture);
     return courier;
   }
 
-  /** Ends this round and all earlier ones, and frees what was kept to resend or to recognise. */
+  /** Ends this round and all earlier ones, and erases their messages. Repeats cost nothing. */
   public synchronized void release(long round) {
-    Stamp later = new Stamp(round + 1, 0);
-    if (nextStamp.isBefore(later)) nextStamp = later;
-    peers.values().forEach(peer -> peer.mail().dropBefore(later));
+    if (round <= roundsOver) return;
+    roundsOver = round;
+    if (courier != null && newest.round() <= round) courier.abort("the round is over");
+    peers.values().forEach(peer -> peer.mail().release(round));
   }
 
   @Override

@@ -10,10 +10,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param gateways for each site, hub last, the gateway address of each of its voters
  * @param link the link process to dial through, on a local cluster
+ * @param spool a folder for the messages of a round
  * @param capture a file for the decrypted traffic, under audit only
  */
 public record GatewayConfig(
     InetSocketAddress bind,
     List<List<InetSocketAddress>> gateways,
     @Nullable InetSocketAddress link,
-    @Nullable Path capture) {}
+    Path spool,
+    @Nullable Path capture) {
+  /** With the system's temporary folder for messages. */
+  public GatewayConfig(
+      InetSocketAddress bind,
+      List<List<InetSocketAddress>> gateways,
+      @Nullable InetSocketAddress link,
+      @Nullable Path capture) {
+    this(bind, gateways, link, Path.of(System.getProperty("java.io.tmpdir")), capture);
+  }
+}

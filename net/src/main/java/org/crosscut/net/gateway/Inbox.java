@@ -1,124 +1,145 @@
 package org.crosscut.net.gateway;
 
-import java.util.ArrayList;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import org.crosscut.base.Aborted;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
 import org.crosscut.net.gateway.Packet.Chunk;
-import org.crosscut.net.gateway.Packet.Position;
+import org.crosscut.net.gateway.Packet.Fingerprint;
+import org.crosscut.net.gateway.Packet.Label;
+import org.crosscut.protocol.control.AttemptId;
+import org.crosscut.protocol.control.Letters;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rebuilds one site's messages in one attempt from chunks that may come twice or out of order. All
- * its chunks come from one term, so two leaders' messages are never spliced.
+ * One site's messages in one round. They stay until it ends, for any rank of any attempt to read.
+ * No lock that the round's control needs is held while the disk is used.
  */
 final class Inbox {
-  /** Charged for each chunk and message kept, so that empty ones are bounded too. */
-  private static final int OVERHEAD_BYTES = 256;
+  private static final int NO_READER = 0;
 
-  /** A whole message. */
-  record Message(String topic, byte[] body) {}
-
-  private final Stamp stamp;
-  private final long term;
-  private final long maxUnreadBytes;
-  private final HeldBodies held;
-  private final Map<Integer, Chunk> early = new HashMap<>();
-  private final Map<String, byte[]> unread = new HashMap<>();
-  private long unreadBytes;
-  private int nextSequence;
-  private @Nullable Message open;
-  private int filled;
-  private @Nullable String failure;
-
-  Inbox(Stamp stamp, long term, long maxUnreadBytes, HeldBodies held) {
-    this.stamp = stamp;
-    this.term = term;
-    this.maxUnreadBytes = maxUnreadBytes;
-    this.held = held;
-  }
-
-  Position lacks() {
-    return new Position(stamp, term, nextSequence);
-  }
-
-  boolean failed() {
-    return failure != null;
-  }
-
-  /** Takes a chunk, and returns the messages that it completes. */
-  List<Message> accept(Chunk chunk) {
-    List<Message> completed = new ArrayList<>();
-    int sequence = chunk.position().sequence();
-    if (chunk.position().term() != term) fail("changed its leader");
-    if (failure != null || sequence < nextSequence || early.containsKey(sequence)) return completed;
-    early.put(sequence, chunk);
-    charge(chunk.length());
-    for (Chunk due; (due = early.remove(nextSequence)) != null; nextSequence++) {
-      refund(due.length());
-      Message message = assemble(due);
-      if (message != null) {
-        unread.put(message.topic(), message.body());
-        completed.add(message);
-      }
+  /** Equal for equal content, wherever it lies. */
+  private record Body(Fingerprint content, long offset) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Body body && content.equals(body.content);
     }
-    return completed;
+
+    @Override
+    public int hashCode() {
+      return content.hashCode();
+    }
+  }
+
+  /** Sees each message as it arrives, and may ask for its bytes. */
+  interface Witness {
+    void saw(AttemptId attempt, String topic, Capture.Content body);
+  }
+
+  private final long round;
+  private final Spool spool;
+  private final Witness witness;
+  private final Assembler assembler;
+  private final Letters<Body> letters = new Letters<>();
+
+  /** By topic, so that a message wakes only the ranks that wait for it. */
+  private final Map<String, CountDownLatch> awaited = new HashMap<>();
+
+  private int reader = NO_READER;
+  private volatile @Nullable IOException failure;
+
+  Inbox(long round, Path folder, Witness witness) {
+    this.round = round;
+    this.spool = new Spool(folder);
+    this.witness = witness;
+    this.assembler = new Assembler(spool, this::file);
+  }
+
+  long round() {
+    return round;
+  }
+
+  Assembler assembler() {
+    return assembler;
   }
 
   /**
-   * Removes the message, if it has come.
+   * Lets this attempt read, and no other.
    *
-   * @throws Aborted if the site's messages cannot be trusted to be whole
+   * @return whether chunks were dropped because the disk failed, and must be asked for again
    */
-  byte @Nullable [] take(int site, String topic) {
-    if (failure != null) throw new Aborted("site " + site + " " + failure + " during " + stamp);
-    byte[] body = unread.remove(topic);
-    if (body != null) refund(body.length);
-    return body;
+  synchronized boolean begin(int attempt, int since) {
+    boolean dropped = failure != null;
+    failure = null;
+    reader = attempt;
+    letters.begin(since);
+    wakeAll();
+    return dropped;
   }
 
-  private @Nullable Message assemble(Chunk chunk) {
-    if ((open != null) != (chunk.part() instanceof Packet.Continuation)) {
-      return fail("sent a chunk out of place");
+  synchronized void end(int attempt) {
+    if (reader == attempt) {
+      reader = NO_READER;
+      wakeAll();
     }
-    if (chunk.part() instanceof Packet.Repeat(String topic, Packet.Fingerprint fingerprint)) {
-      byte[] body = held.find(fingerprint);
-      if (body == null) return fail("named a body that this node does not hold");
-      return charge(body.length) ? new Message(topic, body) : null;
-    }
-    if (chunk.part() instanceof Packet.Opening(String topic, int length) && charge(length)) {
-      open = new Message(topic, new byte[length]);
-      filled = 0;
-    }
-    Message message = open;
-    if (message == null) return null;
-    if (chunk.length() > message.body().length - filled) return fail("overran a message");
-    System.arraycopy(chunk.bytes(), chunk.offset(), message.body(), filled, chunk.length());
-    filled += chunk.length();
-    if (filled < message.body().length) return null;
-    open = null;
-    held.keep(stamp.round(), message.body());
-    return message;
   }
 
-  private boolean charge(int bytes) {
-    unreadBytes += (long) bytes + OVERHEAD_BYTES;
-    if (unreadBytes > maxUnreadBytes) {
-      fail("sent more than the " + maxUnreadBytes + " bytes that this node can hold unread");
+  synchronized void discard() {
+    end(reader);
+    spool.discard();
+  }
+
+  synchronized Letters.Use use() {
+    return letters.use();
+  }
+
+  void accept(Chunk chunk) {
+    try {
+      if (failure == null) assembler.accept(chunk);
+    } catch (IOException e) {
+      failure = e;
+      wakeAll();
     }
-    return failure == null;
   }
 
-  private void refund(int bytes) {
-    unreadBytes -= (long) bytes + OVERHEAD_BYTES;
+  /**
+   * Waits for a message, and returns null if the attempt ends first.
+   *
+   * @throws IOException if the disk has failed
+   */
+  byte @Nullable [] receive(int attempt, String topic) throws IOException, InterruptedException {
+    while (true) {
+      Body body;
+      CountDownLatch news = null;
+      synchronized (this) {
+        if (reader != attempt) return null;
+        IOException failed = failure;
+        if (failed != null) throw failed;
+        body = letters.take(topic);
+        if (body == null) news = awaited.computeIfAbsent(topic, _ -> new CountDownLatch(1));
+      }
+      if (body != null) return spool.read(body.offset, body.content.length());
+      Objects.requireNonNull(news).await();
+    }
   }
 
-  private @Nullable Message fail(String reason) {
-    if (failure == null) failure = reason;
-    early.clear();
-    unread.clear();
-    open = null;
-    return null;
+  private void file(Assembler.Message message) {
+    Label label = message.label();
+    witness.saw(
+        new AttemptId(round, label.attempt()),
+        label.topic(),
+        () -> spool.read(message.offset(), label.body().length()));
+    synchronized (this) {
+      letters.file(label.attempt(), label.topic(), new Body(label.body(), message.offset()));
+      CountDownLatch news = awaited.remove(label.topic());
+      if (news != null) news.countDown();
+    }
+  }
+
+  private synchronized void wakeAll() {
+    awaited.values().forEach(CountDownLatch::countDown);
+    awaited.clear();
   }
 }

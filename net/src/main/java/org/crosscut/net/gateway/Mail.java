@@ -1,121 +1,169 @@
 package org.crosscut.net.gateway;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.crosscut.base.Aborted;
 import org.crosscut.net.gateway.Packet.Chunk;
 import org.crosscut.net.gateway.Packet.Fingerprint;
 import org.crosscut.net.gateway.Packet.Holding;
 import org.crosscut.net.gateway.Packet.Position;
+import org.crosscut.net.socket.Threads;
+import org.crosscut.protocol.control.AttemptId;
+import org.crosscut.protocol.control.Letters;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The courier traffic with one other site, across attempts and connections.
- *
- * <p>At most two inboxes exist: the open attempt's, and that of a later attempt which the other
- * site began first. Chunks of any other attempt are dropped.
+ * The courier traffic with one other site, across rounds, attempts and connections. The inbox is
+ * for the newest round that either end has begun. No lock is held while the disk is used.
  */
 final class Mail {
   private static final Logger LOG = LoggerFactory.getLogger(Mail.class);
+
+  /** For smaller bodies, telling a new leader that they are here saves too little. */
+  private static final int LEAST_ANNOUNCED_BYTES = 256;
+
   private static final Holding NOTHING_HELD = new Holding(0, List.of());
 
-  private final int site;
-  private final long maxUnreadBytes;
-  private final HeldBodies held;
-  private final NavigableMap<Stamp, Inbox> inboxes = new TreeMap<>();
-  private Stamp oldestWanted = Stamp.FIRST;
+  private final Path folder;
+  private final Inbox.Witness witness;
+  private @Nullable Inbox inbox;
   private @Nullable Outbox outbox;
+  private @Nullable IOException outboxFailure;
+  private long roundsOver;
+  private int streamsUsed;
   private Holding heldThere = NOTHING_HELD;
-  private @Nullable Long chunkNanos;
+  private volatile @Nullable Long chunkNanos;
 
   /** The session whose lanes may take chunks, or null while the other site has no leader. */
   private @Nullable Object route;
 
-  Mail(int site, long maxUnreadBytes, long maxHeldBytes) {
-    this.site = site;
-    this.maxUnreadBytes = maxUnreadBytes;
-    this.held = new HeldBodies(maxHeldBytes);
+  /** What the other site must hear when an attempt opens. */
+  enum Opened {
+    NOTHING_NEW,
+    /** This leader now computes the round, and so wants its messages. */
+    FIRST,
+    /** Chunks were dropped, which only a new session mends. */
+    AFTER_LOSS
   }
 
-  HeldBodies held() {
-    return held;
+  Mail(Path folder, Inbox.Witness witness) {
+    this.folder = folder;
+    this.witness = witness;
   }
 
-  synchronized void open(Stamp stamp, long term) {
-    dropBefore(stamp);
-    outbox = new Outbox(stamp, term);
+  synchronized Opened open(AttemptId attempt, int since, long term) {
+    release(attempt.round() - 1);
+    Inbox open = inboxFor(attempt.round());
+    boolean dropped = open != null && open.begin(attempt.number(), since);
+    boolean first = outbox == null;
+    if (outbox == null) {
+      outbox = new Outbox(new Position(attempt.round(), term, ++streamsUsed, 0), new Spool(folder));
+      outboxFailure = null;
+      learn(heldThere);
+    }
+    outbox.begin(attempt.number(), since);
+    return dropped ? Opened.AFTER_LOSS : first ? Opened.FIRST : Opened.NOTHING_NEW;
   }
 
-  /** Ends every attempt before the given one, here and for chunks still to come. */
-  synchronized void dropBefore(Stamp stamp) {
-    if (oldestWanted.isBefore(stamp)) oldestWanted = stamp;
-    inboxes.headMap(stamp).clear();
-    if (outbox != null && outbox.stamp().isBefore(stamp)) outbox = null;
-    held.advanceTo(stamp.round());
-    notifyAll();
+  /** Wakes the attempt's receivers. What it has sent goes on leaving. */
+  synchronized void end(AttemptId attempt) {
+    if (inbox != null && inbox.round() == attempt.round()) inbox.end(attempt.number());
   }
 
-  /** Returns false if the attempt is over. */
-  boolean send(Stamp stamp, String topic, byte[] body, Supplier<byte[]> again) {
-    List<Fingerprint> candidates = heldThere(stamp.round(), body.length);
-    Fingerprint fingerprint = candidates.isEmpty() ? null : HeldBodies.fingerprint(body);
+  /** Ends this round and earlier ones, here and for chunks still to come. */
+  synchronized void release(long round) {
+    roundsOver = Math.max(roundsOver, round);
+    if (inbox != null && inbox.round() <= round) {
+      inbox.discard();
+      inbox = null;
+    }
+    if (outbox != null && outbox.start().round() <= round) dropOutbox();
+  }
+
+  /** Forgets what this node has sent. */
+  synchronized void dropOutbox() {
+    if (outbox == null) return;
+    streamsUsed = outbox.start().stream();
+    outbox.spool().discard();
+    outbox = null;
+  }
+
+  /** Returns whether the attempt had not sent the message yet. */
+  boolean send(AttemptId attempt, String topic, byte[] body) throws IOException {
+    Fingerprint content = Fingerprint.of(body);
+    Outbox open;
+    Long offset;
     synchronized (this) {
-      if (outbox == null || !outbox.stamp().equals(stamp)) return false;
-      outbox.add(
-          topic,
-          body.length,
-          again,
-          fingerprint != null && candidates.contains(fingerprint) ? fingerprint : null);
+      open = outboxFor(attempt);
+      offset = open.offsetOf(content);
+    }
+    if (offset == null) {
+      offset = open.spool().reserve(body.length);
+      open.spool().write(offset, body);
+    }
+    synchronized (this) {
       notifyAll();
-      return true;
+      return outboxFor(attempt).add(topic, content, offset);
     }
   }
 
-  /**
-   * Waits for a message, and returns null if the attempt ends first.
-   *
-   * @throws Aborted if the site's messages cannot be trusted to be whole
-   */
-  synchronized byte @Nullable [] receive(Stamp stamp, String topic) throws InterruptedException {
-    while (!stamp.isBefore(oldestWanted)) {
-      Inbox inbox = inboxes.get(stamp);
-      byte[] body = inbox == null ? null : inbox.take(site, topic);
-      if (body != null) return body;
-      wait();
+  /** Waits for a message, and returns null if the attempt ends first. */
+  byte @Nullable [] receive(AttemptId attempt, String topic)
+      throws IOException, InterruptedException {
+    Inbox open;
+    synchronized (this) {
+      open = inbox != null && inbox.round() == attempt.round() ? inbox : null;
     }
-    return null;
+    return open == null ? null : open.receive(attempt.number(), topic);
   }
 
-  /** Takes a chunk from the other site, and returns the messages that it completes. */
-  synchronized List<Inbox.Message> accept(Chunk chunk) {
-    Stamp stamp = chunk.position().stamp();
-    if (stamp.isBefore(oldestWanted)) return List.of();
-    Inbox inbox = inboxes.get(stamp);
-    if (inbox == null) {
-      if (!isOpen(stamp)) {
-        if (inboxes.higherKey(stamp) != null) return List.of();
-        inboxes.keySet().removeIf(earlier -> !isOpen(earlier));
-      }
-      inbox = new Inbox(stamp, chunk.position().term(), maxUnreadBytes, held);
-      inboxes.put(stamp, inbox);
-    }
-    chunkNanos = System.nanoTime();
-    List<Inbox.Message> completed = inbox.accept(chunk);
-    if (!completed.isEmpty() || inbox.failed()) notifyAll();
-    return completed;
+  /** What the open attempt has made of the site's messages. Their loss contradicts it. */
+  synchronized Letters.Use use(AttemptId attempt) {
+    return inbox != null && inbox.round() == attempt.round()
+        ? inbox.use()
+        : new Letters.Use(OptionalInt.empty(), true);
   }
 
-  /** The first chunk that this end lacks of the other site's latest attempt. */
+  /** Why messages that were queued will never leave, if so. */
+  synchronized Optional<IOException> failure() {
+    return Optional.ofNullable(outboxFailure);
+  }
+
+  /** Takes a chunk from the other site. */
+  void accept(Chunk chunk) {
+    Inbox open = inboxFor(chunk.position().round());
+    if (open != null) {
+      chunkNanos = System.nanoTime();
+      open.accept(chunk);
+    }
+  }
+
+  /** The first chunk that this end lacks. */
   synchronized Position lacks() {
-    return inboxes.isEmpty()
-        ? new Position(oldestWanted, 0, 0)
-        : inboxes.lastEntry().getValue().lacks();
+    return inbox == null ? Position.NONE : inbox.assembler().lacks();
+  }
+
+  /** Takes any stream that comes next, because the other site's terms have begun again. */
+  synchronized void forgetStream() {
+    if (inbox != null) Threads.POOL.execute(inbox.assembler()::forgetStream);
+  }
+
+  /** What to tell the other site's leader, if this one computes the round. */
+  synchronized Optional<Holding> holding() {
+    if (outbox == null || inbox == null) return Optional.empty();
+    List<Fingerprint> bodies =
+        inbox.assembler().bodies().stream()
+            .filter(body -> body.length() >= LEAST_ANNOUNCED_BYTES)
+            .limit(Packet.MOST_HELD_BODIES)
+            .toList();
+    return Optional.of(new Holding(inbox.round(), bodies));
   }
 
   /** Sends from now on by another session, starting with what its far end lacks. */
@@ -126,14 +174,6 @@ final class Mail {
     notifyAll();
   }
 
-  synchronized void finish(Stamp stamp) {
-    if (outbox != null && isOpen(stamp)) outbox.finish();
-  }
-
-  synchronized long unsentBytes() {
-    return outbox == null ? 0 : outbox.unsentBytes();
-  }
-
   /** Stops sending until {@link #reroute}. */
   synchronized void suspend() {
     route = null;
@@ -142,20 +182,49 @@ final class Mail {
 
   synchronized void learn(Holding holding) {
     heldThere = holding;
+    if (outbox != null && outbox.start().round() == holding.round()) outbox.asked(holding.bodies());
+    notifyAll();
+  }
+
+  synchronized long unsentBytes() {
+    return outbox == null ? 0 : outbox.unsentBytes();
   }
 
   /**
    * Waits until the session is the route and there is something to send. Returns null instead
    * whenever the lane has {@code otherWork}, which it announces by {@link #wakeLanes}.
    */
-  synchronized @Nullable Chunk nextChunk(Object session, BooleanSupplier otherWork)
-      throws InterruptedException {
-    while (!otherWork.getAsBoolean()) {
-      Chunk chunk = route == session && outbox != null ? poll(outbox) : null;
+  @Nullable Chunk nextChunk(Object session, BooleanSupplier otherWork) throws InterruptedException {
+    while (true) {
+      synchronized (this) {
+        while (!otherWork.getAsBoolean() && due(session) == null) wait();
+      }
+      if (otherWork.getAsBoolean()) return null;
+      Chunk chunk = pollChunk(session);
       if (chunk != null) return chunk;
-      wait();
     }
-    return null;
+  }
+
+  /** The next chunk for the session, if there is one now. */
+  @Nullable Chunk pollChunk(Object session) {
+    Outbox open;
+    Outbox.Planned next;
+    synchronized (this) {
+      open = due(session);
+      if (open == null) return null;
+      next = open.next();
+    }
+    try {
+      return new Chunk(
+          next.position(), next.part(), open.spool().read(next.offset(), next.length()));
+    } catch (IOException e) {
+      fail(open, e);
+      return null;
+    }
+  }
+
+  private @Nullable Outbox due(Object session) {
+    return session.equals(route) && outbox != null && outbox.hasNext() ? outbox : null;
   }
 
   synchronized void wakeLanes() {
@@ -163,29 +232,31 @@ final class Mail {
   }
 
   /** How long ago a chunk came that was still wanted. */
-  synchronized long millisSinceChunk() {
-    return chunkNanos == null
-        ? Long.MAX_VALUE
-        : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - chunkNanos);
+  long millisSinceChunk() {
+    Long last = chunkNanos;
+    return last == null ? Long.MAX_VALUE : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - last);
   }
 
-  /** A body that cannot be had again ends its attempt, and not the session. */
-  private @Nullable Chunk poll(Outbox open) {
-    try {
-      return open.poll();
-    } catch (RuntimeException e) {
-      LOG.warn("giving up {}: {}", open.stamp(), e.toString());
-      dropBefore(open.stamp().nextAttempt());
-      return null;
+  /** A body that cannot be read ends the attempt, and not the session. The next sends it anew. */
+  private synchronized void fail(Outbox open, IOException cause) {
+    if (open.equals(outbox)) {
+      LOG.warn("cannot read a message that was queued: {}", cause.toString());
+      outboxFailure = cause;
+      dropOutbox();
     }
   }
 
-  private boolean isOpen(Stamp stamp) {
-    return outbox != null && outbox.stamp().equals(stamp);
+  private synchronized @Nullable Inbox inboxFor(long round) {
+    if (round <= roundsOver) return null;
+    if (inbox != null && inbox.round() < round) release(round - 1);
+    if (inbox == null) inbox = new Inbox(round, folder, witness);
+    return inbox.round() == round ? inbox : null;
   }
 
-  private synchronized List<Fingerprint> heldThere(long round, int length) {
-    List<Fingerprint> bodies = heldThere.round() == round ? heldThere.bodies() : List.of();
-    return bodies.stream().filter(body -> body.length() == length).toList();
+  private Outbox outboxFor(AttemptId attempt) throws IOException {
+    if (outboxFailure != null) throw outboxFailure;
+    if (outbox == null || !outbox.isFor(attempt))
+      throw new Aborted("attempt " + attempt + " is over");
+    return outbox;
   }
 }

@@ -1,97 +1,185 @@
 package org.crosscut.net.gateway;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
-import org.crosscut.net.gateway.Packet.Chunk;
+import java.util.stream.Stream;
+import org.crosscut.base.Aborted;
 import org.crosscut.net.gateway.Packet.Fingerprint;
+import org.crosscut.net.gateway.Packet.Label;
 import org.crosscut.net.gateway.Packet.Position;
+import org.crosscut.protocol.control.AttemptId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The chunks of one attempt for one site. They stay until the attempt ends, so no acknowledgments
- * are needed: a new connection says where to go on from.
+ * What one leader sends to one site in one round, over all its attempts. It only plans: the bodies
+ * are in a spool. Not thread-safe.
+ *
+ * <p>Chunks are numbered as they leave, so a message of one chunk overtakes longer ones. They need
+ * no acknowledgments, since a new connection says where to go on from. A receiver that cannot go on
+ * is a new leader, and gets a new stream with the present attempt's messages, once it asks.
  */
 final class Outbox {
   static final int CHUNK_BYTES = 64 << 10;
 
-  private static final byte[] NO_BYTES = {};
-  private static final Supplier<byte[]> NO_BODY = () -> NO_BYTES;
+  /** A chunk, whose bytes are still in the spool. */
+  record Planned(Position position, Packet.Part part, long offset, int length) {}
 
-  /** A chunk, but for its bytes. */
-  private record Planned(Packet.Part part, Supplier<byte[]> body, int offset, int length) {}
+  private final Spool spool;
+  private final Map<Fingerprint, Long> offsets = new HashMap<>();
+  private final Map<String, Label> byTopic = new LinkedHashMap<>();
+  private final Deque<Label> brief = new ArrayDeque<>();
+  private final Deque<Label> bulk = new ArrayDeque<>();
+  private final List<Planned> stream = new ArrayList<>();
 
-  private final Stamp stamp;
-  private final long term;
-  private final List<Planned> chunks = new ArrayList<>();
-  private final Set<String> topics = new HashSet<>();
+  /** The bodies that the receiver has, or will have by the end of the stream. */
+  private final Set<Fingerprint> there = new HashSet<>();
+
+  private Position start;
   private int next;
-  private boolean finished;
+  private boolean unasked;
+  private int attempt;
 
-  /** The body that the last chunk came from, and what gave it. */
-  private byte[] openBody = NO_BYTES;
+  /** The long message of which the stream has the first {@link #begunBytes}. */
+  private @Nullable Fingerprint begun;
 
-  private Supplier<byte[]> openSource = NO_BODY;
+  private int begunBytes;
 
-  Outbox(Stamp stamp, long term) {
-    this.stamp = stamp;
-    this.term = term;
+  Outbox(Position start, Spool spool) {
+    this.start = start;
+    this.spool = spool;
   }
 
-  Stamp stamp() {
-    return stamp;
+  Spool spool() {
+    return spool;
   }
 
-  /** Queues a message; as its fingerprint alone, if one is given. */
-  void add(String topic, int bodyLength, Supplier<byte[]> body, @Nullable Fingerprint held) {
-    if (!topics.add(topic)) {
-      throw new IllegalStateException("topic " + topic + " was already sent in " + stamp);
+  Position start() {
+    return start;
+  }
+
+  boolean isFor(AttemptId id) {
+    return id.round() == start.round() && id.number() == attempt;
+  }
+
+  /** What attempts from {@code since} on have queued goes on leaving. */
+  void begin(int number, int since) {
+    attempt = number;
+    dropQueued(since);
+  }
+
+  @Nullable Long offsetOf(Fingerprint body) {
+    return offsets.get(body);
+  }
+
+  /**
+   * Queues a message of the present attempt, and returns false if it already has.
+   *
+   * @throws Aborted if that had another body
+   */
+  boolean add(String topic, Fingerprint body, long offset) {
+    Label known = byTopic.get(topic);
+    if (known != null && !known.body().equals(body)) {
+      if (known.attempt() == attempt) throw new Aborted("two ranks disagree about " + topic);
+      // The receiver will withhold the rest of what earlier attempts sent.
+      dropQueued(attempt);
+    } else if (known != null && known.attempt() == attempt) {
+      return false;
     }
-    if (held != null) {
-      append(new Packet.Repeat(topic, held), NO_BODY, 0, 0);
-      return;
-    }
-    int offset = Math.min(bodyLength, CHUNK_BYTES);
-    append(new Packet.Opening(topic, bodyLength), body, 0, offset);
-    while (offset < bodyLength) {
-      int length = Math.min(bodyLength - offset, CHUNK_BYTES);
-      append(new Packet.Continuation(), body, offset, length);
-      offset += length;
-    }
+    Label label = new Label(attempt, topic, body);
+    offsets.putIfAbsent(body, offset);
+    byTopic.put(topic, label);
+    queue(label);
+    return true;
   }
 
   long unsentBytes() {
-    return chunks.stream().skip(next).mapToLong(Planned::length).sum();
+    long queued =
+        Stream.concat(brief.stream(), bulk.stream())
+            .map(Label::body)
+            .filter(body -> !there.contains(body))
+            .mapToLong(Fingerprint::length)
+            .sum();
+    long planned = stream.subList(next, stream.size()).stream().mapToLong(Planned::length).sum();
+    return queued + planned + (begun == null ? 0 : begun.length() - begunBytes);
   }
 
-  @Nullable Chunk poll() {
-    if (next >= chunks.size()) return null;
-    Planned planned = chunks.get(next);
-    if (!planned.body.equals(openSource)) {
-      openBody = planned.body.get();
-      openSource = planned.body;
-    }
-    Position position = new Position(stamp, term, next++);
-    return new Chunk(position, planned.part, openBody, planned.offset, planned.length);
+  boolean hasNext() {
+    return !unasked
+        && (next < stream.size() || begun != null || !brief.isEmpty() || !bulk.isEmpty());
   }
 
-  /** From now on, a receiver that holds none of the chunks is a new leader with no use for them. */
-  void finish() {
-    finished = true;
+  Planned next() {
+    if (next == stream.size()) planNext();
+    return stream.get(next++);
   }
 
-  /** Goes back to the first chunk that the receiver lacks, or stops if it has moved on. */
+  /** Goes back to the first chunk that the receiver lacks, or else begins a new stream. */
   void resume(Position lacks) {
-    if (stamp.equals(lacks.stamp()) && term == lacks.term()) {
+    if (lacks.withSequence(0).equals(start) && lacks.sequence() <= stream.size()) {
       next = lacks.sequence();
+      return;
+    }
+    there.clear();
+    if (stream.isEmpty()) return;
+    start = new Position(start.round(), start.term(), start.stream() + 1, 0);
+    stream.clear();
+    next = 0;
+    begun = null;
+    unasked = true;
+    dropQueued(Integer.MAX_VALUE);
+    byTopic.values().stream().filter(label -> label.attempt() == attempt).forEach(this::queue);
+  }
+
+  /** Hears that the receiver computes this round, and which bodies it has. */
+  void asked(List<Fingerprint> held) {
+    there.addAll(held);
+    unasked = false;
+  }
+
+  private void queue(Label label) {
+    (label.body().length() <= CHUNK_BYTES ? brief : bulk).add(label);
+  }
+
+  private void dropQueued(int before) {
+    brief.removeIf(label -> label.attempt() < before);
+    bulk.removeIf(label -> label.attempt() < before);
+  }
+
+  private void planNext() {
+    if (!brief.isEmpty()) {
+      open(brief.remove());
+    } else if (begun != null) {
+      Fingerprint body = begun;
+      begunBytes += plan(new Packet.Continuation(), body, begunBytes);
+      if (begunBytes == body.length()) begun = null;
     } else {
-      next = finished || stamp.isBefore(lacks.stamp()) ? Integer.MAX_VALUE : 0;
+      open(bulk.remove());
     }
   }
 
-  private void append(Packet.Part part, Supplier<byte[]> body, int offset, int length) {
-    chunks.add(new Planned(part, body, offset, length));
+  private void open(Label label) {
+    Fingerprint body = label.body();
+    if (!there.add(body)) {
+      plan(new Packet.Repeat(label), body, body.length());
+    } else if (plan(new Packet.Opening(label), body, 0) < body.length()) {
+      begun = body;
+      begunBytes = CHUNK_BYTES;
+    }
+  }
+
+  /** Returns how many of the body's bytes the chunk has. */
+  private int plan(Packet.Part part, Fingerprint body, int from) {
+    int length = Math.min(body.length() - from, CHUNK_BYTES);
+    long offset = Objects.requireNonNull(offsets.get(body)) + from;
+    stream.add(new Planned(start.withSequence(stream.size()), part, offset, length));
+    return length;
   }
 }

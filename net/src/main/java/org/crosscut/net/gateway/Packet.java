@@ -2,30 +2,33 @@ package org.crosscut.net.gateway;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.codec.Sha256;
 import org.crosscut.net.socket.Connection;
 
 /**
- * A frame between two sites, version 3. The fields below are the frame's head. Only signals and
- * chunks have a body.
+ * A frame between two sites, version 4. The fields below are the frame's head. Signals and chunks
+ * have a body too, and a {@code Holding} has its fingerprints there.
  *
  * <pre>
  * Packet = Hello | State | Signal | Holding | Chunk
  * Hello   = 0:u8 session:u64 lane:varint               first on each lane, from the dialler
  * State   = 1:u8 active:u8 term:varint probe:u8 Position
  * Signal  = 2:u8 number:varint
- * Holding = 3:u8 round:varint count:varint Fingerprint{count}
+ * Holding = 3:u8 round:varint
  * Chunk   = 4:u8 Position Part
- * Part    = 0:u8 topic:string length:varint            a message, and its first bytes
- *         | 1:u8                                       its next bytes
- *         | 2:u8 topic:string Fingerprint              a message whose body the receiver holds
+ * Part    = 0:u8 Label                                 a message, and its first bytes
+ *         | 1:u8                                       the next bytes of the unfinished message
+ *         | 2:u8 Label                                 a message whose body the receiver holds
  *
- * Position    = round:varint attempt:varint term:varint sequence:varint
- * Fingerprint = length:varint sha256:u8{32}
+ * Position    = round:varint term:varint stream:varint sequence:varint
+ * Label       = attempt:varint topic:string Fingerprint
+ * Fingerprint = length:varint sha256:u8{16}            the digest's first half
  * </pre>
  *
  * <p>Lane 0 of a session carries all but chunks, so that nothing waits behind bulk data. Chunks
@@ -33,15 +36,43 @@ import org.crosscut.net.socket.Connection;
  * too.
  */
 sealed interface Packet {
-  String PROTOCOL = "crosscut-gateway/3";
+  String PROTOCOL = "crosscut-gateway/4";
   int MAX_BODY_BYTES = 1 << 20;
-  int DIGEST_BYTES = 32;
 
-  /** A place in the chunks that a site's leader in {@code term} sends during an attempt. */
-  record Position(Stamp stamp, long term, int sequence) {}
+  /** As many fingerprints as fit in a body. */
+  int MOST_HELD_BODIES = MAX_BODY_BYTES / 21;
 
-  /** Names a body. The digest is in hexadecimal. */
-  record Fingerprint(int length, String digest) {}
+  /** A place in one of the streams of chunks that a site's leader in {@code term} sends. */
+  record Position(long round, long term, int stream, int sequence) {
+    static final Position NONE = new Position(0, 0, 0, 0);
+
+    private static final Comparator<Position> STREAMS =
+        Comparator.comparingLong(Position::round)
+            .thenComparingLong(Position::term)
+            .thenComparingInt(Position::stream);
+
+    Position withSequence(int other) {
+      return new Position(round, term, stream, other);
+    }
+
+    boolean isInLaterStreamThan(Position other) {
+      return STREAMS.compare(this, other) > 0;
+    }
+  }
+
+  /** Names a body by its content. */
+  record Fingerprint(int length, long high, long low) {
+    static Fingerprint of(byte[] body) {
+      String digest = Sha256.hexOf(body);
+      return new Fingerprint(
+          body.length,
+          HexFormat.fromHexDigitsToLong(digest, 0, 16),
+          HexFormat.fromHexDigitsToLong(digest, 16, 32));
+    }
+  }
+
+  /** A message of the sender's attempt with this number. */
+  record Label(int attempt, String topic, Fingerprint body) {}
 
   /** Says which session a new connection belongs to. */
   record Hello(long session, int lane) implements Packet {}
@@ -55,35 +86,43 @@ sealed interface Packet {
   /** A small message that may be lost. A session numbers its signals from 1. */
   record Signal(long number, byte[] body) implements Packet {}
 
-  /** Bodies of this round that need not be sent again. */
+  /** The sender computes this round, and wants its messages. These bodies it has already. */
   record Holding(long round, List<Fingerprint> bodies) implements Packet {}
 
-  /** Part of a courier's message: {@code length} bytes of {@code bytes}, from {@code offset}. */
-  record Chunk(Position position, Part part, byte[] bytes, int offset, int length)
-      implements Packet {
+  /** Part of a courier's message. */
+  record Chunk(Position position, Part part, byte[] bytes) implements Packet {
     boolean isFull() {
-      return length == Outbox.CHUNK_BYTES;
+      return bytes.length == Outbox.CHUNK_BYTES;
     }
   }
 
   /** What a chunk's bytes are. */
   sealed interface Part {}
 
-  /** The start of a message of {@code length} bytes. */
-  record Opening(String topic, int length) implements Part {}
+  /** The start of a message, or all of it. */
+  record Opening(Label label) implements Part {}
 
   /** More of the open message. */
   record Continuation() implements Part {}
 
   /** A whole message, named but not sent. */
-  record Repeat(String topic, Fingerprint body) implements Part {}
+  record Repeat(Label label) implements Part {}
 
   default void writeTo(Connection connection) throws IOException {
-    switch (this) {
-      case Signal signal -> connection.write(head(), signal.body());
-      case Chunk chunk -> connection.write(head(), chunk.bytes(), chunk.offset(), chunk.length());
-      default -> connection.write(head(), new byte[0]);
-    }
+    connection.write(head(), payload());
+  }
+
+  default byte[] payload() {
+    return switch (this) {
+      case Signal signal -> signal.body();
+      case Chunk chunk -> chunk.bytes();
+      case Holding holding -> {
+        ByteWriter out = new ByteWriter();
+        holding.bodies().forEach(body -> write(out, body));
+        yield out.toArray();
+      }
+      case Hello _, State _ -> new byte[0];
+    };
   }
 
   default byte[] head() {
@@ -95,17 +134,13 @@ sealed interface Packet {
         write(out.writeBoolean(state.probe()), state.lacks());
       }
       case Signal signal -> out.writeByte(2).writeVarLong(signal.number());
-      case Holding holding -> {
-        out.writeByte(3).writeVarLong(holding.round()).writeVarInt(holding.bodies().size());
-        holding.bodies().forEach(body -> write(out, body));
-      }
+      case Holding holding -> out.writeByte(3).writeVarLong(holding.round());
       case Chunk chunk -> {
         write(out.writeByte(4), chunk.position());
         switch (chunk.part()) {
-          case Opening part ->
-              out.writeByte(0).writeString(part.topic()).writeVarInt(part.length());
+          case Opening part -> write(out.writeByte(0), part.label());
           case Continuation _ -> out.writeByte(1);
-          case Repeat part -> write(out.writeByte(2).writeString(part.topic()), part.body());
+          case Repeat part -> write(out.writeByte(2), part.label());
         }
       }
     }
@@ -125,8 +160,8 @@ sealed interface Packet {
           case 0 -> new Hello(in.readLong(), in.readVarInt());
           case 1 -> new State(in.readBoolean(), in.readVarLong(), in.readBoolean(), position(in));
           case 2 -> new Signal(in.readVarLong(), body);
-          case 3 -> new Holding(in.readVarLong(), fingerprints(in));
-          case 4 -> new Chunk(position(in), part(in), body, 0, body.length);
+          case 3 -> new Holding(in.readVarLong(), fingerprints(new ByteReader(body)));
+          case 4 -> new Chunk(position(in), part(in), body);
           default -> throw new FormatException("expected a packet kind below 5, found " + kind);
         };
     in.expectEnd();
@@ -134,37 +169,43 @@ sealed interface Packet {
   }
 
   private static void write(ByteWriter out, Position position) {
-    out.writeVarLong(position.stamp().round()).writeVarInt(position.stamp().attempt());
-    out.writeVarLong(position.term()).writeVarInt(position.sequence());
+    out.writeVarLong(position.round()).writeVarLong(position.term());
+    out.writeVarInt(position.stream()).writeVarInt(position.sequence());
+  }
+
+  private static void write(ByteWriter out, Label label) {
+    write(out.writeVarInt(label.attempt()).writeString(label.topic()), label.body());
   }
 
   private static void write(ByteWriter out, Fingerprint body) {
-    out.writeVarInt(body.length());
-    out.writeRaw(HexFormat.of().parseHex(body.digest()), 0, DIGEST_BYTES);
+    out.writeVarInt(body.length()).writeLong(body.high()).writeLong(body.low());
   }
 
   private static Position position(ByteReader in) {
-    return new Position(
-        new Stamp(in.readVarLong(), in.readVarInt()), in.readVarLong(), in.readVarInt());
+    return new Position(in.readVarLong(), in.readVarLong(), in.readVarInt(), in.readVarInt());
+  }
+
+  private static Label label(ByteReader in) {
+    return new Label(in.readVarInt(), in.readString(), fingerprint(in));
   }
 
   private static Part part(ByteReader in) {
     int kind = in.readByte();
     return switch (kind) {
-      case 0 -> new Opening(in.readString(), in.readVarInt());
+      case 0 -> new Opening(label(in));
       case 1 -> new Continuation();
-      case 2 -> new Repeat(in.readString(), fingerprint(in));
+      case 2 -> new Repeat(label(in));
       default -> throw new FormatException("expected a part kind below 3, found " + kind);
     };
   }
 
   private static Fingerprint fingerprint(ByteReader in) {
-    return new Fingerprint(in.readVarInt(), HexFormat.of().formatHex(in.readRaw(DIGEST_BYTES)));
+    return new Fingerprint(in.readVarInt(), in.readLong(), in.readLong());
   }
 
   private static List<Fingerprint> fingerprints(ByteReader in) {
     List<Fingerprint> bodies = new ArrayList<>();
-    for (int left = in.readVarInt(); left > 0; left--) bodies.add(fingerprint(in));
+    while (in.remaining() > 0) bodies.add(fingerprint(in));
     return bodies;
   }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.crosscut.net.gateway.Packet.State;
+import org.crosscut.protocol.control.AttemptId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,6 +115,7 @@ final class Peer {
     active = nowActive;
     ownTerm = term;
     unsentSignal = null;
+    mail.dropOutbox();
     if (!active) List.copyOf(calls).forEach(this::forget);
     for (Session session : voters.keySet()) {
       session.resetSilence();
@@ -128,19 +130,20 @@ final class Peer {
     if (leader != null) send(leader, leader.number(body));
   }
 
-  /** Tells the other site which of its bodies are already here. */
-  synchronized void announceHeldBodies() {
-    Packet.Holding holding = mail.held().announcement();
-    if (leader != null && !holding.bodies().isEmpty()) send(leader, holding);
+  synchronized void open(AttemptId attempt, int since) {
+    switch (mail.open(attempt, since, ownTerm)) {
+      case FIRST -> announceHeldBodies();
+      case AFTER_LOSS -> {
+        if (leader != null) forget(leader);
+      }
+      case NOTHING_NEW -> {}
+    }
   }
 
   void received(Session from, Packet packet) {
     if (packet instanceof Packet.Chunk chunk) {
       // A chunk may overtake its leader's claim on another lane, so its own term decides.
-      if (!isCurrent(chunk.position().term())) return;
-      for (Inbox.Message message : mail.accept(chunk)) {
-        capture.message(false, site, chunk.position().stamp(), message.topic(), message.body());
-      }
+      if (isCurrent(chunk.position().term())) mail.accept(chunk);
     } else {
       capture.packet(false, site, packet);
       receivedControl(from, packet);
@@ -165,12 +168,21 @@ final class Peer {
     boolean claimed =
         voters.values().stream().anyMatch(voter -> voter.state() != null && voter.state().active());
     unopposedTicks = leader == null && claimed ? unopposedTicks + 1 : 0;
-    if (unopposedTicks >= BELIEVE_LOW_TERM_AFTER_TICKS) highestTerm = 0;
+    if (unopposedTicks >= BELIEVE_LOW_TERM_AFTER_TICKS) {
+      highestTerm = 0;
+      mail.forgetStream();
+    }
   }
 
   synchronized void close() {
     List.copyOf(calls).forEach(this::forget);
     List.copyOf(voters.keySet()).forEach(this::forget);
+    mail.release(Long.MAX_VALUE);
+  }
+
+  private void announceHeldBodies() {
+    Session to = leader;
+    if (to != null) mail.holding().ifPresent(holding -> send(to, holding));
   }
 
   private synchronized boolean isCurrent(long term) {

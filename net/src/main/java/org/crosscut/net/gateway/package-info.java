@@ -10,8 +10,9 @@
  *   <li>{@code Connector} dials and accepts, while its {@code Door} is open. {@code Peer} picks a
  *       site's leader among its sessions.
  *   <li>A session has a lane for signals, and each {@code BulkLane} repeats them while it is busy.
- *   <li>{@code Mail} is what is on its way to and from one site, in an {@code Outbox}, an {@code
- *       Inbox} and {@code HeldBodies}. None of these does I/O.
+ *   <li>{@code Mail} is a round's messages to and from one site, with their bodies in a {@code
+ *       Spool} on disk. The {@code Outbox} cuts them into chunks, the {@code Assembler} joins
+ *       those, and ranks read them from the {@code Inbox}.
  *   <li>{@code Packet} is the wire format.
  *   <li>{@link org.crosscut.net.gateway.Meter} counts bytes, and {@link
  *       org.crosscut.net.gateway.Capture} records them decrypted for an audit.

@@ -2,6 +2,7 @@ package org.crosscut.net.gateway;
 
 import static org.crosscut.net.TestNetwork.await;
 import static org.crosscut.net.TestNetwork.randomBytes;
+import static org.crosscut.net.gateway.Sites.open;
 import static org.crosscut.net.gateway.Sites.signalsAt;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -10,11 +11,13 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import org.crosscut.base.Aborted;
@@ -22,6 +25,8 @@ import org.crosscut.net.TestNetwork;
 import org.crosscut.net.link.LinkControl;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.tls.Credentials;
+import org.crosscut.protocol.control.AttemptId;
+import org.crosscut.protocol.control.Basis;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,12 +42,12 @@ class GatewayTest {
   @Test
   void messagesStripedOverLanesArriveWholeEvenBeforeTheAttemptIsOpen() throws IOException {
     try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1, 1)) {
-      AttemptCourier bank = sites.leader(0).open(1, 1);
+      AttemptCourier bank = open(sites.leader(0), 1, 1);
       bank.send(2, "upload", UPLOAD);
       bank.send(2, "empty", new byte[0]);
       await("it arrives", () -> sites.leader(2).meter().received(0) > UPLOAD.length);
 
-      AttemptCourier hub = sites.leader(2).open(1, 1);
+      AttemptCourier hub = open(sites.leader(2), 1, 1);
       assertArrayEquals(new byte[0], hub.receive(0, "empty"));
       assertArrayEquals(UPLOAD, hub.receive(0, "upload"));
       hub.send(0, "labels", UPLOAD);
@@ -54,8 +59,8 @@ class GatewayTest {
   void theMeterAgreesWithTheLinkProcessAndItsTimeline() throws IOException {
     try (Sites sites = new Sites(folder, 0, 1, 1)) {
       LinkControl link = sites.control(Sites.TOKEN);
-      sites.leader(0).open(1, 1).send(1, "upload", UPLOAD);
-      sites.leader(1).open(1, 1).receive(0, "upload");
+      open(sites.leader(0), 1, 1).send(1, "upload", UPLOAD);
+      open(sites.leader(1), 1, 1).receive(0, "upload");
 
       long observed = link.sent(0, 1);
       assertTrue(observed > UPLOAD.length && observed < 1.01 * UPLOAD.length, "" + observed);
@@ -71,10 +76,10 @@ class GatewayTest {
   void aBrokenConnectionResumesWhereItStopped() throws IOException {
     try (Sites sites = new Sites(folder, 16, 1, 1)) {
       Meter meter = sites.leader(1).meter();
-      sites.leader(0).open(1, 1).send(1, "upload", UPLOAD);
+      open(sites.leader(0), 1, 1).send(1, "upload", UPLOAD);
       await("a third has come", () -> meter.received(0) > UPLOAD.length / 3);
       sites.restartLink();
-      assertArrayEquals(UPLOAD, sites.leader(1).open(1, 1).receive(0, "upload"));
+      assertArrayEquals(UPLOAD, open(sites.leader(1), 1, 1).receive(0, "upload"));
       assertTrue(meter.received(0) < 1.1 * UPLOAD.length, "received " + meter.received(0));
     }
   }
@@ -85,14 +90,14 @@ class GatewayTest {
       LinkControl link = sites.control(Sites.TOKEN);
       link.cut(1);
       assertEquals(List.of(1), link.cutSites());
-      sites.leader(1).open(1, 1).send(2, "upload", UPLOAD);
+      open(sites.leader(1), 1, 1).send(2, "upload", UPLOAD);
       Sites.awaitReachable(sites.leader(2), 1, false);
       Sites.awaitReachable(sites.leader(1), 0, false);
       assertTrue(sites.leader(2).reachable(0), "an idle link that is whole stays up");
       assertTrue(sites.leader(2).meter().received(1) < UPLOAD.length / 100);
 
       link.heal(1);
-      assertArrayEquals(UPLOAD, sites.leader(2).open(1, 1).receive(1, "upload"));
+      assertArrayEquals(UPLOAD, open(sites.leader(2), 1, 1).receive(1, "upload"));
     }
   }
 
@@ -124,16 +129,16 @@ class GatewayTest {
   }
 
   @Test
-  void onlyDataForAnAttemptThatIsNotOverShowsThatALinkWorks() throws IOException {
+  void onlyDataForARoundThatIsNotOverShowsThatALinkWorks() throws IOException {
     try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1)) {
       Gateway hub = sites.leader(1);
       hub.release(1);
-      sites.leader(0).open(1, 1).send(1, "upload", UPLOAD);
+      open(sites.leader(0), 1, 1).send(1, "upload", UPLOAD);
       await("it arrives", () -> hub.meter().received(0) > UPLOAD.length);
       assertEquals(Long.MAX_VALUE, hub.millisSinceData(0));
 
-      sites.leader(0).open(2, 1).send(1, "upload", UPLOAD);
-      hub.open(2, 1).receive(0, "upload");
+      open(sites.leader(0), 2, 1).send(1, "upload", UPLOAD);
+      open(hub, 2, 1).receive(0, "upload");
       assertTrue(hub.millisSinceData(0) < Long.MAX_VALUE);
     }
   }
@@ -143,7 +148,7 @@ class GatewayTest {
     try (Sites sites = new Sites(folder, 1, 1, 1)) {
       Meter meter = sites.leader(1).meter();
       BlockingQueue<byte[]> heard = signalsAt(sites.leader(1));
-      sites.leader(0).open(1, 1).send(1, "upload", UPLOAD);
+      open(sites.leader(0), 1, 1).send(1, "upload", UPLOAD);
       await("the link is busy", () -> meter.received(0) > 20_000);
       sites.leader(0).signal(1, new byte[] {5});
       assertArrayEquals(new byte[] {5}, heard.take());
@@ -155,22 +160,67 @@ class GatewayTest {
   void aLaterAttemptSendsAHeldBodyAsItsHashEvenFromANewLeader() throws Exception {
     try (Sites sites = new Sites(folder, Sites.DIRECT, 2, 1)) {
       Gateway hub = sites.leader(1);
-      sites.leader(0).open(1, 1).send(1, "upload", UPLOAD);
-      hub.open(1, 1).receive(0, "upload");
+      open(sites.leader(0), 1, 1).send(1, "upload", UPLOAD);
+      open(hub, 1, 1).receive(0, "upload");
       Gateway successor = promote(sites, hub);
       BlockingQueue<byte[]> heard = signalsAt(successor);
-      AttemptCourier second = hub.open(1, 2);
+      AttemptCourier second = hub.open(new AttemptId(1, 2), 2);
       hub.signal(0, new byte[0]);
       heard.take();
 
       byte[] changed = UPLOAD.clone();
       changed[changed.length - 1]++;
-      AttemptCourier bank = successor.open(1, 2);
+      AttemptCourier bank = open(successor, 1, 2);
       bank.send(1, "same", UPLOAD.clone());
       bank.send(1, "changed", changed);
       assertArrayEquals(UPLOAD, second.receive(0, "same"));
       assertArrayEquals(changed, second.receive(0, "changed"));
       assertTrue(hub.meter().received(0) < 2.1 * UPLOAD.length);
+    }
+  }
+
+  @Test
+  void aSiteThatBeginsAgainAloneDisturbsNoReaderAndSendsNothingTwice() throws IOException {
+    try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1)) {
+      AttemptCourier hub = open(sites.leader(1), 1, 1);
+      AttemptCourier lost = open(sites.leader(0), 1, 1);
+      lost.send(1, "upload", UPLOAD);
+      lost.abort("a worker died");
+      assertArrayEquals(UPLOAD, hub.receive(0, "upload"));
+
+      AttemptCourier again = open(sites.leader(0), 1, 2);
+      again.send(1, "upload", UPLOAD.clone());
+      again.send(1, "upload", UPLOAD);
+      await("it is confirmed", () -> hub.basis().equals(new Basis(Map.of(0, 2), List.of())));
+      assertArrayEquals(UPLOAD, hub.receive(0, "upload"));
+      assertArrayEquals(UPLOAD, open(sites.leader(1), 1, 3).receive(0, "upload"));
+      assertTrue(sites.leader(1).meter().received(0) < 1.01 * UPLOAD.length);
+    }
+  }
+
+  @Test
+  void aShortMessageOvertakesLongOnes() throws IOException {
+    try (Sites sites = new Sites(folder, 1, 1, 1)) {
+      Meter meter = sites.leader(1).meter();
+      AttemptCourier bank = open(sites.leader(0), 1, 1);
+      bank.send(1, "upload", UPLOAD);
+      await("the link is busy", () -> meter.received(0) > 20_000);
+      bank.send(1, "index", new byte[] {5});
+      assertArrayEquals(new byte[] {5}, open(sites.leader(1), 1, 1).receive(0, "index"));
+      assertTrue(meter.received(0) < UPLOAD.length, "received " + meter.received(0));
+    }
+  }
+
+  @Test
+  void aDiskThatFailsEndsOneAttemptAndTheNextGetsEverything() throws IOException {
+    try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1)) {
+      Files.createFile(sites.spool(1, 0));
+      AttemptCourier hub = open(sites.leader(1), 1, 1);
+      open(sites.leader(0), 1, 1).send(1, "upload", UPLOAD);
+      Aborted failure = assertThrows(Aborted.class, () -> hub.receive(0, "upload"));
+      assertTrue(String.valueOf(failure.getMessage()).contains("disk"));
+      Files.delete(sites.spool(1, 0));
+      assertArrayEquals(UPLOAD, open(sites.leader(1), 1, 2).receive(0, "upload"));
     }
   }
 
@@ -182,13 +232,13 @@ class GatewayTest {
       BlockingQueue<byte[]> heard = signalsAt(hub);
 
       sites.leader(0).signal(1, new byte[] {1});
-      sites.leader(0).open(1, 1).send(1, "upload", UPLOAD);
+      open(sites.leader(0), 1, 1).send(1, "upload", UPLOAD);
       await("the old leader's bytes arrive", () -> hub.meter().received(0) > UPLOAD.length);
       successor.signal(1, new byte[] {2});
-      successor.open(1, 1).send(1, "upload", new byte[] {2});
+      open(successor, 1, 1).send(1, "upload", new byte[] {2});
 
       assertArrayEquals(new byte[] {2}, heard.take());
-      assertArrayEquals(new byte[] {2}, hub.open(1, 1).receive(0, "upload"));
+      assertArrayEquals(new byte[] {2}, open(hub, 1, 1).receive(0, "upload"));
       assertTrue(heard.isEmpty());
     }
   }
@@ -196,12 +246,12 @@ class GatewayTest {
   @Test
   void whatWasSentToALeaderThatDiedReachesItsSuccessor() throws IOException {
     try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 2)) {
-      sites.leader(0).open(1, 1).send(1, "upload", UPLOAD);
-      sites.leader(1).open(1, 1).receive(0, "upload");
+      open(sites.leader(0), 1, 1).send(1, "upload", UPLOAD);
+      open(sites.leader(1), 1, 1).receive(0, "upload");
       sites.leader(1).close();
       Sites.awaitReachable(sites.leader(0), 1, false);
       sites.voter(1, 1).setActive(true, 2);
-      assertArrayEquals(UPLOAD, sites.voter(1, 1).open(1, 1).receive(0, "upload"));
+      assertArrayEquals(UPLOAD, open(sites.voter(1, 1), 1, 1).receive(0, "upload"));
     }
   }
 
@@ -209,16 +259,16 @@ class GatewayTest {
   void losingTheLeadWakesReceiversAndNoAttemptOpensTwice() throws IOException {
     try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1)) {
       Gateway gateway = sites.leader(0);
-      AttemptCourier courier = gateway.open(1, 1);
+      AttemptCourier courier = open(gateway, 1, 1);
       var waiting =
           CompletableFuture.supplyAsync(
               () -> assertThrows(Aborted.class, () -> courier.receive(1, "labels")), Threads.POOL);
       gateway.setActive(false, 2);
       assertEquals("this site's leader changed", waiting.join().getMessage());
       assertThrows(Aborted.class, () -> courier.send(1, "upload", UPLOAD));
-      assertThrows(Aborted.class, () -> gateway.open(1, 2));
+      assertThrows(Aborted.class, () -> open(gateway, 1, 2));
       gateway.setActive(true, 3);
-      assertThrows(Aborted.class, () -> gateway.open(1, 1));
+      assertThrows(Aborted.class, () -> open(gateway, 1, 1));
     }
   }
 
@@ -230,7 +280,7 @@ class GatewayTest {
       sites.leader(0).close();
       var swapped = new ArrayList<>(sites.addresses());
       Collections.swap(swapped, 1, other);
-      GatewayConfig config = new GatewayConfig(TestNetwork.ANY_PORT, swapped, null, null);
+      GatewayConfig config = new GatewayConfig(TestNetwork.ANY_PORT, swapped, null, folder, null);
       try (Gateway misled = new Gateway(config, Credentials.load(folder.resolve("0-0")))) {
         misled.setActive(true, 2);
         // More than the handshakes of one try, so that try has been refused.
@@ -246,8 +296,8 @@ class GatewayTest {
       BlockingQueue<byte[]> heard = signalsAt(sites.leader(1));
       sites.leader(0).signal(1, new byte[] {9});
       heard.take();
-      sites.leader(0).open(4, 2).send(1, "upload", UPLOAD);
-      sites.leader(1).open(4, 2).receive(0, "upload");
+      open(sites.leader(0), 4, 2).send(1, "upload", UPLOAD);
+      open(sites.leader(1), 4, 2).receive(0, "upload");
       sites.leader(0).close();
 
       List<Capture.Entry> entries =

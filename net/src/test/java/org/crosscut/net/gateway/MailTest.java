@@ -3,173 +3,208 @@ package org.crosscut.net.gateway;
 import static org.crosscut.net.TestNetwork.randomBytes;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
-import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.net.gateway.Packet.Chunk;
-import org.jspecify.annotations.Nullable;
+import org.crosscut.net.gateway.Packet.Fingerprint;
+import org.crosscut.net.gateway.Packet.Label;
+import org.crosscut.net.gateway.Packet.Position;
+import org.crosscut.protocol.control.AttemptId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class MailTest {
-  private static final Stamp FIRST = new Stamp(7, 1);
-  private static final Stamp SECOND = new Stamp(7, 2);
+  private static final AttemptId FIRST = new AttemptId(7, 1);
+  private static final AttemptId SECOND = new AttemptId(7, 2);
   private static final byte[] BODY = randomBytes(3 * Outbox.CHUNK_BYTES, 1);
+  private static final Label LABEL = new Label(1, "upload", Fingerprint.of(BODY));
+  private static final Object SESSION = new Object();
 
-  private final Mail mail = new Mail(0, 8 << 20, 1 << 20);
+  @TempDir Path folder;
 
   @Test
-  void messagesSurviveLossDuplicationAndReordering() throws InterruptedException {
-    for (int seed = 0; seed < 100; seed++) {
+  void messagesSurviveLossDuplicationAndReordering() throws Exception {
+    Mail receiver = mail();
+    for (int seed = 1; seed <= 100; seed++) {
       Random random = new Random(seed);
-      Stamp stamp = new Stamp(seed, 1);
-      Outbox outbox = new Outbox(stamp, 3);
+      AttemptId attempt = new AttemptId(seed, 1);
+      Mail sender = opened(attempt, 3);
       List<byte[]> bodies =
           IntStream.range(0, 8)
               .mapToObj(i -> random.nextInt(4) * Outbox.CHUNK_BYTES + random.nextInt(2))
-              .map(length -> randomBytes(length, random.nextLong()))
+              .map(length -> randomBytes(length, random.nextInt(3)))
               .toList();
-      for (int i = 0; i < bodies.size(); i++) add(outbox, "part" + i, bodies.get(i), null);
-      mail.open(stamp, 1);
-      deliverBadly(outbox, random);
+      receiver.open(attempt, 1, 1);
       for (int i = 0; i < bodies.size(); i++) {
-        assertArrayEquals(bodies.get(i), mail.receive(stamp, "part" + i), "seed " + seed);
+        sender.send(attempt, "part" + i, bodies.get(i));
+        if (random.nextBoolean()) receiver.accept(next(sender));
       }
+      deliverBadly(sender, receiver, random);
+      for (int i = 0; i < bodies.size(); i++) {
+        assertArrayEquals(bodies.get(i), receiver.receive(attempt, "part" + i), "seed " + seed);
+      }
+      sender.release(seed);
     }
   }
 
   @Test
-  void twoLeadersChunksAreNeverSpliced() {
-    mail.open(FIRST, 1);
-    mail.accept(chunks(FIRST, 3, BODY).getFirst());
-    chunks(FIRST, 4, randomBytes(BODY.length, 2)).forEach(mail::accept);
-    assertThrows(Aborted.class, () -> mail.receive(FIRST, "upload"));
+  void twoLeadersChunksAreNeverSpliced() throws Exception {
+    Mail receiver = opened(FIRST, 1);
+    byte[] other = randomBytes(BODY.length, 2);
+    List<Chunk> deposed = chunks(FIRST, 3, BODY);
+    List<Chunk> elected = chunks(SECOND, 4, other);
+    for (int i = 0; i < deposed.size(); i++) {
+      receiver.accept(deposed.get(i));
+      receiver.accept(elected.get(i));
+    }
+    assertArrayEquals(other, receiver.receive(FIRST, "upload"));
   }
 
   @Test
-  void anEarlyAttemptIsKeptAndALateOneDropped() throws InterruptedException {
-    mail.open(FIRST, 1);
-    chunks(SECOND, 3, BODY).forEach(mail::accept);
-    mail.open(SECOND, 1);
-    for (Chunk late : chunks(FIRST, 3, new byte[1])) assertEquals(List.of(), mail.accept(late));
-    assertNull(mail.receive(FIRST, "upload"));
-    assertArrayEquals(BODY, mail.receive(SECOND, "upload"));
+  void anEarlyAttemptIsKeptAndAVoidOneDropped() throws Exception {
+    Mail receiver = opened(FIRST, 1);
+    chunks(SECOND, 3, BODY).forEach(receiver::accept);
+    receiver.open(SECOND, 2, 1);
+    chunks(FIRST, 4, new byte[1]).forEach(receiver::accept);
+    assertNull(receiver.receive(FIRST, "upload"));
+    assertArrayEquals(BODY, receiver.receive(SECOND, "upload"));
   }
 
   @Test
-  void aFinishedAttemptResumesButIsNotRepeatedForANewLeader() {
-    Outbox outbox = new Outbox(FIRST, 3);
-    add(outbox, "upload", BODY, null);
-    mail.accept(drain(outbox).getFirst());
-    outbox.finish();
-    outbox.resume(mail.lacks());
-    assertEquals(2, drain(outbox).size());
-    outbox.resume(new Mail(0, 8 << 20, 1 << 20).lacks());
-    assertEquals(List.of(), drain(outbox));
+  void aNewLeaderGetsNothingUntilItAsksAndThenEachMessageOnce() throws Exception {
+    Mail sender = opened(FIRST, 3);
+    sender.send(FIRST, "upload", BODY);
+    sender.send(FIRST, "superseded", randomBytes(BODY.length, 2));
+    drain(sender);
+    sender.open(SECOND, 1, 3);
+    sender.send(SECOND, "upload", BODY);
+    Mail successor = mail();
+    sender.reroute(SESSION, successor.lacks());
+    assertEquals(List.of(), drain(sender));
+
+    successor.open(new AttemptId(7, 3), 1, 2);
+    sender.learn(successor.holding().orElseThrow());
+    assertEquals(BODY.length, sender.unsentBytes());
+    assertEquals(3, drain(sender).size());
   }
 
   @Test
-  void aSiteCannotFillTheHeap() {
-    mail.open(FIRST, 1);
-    Packet.Part huge = new Packet.Opening("upload", Integer.MAX_VALUE);
-    mail.accept(new Chunk(new Packet.Position(FIRST, 3, 0), huge, BODY, 0, 1));
-    assertThrows(Aborted.class, () -> mail.receive(FIRST, "upload"));
-  }
-
-  @Test
-  void aHashOfABodyThatIsNotHeldAbortsTheAttempt() {
-    Outbox outbox = new Outbox(FIRST, 3);
-    add(outbox, "upload", BODY, HeldBodies.fingerprint(BODY));
-    mail.open(FIRST, 1);
-    drain(outbox).forEach(mail::accept);
-    assertThrows(Aborted.class, () -> mail.receive(FIRST, "upload"));
-  }
-
-  @Test
-  void aBodyThatCannotBeHadAgainEndsItsAttemptAndNotTheSession() throws Exception {
-    Object session = new Object();
-    mail.open(FIRST, 1);
-    mail.reroute(session, new Packet.Position(FIRST, 0, 0));
-    mail.send(
-        FIRST,
-        "upload",
-        BODY,
+  void chunksThatWaitForALostOneCannotFillTheHeap() {
+    Mail receiver = opened(FIRST, 1);
+    assertThrows(
+        FormatException.class,
         () -> {
-          throw new FormatException("damaged");
+          for (int sequence = 1; sequence <= Assembler.MOST_EARLY_CHUNKS + 1; sequence++) {
+            receiver.accept(
+                new Chunk(new Position(7, 3, 1, sequence), new Packet.Continuation(), BODY));
+          }
         });
-    FutureTask<Chunk> lane = new FutureTask<>(() -> mail.nextChunk(session, () -> false));
-    Thread.ofPlatform().daemon().start(lane);
-    assertNull(mail.receive(FIRST, "labels"));
-    mail.open(SECOND, 1);
-    mail.send(SECOND, "upload", BODY, () -> BODY);
-    assertEquals(SECOND, lane.get().position().stamp());
   }
 
   @Test
-  void aTopicIsSentOnce() {
-    mail.open(FIRST, 1);
-    mail.send(FIRST, "labels", BODY, () -> BODY);
-    assertThrows(IllegalStateException.class, () -> mail.send(FIRST, "labels", BODY, () -> BODY));
+  void aHashOfABodyThatIsNotHeldEndsTheStream() {
+    Mail receiver = opened(FIRST, 1);
+    Chunk named = new Chunk(new Position(7, 3, 1, 0), new Packet.Repeat(LABEL), new byte[0]);
+    assertThrows(FormatException.class, () -> receiver.accept(named));
+    assertEquals(Position.NONE, receiver.lacks());
+  }
+
+  @Test
+  void anAttemptHasOneBodyForATopic() throws IOException {
+    Mail sender = opened(FIRST, 1);
+    assertTrue(sender.send(FIRST, "labels", BODY));
+    assertFalse(sender.send(FIRST, "labels", BODY.clone()));
+    assertThrows(Aborted.class, () -> sender.send(FIRST, "labels", new byte[1]));
+  }
+
+  @Test
+  void noFileOfMessagesHasAName() throws Exception {
+    Mail receiver = opened(FIRST, 1);
+    chunks(FIRST, 3, BODY).forEach(receiver::accept);
+    try (Stream<Path> files = Files.list(folder)) {
+      assertEquals(List.of(), files.toList());
+    }
+    assertArrayEquals(BODY, receiver.receive(FIRST, "upload"));
   }
 
   @Test
   void packetsRoundTripAndTruncationIsRefused() {
     byte[] none = {};
-    Packet.Position position = new Packet.Position(FIRST, 300, 70_000);
-    Packet.Fingerprint body = HeldBodies.fingerprint(BODY);
+    Position position = new Position(7, 300, 2, 70_000);
     for (Packet packet :
         List.of(
             new Packet.Hello(-5, 2),
             new Packet.State(true, 9, false, position),
             new Packet.Signal(300, none),
-            new Packet.Holding(7, List.of(body, body)),
-            new Chunk(position, new Packet.Opening("topic", 12), none, 0, 0),
-            new Chunk(position, new Packet.Continuation(), none, 0, 0),
-            new Chunk(position, new Packet.Repeat("topic", body), none, 0, 0))) {
+            new Packet.Holding(7, List.of(LABEL.body(), LABEL.body())),
+            new Chunk(position, new Packet.Opening(LABEL), none),
+            new Chunk(position, new Packet.Continuation(), none),
+            new Chunk(position, new Packet.Repeat(LABEL), none))) {
       byte[] head = packet.head();
-      assertEquals(packet, Packet.decode(head, none));
+      byte[] body = packet.payload();
+      assertEquals(packet, Packet.decode(head, body));
       for (int length = 0; length < head.length; length++) {
         byte[] shortened = Arrays.copyOf(head, length);
-        assertThrows(FormatException.class, () -> Packet.decode(shortened, none));
+        assertThrows(FormatException.class, () -> Packet.decode(shortened, body));
       }
     }
   }
 
   /** Connections break at random, and what was in flight is lost or arrives out of order. */
-  private void deliverBadly(Outbox outbox, Random random) {
+  private static void deliverBadly(Mail sender, Mail receiver, Random random) {
     List<Chunk> inFlight = new ArrayList<>();
-    for (List<Chunk> sent; !(sent = drain(outbox)).isEmpty(); outbox.resume(mail.lacks())) {
+    for (List<Chunk> sent; !(sent = drain(sender)).isEmpty(); ) {
       inFlight.addAll(sent);
       for (int left = random.nextInt(inFlight.size() + 1); left > 0; left--) {
-        mail.accept(inFlight.remove(random.nextInt(inFlight.size())));
+        receiver.accept(inFlight.remove(random.nextInt(inFlight.size())));
       }
       inFlight.removeIf(_ -> random.nextBoolean());
+      sender.reroute(SESSION, receiver.lacks());
+      sender.learn(receiver.holding().orElseThrow());
     }
   }
 
-  private static List<Chunk> chunks(Stamp stamp, long term, byte[] body) {
-    Outbox outbox = new Outbox(stamp, term);
-    add(outbox, "upload", body, null);
-    return drain(outbox);
+  private Mail mail() {
+    return new Mail(folder, (_, _, _) -> {});
   }
 
-  private static void add(
-      Outbox outbox, String topic, byte[] body, Packet.@Nullable Fingerprint held) {
-    outbox.add(topic, body.length, body::clone, held);
+  private Mail opened(AttemptId attempt, long term) {
+    Mail mail = mail();
+    mail.reroute(SESSION, Position.NONE);
+    mail.open(attempt, 1, term);
+    return mail;
   }
 
-  private static List<Chunk> drain(Outbox outbox) {
+  private List<Chunk> chunks(AttemptId attempt, long term, byte[] body) throws Exception {
+    Mail sender = opened(attempt, term);
+    sender.send(attempt, "upload", body);
+    return drain(sender);
+  }
+
+  private static Chunk next(Mail sender) {
+    return Objects.requireNonNull(sender.pollChunk(SESSION));
+  }
+
+  private static List<Chunk> drain(Mail sender) {
     List<Chunk> chunks = new ArrayList<>();
-    for (Chunk chunk; (chunk = outbox.poll()) != null; ) chunks.add(chunk);
+    for (Chunk chunk; (chunk = sender.pollChunk(SESSION)) != null; ) chunks.add(chunk);
     return chunks;
   }
 }

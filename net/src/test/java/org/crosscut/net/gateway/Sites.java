@@ -12,6 +12,7 @@ import org.crosscut.net.TestNetwork;
 import org.crosscut.net.link.LinkConfig;
 import org.crosscut.net.link.LinkControl;
 import org.crosscut.net.link.LinkProcess;
+import org.crosscut.protocol.control.AttemptId;
 import org.jspecify.annotations.Nullable;
 
 /** The gateways of several sites on loopback. Voter 0 of each starts as its leader, in term 1. */
@@ -58,6 +59,11 @@ final class Sites implements AutoCloseable {
         "site " + site + " is reachable: " + reachable, () -> from.reachable(site) == reachable);
   }
 
+  /** Opens an attempt for which no message of its round is void. */
+  static AttemptCourier open(Gateway gateway, long round, int attempt) {
+    return gateway.open(new AttemptId(round, attempt), 1);
+  }
+
   static BlockingQueue<byte[]> signalsAt(Gateway gateway) {
     BlockingQueue<byte[]> heard = new LinkedBlockingQueue<>();
     gateway.onSignal((_, body) -> heard.add(body));
@@ -74,6 +80,10 @@ final class Sites implements AutoCloseable {
 
   List<List<InetSocketAddress>> addresses() {
     return addresses;
+  }
+
+  Path spool(int site, int voter) {
+    return folder.resolve("spool" + site + "-" + voter);
   }
 
   Path capture(int site, int voter) {
@@ -112,6 +122,7 @@ final class Sites implements AutoCloseable {
             addresses.get(site).get(voter),
             addresses,
             link == null ? null : link.address(),
+            spool(site, voter),
             capture(site, voter));
     gateways[site][voter] = new Gateway(config, network.credentials(site, voter));
   }

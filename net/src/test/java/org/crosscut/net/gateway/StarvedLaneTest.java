@@ -2,6 +2,7 @@ package org.crosscut.net.gateway;
 
 import static org.crosscut.net.TestNetwork.ANY_PORT;
 import static org.crosscut.net.TestNetwork.randomBytes;
+import static org.crosscut.net.gateway.Sites.open;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -42,10 +43,10 @@ class StarvedLaneTest {
       relay.starveBusiest();
       bank.signal(1, new byte[] {1});
       hub.signal(0, new byte[] {2});
-      bank.open(1, 1).send(1, "upload", UPLOAD);
+      open(bank, 1, 1).send(1, "upload", UPLOAD);
       assertArrayEquals(new byte[] {1}, atHub.take());
       assertArrayEquals(new byte[] {2}, atBank.take());
-      assertArrayEquals(UPLOAD, hub.open(1, 1).receive(0, "upload"));
+      assertArrayEquals(UPLOAD, open(hub, 1, 1).receive(0, "upload"));
 
       relay.starveNone();
       bank.signal(1, MARKER);
@@ -53,10 +54,9 @@ class StarvedLaneTest {
     }
   }
 
-  private static Gateway gateway(TestNetwork network, int site, InetSocketAddress hub)
-      throws IOException {
+  private Gateway gateway(TestNetwork network, int site, InetSocketAddress hub) throws IOException {
     GatewayConfig config =
-        new GatewayConfig(ANY_PORT, List.of(List.of(ANY_PORT), List.of(hub)), null, null);
+        new GatewayConfig(ANY_PORT, List.of(List.of(ANY_PORT), List.of(hub)), null, folder, null);
     Gateway gateway = new Gateway(config, network.credentials(site, 0));
     gateway.setActive(true, 1);
     return gateway;

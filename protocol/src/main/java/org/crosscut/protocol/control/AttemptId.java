@@ -2,7 +2,7 @@ package org.crosscut.protocol.control;
 
 import java.util.Comparator;
 
-/** One try at a round. Later tries, and tries at later rounds, are greater. */
+/** A site's try at a round. Later tries, and tries at later rounds, are greater. */
 public record AttemptId(long round, int number) implements Comparable<AttemptId> {
   /** Before every real attempt. */
   public static final AttemptId NONE = new AttemptId(0, 0);

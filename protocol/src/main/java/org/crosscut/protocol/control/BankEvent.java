@@ -25,9 +25,14 @@ public sealed interface BankEvent {
    *
    * @param outcome the name of its file, which is stored here. Older logs have it in {@code
    *     Prepared}.
+   * @param attempt this bank's that went into it. In older logs all sites' is the manifest's.
    */
-  record Served(Manifest manifest, int kept, @Nullable String outcome) implements BankEvent {}
+  record Served(Manifest manifest, int kept, @Nullable String outcome, @Nullable AttemptId attempt)
+      implements BankEvent {}
 
-  /** The round is over, and the hub's newest clustering is from the attempt {@code published}. */
+  /**
+   * The round is over, and the hub's newest clustering is from this bank's attempt {@code
+   * published}.
+   */
   record Closed(long round, AttemptId published) implements BankEvent {}
 }

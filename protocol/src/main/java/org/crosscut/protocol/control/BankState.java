@@ -2,6 +2,7 @@ package org.crosscut.protocol.control;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ public record BankState(
 
   /** Whether the newest attempt is served here, but the hub has yet to call its round over. */
   boolean publishing() {
-    return latest().filter(c -> c.attempt().equals(attempt) && !c.finished()).isPresent();
+    return latest().filter(c -> c.manifest().id() == attempt.round() && !c.finished()).isPresent();
   }
 
   @Override
@@ -72,7 +73,7 @@ public record BankState(
 
   private BankState served(BankEvent.Served e, String bank) {
     AttemptId committed = new AttemptId(e.manifest().id(), e.manifest().attempts());
-    if (prepared != null && committed.equals(attempt)) {
+    if (prepared != null && attempt.equals(Objects.requireNonNullElse(e.attempt(), committed))) {
       Stored own = prepared.files();
       Stored files = e.outcome() == null ? own : new Stored(e.outcome(), own.labels(), own.audit());
       Clustering first = new Clustering(e.manifest().withCut(bank, prepared.cut()), files);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
@@ -42,10 +43,12 @@ final class Banks {
     return Optional.ofNullable(newest.get(bank));
   }
 
-  /** The reports of the banks that have joined exactly this attempt, by bank. */
-  TreeMap<Integer, Report> in(AttemptId attempt) {
+  /** The reports of the banks that have joined exactly their attempts, by bank. */
+  TreeMap<Integer, Report> in(IntFunction<AttemptId> attemptAt) {
     TreeMap<Integer, Report> joined = new TreeMap<>(newest);
-    joined.values().removeIf(report -> !report.attempt().equals(attempt));
+    joined
+        .entrySet()
+        .removeIf(bank -> !bank.getValue().attempt().equals(attemptAt.apply(bank.getKey())));
     return joined;
   }
 

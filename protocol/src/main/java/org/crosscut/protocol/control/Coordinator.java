@@ -9,13 +9,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.HubState.Current;
-import org.crosscut.protocol.control.Report.Phase;
+import org.crosscut.protocol.control.Survey.Setback;
 import org.jspecify.annotations.Nullable;
 
 /** The hub leader's side of the round: it decides when to try again, publish or refuse. */
@@ -45,6 +46,8 @@ public final class Coordinator implements Decider<HubState> {
   }
 
   private final List<String> names;
+  private final List<String> siteNames;
+  private final int hub;
   private final long tenure;
   private final int keptClusterings;
   private final Effects<HubEvent, Result> effects;
@@ -55,8 +58,9 @@ public final class Coordinator implements Decider<HubState> {
   private final List<Pacer> directives;
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Map<Integer, Signal.Fetch> fetches = new TreeMap<>();
-  private AttemptId seenAttempt = AttemptId.NONE;
-  private long attemptSeenMillis;
+  private long seenVersion = -1;
+  private long versionSeenMillis;
+  private long unpreparedMillis;
 
   /** The clock gives the time of day, for the record only. */
   public Coordinator(
@@ -68,6 +72,8 @@ public final class Coordinator implements Decider<HubState> {
       InstantSource clock,
       long nowMillis) {
     this.names = names;
+    this.siteNames = Stream.concat(names.stream(), Stream.of("hub")).toList();
+    this.hub = names.size();
     this.tenure = tenure;
     this.keptClusterings = keptClusterings;
     this.effects = effects;
@@ -95,9 +101,7 @@ public final class Coordinator implements Decider<HubState> {
     if (round != null) {
       follow(state, round, nowMillis);
       Optional<HubEvent> event =
-          state.open().isPresent()
-              ? advance(state.attempt(), round, nowMillis)
-              : finish(state, nowMillis);
+          state.open().isPresent() ? advance(state, round, nowMillis) : finish(state, nowMillis);
       if (event.isPresent() && proposals.due(state.version(), nowMillis)) {
         effects.propose(event.get());
       }
@@ -141,7 +145,7 @@ public final class Coordinator implements Decider<HubState> {
     if (state.current() == null) {
       return "";
     }
-    return switch (effects.work(state.attempt())) {
+    return switch (effects.work(state.attemptAt(hub))) {
       case Work.Running<?>(String stage) -> stage;
       case Work.Idle<?> _ when state.open().isPresent() -> "cutting";
       case Work.Lost<?> _ -> "starting again";
@@ -151,9 +155,10 @@ public final class Coordinator implements Decider<HubState> {
 
   private void follow(HubState state, Current round, long nowMillis) {
     effects.tally().learn(count(state, round, round.traffic()), nowMillis);
-    if (!state.attempt().equals(seenAttempt)) {
-      seenAttempt = state.attempt();
-      attemptSeenMillis = nowMillis;
+    if (state.version() != seenVersion) {
+      seenVersion = state.version();
+      versionSeenMillis = nowMillis;
+      unpreparedMillis = nowMillis;
     }
   }
 
@@ -162,64 +167,73 @@ public final class Coordinator implements Decider<HubState> {
         round.spec().round(), Budget.ageMillis(state, round, clock.instant()), traffic);
   }
 
-  private Optional<HubEvent> advance(AttemptId attempt, Current round, long nowMillis) {
-    Map<Integer, Report> joined = banks.in(attempt);
-    Work<Result> work = effects.work(attempt);
-    Optional<String> refusal = refusal(round.spec(), joined, work, nowMillis);
+  private Optional<HubEvent> advance(HubState state, Current round, long nowMillis) {
+    AttemptId own = state.attemptAt(hub);
+    Map<Integer, Report> joined = banks.in(state::attemptAt);
+    Work<Result> work = effects.work(own);
+    SortedMap<Integer, Standing> standings = new TreeMap<>();
+    joined.forEach((bank, report) -> standings.put(bank, report.standing()));
+    standings.put(
+        hub,
+        round.tenure() == tenure
+            ? Standing.of(work, work instanceof Work.Done, effects.basis(own))
+            : Standing.ORPHANED);
+    Survey survey = new Survey(siteNames, state.attempts(), standings);
+    Optional<String> refusal = refusal(round.spec(), survey, nowMillis);
     if (refusal.isPresent()) {
-      return refuse(attempt, refusal.get());
+      return refuse(own, refusal.get());
     }
     if (work instanceof Work.Done<Result>(Result result)
-        && joined.size() == names.size()
-        && joined.values().stream().allMatch(report -> report.cut() != null)) {
-      return publish(attempt, round, result, joined);
+        && survey.prepared()
+        && survey.coherent()) {
+      return publish(state.attempt(), round, result, joined);
     }
-    Optional<String> loss = loss(round, joined, work);
-    if (loss.isPresent()) {
-      if (attempt.number() >= MOST_ATTEMPTS) {
-        return refuse(attempt, MOST_ATTEMPTS + " attempts failed, the last because " + loss.get());
-      }
-      return nowMillis - attemptSeenMillis < Timing.ATTEMPT_GAP_MILLIS
-          ? Optional.empty()
-          : Optional.of(new HubEvent.Retried(attempt.next(), tenure, effects.tally().traffic()));
+    Optional<Setback> setback = survey.setback().or(() -> unconfirmed(survey, nowMillis));
+    if (setback.isPresent()) {
+      return retry(state.attempt(), setback.get(), nowMillis);
     }
     if (work instanceof Work.Idle) {
-      banks.accounts(attempt.round()).ifPresent(n -> effects.start(round.spec(), attempt, n));
+      int since = state.attempts().since();
+      banks.accounts(own.round()).ifPresent(n -> effects.start(round.spec(), own, since, n));
     }
     return Optional.empty();
   }
 
-  private Optional<String> refusal(
-      RoundSpec spec, Map<Integer, Report> joined, Work<Result> work, long nowMillis) {
+  private Optional<String> refusal(RoundSpec spec, Survey survey, long nowMillis) {
     List<Integer> out = banks.out(nowMillis);
     if (!out.isEmpty()) {
       return Optional.of(
           "cannot reach " + String.join(", ", out.stream().map(names::get).toList()));
     }
-    if (work instanceof Work.Refused<?>(String reason)) {
-      return Optional.of(reason);
-    }
     // The banks' accounts are at least the vertices, so this stops only a round that is doomed.
     OptionalLong accounts = banks.accounts(spec.round());
-    return firstIn(joined, Phase.REFUSED)
+    return survey
+        .refusal()
         .or(() ->
             accounts.isEmpty() ? Optional.empty() : budget.excess(spec, accounts.getAsLong(), 0));
   }
 
-  private Optional<String> loss(Current round, Map<Integer, Report> joined, Work<Result> work) {
-    if (round.tenure() != tenure) {
-      return Optional.of("hub: its leader changed");
+  /** A site that began again has ended without sending something that another had taken before. */
+  private Optional<Setback> unconfirmed(Survey survey, long nowMillis) {
+    if (!survey.prepared() || !banks.unreachable(nowMillis).isEmpty()) {
+      unpreparedMillis = nowMillis;
     }
-    return work instanceof Work.Lost<?>(String cause)
-        ? Optional.of("hub: " + cause)
-        : firstIn(joined, Phase.LOST).or(() -> firstIn(joined, Phase.ORPHANED));
+    return nowMillis - unpreparedMillis < Timing.CONFIRMATION_MILLIS
+        ? Optional.empty()
+        : Optional.of(new Setback(List.of(), "a message that was used has not been sent again"));
   }
 
-  private Optional<String> firstIn(Map<Integer, Report> joined, Phase phase) {
-    return joined.entrySet().stream()
-        .filter(bank -> bank.getValue().phase() == phase)
-        .map(bank -> names.get(bank.getKey()) + ": " + bank.getValue().detail())
-        .findFirst();
+  private Optional<HubEvent> retry(AttemptId newest, Setback setback, long nowMillis) {
+    if (newest.number() >= MOST_ATTEMPTS) {
+      return refuse(
+          newest, MOST_ATTEMPTS + " attempts failed, the last because " + setback.cause());
+    }
+    List<Integer> alone = setback.alone().isEmpty() ? null : setback.alone();
+    return nowMillis - versionSeenMillis < Timing.ATTEMPT_GAP_MILLIS
+        ? Optional.empty()
+        : Optional.of(
+            new HubEvent.Retried(
+                newest.next(), alone, setback.cause(), tenure, effects.tally().traffic()));
   }
 
   private Optional<HubEvent> refuse(AttemptId attempt, String reason) {
@@ -267,14 +281,16 @@ public final class Coordinator implements Decider<HubState> {
   }
 
   /**
-   * A bank that has gone silent is not waited for: it will serve the clustering when it is back.
+   * A bank that has gone silent, or cannot store the outcome, is not waited for. Its reads are
+   * marked stale by now, and it will serve the clustering when it can.
    */
   private Optional<HubEvent> finish(HubState state, long nowMillis) {
     List<Integer> out = banks.out(nowMillis);
     boolean served =
         IntStream.range(0, names.size())
-            .allMatch(bank -> out.contains(bank) || isPast(bank, state.attempt()));
-    if (!served || effects.sharedVersion() < state.version()) {
+            .allMatch(bank -> out.contains(bank) || serves(bank, state.attempt()));
+    boolean overdue = nowMillis - versionSeenMillis > Timing.SERVING_MILLIS;
+    if (!(served || overdue) || effects.sharedVersion() < state.version()) {
       return Optional.empty();
     }
     Manifest manifest = state.clusterings().getLast().manifest();
@@ -285,14 +301,8 @@ public final class Coordinator implements Decider<HubState> {
             manifest.finished(budget.bytes(manifest.bytes().bound()), seconds, now)));
   }
 
-  /**
-   * A bank whose only disk was replaced has nothing to serve, and must not hold up later rounds.
-   */
-  private boolean isPast(int bank, AttemptId committed) {
-    return banks
-        .report(bank)
-        .filter(r -> r.served().equals(committed) || r.attempt().equals(AttemptId.NONE))
-        .isPresent();
+  private boolean serves(int bank, AttemptId committed) {
+    return banks.report(bank).filter(report -> report.served().equals(committed)).isPresent();
   }
 
   private static Manifest.Seconds seconds(Instant from, Instant to, Map<String, Double> stages) {
@@ -309,10 +319,11 @@ public final class Coordinator implements Decider<HubState> {
             bank,
             new Directive(
                 state.version(),
-                state.attempt(),
+                state.attemptAt(bank),
+                state.attempts().since(),
                 state.open().map(Current::spec).orElse(null),
                 round == null ? null : count(state, round, Traffic.NONE),
-                state.latestAttempt(),
+                state.publishedAt(bank),
                 commitFor(bank, state),
                 health.stale(),
                 health.unreachable()));
@@ -331,7 +342,9 @@ public final class Coordinator implements Decider<HubState> {
         .filter(c -> !c.attempt().equals(has.served()) || c.finished() != has.servedFinished())
         .map(c ->
             new Directive.Commit(
-                c.manifest(), c.outcome(), effects.work(c.attempt()) instanceof Work.Done))
+                c.manifest(),
+                c.outcome(),
+                effects.work(state.publishedAt(hub)) instanceof Work.Done))
         .orElse(null);
   }
 }

@@ -9,15 +9,17 @@ import org.jspecify.annotations.Nullable;
  * What the hub wants of a bank. All but the health comes from the hub's committed state.
  *
  * @param version of that state, which orders directives
- * @param attempt the newest attempt at any round
+ * @param attempt the bank's newest at any round
+ * @param since the number of the oldest attempt at that round whose messages are not void
  * @param running that attempt's round, unless it has ended
  * @param count asks for the bytes of a round that is open or being published; it lists none
- * @param published the attempt that made the newest clustering
+ * @param published the bank's attempt that went into the newest clustering
  * @param commit of that clustering, unless the bank is known to have it
  */
 public record Directive(
     long version,
     AttemptId attempt,
+    int since,
     @Nullable RoundSpec running,
     Tally.@Nullable Count count,
     AttemptId published,

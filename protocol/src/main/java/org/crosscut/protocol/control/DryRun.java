@@ -85,7 +85,7 @@ public final class DryRun {
     }
 
     @Override
-    public void start(RoundSpec spec, AttemptId attempt, long accounts) {
+    public void start(RoundSpec spec, AttemptId attempt, int since, long accounts) {
       work = new Work.Running<>("");
       pending.add(() -> work = new Work.Done<>(result));
     }
@@ -98,6 +98,11 @@ public final class DryRun {
     @Override
     public Work<R> work(AttemptId attempt) {
       return work;
+    }
+
+    @Override
+    public Basis basis(AttemptId attempt) {
+      return Basis.NONE;
     }
 
     @Override

@@ -15,13 +15,21 @@ public interface Effects<E, R> {
   /** Sends a message that may be lost. */
   void signal(int site, Signal message);
 
-  /** Begins the computation, calling off any other. {@code accounts} is a guide to its size. */
-  void start(RoundSpec spec, AttemptId attempt, long accounts);
+  /**
+   * Begins the computation, calling off any other.
+   *
+   * @param since the number of the oldest attempt at the round whose messages are not void
+   * @param accounts a guide to its size
+   */
+  void start(RoundSpec spec, AttemptId attempt, int since, long accounts);
 
   /** Calls off any computation, and frees what was kept for its round. */
   void stop();
 
   Work<R> work(AttemptId attempt);
+
+  /** What the computation has taken from other sites, also once it has ended. */
+  Basis basis(AttemptId attempt);
 
   /**
    * The newest version of the site's state that each voter serves, or else marks its reads stale.
@@ -31,7 +39,7 @@ public interface Effects<E, R> {
   /** This node's count of the round's bytes, which it began before it led. */
   Tally tally();
 
-  /** How long ago an attempt's data last came from the site; {@link Long#MAX_VALUE} if never. */
+  /** How long ago a round's data last came from the site; {@link Long#MAX_VALUE} if never. */
   long millisSinceData(int site);
 
   /** The bytes that the computation has queued for other sites, and that have yet to leave. */

@@ -3,8 +3,10 @@ package org.crosscut.protocol.control;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.time.Instant;
+import java.util.List;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
+import org.jspecify.annotations.Nullable;
 
 /** An entry in the hub's log. {@link HubState} says when each takes effect. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
@@ -19,8 +21,20 @@ public sealed interface HubEvent {
   /** Opens a round, and claims its first attempt for a tenure. */
   record Requested(RoundSpec spec, Instant at, String by, long tenure) implements HubEvent {}
 
-  /** Voids the running attempt, and claims the next for a tenure. */
-  record Retried(AttemptId attempt, long tenure, Traffic traffic) implements HubEvent {}
+  /**
+   * Has sites begin again, with the next attempt's number.
+   *
+   * @param alone those sites; absent if all do, which voids every message so far
+   * @param cause for operators; absent in older logs
+   * @param tenure claims the attempt, if the hub is among them
+   */
+  record Retried(
+      AttemptId attempt,
+      @Nullable List<Integer> alone,
+      @Nullable String cause,
+      long tenure,
+      Traffic traffic)
+      implements HubEvent {}
 
   /** The commit point. */
   record Published(Clustering clustering, int kept, Traffic traffic) implements HubEvent {}

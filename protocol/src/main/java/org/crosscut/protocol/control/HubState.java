@@ -2,6 +2,7 @@ package org.crosscut.protocol.control;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.crosscut.protocol.RoundSpec;
@@ -13,29 +14,48 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * none      → open       Requested, with the next round's number
  * open      → open       Retried, with the next attempt's number
- * open      → committed  Published, by the running attempt
+ * open      → committed  Published, with the newest attempt's number
  * open      → none       Refused
  * committed → none       Finished
  * </pre>
  *
  * @param attempt the newest attempt at any round
+ * @param attempts each site's at that round
  * @param current the round that is open or committed
  * @param ended the latest rounds that are over, oldest first
+ * @param publishedBy the attempts that made the newest clustering
  */
 public record HubState(
     long version,
     AttemptId attempt,
+    Attempts attempts,
     @Nullable Current current,
     List<Ended> ended,
-    List<Clustering> clusterings)
+    List<Clustering> clusterings,
+    Attempts publishedBy)
     implements SiteState {
-  public static final HubState EMPTY = new HubState(0, AttemptId.NONE, null, List.of(), List.of());
+  public static final HubState EMPTY =
+      new HubState(
+          0,
+          AttemptId.NONE,
+          Attempts.together(0),
+          null,
+          List.of(),
+          List.of(),
+          Attempts.together(0));
   private static final int ENDED_ROUNDS_KEPT = 1000;
+
+  /** Checkpoints from when sites only ever began together do not list their attempts. */
+  public HubState {
+    int published = clusterings.isEmpty() ? 0 : clusterings.getLast().manifest().attempts();
+    attempts = Objects.requireNonNullElse(attempts, Attempts.together(attempt.number()));
+    publishedBy = Objects.requireNonNullElse(publishedBy, Attempts.together(published));
+  }
 
   /**
    * A round in progress.
    *
-   * @param tenure the one that may compute the running attempt
+   * @param tenure the one that may compute the hub's attempt
    * @param traffic as last logged, for a later tenure to count on from
    */
   public record Current(
@@ -52,6 +72,16 @@ public record HubState(
   /** The round that has been neither committed nor refused. */
   public Optional<Current> open() {
     return Optional.ofNullable(current).filter(_ -> !latestAttempt().equals(attempt));
+  }
+
+  /** The site's newest attempt. */
+  AttemptId attemptAt(int site) {
+    return new AttemptId(attempt.round(), attempts.at(site));
+  }
+
+  /** The site's attempt that went into the newest clustering. */
+  AttemptId publishedAt(int site) {
+    return new AttemptId(latestAttempt().round(), publishedBy.at(site));
   }
 
   @Override
@@ -72,13 +102,9 @@ public record HubState(
     }
     boolean open = open().isPresent();
     return switch (event) {
-      case HubEvent.Retried e when open && e.attempt().equals(attempt.next()) ->
-          next(e.attempt(), claimed(round, e.tenure(), e.traffic()), clusterings);
+      case HubEvent.Retried e when open && e.attempt().equals(attempt.next()) -> retried(round, e);
       case HubEvent.Published e when open && e.clustering().attempt().equals(attempt) ->
-          next(
-              attempt,
-              claimed(round, round.tenure, e.traffic()),
-              e.clustering().appendedTo(clusterings, e.kept()));
+          published(round, e);
       case HubEvent.Refused e when open && e.round() == attempt.round() ->
           end(round, e.at(), e.reason(), clusterings);
       case HubEvent.Finished e when !open && e.manifest().id() == attempt.round() ->
@@ -92,7 +118,21 @@ public record HubState(
       return this;
     }
     Current round = new Current(e.spec(), e.at(), e.by(), e.tenure(), Traffic.NONE);
-    return next(new AttemptId(e.spec().round(), 1), round, clusterings);
+    return next(new AttemptId(e.spec().round(), 1), Attempts.together(1), round);
+  }
+
+  private HubState retried(Current round, HubEvent.Retried e) {
+    int number = e.attempt().number();
+    Attempts later =
+        e.alone() == null ? Attempts.together(number) : attempts.with(e.alone(), number);
+    long tenure = later.at(round.spec.hub()) == number ? e.tenure() : round.tenure;
+    return next(e.attempt(), later, claimed(round, tenure, e.traffic()));
+  }
+
+  private HubState published(Current round, HubEvent.Published e) {
+    Current committed = claimed(round, round.tenure, e.traffic());
+    List<Clustering> kept = e.clustering().appendedTo(clusterings, e.kept());
+    return new HubState(version + 1, attempt, attempts, committed, ended, kept, attempts);
   }
 
   private HubState finished(Current round, HubEvent.Finished e) {
@@ -105,8 +145,8 @@ public record HubState(
     return new Current(round.spec, round.requestedAt, round.requestedBy, tenure, traffic);
   }
 
-  private HubState next(AttemptId newAttempt, Current round, List<Clustering> kept) {
-    return new HubState(version + 1, newAttempt, round, ended, kept);
+  private HubState next(AttemptId newest, Attempts bySite, Current round) {
+    return new HubState(version + 1, newest, bySite, round, ended, clusterings, publishedBy);
   }
 
   private HubState end(Current round, Instant at, @Nullable String refusal, List<Clustering> kept) {
@@ -115,6 +155,6 @@ public record HubState(
         Stream.concat(ended.stream(), Stream.of(last))
             .skip(Math.max(0, ended.size() + 1 - ENDED_ROUNDS_KEPT))
             .toList();
-    return new HubState(version + 1, attempt, null, history, kept);
+    return new HubState(version + 1, attempt, attempts, null, history, kept, publishedBy);
   }
 }

@@ -9,7 +9,6 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
-import org.crosscut.protocol.control.Report.Phase;
 import org.jspecify.annotations.Nullable;
 
 /** A bank leader's side of the round: it brings the bank into line with the newest directive. */
@@ -139,7 +138,7 @@ public final class Participant implements Decider<BankState> {
     } else {
       unreachable.addAll(directive.unreachable());
       unreachable.remove(bank);
-      behind = directive.stale() || directive.published().isAfter(state.latestAttempt());
+      behind = directive.stale() || directive.published().round() > state.latestAttempt().round();
     }
     String stage = effects.work(state.attempt()) instanceof Work.Running<?>(String s) ? s : "";
     return new Health(behind || !unreachable.isEmpty(), List.copyOf(unreachable), stage);
@@ -156,7 +155,7 @@ public final class Participant implements Decider<BankState> {
         && state.attempt().equals(wanted.attempt())
         && state.prepared() == null
         && effects.work(state.attempt()) instanceof Work.Idle) {
-      effects.start(spec, state.attempt(), accountsAtCut.applyAsLong(spec.round()));
+      effects.start(spec, state.attempt(), wanted.since(), accountsAtCut.applyAsLong(spec.round()));
       outcomes.expect();
     }
   }
@@ -175,7 +174,9 @@ public final class Participant implements Decider<BankState> {
   private Optional<BankEvent> nextEvent(BankState state, Directive wanted) {
     Optional<Directive.Commit> commit = Optional.ofNullable(wanted.commit());
     if (state.owes(wanted.published())) {
-      return commit.filter(c -> outcomes.custody(c.outcome()) == Custody.STORED).map(this::served);
+      return commit
+          .filter(c -> outcomes.custody(c.outcome()) == Custody.STORED)
+          .map(c -> served(c, wanted));
     }
     long round = state.attempt().round();
     long newest = wanted.attempt().round();
@@ -192,35 +193,24 @@ public final class Participant implements Decider<BankState> {
     }
     return commit
         .filter(c ->
-            c.manifest().finishedAt() != null && wanted.published().equals(state.latestAttempt()))
+            c.manifest().finishedAt() != null && c.manifest().id() == state.latestAttempt().round())
         .filter(_ -> !state.clusterings().getLast().finished())
-        .map(this::served);
+        .map(c -> served(c, wanted));
   }
 
-  private BankEvent served(Directive.Commit commit) {
-    return new BankEvent.Served(commit.manifest(), keptClusterings, commit.outcome());
+  private BankEvent served(Directive.Commit commit, Directive wanted) {
+    return new BankEvent.Served(
+        commit.manifest(), keptClusterings, commit.outcome(), wanted.published());
   }
-
-  private record Standing(Phase phase, String detail) {}
 
   private Standing standing(BankState state) {
     if (!state.open()) {
-      return new Standing(Phase.CLOSED, "");
+      return Standing.CLOSED;
     }
-    if (state.prepared() != null) {
-      return state.tenure() == tenure
-          ? new Standing(Phase.PREPARED, "")
-          : new Standing(Phase.ORPHANED, "its leader changed");
-    }
-    if (state.tenure() != tenure) {
-      return new Standing(Phase.LOST, "its leader changed");
-    }
-    return switch (effects.work(state.attempt())) {
-      case Work.Lost<?>(String cause) -> new Standing(Phase.LOST, cause);
-      case Work.Refused<?>(String reason) -> new Standing(Phase.REFUSED, reason);
-      case Work.Running<?>(String stage) -> new Standing(Phase.WORKING, stage);
-      case Work.Idle<?> _, Work.Done<?> _ -> new Standing(Phase.WORKING, "");
-    };
+    AttemptId attempt = state.attempt();
+    return state.tenure() == tenure
+        ? Standing.of(effects.work(attempt), state.prepared() != null, effects.basis(attempt))
+        : Standing.ORPHANED;
   }
 
   private void report(BankState state, long nowMillis) {
@@ -234,7 +224,7 @@ public final class Participant implements Decider<BankState> {
         List.of(
             state.version(),
             shared.version(),
-            standing.phase,
+            standing.gist(),
             silent.keySet(),
             lateBytes / NEWSWORTHY_BYTES);
     if (!reports.due(gist, nowMillis)) {
@@ -247,8 +237,7 @@ public final class Participant implements Decider<BankState> {
             tenure,
             ++sequence,
             state.attempt(),
-            standing.phase,
-            standing.detail,
+            standing,
             state.open() ? accountsAtCut.applyAsLong(round) : 0,
             state.prepared() == null ? null : state.prepared().cut().rounded(),
             shared.latestAttempt(),

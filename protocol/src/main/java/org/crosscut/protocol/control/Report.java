@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sequence orders the reports of one tenure
  * @param attempt the newest that the bank has joined
- * @param detail the stage while working, and otherwise the cause or reason
  * @param accounts how many accounts, its own and its payees, the bank knows at the cut
  * @param cut once prepared; its amount is rounded
  * @param served the attempt that made the newest clustering that all its live voters serve
@@ -21,26 +20,11 @@ public record Report(
     long tenure,
     long sequence,
     AttemptId attempt,
-    Phase phase,
-    String detail,
+    Standing standing,
     long accounts,
     Manifest.@Nullable Cut cut,
     AttemptId served,
     boolean servedFinished,
     Map<Integer, Long> silentMillis,
     Tally.@Nullable Count count)
-    implements Signal {
-
-  /** How the attempt stands at the bank. */
-  public enum Phase {
-    WORKING,
-    /** The labels are stored and that is logged, so they outlast whatever fails next. */
-    PREPARED,
-    /** Prepared by an earlier leader, whose last messages may never arrive. */
-    ORPHANED,
-    LOST,
-    REFUSED,
-    /** The round is over. */
-    CLOSED
-  }
-}
+    implements Signal {}

@@ -20,5 +20,11 @@ public final class Timing {
   /** The least time between attempts, so that one fault seen by several sites costs one attempt. */
   static final long ATTEMPT_GAP_MILLIS = 250;
 
+  /** How long sites that are all prepared wait for the last messages that would confirm them. */
+  static final long CONFIRMATION_MILLIS = 10_000;
+
+  /** How long after the commit a bank that can be heard may take to serve the clustering. */
+  static final long SERVING_MILLIS = 30_000;
+
   private Timing() {}
 }

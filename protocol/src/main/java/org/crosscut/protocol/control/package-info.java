@@ -11,6 +11,12 @@
  * org.crosscut.protocol.control.Tally} of its {@link org.crosscut.protocol.control.Traffic}, which
  * the hub holds to a {@code Budget}.
  *
+ * <p>A site that fails begins a new attempt alone ({@link org.crosscut.protocol.control.Attempts}),
+ * and reads its {@link org.crosscut.protocol.control.Letters} again. The hub's {@code Survey} of
+ * all {@link org.crosscut.protocol.control.Standing}s has others begin again only if a message that
+ * they used has changed, and publishes only if each {@link org.crosscut.protocol.control.Basis}
+ * names the attempts that are published.
+ *
  * <p>A <em>tenure</em> is one node's unbroken spell as leader, named by a random number. An attempt
  * is computed by at most one tenure at each site, because the first to log its claim wins. A log
  * may also receive events from a deposed leader, so every event is guarded and otherwise ignored. A

@@ -1,7 +1,6 @@
 package org.crosscut.protocol.wire;
 
 import java.util.Arrays;
-import java.util.function.Supplier;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.protocol.Courier;
 
@@ -22,15 +21,6 @@ public record Parcels(Courier courier) implements Courier {
       int from = piece * PIECE_BYTES;
       int to = from + Math.min(PIECE_BYTES, body.length - from);
       courier.send(site, topic(topic, piece), Arrays.copyOfRange(body, from, to));
-    }
-  }
-
-  @Override
-  public void send(int site, String topic, byte[] body, Supplier<byte[]> again) {
-    if (body.length < PIECE_BYTES) {
-      courier.send(site, topic, body, again);
-    } else {
-      send(site, topic, body);
     }
   }
 

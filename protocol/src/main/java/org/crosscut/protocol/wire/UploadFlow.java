@@ -78,7 +78,7 @@ public final class UploadFlow {
   }
 
   private void send(int part, List<byte[]> parts) {
-    courier.send(spec.hub(), upload.partTopic(part), parts.get(part), () -> parts.get(part));
+    courier.send(spec.hub(), upload.partTopic(part), parts.get(part));
   }
 
   /** At the hub, once it has judged all indexes. */

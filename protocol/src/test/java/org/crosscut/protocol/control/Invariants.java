@@ -19,7 +19,7 @@ import org.crosscut.protocol.Manifest;
 /**
  * One check for each promise that the protocol carries, against a record kept apart from it.
  * Sparsifier and Quality are carried by the computation, so here they are what {@link #oneSnapshot}
- * and {@link #neverPartial} say: only whole results of one attempt are published.
+ * and {@link #neverPartial} say: only results that were made from each other are published.
  */
 final class Invariants {
   private final Simulation world;
@@ -33,6 +33,18 @@ final class Invariants {
   private final List<Delivery> deliveries = new ArrayList<>();
   private long countedRound;
 
+  private record Message(int from, int to, String topic, String data) {}
+
+  private record Run(int site, AttemptId attempt) {}
+
+  private final Map<Run, Set<Message>> sentBy = new HashMap<>();
+  private final Map<Run, Set<Message>> takenBy = new HashMap<>();
+
+  /** By site: the failures that have yet to be answered by an attempt, and its newest round. */
+  private final Map<Integer, Integer> failures = new HashMap<>();
+
+  private final Map<Integer, Long> roundComputed = new HashMap<>();
+
   Invariants(Simulation world) {
     this.world = world;
   }
@@ -44,6 +56,38 @@ final class Invariants {
 
   void computed(int site, AttemptId attempt) {
     assertTrue(computations.add(site + " " + attempt), "OneComputationAnAttempt");
+    Long before = roundComputed.put(site, attempt.round());
+    if (before != null && before == attempt.round() && !world.teamsVary) {
+      assertTrue(failures.merge(site, -1, Integer::sum) >= 0, "AFailureStaysInItsSite");
+    }
+  }
+
+  void failed(int site) {
+    failures.merge(site, 1, Integer::sum);
+  }
+
+  void sent(int site, AttemptId attempt, int to, String topic, String data) {
+    sentBy
+        .computeIfAbsent(new Run(site, attempt), _ -> new HashSet<>())
+        .add(new Message(site, to, topic, data));
+  }
+
+  void took(int site, AttemptId attempt, int from, String topic, String data) {
+    takenBy
+        .computeIfAbsent(new Run(site, attempt), _ -> new HashSet<>())
+        .add(new Message(from, site, topic, data));
+  }
+
+  /** The outcome is not part of a bank's result: the commit names it by its content. */
+  private void nothingMixes(HubState state) {
+    for (int site = 0; site < world.sites(); site++) {
+      for (Message taken : takenBy.getOrDefault(new Run(site, state.publishedAt(site)), Set.of())) {
+        Run sender = new Run(taken.from, state.publishedAt(taken.from));
+        assertTrue(
+            taken.topic.equals("outcome") || sentBy.getOrDefault(sender, Set.of()).contains(taken),
+            "NothingMixes");
+      }
+    }
   }
 
   /** A deposed sender is cut off from its site, and so can pass nothing on. */
@@ -91,6 +135,10 @@ final class Invariants {
   void afterCommit() {
     world.hub.state.latest().ifPresent(this::published);
     world.banks.forEach(this::neverPartial);
+    List<HubState.Ended> ended = world.hub.state.ended();
+    assertTrue(
+        ended.isEmpty() || !SimulatedHub.MIXED.equals(ended.getLast().refusal()),
+        "RefusalsAreTrue");
   }
 
   private void published(Clustering clustering) {
@@ -99,6 +147,7 @@ final class Invariants {
     if (clustering.manifest().id() > countedRound) {
       countedRound = clustering.manifest().id();
       countedAtCommit(clustering.manifest());
+      nothingMixes(world.hub.state);
     }
     Manifest.Bytes bytes = clustering.manifest().bytes();
     long oneAttempt = 3L * world.names.size() * Simulation.DATA_BYTES;
@@ -119,8 +168,7 @@ final class Invariants {
     for (SimulatedBank bank : world.banks) {
       long cut = clustering.manifest().cutOf(world.names.get(bank.site)).position();
       assertEquals(bank.cuts.get(clustering.manifest().id()), cut, "OneCutARound");
-      String stamp = cut + "@" + clustering.attempt() + "#";
-      assertTrue(uploads.get(bank.site).startsWith(stamp), "OneSnapshot");
+      assertTrue(uploads.get(bank.site).startsWith(cut + "@"), "OneSnapshot");
     }
   }
 

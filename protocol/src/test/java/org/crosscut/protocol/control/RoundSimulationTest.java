@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.crosscut.protocol.Json;
 import org.junit.jupiter.api.Test;
@@ -23,6 +25,15 @@ class RoundSimulationTest {
   void theSchedulesReachRetriesMissedOutcomesAndEachKindOfRefusal() {
     List<SimulatedHub> hubs = LongStream.range(0, 300).mapToObj(s -> run(s).hub).toList();
     assertTrue(hubs.stream().anyMatch(hub -> hub.piecesSupplied > 2));
+    Set<String> retries =
+        hubs.stream()
+            .flatMap(hub -> hub.retries.stream())
+            .map(e -> (e.alone() == null ? "all: " : "alone: ") + e.cause())
+            .collect(Collectors.toSet());
+    assertTrue(retries.contains("alone: bank0: a worker died"));
+    assertTrue(retries.contains("alone: hub: bank0 changed a message that it had used"));
+    assertTrue(retries.contains("all: bank0: hub changed a message that it had used"));
+    assertTrue(retries.contains("all: hub: " + SimulatedHub.MIXED));
     List<HubState> ends = hubs.stream().map(hub -> hub.state).toList();
     List<String> refusals =
         ends.stream()

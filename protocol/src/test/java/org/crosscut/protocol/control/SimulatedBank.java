@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.crosscut.protocol.Manifest;
 
 /** A bank whose upload says who made it from what, and whose labels repeat what the hub merged. */
@@ -60,21 +61,30 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
     @Override
     void compute() {
       int hub = world.names.size();
-      String labels = mail(computing, "labels").get(hub);
-      String outcome = mail(computing, "outcome").get(hub);
       if (isAt("begun")) {
-        work = new Work.Running<>("uploaded");
-        world.invariants.computed(site, computing);
-        world.send(this, site, hub, computing, "upload", cut() + "@" + computing + "#" + tenure);
-      } else if (isAt("uploaded") && labels != null) {
-        world.send(this, site, hub, computing, "sums", "");
-        Manifest.Cut exact = new Manifest.Cut(cut(), cut(), AMOUNT, null);
-        Stored files = new Stored(null, labelsFor(labels), null);
-        files.names().forEach(stored::add);
-        work = new Work.Done<>(new Participant.Result(exact, files));
-      } else if (outcome != null) {
-        store(outcome.getBytes(UTF_8));
+        work = new Work.Running<>("classified");
+        for (int peer = 0; peer < hub; peer++) {
+          if (peer != site) send(peer, "classes", "c" + team / 2);
+        }
+      } else if (isAt("classified")) {
+        receiveFromBanks("classes")
+            .ifPresent(classes -> {
+              work = new Work.Running<>("uploaded");
+              send(hub, "upload", cut() + "@" + team + String.join("", classes));
+            });
+      } else if (isAt("uploaded")) {
+        Optional.ofNullable(receive(hub, "labels")).ifPresent(this::conclude);
+      } else if (work instanceof Work.Done) {
+        Optional.ofNullable(receive(hub, "outcome")).ifPresent(o -> store(o.getBytes(UTF_8)));
       }
+    }
+
+    private void conclude(String labels) {
+      send(world.hub.site, "sums", labels);
+      Manifest.Cut exact = new Manifest.Cut(cut(), cut(), AMOUNT, null);
+      Stored files = new Stored(null, labelsFor(labels), null);
+      files.names().forEach(stored::add);
+      work = new Work.Done<>(new Participant.Result(exact, files));
     }
 
     @Override

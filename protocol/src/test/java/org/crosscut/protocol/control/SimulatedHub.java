@@ -3,19 +3,28 @@ package org.crosscut.protocol.control;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Weighting;
 import org.crosscut.protocol.RoundSpec;
 
 /** A hub whose result is the list of the uploads that it merged. */
 final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.Result> {
+  static final String MIXED = "the sums do not fit the labels";
+
+  final List<HubEvent.Retried> retries = new ArrayList<>();
   int piecesSupplied;
 
   SimulatedHub(Simulation world) {
     super(world, world.names.size(), HubState.EMPTY);
+  }
+
+  static RoundSpec spec(long round, List<String> banks) {
+    return new RoundSpec(round, 2, 0.5, 1, Method.MULTILEVEL, 1, banks, false, Weighting.AMOUNT);
   }
 
   /** Asks for a round, as the HTTP call does: only if none is running and all are reachable. */
@@ -25,9 +34,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
         && state.current() == null
         && leader.decider().health(state, time.now()).unreachable().isEmpty()) {
       long round = state.attempt().round() + 1;
-      RoundSpec spec =
-          new RoundSpec(
-              round, 2, 0.5, 1, Method.MULTILEVEL, 1, world.names, false, Weighting.AMOUNT);
+      RoundSpec spec = spec(round, world.names);
       world.invariants.requested(round);
       leader.propose(
           new HubEvent.Requested(spec, Instant.ofEpochMilli(time.now()), "test", leader.tenure));
@@ -36,7 +43,9 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
 
   @Override
   void commit(HubEvent event) {
+    HubState before = state;
     state = state.apply(event);
+    if (event instanceof HubEvent.Retried retry && !state.equals(before)) retries.add(retry);
     world.invariants.afterCommit();
   }
 
@@ -46,6 +55,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
   }
 
   private final class HubLeader extends Leader implements Coordinator.Outcomes {
+    private String merged = "";
     private final Coordinator coordinator =
         new Coordinator(
             world.names,
@@ -63,13 +73,15 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
 
     @Override
     void compute() {
-      List<String> uploads = List.copyOf(mail(computing, "upload").values());
-      if (isAt("begun") && uploads.size() == site) {
-        work = new Work.Running<>("labelled");
-        world.invariants.computed(site, computing);
-        sendToAll("labels", String.join(" ", uploads));
-      } else if (isAt("labelled") && mail(computing, "sums").size() == site) {
-        conclude(uploads);
+      if (isAt("begun")) {
+        receiveFromBanks("upload")
+            .ifPresent(uploads -> {
+              work = new Work.Running<>("labelled");
+              merged = String.join(" ", uploads) + " by " + team;
+              sendToAll("labels", merged);
+            });
+      } else if (isAt("labelled")) {
+        receiveFromBanks("sums").ifPresent(this::conclude);
       }
     }
 
@@ -84,15 +96,22 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
 
     private void sendToAll(String topic, String data) {
       for (int bank = 0; bank < site; bank++) {
-        world.send(this, site, bank, computing, topic, data);
+        send(bank, topic, data);
       }
     }
 
-    private void conclude(List<String> uploads) {
-      String merged = String.join(" ", uploads);
+    /** Like the real checks, this one fails on sums that were made for other labels, or may not. */
+    private void conclude(List<String> sums) {
+      if (!sums.stream().allMatch(merged::equals) && time.chance(0.5)) {
+        work = new Work.Refused<>(MIXED);
+        return;
+      }
       sendToAll("outcome", merged);
       List<Long> cuts =
-          uploads.stream().map(u -> Long.valueOf(u.substring(0, u.indexOf('@')))).toList();
+          Stream.of(merged.split(" "))
+              .limit(site)
+              .map(u -> Long.valueOf(u.substring(0, u.indexOf('@'))))
+              .toList();
       Stored files = new Stored(merged, null, null);
       work =
           new Work.Done<>(

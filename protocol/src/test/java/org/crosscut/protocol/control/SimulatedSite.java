@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     if (old != null) {
       old.deposed = true;
       world.invariants.leaderLost(site);
+      world.invariants.failed(site);
       time.after(lingerMillis, () -> leaders.remove(old));
       time.after(electionMillis, this::elect);
     }
@@ -76,6 +79,11 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     }
   }
 
+  /** A gateway asks only the newest leader that it knows of. */
+  void resend(int to, long round) {
+    if (!leaders.isEmpty()) leaders.getLast().resend(to, round);
+  }
+
   void tick() {
     List.copyOf(leaders).forEach(Leader::step);
   }
@@ -88,12 +96,21 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
 
   private record Passage(long atMillis, Traffic.Flow flow) {}
 
+  private record Letter(AttemptId attempt, int to, String topic, String data) {}
+
   abstract class Leader implements Effects<E, R> {
     final long tenure = ++world.tenures;
     private final List<Passage> passages = new ArrayList<>();
     private final Tally tally = new Tally(this::meter);
-    private final Map<String, Map<Integer, String>> inbox = new HashMap<>();
+    private final Map<Long, Map<Integer, Letters<String>>> inboxes = new HashMap<>();
+    private final Set<String> bodies = new HashSet<>();
     private final Map<Integer, Long> dataMillis = new HashMap<>();
+    private final List<Letter> outbox = new ArrayList<>();
+    private int since;
+
+    /** Stands for all that makes one attempt's messages differ from another's, as a team's size. */
+    int team;
+
     S seen = state;
     boolean deposed;
     AttemptId computing = AttemptId.NONE;
@@ -104,9 +121,69 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     /** Goes on with the computation, given the data that has come for its attempt. */
     abstract void compute();
 
-    /** What has come on a topic, by sender. */
-    Map<Integer, String> mail(AttemptId attempt, String topic) {
-      return inbox.computeIfAbsent(attempt + topic, _ -> new TreeMap<>());
+    private Letters<String> letters(long round, int from) {
+      return inboxes
+          .computeIfAbsent(round, _ -> new TreeMap<>())
+          .computeIfAbsent(from, _ -> new Letters<>());
+    }
+
+    @Nullable String receive(int from, String topic) {
+      String data = letters(computing.round(), from).take(topic);
+      if (data != null) world.invariants.took(site, computing, from, topic, data);
+      return data;
+    }
+
+    /** What each other bank has sent on the topic, once all have. */
+    Optional<List<String>> receiveFromBanks(String topic) {
+      List<String> all = new ArrayList<>();
+      int[] banks = IntStream.range(0, world.names.size()).filter(bank -> bank != site).toArray();
+      for (int bank : banks) {
+        Optional.ofNullable(receive(bank, topic)).ifPresent(all::add);
+      }
+      return all.size() == banks.length ? Optional.of(all) : Optional.empty();
+    }
+
+    void send(int to, String topic, String data) {
+      Letter letter = new Letter(computing, to, topic, data);
+      world.invariants.sent(site, computing, to, topic, data);
+      outbox.add(letter);
+      deliver(letter);
+    }
+
+    /** Like a gateway, tries until the message arrives, is void, or its sender is gone. */
+    private void deliver(Letter letter) {
+      time.after(
+          time.between(100, 1200),
+          () -> {
+            AttemptId attempt = letter.attempt;
+            if (!leaders.contains(this)
+                || attempt.round() != computing.round()
+                || attempt.number() < since) {
+              return;
+            }
+            SimulatedSite<?, ?, ?>.Leader receiver = world.site(letter.to).leader();
+            if (receiver == null || !world.linked(site, letter.to)) {
+              deliver(letter);
+              return;
+            }
+            boolean toOrFromHub = site == world.hub.site || letter.to == world.hub.site;
+            if (receiver.bodies.add(attempt.round() + letter.topic + site + letter.data)
+                && toOrFromHub) {
+              charge(receiver, letter.to);
+              world.invariants.delivered(attempt.round(), site, letter.to, deposed);
+            }
+            receiver
+                .letters(attempt.round(), site)
+                .file(attempt.number(), letter.topic, letter.data);
+          });
+    }
+
+    /** Sends the present attempt's messages again, to a new leader that asks for them. */
+    void resend(int to, long round) {
+      outbox.stream()
+          .filter(letter ->
+              letter.to == to && round == computing.round() && letter.attempt.equals(computing))
+          .forEach(this::deliver);
     }
 
     boolean isAt(String stage) {
@@ -124,6 +201,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
 
     void loseWorker() {
       if (work instanceof Work.Running) {
+        world.invariants.failed(site);
         work = new Work.Lost<>("a worker died");
       }
     }
@@ -146,9 +224,29 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     }
 
     @Override
-    public void start(RoundSpec spec, AttemptId attempt, long accounts) {
+    public void start(RoundSpec spec, AttemptId attempt, int oldestGood, long accounts) {
+      boolean first = computing.round() != attempt.round();
+      if (first) outbox.clear();
       computing = attempt;
+      since = oldestGood;
+      team = world.teamsVary && time.chance(0.4) ? time.between(0, 3) : team;
       work = new Work.Running<>("begun");
+      world.invariants.computed(site, attempt);
+      for (int other = 0; other < world.sites(); other++) {
+        if (other != site) letters(attempt.round(), other).begin(since);
+        if (other != site && first) world.site(other).resend(site, attempt.round());
+      }
+    }
+
+    @Override
+    public Basis basis(AttemptId attempt) {
+      Map<Integer, Letters.Use> uses = new TreeMap<>();
+      if (attempt.equals(computing)) {
+        inboxes
+            .getOrDefault(attempt.round(), Map.of())
+            .forEach((from, l) -> uses.put(from, l.use()));
+      }
+      return Basis.of(uses);
     }
 
     @Override
@@ -188,7 +286,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     }
 
     /** Counts a message to another leader, at both ends. */
-    void charge(SimulatedSite<?, ?, ?>.Leader receiver, int to) {
+    private void charge(SimulatedSite<?, ?, ?>.Leader receiver, int to) {
       int session = Math.toIntExact(tenure * receiver.tenure * 1000 + tenure + receiver.tenure);
       Passage passage =
           new Passage(time.now(), Traffic.Flow.at(site, to, session, Simulation.DATA_BYTES, 0));

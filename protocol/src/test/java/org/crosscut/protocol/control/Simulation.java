@@ -15,6 +15,10 @@ final class Simulation {
   final Scheduler time;
   final List<String> names;
   final long vertices;
+
+  /** Whether a site that begins again may send other messages than before. */
+  final boolean teamsVary;
+
   final List<SimulatedBank> banks;
   final SimulatedHub hub;
   final Invariants invariants = new Invariants(this);
@@ -34,6 +38,7 @@ final class Simulation {
     names = IntStream.range(0, time.between(1, 4)).mapToObj(i -> "bank" + i).toList();
     // On the smaller graph, a few retries use up the byte bound.
     vertices = time.chance(0.3) ? 100 : 1_000_000;
+    teamsVary = time.chance(0.5);
     cutSince = new long[sites()];
     Arrays.fill(cutSince, -1);
     banks = IntStream.range(0, names.size()).mapToObj(i -> new SimulatedBank(this, i)).toList();
@@ -116,7 +121,7 @@ final class Simulation {
     return time.between(1, stormy && time.chance(0.03) ? 2500 : usual);
   }
 
-  private boolean linked(int from, int to) {
+  boolean linked(int from, int to) {
     return cutSince[from] < 0 && cutSince[to] < 0;
   }
 
@@ -132,30 +137,5 @@ final class Simulation {
             }
           });
     }
-  }
-
-  /** Like a courier, tries until the message arrives or its attempt is called off. */
-  void send(
-      SimulatedSite<?, ?, ?>.Leader sender,
-      int from,
-      int to,
-      AttemptId attempt,
-      String topic,
-      String data) {
-    time.after(
-        time.between(100, 1200),
-        () -> {
-          if (!site(from).leaders.contains(sender) || !sender.computing.equals(attempt)) {
-            return;
-          }
-          SimulatedSite<?, ?, ?>.Leader receiver = site(to).leader();
-          if (receiver == null || !linked(from, to)) {
-            send(sender, from, to, attempt, topic, data);
-            return;
-          }
-          sender.charge(receiver, to);
-          invariants.delivered(attempt.round(), from, to, sender.deposed);
-          receiver.mail(attempt, topic).put(from, data);
-        });
   }
 }

@@ -8,6 +8,7 @@ import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.AttemptId;
+import org.crosscut.protocol.control.Basis;
 import org.crosscut.protocol.control.Effects;
 import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.control.Silence;
@@ -92,11 +93,11 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   }
 
   @Override
-  public void start(RoundSpec spec, AttemptId attempt, long accounts) {
+  public void start(RoundSpec spec, AttemptId attempt, int since, long accounts) {
     if (job != null) {
       job.callOff("a newer attempt has begun");
     }
-    AttemptCourier courier = voter.gateway().open(attempt.round(), attempt.number());
+    AttemptCourier courier = voter.gateway().open(attempt, since);
     job = new Job<>(voter, attempt, courier);
     job.start(term, spec, crew, accounts);
   }
@@ -119,7 +120,15 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
 
   @Override
   public Work<R> work(AttemptId attempt) {
-    return job != null && job.attempt().equals(attempt) ? job.work() : new Work.Idle<>();
+    if (job == null || !job.attempt().equals(attempt)) {
+      return new Work.Idle<>();
+    }
+    return job.courier().failure().<Work<R>>map(Work.Lost::new).orElseGet(job::work);
+  }
+
+  @Override
+  public Basis basis(AttemptId attempt) {
+    return job != null && job.attempt().equals(attempt) ? job.courier().basis() : Basis.NONE;
   }
 
   @Override

@@ -1,0 +1,120 @@
+package org.crosscut.net.gateway;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.net.gateway.Packet.Chunk;
+import org.crosscut.net.gateway.Packet.Fingerprint;
+import org.crosscut.net.gateway.Packet.Label;
+import org.crosscut.net.gateway.Packet.Position;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds one site's messages on disk, from chunks that may come twice or out of order. It follows
+ * the site's newest stream, so the chunks of two are never spliced.
+ */
+final class Assembler {
+  /** Ten seconds of a full link, behind one lane that has stalled. */
+  static final int MOST_EARLY_CHUNKS = 4096;
+
+  /** A message, and where its body is in the spool. */
+  record Message(Label label, long offset) {}
+
+  private final Spool spool;
+  private final Consumer<Message> sink;
+  private final Map<Integer, Chunk> early = new HashMap<>();
+  private final Map<Fingerprint, Long> offsets = new ConcurrentHashMap<>();
+  private volatile Position lacks = Position.NONE;
+  private @Nullable Message open;
+  private int filled;
+
+  /** {@code sink} gets each whole message, in the order sent. */
+  Assembler(Spool spool, Consumer<Message> sink) {
+    this.spool = spool;
+    this.sink = sink;
+  }
+
+  /** The first chunk that has yet to be put in its place. This never waits for the disk. */
+  Position lacks() {
+    return lacks;
+  }
+
+  /** The bodies that are whole. Nor does this wait. */
+  Set<Fingerprint> bodies() {
+    return offsets.keySet();
+  }
+
+  /**
+   * Takes a chunk.
+   *
+   * @throws FormatException if its stream makes no sense, or is too far out of order
+   */
+  synchronized void accept(Chunk chunk) throws IOException {
+    Position at = chunk.position();
+    if (at.isInLaterStreamThan(lacks)) follow(at.withSequence(0));
+    if (lacks.isInLaterStreamThan(at) || at.sequence() < lacks.sequence()) return;
+    if (early.size() >= MOST_EARLY_CHUNKS) {
+      early.clear();
+      throw new FormatException("chunk " + lacks.sequence() + " is long overdue");
+    }
+    early.put(at.sequence(), chunk);
+    for (Chunk due; (due = early.remove(lacks.sequence())) != null; ) {
+      place(due);
+      lacks = lacks.withSequence(lacks.sequence() + 1);
+    }
+  }
+
+  /** Gives up the stream, and takes any that comes next. */
+  synchronized void forgetStream() {
+    follow(Position.NONE);
+  }
+
+  private void follow(Position start) {
+    lacks = start;
+    early.clear();
+    open = null;
+  }
+
+  private void place(Chunk chunk) throws IOException {
+    switch (chunk.part()) {
+      case Packet.Repeat(Label label) -> {
+        Long offset = offsets.get(label.body());
+        if (offset == null) throw nonsense("names a body that is not here");
+        sink.accept(new Message(label, offset));
+      }
+      case Packet.Opening(Label label) -> {
+        Message message = new Message(label, spool.reserve(label.body().length()));
+        if (!fill(message, 0, chunk.bytes())) {
+          if (open != null) throw nonsense("begins a long message within another");
+          open = message;
+          filled = chunk.bytes().length;
+        }
+      }
+      case Packet.Continuation _ -> {
+        if (open == null) throw nonsense("continues no message");
+        if (fill(open, filled, chunk.bytes())) open = null;
+        filled += chunk.bytes().length;
+      }
+    }
+  }
+
+  /** Returns whether these bytes complete the message. */
+  private boolean fill(Message message, int from, byte[] bytes) throws IOException {
+    Fingerprint body = message.label.body();
+    if (bytes.length > body.length() - from) throw nonsense("overruns its message");
+    spool.write(message.offset + from, bytes);
+    if (from + bytes.length < body.length()) return false;
+    offsets.putIfAbsent(body, message.offset);
+    sink.accept(message);
+    return true;
+  }
+
+  private FormatException nonsense(String what) {
+    forgetStream();
+    return new FormatException("a chunk " + what);
+  }
+}
