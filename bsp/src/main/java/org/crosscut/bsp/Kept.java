@@ -1,18 +1,19 @@
 package org.crosscut.bsp;
 
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import org.crosscut.base.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One rank's part of a stage's result, kept for later attempts.
  *
- * <p>Each computation gets a random tag. The result is used again only if every rank holds its own
- * part under one tag and the inputs are the same, so parts of two computations never meet.
+ * <p>Each computation gets a tag of its own. The result is used again only if every rank holds its
+ * own part under one tag and the inputs are the same, so parts of two computations never meet.
  */
 public final class Kept<T> {
   private @Nullable Part<T> part;
+  private long tagsDrawn;
 
   private record Part<T>(T value, long tag, int rank, int size, @Nullable Object inputs) {}
 
@@ -24,7 +25,7 @@ public final class Kept<T> {
    */
   public T get(Team team, @Nullable Object inputs, Supplier<T> compute) {
     long held = heldTag(team, inputs);
-    long drawn = team.rank() == 0 ? ThreadLocalRandom.current().nextLong() | 1 : Long.MIN_VALUE;
+    long drawn = team.rank() == 0 ? Hashing.mix(team.id(), ++tagsDrawn) | 1 : Long.MIN_VALUE;
     // The greatest tag held, the complement of the least, and rank 0's new one.
     long[] tags = Collectives.reduce(team, new long[] {held, ~held, drawn}, Math::max);
     boolean whole = held != 0 && tags[0] == ~tags[1];

@@ -23,6 +23,16 @@ public final class LastingTeam implements Team {
   }
 
   @Override
+  public long id() {
+    return current.id();
+  }
+
+  @Override
+  public byte[][] exchange(byte[][] toEachRank, long[] sums) {
+    return current.exchange(toEachRank, sums);
+  }
+
+  @Override
   public byte[][] exchange(byte[][] toEachRank) {
     return current.exchange(toEachRank);
   }

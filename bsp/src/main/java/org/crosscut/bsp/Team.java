@@ -40,17 +40,33 @@ public interface Team {
 
   int size();
 
+  /** The same at every rank, also one that is run again, and unlike an earlier team's. */
+  default long id() {
+    return 0;
+  }
+
   /**
    * One superstep: gives each rank, this one included, its message, and returns what each sent
-   * here. Arrays may be shared rather than copied, so neither side may change them afterwards.
+   * here. Empty and short messages cost little. Arrays may be shared rather than copied, so neither
+   * side may change them afterwards.
    *
    * @throws Aborted if a rank has failed or the computation was called off
    */
   byte[][] exchange(byte[][] toEachRank);
 
   /**
-   * Gives one other rank a message, without waiting for it to be read. All that one rank sends to
-   * another, here or in an exchange, arrives in order. Several threads may send at once, each to a
+   * An exchange that also replaces each of a few numbers by its sum over all ranks, which saves a
+   * loop the reduction that tells it when to stop.
+   */
+  default byte[][] exchange(byte[][] toEachRank, long[] sums) {
+    byte[][] received = exchange(toEachRank);
+    System.arraycopy(Collectives.sum(this, sums), 0, sums, 0, sums.length);
+    return received;
+  }
+
+  /**
+   * Gives one other rank a message, without waiting for it to be read. Messages arrive in order,
+   * and each must be received before the next exchange. Several threads may send at once, each to a
    * different rank.
    *
    * @throws Aborted as {@link #exchange} does

@@ -1,13 +1,17 @@
 /**
- * Bulk-synchronous computing, which banks and hub share. Every algorithm is written once, as the
- * program of one rank of a {@link org.crosscut.bsp.Team}. A team of one copies nothing.
+ * Bulk-synchronous computation: one program, run by every rank of a team.
  *
- * <p>{@link org.crosscut.bsp.Collectives} are the usual supersteps. A {@link
- * org.crosscut.bsp.Partition} says which rank owns an index, and {@link org.crosscut.bsp.Remote}
- * reaches values owned elsewhere. {@link org.crosscut.bsp.LocalTeams} are threads in one process.
- *
- * <p>{@link org.crosscut.bsp.Kept} holds a stage's result from one attempt to the next, and a
- * {@link org.crosscut.bsp.LastingTeam} lets it outlive its team. {@link org.crosscut.bsp.Relay}
- * moves coded messages between rank 0 and the other ranks.
+ * <ul>
+ *   <li>A {@link org.crosscut.bsp.Team} exchanges messages, and {@link
+ *       org.crosscut.bsp.Collectives} and {@link org.crosscut.bsp.Relay} build reductions, gathers
+ *       and scatters on it.
+ *   <li>{@link org.crosscut.bsp.SteppedTeam} makes a team of any {@link org.crosscut.bsp.Wires},
+ *       such as the threads of {@link org.crosscut.bsp.LocalTeams}. It numbers the steps, counts
+ *       their {@link org.crosscut.bsp.Effort}, and sends short messages through a {@code Grid}.
+ *   <li>A {@link org.crosscut.bsp.Partition} deals numbers to ranks, and {@link
+ *       org.crosscut.bsp.Remote} fetches values from their owners.
+ *   <li>{@link org.crosscut.bsp.Kept} holds a stage's result from one attempt to the next, and
+ *       {@link org.crosscut.bsp.LastingTeam} lets it outlive its team.
+ * </ul>
  */
 package org.crosscut.bsp;

@@ -24,6 +24,7 @@ public final class Relay implements AutoCloseable {
   private final Supplier<InetSocketAddress> target;
   private final BooleanSupplier blocked;
   private final List<AtomicLong> bytesOfConnections = new CopyOnWriteArrayList<>();
+  private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private volatile @Nullable AtomicLong starved;
 
   public Relay(Supplier<InetSocketAddress> target, BooleanSupplier blocked) throws IOException {
@@ -45,6 +46,11 @@ public final class Relay implements AutoCloseable {
     starved = null;
   }
 
+  /** Closes the connections that are open, with whatever is on its way in them. */
+  public void breakAll() throws IOException {
+    for (Socket socket : sockets) socket.close();
+  }
+
   @Override
   public void close() throws IOException {
     listener.close();
@@ -53,6 +59,7 @@ public final class Relay implements AutoCloseable {
   private boolean accept() throws IOException {
     while (true) {
       Socket near = listener.accept();
+      sockets.add(near);
       Socket far = new Socket();
       try {
         far.connect(target.get());

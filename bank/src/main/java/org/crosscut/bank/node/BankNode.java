@@ -2,9 +2,12 @@ package org.crosscut.bank.node;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.net.raft.LogConfig;
+import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.BankState;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.Api;
@@ -13,6 +16,7 @@ import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.http.StatusRoutes;
 import org.crosscut.site.node.Heap;
 import org.crosscut.site.node.Node;
+import org.crosscut.site.node.Rank;
 import org.crosscut.site.node.Voter;
 import org.crosscut.site.node.Worker;
 
@@ -28,16 +32,25 @@ public final class BankNode {
   public static Node start(NodeConfig config) throws IOException {
     Node node = new Node(config);
     ShardSource shards = new ShardSource(node);
-    Worker<BankWork> worker =
-        new Worker<>(
-            node, spec -> new BankWork(spec, config.siteNumber(), shards), BankWork::assist);
+    var first = new CompletableFuture<BiFunction<BankWork, Rank, byte[]>>();
+    Worker worker =
+        new Worker(
+            node,
+            spec ->
+                new BankWork(
+                    spec,
+                    config.siteNumber(),
+                    shards,
+                    (work, rank) -> first.join().apply(work, rank)));
     if (config.self().voter()) {
       Ledger ledger =
           node.own(new Ledger(node.path("ledger"), config.banks(), config.siteNumber()));
       Depots depots =
           new Depots(
               node.path("spill"), Runtime.getRuntime().maxMemory(), LogConfig.DEFAULT_FLOOR_BYTES);
-      var voter = Voter.start(node, worker, new BankRole(config, ledger, worker, depots));
+      BankRole role = new BankRole(config, ledger, depots);
+      var voter = Voter.start(node, worker, role);
+      first.complete((work, rank) -> Json.write(role.lead(voter, work, rank)));
       node.repeat("tidy", TIDY_EVERY, () -> tidy(voter, depots));
       shards.serve(ledger, voter.log()::reportDamage);
       node.expectLargeRoundsOnce(() -> ledger.ownedRows() >= LARGE_ROWS);

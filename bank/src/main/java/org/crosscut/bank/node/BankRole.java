@@ -3,14 +3,13 @@ package org.crosscut.bank.node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.crosscut.bank.round.BankResult;
-import org.crosscut.base.Progress;
-import org.crosscut.bsp.Team;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.net.store.FileStore;
-import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.BankEvent;
@@ -18,11 +17,12 @@ import org.crosscut.protocol.control.BankState;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.Participant;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.node.Rank;
 import org.crosscut.site.node.Role;
 import org.crosscut.site.node.RoundState;
 import org.crosscut.site.node.Tenure;
 import org.crosscut.site.node.Voter;
-import org.crosscut.site.node.Worker;
+import org.crosscut.site.team.Needs;
 import org.jspecify.annotations.Nullable;
 
 /** A bank's log, which orders transfers and cuts together, and its leader's computation. */
@@ -32,20 +32,18 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   private static final int HEAP_BYTES_AN_ACCOUNT = 1050;
   private static final int HEAP_BYTES_A_TRANSFER = 150;
+  private static final long HELD_BYTES_AN_ACCOUNT = 30;
 
   private final NodeConfig config;
   private final Ledger ledger;
-  private final Worker<BankWork> worker;
   private final Depots depots;
   private final byte[] secret;
   private final RoundState<BankState> rounds = new RoundState<>(BankState.class, BankState.EMPTY);
 
-  BankRole(NodeConfig config, Ledger ledger, Worker<BankWork> worker, Depots depots)
-      throws IOException {
+  BankRole(NodeConfig config, Ledger ledger, Depots depots) throws IOException {
     this.depots = depots;
     this.config = config;
     this.ledger = ledger;
-    this.worker = worker;
     this.secret = Files.readAllBytes(Path.of(config.keys(), NodeConfig.SECRET_FILE));
   }
 
@@ -113,29 +111,41 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
         nowMillis);
   }
 
-  @Override
-  public int usefulWorkers(long accounts) {
-    return Math.clamp(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER), 1, Snapshot.SHARDS);
-  }
-
   /** The heap follows pairs, which the ledger does not count. Each of these may overstate them. */
   @Override
-  public long heapBytes(long accounts) {
-    return Math.min(accounts * HEAP_BYTES_AN_ACCOUNT, ledger.ownedRows() * HEAP_BYTES_A_TRANSFER);
+  public Needs needs(long accounts) {
+    long heapBytes =
+        Math.min(accounts * HEAP_BYTES_AN_ACCOUNT, ledger.ownedRows() * HEAP_BYTES_A_TRANSFER);
+    int useful = Math.toIntExact(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER));
+    return new Needs(useful, Snapshot.SHARDS, ranks -> heapBytes / ranks);
   }
 
   @Override
-  public Class<Participant.Result> resultType() {
-    return Participant.Result.class;
+  public long heldBytes() {
+    return ledger.accounts() * HELD_BYTES_AN_ACCOUNT;
   }
 
   @Override
-  public Participant.Result lead(
-      Voter<BankState, BankEvent, Participant.Result> voter,
-      RoundSpec spec,
-      Team team,
-      Courier courier,
-      Progress progress) {
+  public boolean firstRankAtVoter() {
+    return true;
+  }
+
+  @Override
+  public byte[] brief(
+      Voter<BankState, BankEvent, Participant.Result> voter, RoundSpec spec, int rank) {
+    return new byte[0];
+  }
+
+  @Override
+  public Participant.Result conclude(
+      Voter<BankState, BankEvent, Participant.Result> voter, RoundSpec spec, List<byte[]> results) {
+    return Json.read(results.getFirst(), Participant.Result.class);
+  }
+
+  /** Rank 0's part of an attempt, up to storing its files. */
+  Participant.Result lead(
+      Voter<BankState, BankEvent, Participant.Result> voter, BankWork work, Rank rank) {
+    RoundSpec spec = rank.spec();
     Snapshot snapshot = ledger.snapshot(spec.round());
     LabelTable previous =
         voter
@@ -143,19 +153,18 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
             .latest()
             .flatMap(c -> voter.recall(c.files().labels(), LabelTable::open))
             .orElse(null);
-    BankWork work = worker.computation(spec);
     BankResult result =
         work.round()
             .lead(
-                team,
-                courier,
+                rank.team(),
+                rank.courier(),
                 snapshot,
                 work.shards(),
                 secret,
                 previous,
                 voter::beginLabels,
                 depots.of(spec.round(), snapshot.accounts().size()),
-                progress);
+                rank.progress());
     Long windowStart = config.policy().window() == null ? null : snapshot.windowStart();
     return new Participant.Result(
         new Manifest.Cut(snapshot.position(), snapshot.transfers(), snapshot.amount(), windowStart),

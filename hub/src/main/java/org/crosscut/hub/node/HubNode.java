@@ -1,7 +1,10 @@
 package org.crosscut.hub.node;
 
 import java.io.IOException;
-import org.crosscut.hub.round.HubRound;
+import java.util.concurrent.CompletableFuture;
+import org.crosscut.protocol.control.Coordinator;
+import org.crosscut.protocol.control.HubEvent;
+import org.crosscut.protocol.control.HubState;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ClusteringRoutes;
@@ -17,9 +20,11 @@ public final class HubNode {
 
   public static Node start(NodeConfig config) throws IOException {
     Node node = new Node(config);
-    Worker<HubRound> worker = new Worker<>(node, HubRound::new, HubRound::assist);
+    var started = new CompletableFuture<Voter<HubState, HubEvent, Coordinator.Result>>();
+    Worker worker = new Worker(node, spec -> HubRole.computation(spec, started::join));
     if (config.self().voter()) {
-      var voter = Voter.start(node, worker, new HubRole(config, worker));
+      var voter = Voter.start(node, worker, new HubRole(config));
+      started.complete(voter);
       Api api = new Api(voter);
       ServedClusterings servedClusterings = new ServedClusterings(voter);
       RoundDesk desk = new RoundDesk(voter);

@@ -5,15 +5,15 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import org.crosscut.base.Progress;
 import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.bsp.Team;
 import org.crosscut.hub.round.HubResult;
 import org.crosscut.hub.round.HubRound;
 import org.crosscut.net.store.FileStore;
-import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Coordinator;
 import org.crosscut.protocol.control.Decider;
@@ -22,11 +22,13 @@ import org.crosscut.protocol.control.HubState;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.ServedClusterings;
+import org.crosscut.site.node.Computation;
+import org.crosscut.site.node.Rank;
 import org.crosscut.site.node.Role;
 import org.crosscut.site.node.RoundState;
 import org.crosscut.site.node.Tenure;
 import org.crosscut.site.node.Voter;
-import org.crosscut.site.node.Worker;
+import org.crosscut.site.team.Needs;
 import org.jspecify.annotations.Nullable;
 
 /** The hub's log, which holds only rounds, and its leader's computation. */
@@ -37,12 +39,10 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   private static final int HEAP_BYTES_AN_ACCOUNT = 150;
 
   private final NodeConfig config;
-  private final Worker<HubRound> worker;
   private final RoundState<HubState> rounds = new RoundState<>(HubState.class, HubState.EMPTY);
 
-  HubRole(NodeConfig config, Worker<HubRound> worker) {
+  HubRole(NodeConfig config) {
     this.config = config;
-    this.worker = worker;
   }
 
   @Override
@@ -90,27 +90,51 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   }
 
   @Override
-  public int usefulWorkers(long accounts) {
-    return Math.toIntExact(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER));
+  public Needs needs(long accounts) {
+    return new Needs(
+        Math.toIntExact(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER)),
+        Integer.MAX_VALUE,
+        ranks -> accounts * HEAP_BYTES_AN_ACCOUNT / ranks);
   }
 
   @Override
-  public long heapBytes(long accounts) {
-    return accounts * HEAP_BYTES_AN_ACCOUNT;
+  public long heldBytes() {
+    return 0;
   }
 
   @Override
-  public Class<Coordinator.Result> resultType() {
-    return Coordinator.Result.class;
+  public boolean firstRankAtVoter() {
+    return true;
   }
 
   @Override
-  public Coordinator.Result lead(
-      Voter<HubState, HubEvent, Coordinator.Result> voter,
-      RoundSpec spec,
-      Team team,
-      Courier courier,
-      Progress progress) {
+  public byte[] brief(
+      Voter<HubState, HubEvent, Coordinator.Result> voter, RoundSpec spec, int rank) {
+    return new byte[0];
+  }
+
+  @Override
+  public Coordinator.Result conclude(
+      Voter<HubState, HubEvent, Coordinator.Result> voter, RoundSpec spec, List<byte[]> results) {
+    return Json.read(results.getFirst(), Coordinator.Result.class);
+  }
+
+  /** {@code voter} is asked only at rank 0. */
+  static Computation computation(
+      RoundSpec spec, Supplier<Voter<HubState, HubEvent, Coordinator.Result>> voter) {
+    HubRound round = new HubRound(spec);
+    return rank -> {
+      if (rank.team().rank() == 0) {
+        return Json.write(lead(voter.get(), round, rank));
+      }
+      round.assist(rank.team());
+      return new byte[0];
+    };
+  }
+
+  private static Coordinator.Result lead(
+      Voter<HubState, HubEvent, Coordinator.Result> voter, HubRound round, Rank rank) {
+    RoundSpec spec = rank.spec();
     Outcome previous =
         voter
             .state()
@@ -118,8 +142,8 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
             .flatMap(c ->
                 voter.recall(c.outcome(), file -> Outcome.decode(ServedClusterings.read(file))))
             .orElse(null);
-    StageClock clock = new StageClock(progress);
-    HubResult result = worker.computation(spec).lead(team, courier, previous, clock);
+    StageClock clock = new StageClock(rank.progress());
+    HubResult result = round.lead(rank.team(), rank.courier(), previous, clock);
     Map<String, Map<String, Double>> errors = new LinkedHashMap<>();
     for (int bank = 0; bank < spec.banks().size(); bank++) {
       errors.put(spec.banks().get(bank), result.errors().get(bank));

@@ -1,81 +1,134 @@
 package org.crosscut.net.mesh;
 
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
+import org.crosscut.bsp.Wires;
+import org.jspecify.annotations.Nullable;
 
-/** What the other ranks have sent to this node for one team, possibly before it joined. */
+/**
+ * What the other ranks have sent to one seat. Each message is kept once, from whichever of its
+ * rank's seats it comes first.
+ *
+ * <p>Past a budget, a sender's connection is not read while a message of its is waiting. A seat
+ * that starts late is thus not flooded with a whole round's messages, and never lacks the one it
+ * wants.
+ */
 final class Mailbox {
-  /** The most that a rank sends without waiting: the hub's pages for 2.1 billion accounts. */
-  private static final int MAX_WAITING_PER_SENDER = 1 << 17;
+  /** Charged for each message, so that empty ones are bounded too. */
+  private static final int OVERHEAD_BYTES = 128;
 
-  private final Map<String, Queue<byte[]>> waiting = new HashMap<>();
-  private final Set<String> departed = new HashSet<>();
-  private final CompletableFuture<String> ended = new CompletableFuture<>();
-  private String awaited = "";
-  private boolean joined;
+  private record Letter(Label label, byte[] body) {}
 
-  /** Completes, with the reason, when the team is over for this node. */
-  CompletableFuture<String> ended() {
-    return ended;
+  private static final class Sender {
+    final Queue<Letter> waiting = new ArrayDeque<>();
+    Label arrived = Label.START;
+    Label taken = Label.START;
+    boolean awaited;
   }
 
-  /** Returns false if this node has joined the team before. */
-  synchronized boolean claim() {
-    boolean first = !joined;
-    joined = true;
-    return first;
+  private final List<Sender> bySender;
+  private final long budgetBytes;
+  private final AtomicLong waitingBytes = new AtomicLong();
+  private final AtomicLong taken = new AtomicLong();
+  private final AtomicReference<@Nullable String> ending = new AtomicReference<>();
+
+  Mailbox(int ranks, long budgetBytes) {
+    this.bySender = Stream.generate(Sender::new).limit(ranks).toList();
+    this.budgetBytes = budgetBytes;
   }
 
-  synchronized boolean inUse() {
-    return joined && !ended.isDone();
+  /** The number of the first message from that rank that has yet to arrive. */
+  int lacks(int sender) {
+    Sender from = bySender.get(sender);
+    synchronized (from) {
+      return from.arrived.number() + 1;
+    }
   }
 
-  void deliver(String from, byte[] body) {
-    if (enqueue(from, body) > MAX_WAITING_PER_SENDER) end(from + " is out of step with its team");
+  /** Returns once there is room for the sender's next message. */
+  void deliver(Label label, byte[] body) throws InterruptedException {
+    Sender from = bySender.get(label.sender());
+    boolean follows;
+    synchronized (from) {
+      if (label.number() <= from.arrived.number() || ending.get() != null) return;
+      follows = label.before() == from.arrived.after();
+      if (follows) {
+        from.arrived = label;
+        from.waiting.add(new Letter(label, body));
+        waitingBytes.addAndGet((long) body.length + OVERHEAD_BYTES);
+        from.notifyAll();
+        while (!from.waiting.isEmpty() && waitingBytes.get() > budgetBytes) from.wait();
+      }
+    }
+    if (!follows) end("rank " + label.sender() + " sent other messages when it was run again");
   }
 
-  synchronized void depart(String from) {
-    departed.add(from);
-    notifyAll();
-  }
-
-  void end(String reason) {
-    ended.complete(reason);
-    synchronized (this) {
-      waiting.clear();
-      notifyAll();
+  Wires.Message take(int sender) throws InterruptedException {
+    Sender from = bySender.get(sender);
+    synchronized (from) {
+      try {
+        from.awaited = true;
+        while (ending.get() == null && from.waiting.isEmpty()) from.wait();
+      } finally {
+        from.awaited = false;
+      }
+      checkRunning();
+      Letter letter = from.waiting.remove();
+      from.taken = letter.label;
+      taken.incrementAndGet();
+      waitingBytes.addAndGet(-((long) letter.body.length + OVERHEAD_BYTES));
+      from.notifyAll();
+      return new Wires.Message(letter.label.step(), letter.body);
     }
   }
 
   void checkRunning() {
-    if (ended.isDone()) throw new Aborted(ended.join());
+    String reason = ending.get();
+    if (reason != null) throw new Aborted(reason);
   }
 
-  synchronized byte[] take(String from) throws InterruptedException {
-    awaited = from;
-    while (true) {
-      checkRunning();
-      byte[] body = queue(from).poll();
-      if (body != null) return body;
-      if (departed.contains(from)) throw new Aborted(from + " left the team early");
-      wait();
+  /** The first reason counts. */
+  void end(String reason) {
+    ending.compareAndSet(null, reason);
+    for (Sender from : bySender) {
+      synchronized (from) {
+        from.waiting.clear();
+        from.notifyAll();
+      }
     }
   }
 
-  private synchronized int enqueue(String from, byte[] body) {
-    if (ended.isDone()) return 0;
-    queue(from).add(body);
-    if (from.equals(awaited)) notifyAll();
-    return queue(from).size();
+  long taken() {
+    return taken.get();
   }
 
-  private Queue<byte[]> queue(String from) {
-    return waiting.computeIfAbsent(from, _ -> new ArrayDeque<>());
+  Headway.@Nullable Wait awaited(IntToLongFunction heardBytes) {
+    for (int sender = 0; sender < bySender.size(); sender++) {
+      Sender from = bySender.get(sender);
+      int number;
+      synchronized (from) {
+        if (!from.awaited || !from.waiting.isEmpty()) continue;
+        number = from.taken.number() + 1;
+      }
+      return new Headway.Wait(sender, number, heardBytes.applyAsLong(sender));
+    }
+    return null;
+  }
+
+  /** The sum of the streams' hashes, as far as they were taken. */
+  long hash() {
+    long sum = 0;
+    for (Sender from : bySender) {
+      synchronized (from) {
+        sum += from.taken.after();
+      }
+    }
+    return sum;
   }
 }

@@ -1,75 +1,93 @@
 package org.crosscut.net.mesh;
 
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.SequencedMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.crosscut.base.Aborted;
-import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.net.rpc.Rpc;
 
 /**
- * Forms teams out of the nodes of a site. Make one for each {@link Rpc}, as soon as it listens.
+ * Seats this node in teams of its site's nodes. Make one for each {@link Rpc}, as soon as it
+ * listens.
  *
  * <pre>
- * post mesh.step    tag: the team   body: one rank's message in its next exchange
- * post mesh.leave   tag: the team   body: empty; no more steps follow
- * call mesh.abort   team:string reason:string
+ * call mesh.resume    Address, space, sender's rank    replies with the first number lacking, varint
+ * post mesh.message   tag: Address, space, Label       body: the message
+ * Address = team '#' seat
  * </pre>
  */
 public final class Mesh {
-  static final String STEP = "mesh.step";
-  static final String LEAVE = "mesh.leave";
-  static final String ABORT = "mesh.abort";
+  static final String RESUME = "mesh.resume";
+  static final String MESSAGE = "mesh.message";
 
-  /** Ended teams are remembered so that their late messages are dropped, not kept. */
-  private static final int REMEMBERED_TEAMS = 32;
+  /** Seats hear of their team at different moments, so the first to send waits for the last. */
+  private static final long JOIN_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Rpc rpc;
-  private final SequencedMap<String, Mailbox> mailboxes = new LinkedHashMap<>();
+  private final Path folder;
+  private final long floorBytes;
+  private final long unreadBytes;
+  private final Map<String, Mailbox> mailboxes = new ConcurrentHashMap<>();
 
-  public Mesh(Rpc rpc) {
+  /**
+   * Begins to listen.
+   *
+   * @param folder where sent messages are logged, while {@code floorBytes} of its disk stay free
+   * @param unreadBytes about the most that a seat holds of messages that it has not asked for yet
+   */
+  public Mesh(Rpc rpc, Path folder, long floorBytes, long unreadBytes) {
     this.rpc = rpc;
-    rpc.handlePosts(STEP, (from, team, body) -> mailbox(team).deliver(from, body));
-    rpc.handlePosts(LEAVE, (from, team, _) -> mailbox(team).depart(from));
-    rpc.handle(
-        ABORT,
-        (_, body) -> {
-          ByteReader reader = new ByteReader(body);
-          mailbox(reader.readString()).end(reader.readString());
-          return new byte[0];
-        });
+    this.folder = folder;
+    this.floorBytes = floorBytes;
+    this.unreadBytes = unreadBytes;
+    rpc.handle(RESUME, (_, body) -> resume(new String(body, UTF_8).split(" ", 2)));
+    rpc.handlePosts(MESSAGE, (_, tag, body) -> deliver(tag.split(" ", 2), body));
   }
 
-  /** Opens connections in the background, so that a later team does not wait for handshakes. */
-  public void warm(Collection<String> nodes) {
-    for (String node : nodes) {
-      if (!node.equals(rpc.self())) rpc.giveBack(rpc.lease(node));
-    }
+  static String address(String team, Seat seat) {
+    return team + '#' + seat.id();
   }
 
   /**
-   * Joins a team without waiting for its other members.
+   * Takes a seat, without waiting for the others. {@link MeshWires#reseat} says where they are.
    *
-   * @param teamId the same at every member, and never used before
-   * @param nodes the members in rank order, this node among them
+   * @param team has no space, is the same at every seat, and was never used before
    */
-  public MeshTeam join(String teamId, List<String> nodes) {
-    if (!nodes.contains(rpc.self())) {
-      throw new IllegalArgumentException(rpc.self() + " is not among " + nodes);
+  public synchronized MeshWires join(String team, int ranks, Seat seat) {
+    String address = address(team, seat);
+    Mailbox mailbox = new Mailbox(ranks, unreadBytes);
+    if (mailboxes.putIfAbsent(address, mailbox) != null) {
+      throw new Aborted(rpc.self() + " has already taken seat " + address);
     }
-    Mailbox mailbox = mailbox(teamId);
-    if (!mailbox.claim()) throw new Aborted(rpc.self() + " has already joined team " + teamId);
-    return new MeshTeam(rpc, teamId, nodes, mailbox);
+    notifyAll();
+    SentLog log = new SentLog(seat.rank(), ranks, folder, floorBytes);
+    return new MeshWires(
+        rpc, team, seat, ranks, log, mailbox, () -> mailboxes.remove(address, mailbox));
   }
 
-  private synchronized Mailbox mailbox(String teamId) {
-    if (!mailboxes.containsKey(teamId) && mailboxes.size() >= REMEMBERED_TEAMS) {
-      mailboxes.values().stream()
-          .filter(mailbox -> !mailbox.inUse())
-          .findFirst()
-          .ifPresent(mailboxes.values()::remove);
+  private byte[] resume(String[] addressAndSender) throws InterruptedException {
+    int lacking = await(addressAndSender[0]).lacks(Integer.parseInt(addressAndSender[1]));
+    return new ByteWriter().writeVarInt(lacking).toArray();
+  }
+
+  private synchronized Mailbox await(String address) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + JOIN_PATIENCE_NANOS;
+    while (true) {
+      Mailbox mailbox = mailboxes.get(address);
+      if (mailbox != null) return mailbox;
+      long leftNanos = deadlineNanos - System.nanoTime();
+      if (leftNanos <= 0) throw new Aborted(rpc.self() + " has no seat " + address);
+      TimeUnit.NANOSECONDS.timedWait(this, leftNanos);
     }
-    return mailboxes.computeIfAbsent(teamId, _ -> new Mailbox());
+  }
+
+  /** A seat that has been closed needs nothing more. */
+  private void deliver(String[] addressAndLabel, byte[] body) throws InterruptedException {
+    Mailbox mailbox = mailboxes.get(addressAndLabel[0]);
+    if (mailbox != null) mailbox.deliver(Label.decode(addressAndLabel[1]), body);
   }
 }

@@ -75,11 +75,16 @@ public final class Channel {
     write(RpcHead.post(method, tag), body);
   }
 
-  CompletableFuture<byte[]> call(String method, byte[] body) {
+  /** Makes a call, with no time limit but {@link #close}. The last call must have been answered. */
+  public CompletableFuture<byte[]> call(String method, byte[] body) {
+    return call(RpcHead.call(method, ""), body);
+  }
+
+  CompletableFuture<byte[]> call(RpcHead head, byte[] body) {
     CompletableFuture<byte[]> awaited = new CompletableFuture<>();
     reply = awaited;
     try {
-      write(new RpcHead(RpcHead.Kind.CALL, method), body);
+      write(head, body);
     } catch (RpcException e) {
       awaited.completeExceptionally(e);
     }
@@ -124,7 +129,9 @@ public final class Channel {
   }
 
   private RpcException unreachable(Throwable cause) {
-    return new RpcException("cannot reach " + node + ": " + cause);
+    RpcException failed = new RpcException("cannot reach " + node + ": " + cause);
+    failed.initCause(cause);
+    return failed;
   }
 
   /** Returns the first failure, since later ones are only its echoes. */

@@ -18,6 +18,8 @@ import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.crosscut.net.socket.Connection;
 import org.crosscut.net.socket.Listener;
 import org.crosscut.net.socket.RawSocket;
@@ -46,16 +48,24 @@ public final class Rpc implements AutoCloseable {
     default void replied(byte[] reply) {}
   }
 
-  /** Takes the messages of {@link Channel#post}. */
-  public interface PostHandler {
-    void handle(String from, String tag, byte[] body);
+  /** Answers calls whose body is too large to be copied behind their other arguments. */
+  public interface TaggedHandler {
+    byte[] handle(String from, String tag, byte[] body) throws Exception;
   }
+
+  /** Takes the messages of {@link Channel#post}. While it blocks, the connection is not read. */
+  public interface PostHandler {
+    void handle(String from, String tag, byte[] body) throws InterruptedException;
+  }
+
+  private record Service(TaggedHandler handler, Consumer<byte[]> replied) {}
 
   private final String self;
   private final Credentials credentials;
   private final Listener listener;
   private final Map<String, InetSocketAddress> addresses;
-  private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+  private final Map<String, Service> handlers = new ConcurrentHashMap<>();
+  private final Map<String, LongAdder> received = new ConcurrentHashMap<>();
   private final Map<String, PostHandler> postHandlers = new ConcurrentHashMap<>();
   private final Map<String, BlockingDeque<Channel>> idle = new ConcurrentHashMap<>();
   private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
@@ -91,12 +101,38 @@ public final class Rpc implements AutoCloseable {
 
   /** Adds a node, or moves one. */
   public void setAddress(String node, InetSocketAddress address) {
-    if (!address.equals(addresses.put(node, address))) closeIdle(node);
+    InetSocketAddress before = addresses.put(node, address);
+    if (before == null
+        || before.getPort() != address.getPort()
+        || !before.getHostString().equals(address.getHostString())) {
+      closeIdle(node);
+    }
   }
 
   /** Serves a method from now on. */
   public void handle(String method, Handler handler) {
-    handlers.put(method, handler);
+    handlers.put(
+        method, new Service((from, _, body) -> handler.handle(from, body), handler::replied));
+  }
+
+  /** Serves a method whose calls have a tag. */
+  public void handleTagged(String method, TaggedHandler handler) {
+    handlers.put(method, new Service(handler, _ -> {}));
+  }
+
+  /** The bytes that have come on the connections that a node opened, whole frames or not. */
+  public long receivedBytes(String node) {
+    return receivedFrom(node).sum();
+  }
+
+  /**
+   * Opens a connection to the node unless one is idle, and waits until that has worked or failed.
+   */
+  public void warm(String node) {
+    if (idle(node).stream().anyMatch(channel -> !channel.broken())) return;
+    Channel channel = lease(node);
+    channel.connected().handle((_, _) -> channel).join();
+    giveBack(channel);
   }
 
   /** Takes the posts to a method from now on. Its name has no space. */
@@ -109,6 +145,14 @@ public final class Rpc implements AutoCloseable {
    * timeout at the latest. Cancelling it abandons the call.
    */
   public CompletableFuture<byte[]> call(String node, String method, byte[] body, Duration timeout) {
+    return call(node, method, "", body, timeout);
+  }
+
+  /** The same, with a tag of up to 60 kB. A call to this node itself copies nothing. */
+  public CompletableFuture<byte[]> call(
+      String node, String method, String tag, byte[] body, Duration timeout) {
+    RpcHead head = RpcHead.call(method, tag);
+    if (node.equals(self) && !closed) return callSelf(head, body, timeout);
     Channel channel;
     try {
       channel = lease(node);
@@ -123,26 +167,50 @@ public final class Rpc implements AutoCloseable {
             .thenComposeAsync(
                 _ ->
                     undecided.getAndSet(false)
-                        ? channel.call(method, body)
+                        ? channel.call(head, body)
                         : new CompletableFuture<byte[]>(),
                 Threads.POOL)
             .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
     CompletableFuture<byte[]> result = new CompletableFuture<>();
-    result.whenComplete((_, _) -> reply.completeExceptionally(new TimeoutException()));
+    var _ = result.whenComplete((_, _) -> reply.completeExceptionally(new TimeoutException()));
     // Asynchronously, so that what the caller chains on never runs on a reader or the timer.
-    reply.whenCompleteAsync(
-        (value, failure) -> {
-          if (failure == null) {
-            giveBack(channel);
-            result.complete(value);
-            return;
-          }
-          Throwable cause = unwrap(failure);
-          recycle(channel, cause, undecided.getAndSet(false));
-          result.completeExceptionally(
-              cause instanceof RpcException ? cause : noAnswer(node, method, timeout, cause));
-        },
-        Threads.POOL);
+    var _ =
+        reply.whenCompleteAsync(
+            (value, failure) -> {
+              if (failure == null) {
+                giveBack(channel);
+                result.complete(value);
+                return;
+              }
+              Throwable cause = unwrap(failure);
+              recycle(channel, cause, undecided.getAndSet(false));
+              result.completeExceptionally(explain(node, method, timeout, cause));
+            },
+            Threads.POOL);
+    return result;
+  }
+
+  private CompletableFuture<byte[]> callSelf(RpcHead head, byte[] body, Duration timeout) {
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    Threads.POOL.execute(() -> {
+      try {
+        byte[] answer = answer(self, head, body);
+        reply.complete(answer);
+        replied(head, answer);
+      } catch (RpcException e) {
+        reply.completeExceptionally(e);
+      }
+    });
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    var _ =
+        reply
+            .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+            .whenCompleteAsync(
+                (value, failure) -> {
+                  if (failure == null) result.complete(value);
+                  else result.completeExceptionally(explain(self, head.method(), timeout, failure));
+                },
+                Threads.POOL);
     return result;
   }
 
@@ -195,8 +263,9 @@ public final class Rpc implements AutoCloseable {
     }
   }
 
-  private static RpcException noAnswer(
+  private static RpcException explain(
       String node, String method, Duration timeout, Throwable cause) {
+    if (cause instanceof RpcException known) return known;
     return new RpcException(
         cause instanceof TimeoutException
             ? "%s did not answer %s in %d ms".formatted(node, method, timeout.toMillis())
@@ -211,45 +280,65 @@ public final class Rpc implements AutoCloseable {
     for (Channel pooled; (pooled = idle(node).pollFirst()) != null; ) pooled.close();
   }
 
-  private void serve(RawSocket socket) throws IOException {
+  private LongAdder receivedFrom(String node) {
+    return received.computeIfAbsent(node, _ -> new LongAdder());
+  }
+
+  private void serve(RawSocket socket) throws IOException, InterruptedException {
     Connection connection = Connection.server(socket, credentials.siteContext(), RpcHead.PROTOCOL);
     String from = Credentials.nodeOf(connection.peer());
+    socket.chargeTo(_ -> {}, receivedFrom(from)::add);
     while (true) serveFrame(connection, from);
   }
 
-  private void serveFrame(Connection connection, String from) throws IOException {
+  private void serveFrame(Connection connection, String from)
+      throws IOException, InterruptedException {
     Connection.Frame frame = connection.read(RpcHead.MAX_BODY_BYTES);
     RpcHead head = RpcHead.decode(frame.head());
     if (head.kind() == RpcHead.Kind.CALL) {
-      Connection.Frame answer = answer(from, head.name(), frame.body());
-      try {
-        connection.write(answer.head(), answer.body());
-      } finally {
-        Handler called = handlers.get(head.name());
-        if (called != null) called.replied(answer.body());
-      }
+      serveCall(connection, from, head, frame.body());
       return;
     }
-    PostHandler handler =
-        head.kind() == RpcHead.Kind.POST ? postHandlers.get(head.postedMethod()) : null;
+    PostHandler handler = head.kind() == RpcHead.Kind.POST ? postHandlers.get(head.method()) : null;
     if (handler == null) throw new ProtocolException("nothing here takes " + head);
-    handler.handle(from, head.postedTag(), frame.body());
+    handler.handle(from, head.tag(), frame.body());
   }
 
-  private Connection.Frame answer(String from, String method, byte[] body) {
+  private void serveCall(Connection connection, String from, RpcHead head, byte[] body)
+      throws IOException {
+    byte[] answer;
     try {
-      Handler handler = handlers.get(method);
-      if (handler == null) throw new RpcException(self + " does not serve " + method);
-      return new Connection.Frame(
-          new RpcHead(RpcHead.Kind.REPLY, "").encode(), handler.handle(from, body));
+      answer = answer(from, head, body);
+    } catch (RpcException e) {
+      connection.write(
+          new RpcHead(RpcHead.Kind.FAILURE, e.remoteType()).encode(),
+          String.valueOf(e.getMessage()).getBytes(UTF_8));
+      return;
+    }
+    try {
+      connection.write(new RpcHead(RpcHead.Kind.REPLY, "").encode(), answer);
+    } finally {
+      replied(head, answer);
+    }
+  }
+
+  /** Whatever the handler throws comes out as the caller is to see it. */
+  private byte[] answer(String from, RpcHead head, byte[] body) {
+    try {
+      Service service = handlers.get(head.method());
+      if (service == null) throw new RpcException(self + " does not serve " + head.method());
+      return service.handler.handle(from, head.tag(), body);
     } catch (Exception e) {
       Throwable cause = unwrap(e);
-      LOG.debug("{} from {} failed", method, from, cause);
+      LOG.debug("{} from {} failed", head.method(), from, cause);
       String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
-      return new Connection.Frame(
-          new RpcHead(RpcHead.Kind.FAILURE, cause.getClass().getSimpleName()).encode(),
-          message.getBytes(UTF_8));
+      throw new RpcException(message, cause.getClass().getSimpleName());
     }
+  }
+
+  private void replied(RpcHead head, byte[] answer) {
+    Service called = handlers.get(head.method());
+    if (called != null) called.replied.accept(answer);
   }
 
   private static Throwable unwrap(Throwable failure) {

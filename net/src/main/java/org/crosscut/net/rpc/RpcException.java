@@ -1,5 +1,7 @@
 package org.crosscut.net.rpc;
 
+import java.net.ConnectException;
+
 /** A call failed. Unless the handler itself threw, the call may or may not have run. */
 public final class RpcException extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -13,6 +15,12 @@ public final class RpcException extends RuntimeException {
 
   RpcException(String message) {
     this(message, "");
+  }
+
+  /** Whether the node's machine said that nothing listens at its port. */
+  public boolean refused() {
+    return getCause() instanceof ConnectException cause
+        && String.valueOf(cause.getMessage()).contains("refused");
   }
 
   /** Whether the node was reached and its handler threw. The message is then the handler's. */

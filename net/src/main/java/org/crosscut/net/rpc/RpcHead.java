@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
  * Head = kind:u8 name:utf8
  *
  * kind        name                  the frame's body
- * 0 CALL      method                the argument; one REPLY or FAILURE follows
+ * 0 CALL      method, space, tag?   the argument; one REPLY or FAILURE follows
  * 1 POST      method, space, tag    the argument; nothing follows
  * 2 REPLY     empty                 the result
  * 3 FAILURE   the class thrown      its message, in UTF-8
@@ -29,16 +29,20 @@ record RpcHead(Kind kind, String name) {
     FAILURE
   }
 
+  static RpcHead call(String method, String tag) {
+    return new RpcHead(Kind.CALL, tag.isEmpty() ? method : method + ' ' + tag);
+  }
+
   static RpcHead post(String method, String tag) {
     return new RpcHead(Kind.POST, method + ' ' + tag);
   }
 
-  String postedMethod() {
-    return name.substring(0, name.indexOf(' '));
+  String method() {
+    return name.split(" ", 2)[0];
   }
 
-  String postedTag() {
-    return name.substring(name.indexOf(' ') + 1);
+  String tag() {
+    return name.substring(Math.min(name.length(), method().length() + 1));
   }
 
   byte[] encode() {

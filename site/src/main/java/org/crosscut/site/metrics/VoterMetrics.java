@@ -51,7 +51,7 @@ public final class VoterMetrics {
   }
 
   private Map<String, Integer> nodesUp(Bulletin told) {
-    return config.members().stream()
+    return voter.node().members().stream()
         .map(Member::name)
         .collect(Collectors.toMap(name -> name, name -> told.down().contains(name) ? 0 : 1));
   }

@@ -1,122 +1,134 @@
 package org.crosscut.site.node;
 
-import java.time.Duration;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
+import static org.crosscut.site.node.TeamCalls.NOTHING;
+
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.crosscut.base.Aborted;
-import org.crosscut.base.Progress;
-import org.crosscut.base.codec.ByteReader;
-import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.protocol.Courier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lends the leader's courier to a follower that is rank 0, and carries its progress back.
+ * A rank's courier, which borrows its site's gateway. A body is a call's whole body or reply, so it
+ * is never copied to put a header before it.
  *
  * <pre>
- * Send    = team:string site:varint topic:string body:bytes    replies with nothing
- * Receive = team:string site:varint topic:string               replies with the body, once it comes
- * Stage   = team:string name:string                            replies with nothing
+ * site.relay-send      site, space, topic    the body; replies once the gateway has it
+ * site.relay-receive   site, space, topic    replies with the body, once it comes
  * </pre>
- *
- * <p>No call is repeated. One that fails ends the attempt, since its message may have been taken.
  */
-final class CourierRelay implements Courier, Progress {
-  /** A call that waits for other sites is ended by the end of its attempt, not by a clock. */
-  static final Duration NO_LIMIT = Duration.ofDays(365);
-
+final class CourierRelay implements Courier {
   private static final String SEND = "site.relay-send";
   private static final String RECEIVE = "site.relay-receive";
-  private static final String STAGE = "site.relay-stage";
-  private static final byte[] NOTHING = {};
 
-  private final Rpc rpc;
-  private final String leader;
-  private final String team;
-  private final CompletableFuture<String> calledOff;
-  private final Set<CompletableFuture<byte[]>> calls = ConcurrentHashMap.newKeySet();
+  /** Enough to hide the round trips. Each holds a connection, and a body in the gateway's heap. */
+  private static final int SENDS_AT_ONCE = 4;
 
-  /** The follower's end. Its calls throw {@link Aborted} once {@code calledOff} has a reason. */
-  CourierRelay(Rpc rpc, String leader, String team, CompletableFuture<String> calledOff) {
-    this.rpc = rpc;
-    this.leader = leader;
-    this.team = team;
-    this.calledOff = calledOff;
-    calledOff.thenRun(() -> calls.forEach(call -> call.cancel(false)));
+  private final TeamCalls calls;
+  private final String gateway;
+  private final Consumer<String> onFailure;
+  private final Semaphore sends = new Semaphore(SENDS_AT_ONCE);
+  private final AtomicInteger receiving = new AtomicInteger();
+  private final LongAdder sentBytes = new LongAdder();
+  private final LongAdder receivedBytes = new LongAdder();
+  private final LongAdder waitedNanos = new LongAdder();
+  private volatile @Nullable Throwable failure;
+
+  /** {@code onFailure} hears at once why a send failed, since its caller has gone on. */
+  CourierRelay(TeamCalls calls, String gateway, Consumer<String> onFailure) {
+    this.calls = calls;
+    this.gateway = gateway;
+    this.onFailure = onFailure;
   }
 
-  /** The leader's end. From now on it serves this team, and refuses any other. */
-  static void serve(Rpc rpc, String team, Courier courier, Progress progress) {
-    rpc.handle(
+  /** The gateway's end. */
+  static void serve(Rpc rpc, String team, Courier courier) {
+    TeamCalls.serve(
+        rpc,
+        team,
         SEND,
-        (_, body) -> {
-          ByteReader request = open(body, team);
-          courier.send(request.readVarInt(), request.readString(), request.readBytes());
+        (arguments, body) -> {
+          String[] siteAndTopic = arguments.split(" ", 2);
+          courier.send(Integer.parseInt(siteAndTopic[0]), siteAndTopic[1], body);
           return NOTHING;
         });
-    rpc.handle(
+    TeamCalls.serve(
+        rpc,
+        team,
         RECEIVE,
-        (_, body) -> {
-          ByteReader request = open(body, team);
-          return courier.receive(request.readVarInt(), request.readString());
+        (arguments, _) -> {
+          String[] siteAndTopic = arguments.split(" ", 2);
+          return courier.receive(Integer.parseInt(siteAndTopic[0]), siteAndTopic[1]);
         });
-    rpc.handle(
-        STAGE,
-        (_, body) -> {
-          progress.stage(open(body, team).readString());
-          return NOTHING;
-        });
-  }
-
-  private static ByteReader open(byte[] body, String team) {
-    ByteReader request = new ByteReader(body);
-    if (!request.readString().equals(team)) {
-      throw new Aborted("a newer attempt has begun");
-    }
-    return request;
   }
 
   @Override
   public void send(int site, String topic, byte[] body) {
-    call(SEND, request().writeVarInt(site).writeString(topic).writeBytes(body));
+    acquire(1);
+    sentBytes.add(body.length);
+    var _ =
+        calls
+            .start(gateway, SEND, site + " " + topic, body)
+            .whenComplete((_, thrown) -> {
+              if (thrown != null) failure = thrown;
+              sends.release();
+              if (thrown != null) onFailure.accept(String.valueOf(thrown.getMessage()));
+            });
   }
 
   @Override
   public byte[] receive(int site, String topic) {
-    return call(RECEIVE, request().writeVarInt(site).writeString(topic));
-  }
-
-  @Override
-  public void stage(String name) {
-    call(STAGE, request().writeString(name));
-  }
-
-  private ByteWriter request() {
-    return new ByteWriter().writeString(team);
-  }
-
-  private byte[] call(String method, ByteWriter request) {
-    CompletableFuture<byte[]> call = rpc.call(leader, method, request.toArray(), NO_LIMIT);
-    calls.add(call);
+    long startNanos = System.nanoTime();
+    receiving.incrementAndGet();
     try {
-      if (calledOff.isDone()) {
-        throw new Aborted(calledOff.join());
-      }
-      return call.get();
-    } catch (CancellationException e) {
-      throw new Aborted(calledOff.join(), e);
-    } catch (ExecutionException e) {
-      throw new Aborted(String.valueOf(Objects.requireNonNull(e.getCause()).getMessage()), e);
+      byte[] body = calls.call(gateway, RECEIVE, site + " " + topic, NOTHING);
+      receivedBytes.add(body.length);
+      return body;
+    } finally {
+      receiving.decrementAndGet();
+      waitedNanos.add(System.nanoTime() - startNanos);
+    }
+  }
+
+  /** Waits until the gateway has all that was sent. */
+  void flush() {
+    acquire(SENDS_AT_ONCE);
+    sends.release(SENDS_AT_ONCE);
+  }
+
+  boolean waiting() {
+    return receiving.get() > 0;
+  }
+
+  long sentBytes() {
+    return sentBytes.sum();
+  }
+
+  long receivedBytes() {
+    return receivedBytes.sum();
+  }
+
+  /** Summed over threads. */
+  long waitedNanos() {
+    return waitedNanos.sum();
+  }
+
+  private void acquire(int permits) {
+    long startNanos = System.nanoTime();
+    try {
+      sends.acquire(permits);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new Aborted("interrupted while waiting for " + leader, e);
-    } finally {
-      calls.remove(call);
-      call.cancel(false);
+      throw new Aborted("interrupted while waiting for " + gateway, e);
+    }
+    waitedNanos.add(System.nanoTime() - startNanos);
+    Throwable failed = failure;
+    if (failed != null) {
+      sends.release(permits);
+      throw new Aborted(String.valueOf(failed.getMessage()), failed);
     }
   }
 }

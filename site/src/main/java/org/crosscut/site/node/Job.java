@@ -1,31 +1,44 @@
 package org.crosscut.site.node;
 
-import java.time.Duration;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.crosscut.site.node.TeamCalls.NOTHING;
+
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Background;
 import org.crosscut.base.Refusal;
+import org.crosscut.base.Unavailable;
 import org.crosscut.net.gateway.AttemptCourier;
+import org.crosscut.net.mesh.Seat;
+import org.crosscut.net.rpc.Rpc;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.AttemptId;
 import org.crosscut.protocol.control.Work;
+import org.crosscut.site.node.Orders.Plan;
+import org.crosscut.site.team.Ending;
+import org.crosscut.site.team.Needs;
+import org.crosscut.site.team.Supervisor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One attempt's computation as the leader sees it: it forms a team, and waits for its captain. */
+/**
+ * One attempt's computation as the leader sees it: it forms a team, serves its ranks, has a {@link
+ * Supervisor} keep them running, and concludes from their results.
+ */
 final class Job<R> {
   private static final Logger LOG = LoggerFactory.getLogger(Job.class);
-  private static final Duration ASSIGNMENT_LIMIT = Duration.ofSeconds(5);
 
   private final Voter<?, ?, R> voter;
   private final AttemptId attempt;
   private final AttemptCourier courier;
-  private final CompletableFuture<String> calledOff = new CompletableFuture<>();
+  private final CompletableFuture<Ending> teamEnded = new CompletableFuture<>();
   private Work<R> work = new Work.Running<>("forming a team");
-  private List<String> nodes = List.of();
+  private volatile @Nullable Running running;
 
   Job(Voter<?, ?, R> voter, AttemptId attempt, AttemptCourier courier) {
     this.voter = voter;
@@ -46,27 +59,18 @@ final class Job<R> {
   }
 
   void start(long term, RoundSpec spec, Crew crew, long accounts) {
-    String team = term + "/" + attempt;
-    CourierRelay.serve(voter.node().rpc(), team, courier, this::stage);
-    Background.start("attempt-" + attempt, () -> settle(compute(term, team, spec, crew, accounts)));
+    Background.start("attempt-" + attempt, () -> settle(compute(term, spec, crew, accounts)));
   }
 
-  private Work<R> compute(long term, String team, RoundSpec spec, Crew crew, long accounts) {
+  private Work<R> compute(long term, RoundSpec spec, Crew crew, long accounts) {
     try {
-      List<String> picked = crew.pick(voter.role().usefulWorkers(accounts), spec.round());
-      var assignment = new Worker.Assignment(term, team, picked, spec);
-      assign(assignment);
-      var orders =
-          new RankZero.Orders(assignment, voter.state().version(), voter.heapBytes(accounts));
-      R result = voter.rankZero().run(orders, courier, this::stage, calledOff);
+      List<byte[]> results = runTeam(term + "/" + attempt, spec, crew, accounts);
+      R result = voter.conclude(spec, results);
       courier.finish();
       return new Work.Done<>(result);
     } catch (Refusal e) {
       return new Work.Refused<>(String.valueOf(e.getMessage()));
-    } catch (RankZero.Unfit e) {
-      crew.passOver(rankZero(), spec.round());
-      return new Work.Lost<>(String.valueOf(e.getMessage()));
-    } catch (Aborted | InterruptedException e) {
+    } catch (Aborted | Unavailable | InterruptedException e) {
       return new Work.Lost<>(String.valueOf(e.getMessage()));
     } catch (RuntimeException | Error e) {
       LOG.error("attempt {} failed", attempt, e);
@@ -74,40 +78,116 @@ final class Job<R> {
     }
   }
 
-  private void assign(Worker.Assignment assignment) {
-    List<String> picked = assignment.nodes();
-    LOG.info("attempt {} runs on {}", attempt, picked);
-    synchronized (this) {
-      nodes = picked;
+  private List<byte[]> runTeam(String team, RoundSpec spec, Crew crew, long accounts)
+      throws InterruptedException {
+    Roll roll = crew.roll();
+    Needs needs = voter.role().needs(accounts);
+    Staffing staffing =
+        new Staffing(voter.node(), roll, spec.round(), needs, voter.role().firstRankAtVoter());
+    List<String> nodes = staffing.pick(teamEnded::isDone);
+    long heapBytes = needs.heapBytes(nodes.size());
+    LOG.info(
+        "attempt {} runs on {}, and expects {} MB a rank", attempt, nodes, heapBytes / 1_000_000);
+    long version = voter.state().version();
+    Running begun;
+    synchronized (roll) {
+      if (teamEnded.isDone()) throw new Aborted(teamEnded.join().reason());
+      Supervisor supervisor = new Supervisor(nodes, staffing, roll.nowMillis());
+      Plan plan = new Plan(team, spec, version, heapBytes, nodes.size(), supervisor.seats());
+      begun = new Running(roll, supervisor, plan);
+      running = begun;
     }
-    byte[] body = Json.write(assignment);
-    for (String other : picked.subList(1, picked.size())) {
-      voter
-          .node()
-          .rpc()
-          .call(other, Worker.ASSIST, body, ASSIGNMENT_LIMIT)
-          .exceptionally(_ -> {
-            settle(new Work.Lost<>(other + " did not take its rank"));
-            return new byte[0];
-          });
+    Ending ending = teamEnded.join();
+    List<byte[]> results = begun.disband();
+    return switch (ending.kind()) {
+      case DONE -> results;
+      case REFUSED -> throw new Refusal(ending.reason());
+      case ABORTED, FAILED -> throw new Aborted(ending.reason());
+    };
+  }
+
+  /** A team at work. The roll's monitor guards it. */
+  private final class Running {
+    private final Roll roll;
+    private final Supervisor supervisor;
+    private final Map<Integer, byte[]> results = new TreeMap<>();
+    private Plan plan;
+
+    Running(Roll roll, Supervisor supervisor, Plan plan) {
+      this.roll = roll;
+      this.supervisor = supervisor;
+      this.plan = plan;
+      Rpc rpc = voter.node().rpc();
+      String team = plan.team();
+      RoundSpec spec = plan.spec();
+      CourierRelay.serve(rpc, team, courier);
+      TeamCalls.serve(rpc, team, RankRun.BRIEF, (rank, _) -> brief(spec, Integer.parseInt(rank)));
+      TeamCalls.serve(rpc, team, RankRun.STAGE, (name, _) -> stage(name));
+      TeamCalls.serve(
+          rpc, team, RankRun.ENDED, (told, result) -> ended(told.split(" ", 2), result));
+      roll.follow(plan);
+    }
+
+    private byte[] ended(String[] seatAndEnding, byte[] result) {
+      Ending ending = Json.read(seatAndEnding[1].getBytes(UTF_8), Ending.class);
+      synchronized (roll) {
+        if (teamEnded.isDone()) return NOTHING;
+        supervisor
+            .ended(Integer.parseInt(seatAndEnding[0]), ending)
+            .ifPresent(rank -> results.put(rank, result));
+        if (results.size() == plan.ranks() || ending.kind() != Ending.Kind.DONE) step();
+      }
+      return NOTHING;
+    }
+
+    void step() {
+      synchronized (roll) {
+        if (teamEnded.isDone()) return;
+        long nowMillis = roll.nowMillis();
+        roll.takeStandings(plan.team(), standing -> supervisor.hear(standing, nowMillis));
+        supervisor.step(nowMillis).ifPresent(teamEnded::complete);
+        List<Seat> seats = supervisor.seats();
+        if (!teamEnded.isDone() && !seats.equals(plan.seats())) {
+          plan = plan.withSeats(seats);
+          roll.follow(plan);
+        }
+      }
+    }
+
+    List<byte[]> disband() {
+      synchronized (roll) {
+        roll.disband(plan.team());
+        List<byte[]> all = List.copyOf(results.values());
+        results.clear();
+        return all;
+      }
     }
   }
 
-  private synchronized String rankZero() {
-    return nodes.getFirst();
+  private byte[] brief(RoundSpec spec, int rank) {
+    try {
+      return voter.brief(spec, rank);
+    } catch (Refusal | Aborted | Unavailable e) {
+      throw e;
+    } catch (RuntimeException e) {
+      // The message stays in this site's log: it might quote an account or an amount.
+      LOG.error("attempt {} failed", attempt, e);
+      throw new Aborted("the leader failed with " + e.getClass().getSimpleName(), e);
+    }
   }
 
-  private synchronized void stage(String name) {
+  private synchronized byte[] stage(String name) {
     if (work instanceof Work.Running) {
       LOG.info("attempt {}: {}", attempt, name);
       work = new Work.Running<>(name);
     }
+    return NOTHING;
   }
 
-  /** Gives up if the team has lost one of these nodes. */
-  synchronized void leaveBehind(List<String> down) {
-    Optional<String> lost = down.stream().filter(nodes::contains).findFirst();
-    lost.ifPresent(name -> settle(new Work.Lost<>(name + " does not answer")));
+  /** Has spares take over from the nodes that are in trouble, or else gives up. */
+  void leaveBehind(List<String> unusedDown) {
+    Running team = running;
+    if (team != null) team.step();
   }
 
   /** Ends the computation, and the delivery of whatever it has sent. */
@@ -125,7 +205,7 @@ final class Job<R> {
     if (!(ending instanceof Work.Done)) {
       LOG.info("attempt {} ended: {}", attempt, ending);
       courier.abort("the attempt has ended");
-      calledOff.complete("the attempt has ended");
+      teamEnded.complete(Ending.of(Ending.Kind.ABORTED, "the attempt has ended"));
     }
     voter.wake();
   }

@@ -10,18 +10,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.Periodic;
 import org.crosscut.base.Troubles;
 import org.crosscut.net.mesh.Mesh;
+import org.crosscut.net.raft.LogConfig;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.team.Lineup;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,11 +29,15 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
+  /** Messages that come before a rank asks for them may fill one such share of the heap. */
+  private static final int UNREAD_SHARES = 32;
+
   private final NodeConfig config;
   private final Credentials credentials;
   private final Rpc rpc;
   private final Mesh mesh;
-  private final Lineup lineup;
+  private final Members members;
+  private final long startedMillis = monotonicMillis();
   private final Troubles troubles = new Troubles();
   private final CompletableFuture<Void> chosen = new CompletableFuture<>();
   private final CompletableFuture<Void> engaged = new CompletableFuture<>();
@@ -56,9 +60,10 @@ public final class Node implements AutoCloseable {
                         Collectors.toMap(
                             Member::name, m -> new InetSocketAddress(m.host(), m.rpcPort()))),
                 credentials));
-    mesh = new Mesh(rpc);
-    lineup = new Lineup(config.members(), config.self(), !config.site().equals(NodeConfig.HUB));
-    if (lineup.indispensable()) {
+    long unreadBytes = Runtime.getRuntime().maxMemory() / UNREAD_SHARES;
+    mesh = new Mesh(rpc, path("sent"), LogConfig.DEFAULT_FLOOR_BYTES, unreadBytes);
+    members = new Members(config, rpc);
+    if (lineup().indispensable()) {
       expectToCompute();
     }
   }
@@ -108,8 +113,21 @@ public final class Node implements AutoCloseable {
     });
   }
 
+  /** The site's nodes: those in the configuration, and the workers that have joined since. */
+  public List<Member> members() {
+    return members.all();
+  }
+
+  Members directory() {
+    return members;
+  }
+
   Lineup lineup() {
-    return lineup;
+    return new Lineup(members(), config.self(), !config.site().equals(NodeConfig.HUB));
+  }
+
+  long ageMillis() {
+    return monotonicMillis() - startedMillis;
   }
 
   /** Whether rounds are likely to run here, and not at another voter on this machine. */
@@ -128,7 +146,7 @@ public final class Node implements AutoCloseable {
 
   /** Whether this site's rounds may be shared among several nodes. */
   public boolean sharesRounds() {
-    return lineup.ranks(Integer.MAX_VALUE) > 1;
+    return !config.self().voter() || lineup().ranks(Integer.MAX_VALUE) > 1;
   }
 
   /** Runs a short task as this node begins to compute its first round. */
@@ -166,11 +184,12 @@ public final class Node implements AutoCloseable {
 
   /** Runs a task on a thread of its own, with a pause before each run, until the node closes. */
   public void repeat(String name, Duration pause, Runnable task) {
-    ScheduledExecutorService timer =
-        Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name(name).factory());
-    timer.scheduleWithFixedDelay(task, pause.toMillis(), pause.toMillis(), TimeUnit.MILLISECONDS);
-    this.<AutoCloseable>own(timer::shutdownNow);
+    own(periodic(name, pause, task));
+  }
+
+  static Periodic periodic(String name, Duration pause, Runnable task) {
+    return new Periodic(
+        name, pause, task, e -> LOG.error("{} failed, and will run again", name, e));
   }
 
   /** Has the part closed with the node, before all parts that were owned earlier. */

@@ -1,16 +1,16 @@
 package org.crosscut.site.node;
 
-import org.crosscut.base.Progress;
-import org.crosscut.bsp.Team;
+import java.util.List;
 import org.crosscut.net.raft.Machine;
 import org.crosscut.net.store.FileStore;
-import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.SiteState;
+import org.crosscut.site.team.Needs;
 
 /**
- * What makes a voter a bank's or the hub's.
+ * What makes a voter a bank's or the hub's. The leader briefs each rank, the ranks run their {@link
+ * Computation}, and the leader concludes from their results.
  *
  * @param <S> the replicated state for rounds
  * @param <E> its events
@@ -25,15 +25,18 @@ public interface Role<S extends SiteState, E, R> extends Machine {
   /** The logic of a new leader, with whatever effects only its kind of site has. */
   Decider<S> decider(Tenure<S, E, R> tenure, FileStore files, long nowMillis);
 
-  /** How many workers would help on a graph of this many accounts. */
-  int usefulWorkers(long accounts);
+  /** What a round on this many accounts asks of the site. It must be quick. */
+  Needs needs(long accounts);
 
-  /** About the heap that all workers together need for a graph of this many accounts. */
-  long heapBytes(long accounts);
+  /** The heap that this voter keeps for itself, and so cannot give a rank. It must not block. */
+  long heldBytes();
 
-  /** How a result travels to the leader: as this record's JSON. */
-  Class<R> resultType();
+  /** Whether rank 0 uses what only a voter has. */
+  boolean firstRankAtVoter();
 
-  /** Rank 0's part of an attempt, up to storing its files. It may run at a follower. */
-  R lead(Voter<S, E, R> voter, RoundSpec spec, Team team, Courier courier, Progress progress);
+  /** At the leader: what the rank needs to begin. It is the same whenever it is asked for. */
+  byte[] brief(Voter<S, E, R> voter, RoundSpec spec, int rank);
+
+  /** At the leader, once every rank has finished: stores the attempt's files. */
+  R conclude(Voter<S, E, R> voter, RoundSpec spec, List<byte[]> resultsByRank);
 }

@@ -12,17 +12,14 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.crosscut.base.Progress;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.FormatException;
-import org.crosscut.bsp.Team;
 import org.crosscut.net.gateway.Gateway;
 import org.crosscut.net.gateway.GatewayConfig;
 import org.crosscut.net.raft.LogConfig;
 import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.store.FileStore;
-import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Decider;
@@ -35,6 +32,8 @@ import org.crosscut.protocol.control.Tally;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Address;
 import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.team.Lineup;
+import org.crosscut.site.team.Needs;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,14 +53,13 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private record Leading<S extends SiteState, E, R>(Tenure<S, E, R> tenure, Decider<S> decider) {}
 
   private final Node node;
-  private final Worker<?> worker;
   private final Role<S, E, R> role;
   private final ReplicatedLog log;
   private final FileStore files;
   private final Gateway gateway;
   private final ServedState<S> servedState;
   private final Tally tally;
-  private final RankZero<R> rankZero;
+  private final LastBulletin lastBulletin = new LastBulletin();
   private final Lease lease = new Lease();
   private final BlockingQueue<Heard> heard = new ArrayBlockingQueue<>(MOST_WAITING_SIGNALS);
   private final Semaphore wakeups = new Semaphore(0);
@@ -69,9 +67,8 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private volatile Told lastSilence = new Told(Silence.NONE, 0);
   private volatile boolean closed;
 
-  private Voter(Node node, Worker<?> worker, Role<S, E, R> role) throws IOException {
+  private Voter(Node node, Role<S, E, R> role) throws IOException {
     this.node = node;
-    this.worker = worker;
     this.role = role;
     NodeConfig config = node.config();
     List<String> voters = config.voters().stream().map(Member::name).toList();
@@ -81,20 +78,18 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     LogConfig logConfig = LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), voters);
     log = node.own(ReplicatedLog.start(logConfig, role, node.rpc()));
     servedState = node.own(new ServedState<>(role.rounds()::get, log::caughtUp, files));
-    rankZero = new RankZero<>(this, node, worker);
   }
 
   /** Starts a voter that closes with the node. */
   public static <S extends SiteState, E, R> Voter<S, E, R> start(
-      Node node, Worker<?> worker, Role<S, E, R> role) throws IOException {
+      Node node, Worker worker, Role<S, E, R> role) throws IOException {
     Threads.POOL.execute(DryRun::run);
-    Voter<S, E, R> voter = node.own(new Voter<>(node, worker, role));
+    Voter<S, E, R> voter = node.own(new Voter<>(node, role));
     role.rounds().onChange(voter::onChange);
     voter.gateway.onSignal(voter::receive);
     node.rpc()
-        .handle(
-            Bulletin.VOTER_METHOD, (_, body) -> voter.follow(Json.read(body, Bulletin.Sent.class)));
-    voter.rankZero.listen();
+        .handle(Bulletin.METHOD, (_, body) -> voter.follow(Json.read(body, Bulletin.Sent.class)));
+    worker.serveBeside(new VoterDuties(voter));
     voter.servedState.start();
     Thread.ofPlatform().name("voter").start(voter::run);
     return voter;
@@ -134,12 +129,12 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     return role;
   }
 
-  RankZero<R> rankZero() {
-    return rankZero;
+  byte[] brief(RoundSpec spec, int rank) {
+    return role.brief(this, spec, rank);
   }
 
-  R lead(RoundSpec spec, Team team, Courier courier, Progress progress) {
-    return role.lead(this, spec, team, courier, progress);
+  R conclude(RoundSpec spec, List<byte[]> resultsByRank) {
+    return role.conclude(this, spec, resultsByRank);
   }
 
   public S state() {
@@ -177,7 +172,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   /** What the leader said last, unless the site seems to have none. */
   public Optional<Bulletin> bulletin() {
-    return worker.bulletin(Lease.MILLIS);
+    return lastBulletin.within(Lease.MILLIS);
   }
 
   /** Whether this node has caught up, holds the latest clustering's files and hears a leader. */
@@ -227,7 +222,11 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   /** This node's share of the heap for a round on this many accounts. */
   public long heapBytes(long accounts) {
-    return role.heapBytes(accounts) / node.lineup().ranks(role.usefulWorkers(accounts));
+    Needs needs = role.needs(accounts);
+    Lineup lineup = node.lineup();
+    return lineup.sparesVoters(needs.usefulRanks())
+        ? 0
+        : needs.heapBytes(Math.min(needs.mostRanks(), lineup.ranks(needs.usefulRanks())));
   }
 
   void wake() {
@@ -259,10 +258,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
       tryToCatchUp();
     }
     servedState.awaitFiles(deadlineMillis);
-    worker.hear(bulletin);
-    if (sent.chosen()) {
-      node.expectToCompute();
-    }
+    lastBulletin.hear(bulletin);
     long nowMillis = Node.monotonicMillis();
     if (sent.ticket() != null) {
       lease.renew(sent.ticket(), nowMillis);
@@ -270,8 +266,6 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     return Json.write(
         new Bulletin.Answer(
             served().map(SiteState::version).orElse(Long.MAX_VALUE),
-            !log.caughtUp() || bulletin.version() > state().version(),
-            node.computes(),
             lease.ticket(nowMillis),
             tally.count(nowMillis)));
   }
@@ -316,7 +310,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
               state.newestRoundOver(),
               leader.decider.health(state, nowMillis),
               down);
-      worker.hear(bulletin);
+      lastBulletin.hear(bulletin);
       Silence silence = leader.decider.silence(nowMillis);
       if (log.unrivalled()) {
         lastSilence = new Told(silence, nowMillis);

@@ -1,139 +1,182 @@
 package org.crosscut.site.node;
 
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
-import org.crosscut.base.Aborted;
-import org.crosscut.base.Background;
-import org.crosscut.base.Refusal;
-import org.crosscut.bsp.Team;
-import org.crosscut.net.mesh.MeshTeam;
+import org.crosscut.net.mesh.Seat;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.node.Orders.Plan;
+import org.crosscut.site.team.Shortfall;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * A node's share of its site's computation. It holds only what can be computed again.
- *
- * @param <T> the computation of one round, which keeps finished stages between attempts
+ * A node's share of its site's computation: it runs the seats that its leader's {@link Orders} give
+ * it, and no others. It holds only what can be computed again.
  */
-public final class Worker<T> {
-  static final String ASSIST = "site.assist";
-  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+public final class Worker {
+  private static final Duration UPKEEP = Duration.ofMillis(500);
 
-  /** The leader's call to take a rank in a team. */
-  record Assignment(long term, String team, List<String> nodes, RoundSpec spec) {}
+  /** A leader that knows of this node calls several times as often. */
+  private static final long FORGOTTEN_MILLIS = 3000;
+
+  /** What comes first at a node that also votes. */
+  interface Duties {
+    long heldBytes();
+
+    boolean behind();
+
+    /** Runs on a rank's thread, before its program. */
+    void prepare(Plan plan);
+  }
 
   private final Node node;
-  private final Function<RoundSpec, T> begin;
-  private final BiConsumer<T, Team> assist;
+  private final Function<RoundSpec, Computation> begin;
+  private final long process = new SecureRandom().nextLong();
+  private final Map<Seat, RankRun> runs = new HashMap<>();
+  private final Map<Integer, Computation> byRank = new HashMap<>();
+  private final List<RankRun> stopping = new ArrayList<>();
+  private volatile @Nullable Duties duties;
+  private @Nullable Orders orders;
+  private long ordersMillis;
+  private List<Member> members = List.of();
+  private String team = "";
   private long round;
-  private @Nullable T computation;
-  private CompletableFuture<String> calledOff = new CompletableFuture<>();
-  private long term;
-  private @Nullable Bulletin bulletin;
-  private long bulletinMillis;
+  private int ranks;
 
-  public Worker(Node node, Function<RoundSpec, T> begin, BiConsumer<T, Team> assist) {
+  /** {@code begin} is called once for each round and rank that this node runs. */
+  public Worker(Node node, Function<RoundSpec, Computation> begin) {
     this.node = node;
     this.begin = begin;
-    this.assist = assist;
-    node.rpc().handle(ASSIST, (_, body) -> accept(Json.read(body, Assignment.class)));
+    node.rpc()
+        .handle(
+            Orders.METHOD,
+            (leader, body) -> Json.write(obey(leader, Json.read(body, Orders.class))));
+    node.repeat("connections", UPKEEP, this::connect);
     if (!node.config().self().voter()) {
-      node.rpc().handle(Bulletin.METHOD, (_, body) -> hear(body));
+      node.repeat("greeting", UPKEEP, this::greetIfForgotten);
     }
+    node.<AutoCloseable>own(() -> leaveTeam("the node is shutting down"));
   }
 
-  /** The round's computation, begun if this is its first attempt here. */
-  public synchronized T computation(RoundSpec spec) {
-    if (computation == null || round != spec.round()) {
-      node.enterRound();
-      round = spec.round();
-      computation = begin.apply(spec);
-    }
-    return computation;
+  /** Until this is called, a voter takes no rank. */
+  void serveBeside(Duties voters) {
+    duties = voters;
   }
 
-  private byte[] hear(byte[] body) {
-    hear(Json.read(body, Bulletin.class));
-    return new byte[0];
+  private synchronized Orders.Answer obey(String leader, Orders heard) {
+    Orders last = orders;
+    if (last == null
+        || heard.term() > last.term()
+        || (heard.term() == last.term() && heard.serial() > last.serial())) {
+      orders = heard;
+      ordersMillis = Node.monotonicMillis();
+      follow(leader, heard);
+    }
+    boolean voter = node.config().self().voter();
+    Optional<Duties> own = Optional.ofNullable(duties);
+    long heldBytes = own.map(Duties::heldBytes).orElse(0L);
+    return new Orders.Answer(
+        process,
+        Shortfall.roomBytes(Runtime.getRuntime().maxMemory(), heldBytes, voter),
+        node.computes(),
+        own.map(Duties::behind).orElse(voter),
+        round,
+        ranks,
+        team,
+        runs.values().stream().flatMap(run -> run.standing().stream()).toList());
   }
 
-  synchronized void hear(Bulletin heard) {
-    if (heard.term() < term) {
-      return;
+  private void follow(String leader, Orders heard) {
+    if (heard.members() != null) {
+      members = heard.members();
+      if (!leader.equals(node.config().name())) node.directory().adopt(members);
     }
-    if (heard.term() > term) {
-      leaveTeam("the site has a new leader");
+    node.failCallsTo(heard.down());
+    if (heard.chosen()) node.expectToCompute();
+    Plan plan = heard.plan();
+    if (plan != null) {
+      takeSeats(leader, plan);
+    } else if (!heard.samePlan()) {
+      leaveTeam("the attempt has ended");
     }
-    if (bulletin == null || !bulletin.down().equals(heard.down())) {
-      node.failCallsTo(heard.down());
-      node.mesh().warm(heard.up(node.config()));
-    }
-    term = heard.term();
-    bulletin = heard;
-    bulletinMillis = Node.monotonicMillis();
-    if (computation != null && heard.over() >= round) {
+    if (node.inRound() && heard.over() >= round) {
       leaveTeam("the round is over");
-      computation = null;
+      byRank.clear();
       node.leaveRound();
     }
+    stopping.removeIf(RankRun::over);
   }
 
-  /** The leader's newest bulletin, unless it is older than this. */
-  synchronized Optional<Bulletin> bulletin(long mostAgeMillis) {
-    return Optional.ofNullable(bulletin)
-        .filter(_ -> Node.monotonicMillis() - bulletinMillis <= mostAgeMillis);
+  private void takeSeats(String leader, Plan plan) {
+    if (!plan.team().equals(team)) leaveTeam("a newer attempt has begun");
+    if (plan.spec().round() != round) byRank.clear();
+    team = plan.team();
+    round = plan.spec().round();
+    ranks = plan.ranks();
+    List<Seat> own =
+        plan.seats().stream().filter(seat -> seat.node().equals(node.config().name())).toList();
+    for (Seat seat : List.copyOf(runs.keySet())) {
+      if (!own.contains(seat)) stop(seat, "rank " + seat.rank() + " runs elsewhere");
+    }
+    byRank.keySet().retainAll(own.stream().map(Seat::rank).toList());
+    own.forEach(seat -> runs.computeIfAbsent(seat, _ -> start(leader, plan, seat)));
+    runs.values().forEach(run -> run.reseat(plan.seats()));
   }
 
-  private byte[] accept(Assignment assignment) {
-    // Joining may have to connect, which must not hold up the answers to bulletins.
-    MeshTeam joined = node.mesh().join(assignment.team, assignment.nodes);
+  private RankRun start(String leader, Plan plan, Seat seat) {
+    node.enterRound();
+    Computation computation = byRank.computeIfAbsent(seat.rank(), _ -> begin.apply(plan.spec()));
+    List<RankRun> earlier = new ArrayList<>(stopping);
+    Duties own = duties;
+    Runnable preparation =
+        () -> {
+          // Their memory is needed, and they may be in the same computation.
+          earlier.forEach(RankRun::awaitEnd);
+          earlier.clear();
+          if (own != null) own.prepare(plan);
+        };
+    return new RankRun(node, leader, plan, seat).start(preparation, computation);
+  }
+
+  private synchronized void leaveTeam(String reason) {
+    List.copyOf(runs.keySet()).forEach(seat -> stop(seat, reason));
+  }
+
+  private void stop(Seat seat, String reason) {
+    RankRun run = runs.remove(seat);
+    if (run != null) {
+      run.stop(reason);
+      stopping.add(run);
+    }
+  }
+
+  /** One at a time, so that a large site's handshakes do not starve this node's answers. */
+  private void connect() {
+    for (String other : othersUp()) {
+      if (node.inRound()) return;
+      node.rpc().warm(other);
+    }
+  }
+
+  private synchronized List<String> othersUp() {
+    List<String> down = orders == null ? List.of() : orders.down();
+    return members.stream()
+        .map(Member::name)
+        .filter(name -> !down.contains(name) && !name.equals(node.config().name()))
+        .toList();
+  }
+
+  private void greetIfForgotten() {
     synchronized (this) {
-      CompletableFuture<String> ended = engage(assignment);
-      ended.thenAccept(joined::abort);
-      if (!ended.isDone()) {
-        T work = computation(assignment.spec);
-        Background.start("assist", () -> run(work, joined));
-      }
+      if (orders != null && Node.monotonicMillis() - ordersMillis < FORGOTTEN_MILLIS) return;
     }
-    return new byte[0];
-  }
-
-  /** Leaves any earlier team for this one. The result gives the reason to leave that in turn. */
-  synchronized CompletableFuture<String> engage(Assignment assignment) {
-    if (assignment.term < term) {
-      return CompletableFuture.completedFuture("the assignment is from a deposed leader");
-    }
-    term = assignment.term;
-    leaveTeam("a newer attempt has begun");
-    computation(assignment.spec);
-    calledOff = new CompletableFuture<>();
-    return calledOff;
-  }
-
-  private void run(T work, MeshTeam joined) {
-    try {
-      assist.accept(work, joined);
-    } catch (Aborted | Refusal e) {
-      // Rank 0 meets a refusal too, and reports it.
-      LOG.info("left the team: {}", e.getMessage());
-      if (e instanceof Aborted) {
-        joined.abort(node.config().name() + " stopped");
-      }
-    } catch (RuntimeException | Error e) {
-      LOG.error("the computation failed", e);
-      joined.abort(node.config().name() + " failed with " + e.getClass().getSimpleName());
-    } finally {
-      joined.close();
-    }
-  }
-
-  private void leaveTeam(String reason) {
-    calledOff.complete(reason);
+    node.directory().greet();
   }
 }

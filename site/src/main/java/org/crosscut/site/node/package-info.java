@@ -3,15 +3,18 @@
  * disks and threads.
  *
  * <ul>
- *   <li>Every node has a {@link org.crosscut.site.node.Worker}, which computes when asked.
+ *   <li>Every node has a {@link org.crosscut.site.node.Worker}, which follows the leader's {@code
+ *       Orders}. It runs each {@link org.crosscut.site.node.Rank} of a {@link
+ *       org.crosscut.site.node.Computation} as a {@code RankRun}, with a {@code StageLog} and a
+ *       {@code CourierRelay} to the gateway. {@code Members} lets workers join a running site.
  *   <li>A voter adds a {@link org.crosscut.site.node.Voter}: the log, stored files and a gateway.
  *       It answers reads from its {@code ServedState}, and without the stale mark only under a
  *       {@code Lease}.
  *   <li>The leader adds a {@link org.crosscut.site.node.Tenure}, which runs the decider, keeps in
  *       touch with its {@link org.crosscut.site.node.Crew}, and follows each attempt as a {@link
  *       org.crosscut.site.node.Job}.
- *   <li>The {@code Lineup} says who computes. Rank 0 is a voter's {@code RankZero}, which at a
- *       follower reaches other sites through a {@code CourierRelay}.
+ *   <li>The leader's {@code Roll} calls every node. {@code Staffing} gives what it hears to the
+ *       machines of {@code site.team}, which pick a team and keep its ranks running.
  *   <li>{@link org.crosscut.site.node.Heap} maps a round's memory ahead of it.
  * </ul>
  *

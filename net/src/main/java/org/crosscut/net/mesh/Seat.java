@@ -1,0 +1,8 @@
+package org.crosscut.net.mesh;
+
+/**
+ * One run of a rank's program, from its beginning, at one node. A rank may have two at once.
+ *
+ * @param id never used twice in a team
+ */
+public record Seat(int id, int rank, String node) {}

@@ -1,0 +1,66 @@
+package org.crosscut.site.node;
+
+import java.util.List;
+import org.crosscut.net.mesh.Seat;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.team.Standing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader wants of a node's {@link Worker}, as JSON. It repeats them, so none can be missed.
+ *
+ * @param term the leader's
+ * @param serial grows within a term, so that a call that was held up changes nothing
+ * @param over the newest round that has ended, whose work need not be kept
+ * @param down the site's nodes that do not answer
+ * @param chosen whether a voter is the one that will compute on its machine
+ * @param members all the site's nodes, unless this one has had the same list before
+ * @param samePlan whether the node has the plan already, which is then left out
+ * @param plan the team that is to run, if any
+ */
+record Orders(
+    long term,
+    long serial,
+    long over,
+    List<String> down,
+    boolean chosen,
+    @Nullable List<Member> members,
+    boolean samePlan,
+    @Nullable Plan plan) {
+  static final String METHOD = "site.orders";
+
+  /**
+   * A team and its seats.
+   *
+   * @param version of the leader's state, which has the round's cut and the previous clustering
+   * @param heapBytes what a rank is expected to need
+   */
+  record Plan(
+      String team, RoundSpec spec, long version, long heapBytes, int ranks, List<Seat> seats) {
+    Plan withSeats(List<Seat> others) {
+      return new Plan(team, spec, version, heapBytes, ranks, others);
+    }
+  }
+
+  /**
+   * The reply.
+   *
+   * @param process differs each time that the node starts
+   * @param roomBytes the heap that it can give to ranks
+   * @param prepared whether it has been chosen before, by any leader, and so is ready to compute
+   * @param behind whether it is a voter that has yet to catch up, and has no time for a round
+   * @param round the last in which it heard of a team, so that a new leader can keep its size
+   * @param ranks of that team
+   * @param team the one that {@code seats} are in
+   */
+  record Answer(
+      long process,
+      long roomBytes,
+      boolean prepared,
+      boolean behind,
+      long round,
+      int ranks,
+      String team,
+      List<Standing> seats) {}
+}

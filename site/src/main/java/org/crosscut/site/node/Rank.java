@@ -1,0 +1,14 @@
+package org.crosscut.site.node;
+
+import org.crosscut.base.Progress;
+import org.crosscut.bsp.Team;
+import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.RoundSpec;
+
+/**
+ * What a {@link Computation} is given for one attempt.
+ *
+ * @param progress logs each stage's cost here, and at rank 0 also tells the site's leader
+ * @param brief from {@link Role#brief}
+ */
+public record Rank(RoundSpec spec, Team team, Courier courier, Progress progress, byte[] brief) {}

@@ -1,0 +1,153 @@
+package org.crosscut.site.node;
+
+import static org.crosscut.site.node.TeamCalls.NOTHING;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.Background;
+import org.crosscut.base.Periodic;
+import org.crosscut.base.Refusal;
+import org.crosscut.base.Unavailable;
+import org.crosscut.bsp.SteppedTeam;
+import org.crosscut.net.mesh.MeshWires;
+import org.crosscut.net.mesh.Seat;
+import org.crosscut.protocol.Json;
+import org.crosscut.site.node.Orders.Plan;
+import org.crosscut.site.team.Absence;
+import org.crosscut.site.team.Ending;
+import org.crosscut.site.team.Ending.Kind;
+import org.crosscut.site.team.Standing;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One seat at its node: the thread that runs the rank's program, and what it tells the leader.
+ *
+ * <pre>
+ * site.brief   rank                            replies with the brief
+ * site.stage   name                            from rank 0
+ * site.ended   seat, space, Ending as JSON     the rank's result
+ * </pre>
+ */
+final class RankRun {
+  static final String BRIEF = "site.brief";
+  static final String STAGE = "site.stage";
+  static final String ENDED = "site.ended";
+
+  private static final Logger LOG = LoggerFactory.getLogger(RankRun.class);
+  private static final int MOST_REASON_CHARS = 2000;
+
+  private final String name;
+  private final String leader;
+  private final Plan plan;
+  private final Seat seat;
+  private final MeshWires wires;
+  private final SteppedTeam team;
+  private final TeamCalls calls;
+  private final CourierRelay courier;
+  private final Absence absence = new Absence(Node.monotonicMillis(), StageLog.collectingMillis());
+  private final AtomicBoolean givenUp = new AtomicBoolean();
+  private final CompletableFuture<Void> over = new CompletableFuture<>();
+
+  RankRun(Node node, String leader, Plan plan, Seat seat) {
+    this.name = node.config().name();
+    this.leader = leader;
+    this.plan = plan;
+    this.seat = seat;
+    wires = node.mesh().join(plan.team(), plan.ranks(), seat);
+    team = new SteppedTeam(wires);
+    calls = new TeamCalls(node.rpc(), plan.team());
+    courier = new CourierRelay(calls, leader, reason -> giveUp(Kind.ABORTED, reason));
+  }
+
+  RankRun start(Runnable preparation, Computation computation) {
+    Background.start("rank-" + seat.rank(), () -> run(preparation, computation));
+    return this;
+  }
+
+  void reseat(List<Seat> seats) {
+    wires.reseat(seats);
+  }
+
+  /** Empty if the seat has failed, which the leader is then told. */
+  Optional<Standing> standing() {
+    try {
+      long absentMillis = Math.max(absence.millis(), wires.writingMillis());
+      return Optional.of(new Standing(seat.id(), wires.headway(), courier.waiting(), absentMillis));
+    } catch (Aborted e) {
+      giveUp(Kind.ABORTED, String.valueOf(e.getMessage()));
+      return Optional.empty();
+    }
+  }
+
+  /** The program ends when it next sends or receives. An interrupt could close a voter's files. */
+  void stop(String reason) {
+    givenUp.set(true);
+    calls.stop(reason);
+    wires.close(reason);
+  }
+
+  boolean over() {
+    return over.isDone();
+  }
+
+  void awaitEnd() {
+    over.join();
+  }
+
+  private void run(Runnable preparation, Computation computation) {
+    String title = "team=%s rank=%d/%d".formatted(plan.team(), seat.rank(), plan.ranks());
+    try (StageLog stages = new StageLog(title, team, courier);
+        Periodic _ =
+            Node.periodic("watch", Duration.ofMillis(Absence.TICK_MILLIS), () -> watch(stages))) {
+      preparation.run();
+      byte[] brief = calls.call(leader, BRIEF, Integer.toString(seat.rank()), NOTHING);
+      byte[] result =
+          computation.run(new Rank(plan.spec(), team, courier, s -> stage(stages, s), brief));
+      courier.flush();
+      report(Ending.done(wires.balance()), result);
+    } catch (Refusal e) {
+      giveUp(Kind.REFUSED, String.valueOf(e.getMessage()));
+    } catch (Aborted e) {
+      LOG.info("{} has left: {}", title, e.getMessage());
+      giveUp(Kind.ABORTED, String.valueOf(e.getMessage()));
+    } catch (Unavailable e) {
+      giveUp(Kind.FAILED, name + ": " + e.getMessage());
+    } catch (OutOfMemoryError e) {
+      LOG.error("{} ran out of memory", title, e);
+      giveUp(Kind.REFUSED, name + " ran out of memory; add memory or workers");
+    } catch (RuntimeException | Error e) {
+      // The message stays in this site's log: it might quote an account or an amount.
+      LOG.error("{} failed", title, e);
+      giveUp(Kind.FAILED, name + " failed with " + e.getClass().getSimpleName());
+    } finally {
+      over.complete(null);
+    }
+  }
+
+  private void watch(StageLog stages) {
+    absence.tick(Node.monotonicMillis(), StageLog.collectingMillis());
+    stages.sampleHeap();
+  }
+
+  private void stage(StageLog stages, String stage) {
+    stages.stage(stage);
+    if (seat.rank() == 0) calls.call(leader, STAGE, stage, NOTHING);
+  }
+
+  private void giveUp(Kind kind, String reason) {
+    if (givenUp.compareAndSet(false, true)) {
+      String brief = reason.substring(0, Math.min(reason.length(), MOST_REASON_CHARS));
+      report(Ending.of(kind, brief), NOTHING);
+    }
+  }
+
+  private void report(Ending ending, byte[] result) {
+    String arguments = seat.id() + " " + Json.MAPPER.writeValueAsString(ending);
+    var _ = calls.start(leader, ENDED, arguments, result);
+  }
+}

@@ -1,0 +1,110 @@
+package org.crosscut.site.node;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.Refusal;
+import org.crosscut.site.team.Lineup.Candidate;
+import org.crosscut.site.team.Needs;
+import org.crosscut.site.team.Pulse;
+import org.crosscut.site.team.Shortfall;
+import org.crosscut.site.team.Supervisor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds one attempt its team, and then its spares, among the nodes on the {@link Roll}. */
+final class Staffing implements Supervisor.Site {
+  private static final Logger LOG = LoggerFactory.getLogger(Staffing.class);
+
+  /** After all voters have restarted, workers need this long to greet them and be called. */
+  private static final long GREETINGS_MILLIS = 5000;
+
+  private static final long RECHECK_MILLIS = 100;
+
+  private final Node node;
+  private final Roll roll;
+  private final long round;
+  private final Needs needs;
+  private final boolean firstAtVoter;
+  private int ranks;
+
+  Staffing(Node node, Roll roll, long round, Needs needs, boolean firstAtVoter) {
+    this.node = node;
+    this.roll = roll;
+    this.round = round;
+    this.needs = needs;
+    this.firstAtVoter = firstAtVoter;
+  }
+
+  /**
+   * The nodes by rank. It waits only for nodes that are needed and may yet answer.
+   *
+   * @throws Refusal if the round does not fit the site
+   */
+  List<String> pick(BooleanSupplier calledOff) throws InterruptedException {
+    synchronized (roll) {
+      ranks = roll.earlierRanks(round);
+      while (!calledOff.getAsBoolean()) {
+        if (!roll.undecided()) {
+          Optional<List<String>> team = team(trusted()).or(() -> team(roll.prompt()));
+          if (team.isPresent()) {
+            ranks = team.get().size();
+            return team.get();
+          }
+          List<Candidate> all = roll.hopedFor();
+          if (team(all).isEmpty() && !all.isEmpty() && node.ageMillis() > GREETINGS_MILLIS) {
+            throw new Refusal(Shortfall.explain(node.lineup(), all, needs, roll.down()));
+          }
+        }
+        roll.wait(RECHECK_MILLIS);
+      }
+    }
+    throw new Aborted("the attempt has ended");
+  }
+
+  @Override
+  public Pulse pulse(String name) {
+    return roll.pulse(name);
+  }
+
+  @Override
+  public List<Supervisor.Spare> spares(int rank) {
+    long heapBytes = Math.max(1, needs.heapBytes(ranks));
+    return node.lineup().spares(roll.prompt(), needs, ranks).stream()
+        .filter(_ -> rank > 0 || !firstAtVoter)
+        .map(spare ->
+            new Supervisor.Spare(
+                spare.member().name(),
+                spare.roomBytes() / heapBytes,
+                roll.isPassedOver(spare.member().name(), round)))
+        .toList();
+  }
+
+  @Override
+  public boolean canDoWithout(String name) {
+    List<Candidate> others =
+        trusted().stream().filter(other -> !other.member().name().equals(name)).toList();
+    return !roll.isPassedOver(name, round) && team(others).isPresent();
+  }
+
+  @Override
+  public void passOver(String name) {
+    roll.passOver(name, round);
+  }
+
+  @Override
+  public void note(String event) {
+    LOG.info("round {}: {}", round, event);
+  }
+
+  private List<Candidate> trusted() {
+    return roll.prompt().stream()
+        .filter(other -> !roll.isPassedOver(other.member().name(), round))
+        .toList();
+  }
+
+  private Optional<List<String>> team(List<Candidate> available) {
+    return node.lineup().team(available, needs, ranks, firstAtVoter);
+  }
+}

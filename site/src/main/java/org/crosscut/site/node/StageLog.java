@@ -1,0 +1,113 @@
+package org.crosscut.site.node;
+
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import org.crosscut.base.Progress;
+import org.crosscut.bsp.Effort;
+import org.crosscut.bsp.SteppedTeam;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs what each stage cost one rank, a line a stage, as it ends. The rank with the least {@code
+ * wait_ms} is the one that its team waited for.
+ *
+ * <p>{@code cpu_ms}, {@code gc_ms} and the heap are the whole process's. {@code heap_mb} is the
+ * most that was in use, and {@code live_mb} the most right after a collection, or 0 if there was
+ * none.
+ */
+final class StageLog implements Progress, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(StageLog.class);
+  private static final List<GarbageCollectorMXBean> COLLECTORS =
+      ManagementFactory.getGarbageCollectorMXBeans();
+  private static final long MILLION = 1_000_000;
+
+  private record Reading(
+      long wallMillis,
+      long cpuMillis,
+      long collectingMillis,
+      Effort effort,
+      long siteWaitNanos,
+      long toSitesBytes,
+      long fromSitesBytes) {}
+
+  private final String title;
+  private final SteppedTeam team;
+  private final CourierRelay courier;
+  private String stage = "start";
+  private Reading began;
+  private long collections = collections();
+  private long peakBytes;
+  private long liveBytes;
+
+  StageLog(String title, SteppedTeam team, CourierRelay courier) {
+    this.title = title;
+    this.team = team;
+    this.courier = courier;
+    this.began = read();
+  }
+
+  /** The total of the collector's pauses in this process. */
+  static long collectingMillis() {
+    return COLLECTORS.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
+  }
+
+  /** To be called many times a second. */
+  synchronized void sampleHeap() {
+    long count = collections();
+    long usedBytes = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    peakBytes = Math.max(peakBytes, usedBytes);
+    if (count != collections) liveBytes = Math.max(liveBytes, usedBytes);
+    collections = count;
+  }
+
+  @Override
+  public synchronized void stage(String name) {
+    sampleHeap();
+    Reading now = read();
+    Effort effort = now.effort.since(began.effort);
+    LOG.info(
+        "{} stage={} ms={} cpu_ms={} gc_ms={} wait_ms={} site_wait_ms={} exchanges={} messages={}"
+            + " sent_kb={} to_sites_kb={} from_sites_kb={} heap_mb={} live_mb={}",
+        title,
+        stage.replace(' ', '_'),
+        now.wallMillis - began.wallMillis,
+        now.cpuMillis - began.cpuMillis,
+        now.collectingMillis - began.collectingMillis,
+        effort.waitedNanos() / MILLION,
+        (now.siteWaitNanos - began.siteWaitNanos) / MILLION,
+        effort.exchanges(),
+        effort.messages(),
+        effort.sentBytes() / 1000,
+        (now.toSitesBytes - began.toSitesBytes) / 1000,
+        (now.fromSitesBytes - began.fromSitesBytes) / 1000,
+        peakBytes / MILLION,
+        liveBytes / MILLION);
+    stage = name;
+    began = now;
+    peakBytes = 0;
+    liveBytes = 0;
+  }
+
+  @Override
+  public void close() {
+    stage("");
+  }
+
+  private Reading read() {
+    return new Reading(
+        Node.monotonicMillis(),
+        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
+        collectingMillis(),
+        team.effort(),
+        courier.waitedNanos(),
+        courier.sentBytes(),
+        courier.receivedBytes());
+  }
+
+  private static long collections() {
+    return COLLECTORS.stream().mapToLong(GarbageCollectorMXBean::getCollectionCount).sum();
+  }
+}

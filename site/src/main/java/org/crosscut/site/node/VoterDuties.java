@@ -1,0 +1,20 @@
+package org.crosscut.site.node;
+
+/** What a voter's {@link Worker} must allow for. */
+record VoterDuties(Voter<?, ?, ?> voter) implements Worker.Duties {
+  @Override
+  public long heldBytes() {
+    return voter.role().heldBytes();
+  }
+
+  @Override
+  public boolean behind() {
+    return !voter.log().caughtUp();
+  }
+
+  @Override
+  public void prepare(Orders.Plan plan) {
+    Heap.reserve(plan.heapBytes());
+    if (voter.state().version() < plan.version()) voter.log().awaitCurrent();
+  }
+}

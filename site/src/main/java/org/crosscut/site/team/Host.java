@@ -1,0 +1,72 @@
+package org.crosscut.site.team;
+
+import java.util.Objects;
+import org.crosscut.net.mesh.Headway;
+import org.crosscut.net.mesh.Seat;
+import org.jspecify.annotations.Nullable;
+
+/** What the {@link Supervisor} knows of one seat. */
+final class Host {
+  final Seat seat;
+  final Pulse pulse;
+  @Nullable Standing standing;
+  @Nullable Ending ending;
+
+  /** The last time at which it was in any trouble. */
+  long troubledMillis = Long.MIN_VALUE / 2;
+
+  private final long restarts;
+
+  Host(Seat seat, Pulse pulse) {
+    this.seat = seat;
+    this.pulse = pulse;
+    this.restarts = pulse.restarts();
+  }
+
+  /** Returns whether the seat has sent or received anything since it last spoke. */
+  boolean hear(Standing now) {
+    Headway before = standing == null ? null : standing.headway();
+    standing = now;
+    return before == null
+        || before.taken() != now.headway().taken()
+        || !before.sent().equals(now.headway().sent());
+  }
+
+  boolean done() {
+    return ending != null && ending.kind() == Ending.Kind.DONE;
+  }
+
+  /** Why the seat is of no more use, if so. */
+  @Nullable Ending loss(long nowMillis) {
+    if (ending != null && !done()) return ending;
+    if (pulse.lost(nowMillis)) return Ending.of(Ending.Kind.FAILED, node() + " does not answer");
+    return pulse.restarts() == restarts
+        ? null
+        : Ending.of(Ending.Kind.FAILED, node() + " has started again");
+  }
+
+  /** A finished seat is ahead of any that is not. */
+  long taken() {
+    return done() ? Long.MAX_VALUE : standing == null ? 0 : standing.headway().taken();
+  }
+
+  Headway.@Nullable Wait awaited() {
+    return standing == null || done() ? null : standing.headway().awaited();
+  }
+
+  boolean awaits(int rank) {
+    return awaited() != null && Objects.requireNonNull(awaited()).rank() == rank;
+  }
+
+  boolean hasSent(Host receiver, Headway.Wait wait) {
+    return standing != null && standing.headway().hasSent(receiver.seat.rank(), wait);
+  }
+
+  long absentMillis() {
+    return standing == null || done() ? 0 : standing.absentMillis();
+  }
+
+  String node() {
+    return seat.node();
+  }
+}

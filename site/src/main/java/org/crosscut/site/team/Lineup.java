@@ -1,0 +1,190 @@
+package org.crosscut.site.team;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosscut.site.NodeConfig.Member;
+
+/**
+ * Which of a site's nodes compute, as {@code self} arranges it when it leads. No node is given a
+ * rank that its heap cannot hold.
+ *
+ * <p>Where there are enough workers, only they compute, and a few are kept as spares. Otherwise
+ * voters do too, but of those on one machine only one. With all the cores it is faster than they
+ * would be together, and the others need neither its heap nor its compiled code.
+ *
+ * <p>A round's pauses hold up every client of the node that runs it. So the leader leaves its place
+ * to a follower on its machine. If it has clients, it also leaves it empty while followers compute
+ * on a majority of the voters' machines, unless the round needs its memory.
+ *
+ * @param hasClients whether the leader answers calls that should not wait, as a bank's does
+ */
+public record Lineup(List<Member> members, Member self, boolean hasClients) {
+  /** Beside this many workers the voters would add little, and need their memory for data. */
+  private static final int WORKERS_TO_SPARE_VOTERS = 16;
+
+  /** So that small rounds too take the path that a large one will depend on. */
+  private static final int FEWEST_WORKERS_USED = 3;
+
+  private static final int WORKERS_A_SPARE = 48;
+
+  /**
+   * A node that answers.
+   *
+   * @param roomBytes the heap that it can give a rank
+   * @param prepared whether it has been chosen before, and so has its code compiled
+   */
+  public record Candidate(Member member, long roomBytes, boolean prepared) {}
+
+  /** The size of a team when all nodes are up and have room. */
+  public int ranks(int useful) {
+    return ranks(everyone(), useful);
+  }
+
+  /** Whether rounds of this size are left to the workers when all are up. */
+  public boolean sparesVoters(int useful) {
+    return enoughWorkers(everyone(), useful);
+  }
+
+  /** Whether no other voter could compute in this node's place. */
+  public boolean indispensable() {
+    return !self.voter()
+        || members.stream().filter(node -> node.voter() && self.sharesWith(node)).count() == 1;
+  }
+
+  /**
+   * The followers that should prepare to compute: one for each machine that has any, unless a
+   * leader without clients is prepared there. Those that are prepared already come first.
+   */
+  public List<Member> choose(Collection<Candidate> available) {
+    Map<String, Member> chosen = new HashMap<>();
+    Stream.concat(available.stream().filter(Candidate::prepared), available.stream())
+        .sorted(Comparator.comparing(node -> !node.member.equals(self)))
+        .filter(node -> !node.member.equals(self) || (node.prepared && !hasClients))
+        .map(Candidate::member)
+        .filter(Member::voter)
+        .forEach(voter -> chosen.putIfAbsent(voter.place(), voter));
+    return available.stream()
+        .map(Candidate::member)
+        .filter(node -> !node.equals(self) && chosen.containsValue(node))
+        .toList();
+  }
+
+  /**
+   * The nodes by rank, if any team has room for the round.
+   *
+   * @param available this node among them, unless it should not compute
+   * @param earlierRanks the size of the round's last team, or 0. It is kept if it can be, even if a
+   *     node must run several ranks, since a team of another size would send other sites other
+   *     messages.
+   * @param firstAtVoter whether rank 0 must be a voter
+   */
+  public Optional<List<String>> team(
+      Collection<Candidate> available, Needs needs, int earlierRanks, boolean firstAtVoter) {
+    int most = Math.min(needs.mostRanks(), available.size());
+    int wanted = Math.min(most, ranks(available, needs.usefulRanks()));
+    IntStream larger = IntStream.rangeClosed(wanted, most);
+    IntStream smaller = IntStream.range(1, wanted).map(less -> wanted - less);
+    Stream<Optional<List<String>>> fresh =
+        IntStream.concat(larger, smaller)
+            .mapToObj(ranks ->
+                Optional.of(order(ranks, available, needs, firstAtVoter))
+                    .filter(nodes -> ranks > 0 && nodes.size() >= ranks)
+                    .map(nodes -> names(nodes.stream().limit(ranks))));
+    return sameSize(earlierRanks, available, needs, firstAtVoter)
+        .or(() -> fresh.flatMap(Optional::stream).findFirst());
+  }
+
+  /** The nodes that have room for a rank of such a team: workers, then followers, then this one. */
+  public List<Candidate> spares(Collection<Candidate> available, Needs needs, int ranks) {
+    return withRoom(available, needs, ranks).stream()
+        .sorted(
+            Comparator.<Candidate, Boolean>comparing(node -> node.member.voter())
+                .thenComparing(node -> node.member.equals(self))
+                .thenComparing(node -> !node.prepared))
+        .toList();
+  }
+
+  private Optional<List<String>> sameSize(
+      int ranks, Collection<Candidate> available, Needs needs, boolean firstAtVoter) {
+    if (ranks == 0) return Optional.empty();
+    List<Candidate> nodes = order(ranks, available, needs, firstAtVoter);
+    long heapBytes = needs.heapBytes(ranks);
+    Stream<Candidate> inTurns =
+        IntStream.rangeClosed(1, ranks)
+            .boxed()
+            .flatMap(turn -> nodes.stream().filter(node -> node.roomBytes / turn >= heapBytes));
+    return Optional.of(names(inTurns.limit(ranks))).filter(team -> team.size() == ranks);
+  }
+
+  /** The nodes that have room for a rank of a team of this size, in the order of choice. */
+  private List<Candidate> order(
+      int ranks, Collection<Candidate> available, Needs needs, boolean firstAtVoter) {
+    if (ranks == 0) return List.of();
+    List<Candidate> fit = withRoom(available, needs, ranks);
+    List<Member> voters = voters(fit);
+    if (firstAtVoter && voters.isEmpty()) return List.of();
+    Stream<Member> first =
+        voters.stream().limit(enoughWorkers(fit, ranks) ? (firstAtVoter ? 1 : 0) : voters.size());
+    Stream<Member> leader =
+        Stream.of(self).filter(_ -> voters.stream().noneMatch(self::sharesWith));
+    Map<Member, Candidate> byMember = new HashMap<>();
+    fit.forEach(node -> byMember.put(node.member, node));
+    return Stream.of(first, workers(fit), voters.stream(), leader)
+        .flatMap(nodes -> nodes)
+        .distinct()
+        .flatMap(node -> Stream.ofNullable(byMember.get(node)))
+        .toList();
+  }
+
+  private static List<String> names(Stream<Candidate> nodes) {
+    return nodes.map(node -> node.member.name()).toList();
+  }
+
+  int ranks(Collection<Candidate> available, int useful) {
+    int workers = (int) workers(available).count();
+    if (enoughWorkers(available, useful)) {
+      int spares = workers > FEWEST_WORKERS_USED ? Math.ceilDiv(workers, WORKERS_A_SPARE) : 0;
+      return Math.min(Math.max(useful, FEWEST_WORKERS_USED), workers - spares);
+    }
+    int voters = voters(available).size();
+    return Math.clamp(useful, voters, voters + workers);
+  }
+
+  /** The voters that compute if any do. */
+  private List<Member> voters(Collection<Candidate> available) {
+    List<Member> followers = choose(available);
+    long machines = members.stream().filter(Member::voter).map(Member::place).distinct().count();
+    boolean spared =
+        (hasClients && followers.size() > machines / 2)
+            || available.stream().noneMatch(node -> node.member.equals(self));
+    Optional<Member> here =
+        followers.stream()
+            .filter(self::sharesWith)
+            .findAny()
+            .or(() -> Optional.of(self).filter(node -> node.voter() && !spared));
+    return Stream.concat(here.stream(), followers.stream()).distinct().toList();
+  }
+
+  private List<Candidate> everyone() {
+    return members.stream().map(node -> new Candidate(node, Long.MAX_VALUE, false)).toList();
+  }
+
+  private static boolean enoughWorkers(Collection<Candidate> available, int useful) {
+    return workers(available).count() >= Math.clamp(useful, 1, WORKERS_TO_SPARE_VOTERS);
+  }
+
+  private static Stream<Member> workers(Collection<Candidate> available) {
+    return available.stream().map(Candidate::member).filter(node -> !node.voter());
+  }
+
+  private static List<Candidate> withRoom(Collection<Candidate> available, Needs needs, int ranks) {
+    long heapBytes = needs.heapBytes(ranks);
+    return available.stream().filter(node -> node.roomBytes >= heapBytes).toList();
+  }
+}

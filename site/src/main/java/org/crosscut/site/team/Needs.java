@@ -1,0 +1,21 @@
+package org.crosscut.site.team;
+
+import java.util.function.IntToLongFunction;
+
+/**
+ * What a round asks of a site, known before anything is allocated.
+ *
+ * @param usefulRanks the most that would make it faster
+ * @param mostRanks the most that its program can run on, where memory needs more than are useful
+ * @param heapBytesOfRank from the number of ranks, the peak heap of the one that needs most
+ */
+public record Needs(int usefulRanks, int mostRanks, IntToLongFunction heapBytesOfRank) {
+  public Needs {
+    if (mostRanks < 1) throw new IllegalArgumentException("mostRanks must be >= 1: " + mostRanks);
+    usefulRanks = Math.clamp(usefulRanks, 1, mostRanks);
+  }
+
+  public long heapBytes(int ranks) {
+    return heapBytesOfRank.applyAsLong(ranks);
+  }
+}

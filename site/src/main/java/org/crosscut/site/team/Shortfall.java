@@ -1,0 +1,85 @@
+package org.crosscut.site.team;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import org.crosscut.site.team.Lineup.Candidate;
+
+/** Tells an operator what would make a round fit a site that has no team for it. */
+public final class Shortfall {
+  /** The part of a worker's heap that a rank may fill. The collector needs the rest. */
+  private static final double WORKER_SHARE = 0.9;
+
+  /** Less at a voter, which must outlive an estimate that is too low. */
+  private static final double VOTER_SHARE = 0.75;
+
+  /** Beyond any real site, so that the search for a team that fits ends. */
+  private static final int MOST_RANKS = 4096;
+
+  private static final int MOST_NAMED = 5;
+
+  private Shortfall() {}
+
+  /** What a node with this limit on its heap can give a rank, beside what it holds for itself. */
+  public static long roomBytes(long heapBytes, long heldBytes, boolean voter) {
+    return Math.max(0, (long) ((heapBytes - heldBytes) * (voter ? VOTER_SHARE : WORKER_SHARE)));
+  }
+
+  /**
+   * The reason for the refusal.
+   *
+   * @param available not empty
+   * @param down the site's nodes that do not answer
+   */
+  public static String explain(
+      Lineup lineup, Collection<Candidate> available, Needs needs, List<String> down) {
+    // New workers are taken to be like the best of the present ones, or else like the best voter.
+    long roomBytes =
+        available.stream()
+            .max(
+                Comparator.<Candidate, Boolean>comparing(node -> !node.member().voter())
+                    .thenComparingLong(Candidate::roomBytes))
+            .orElseThrow()
+            .roomBytes();
+    List<Candidate> workers = available.stream().filter(node -> !node.member().voter()).toList();
+    OptionalInt enough =
+        IntStream.rangeClosed(1, Math.min(needs.mostRanks(), MOST_RANKS))
+            .filter(ranks -> needs.heapBytes(ranks) <= roomBytes)
+            .findFirst();
+    StringBuilder reason = new StringBuilder("not enough memory: the round needs ");
+    enough.ifPresent(ranks -> {
+      long fit =
+          workers.stream().filter(node -> node.roomBytes() >= needs.heapBytes(ranks)).count();
+      long more = Math.max(1, ranks - fit);
+      reason.append(
+          "%d more %s with %s of heap, or "
+              .formatted(more, more == 1 ? "worker" : "workers", size(roomBytes / WORKER_SHARE)));
+    });
+    int ranks = Math.min(needs.mostRanks(), lineup.ranks(available, needs.mostRanks()));
+    reason.append(
+        workers.size() >= ranks
+            ? "%s of heap at each of %d workers"
+                .formatted(size(needs.heapBytes(ranks) / WORKER_SHARE), ranks)
+            : "%s of free heap at %s"
+                .formatted(
+                    size(needs.heapBytes(ranks) / VOTER_SHARE),
+                    ranks == 1 ? "one node" : "each of " + ranks + " nodes"));
+    if (!down.isEmpty()) {
+      String named = String.join(", ", down.subList(0, Math.min(MOST_NAMED, down.size())));
+      reason.append("; down: ").append(named);
+      if (down.size() > MOST_NAMED) reason.append(" and " + (down.size() - MOST_NAMED) + " more");
+    }
+    return reason.toString();
+  }
+
+  /** Rounded up, and written as a value of {@code -Xmx} would be read. */
+  private static String size(double bytes) {
+    double mebibytes = Math.ceil(bytes / (1 << 20));
+    return mebibytes < 10_000
+        ? (long) mebibytes + " MiB"
+        : String.format(Locale.ROOT, "%.0f GiB", Math.ceil(mebibytes / 1024));
+  }
+}

@@ -1,0 +1,242 @@
+package org.crosscut.site.team;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.crosscut.net.mesh.Seat;
+import org.crosscut.site.team.Ending.Kind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps every rank of one team running somewhere.
+ *
+ * <p>A rank whose node is silent, mostly absent or parted from another gets a second seat at a
+ * spare, which runs it again from its peers' logs. The two race. The spare takes over once it is
+ * ahead, and is let go if the first recovers, so a false alarm costs the team nothing and alarms
+ * can be early. Only without a spare does long trouble end the team.
+ *
+ * <p>Ranks are meant to be deterministic, but the result does not rest on that: after any replay it
+ * counts only if the seats' hashes show that each received just what the others sent.
+ */
+public final class Supervisor {
+  /** How long a node must be free of trouble for its spare to be let go. */
+  static final long CALM_MILLIS = 3000;
+
+  /** Trouble for this long may give a node a second rank, if its heap has room. */
+  static final long SHARE_MILLIS = 5000;
+
+  /** What the supervisor may see of its site and ask of it. */
+  public interface Site {
+    Pulse pulse(String node);
+
+    /** Prompt nodes that could run the rank, the best first. Some may have a seat already. */
+    List<Spare> spares(int rank);
+
+    /** Whether a new team could do without the node. */
+    boolean canDoWithout(String node);
+
+    /** Asks that the node be the last choice for the rest of the round. */
+    void passOver(String node);
+
+    /** For the log. */
+    void note(String event);
+  }
+
+  /**
+   * A node that could run a rank.
+   *
+   * @param room for this many ranks in all
+   */
+  public record Spare(String node, long room, boolean passedOver) {}
+
+  /** {@code lasting} if it is worth ending the team for. */
+  private record Trouble(String reason, long millis, boolean lasting) {}
+
+  private final Site site;
+  private final List<List<Host>> hosts = new ArrayList<>();
+  private final Map<Integer, Host> bySeat = new HashMap<>();
+  private final Map<Integer, Long> balanceByRank = new HashMap<>();
+  private final Set<Integer> unrepeatable = new HashSet<>();
+  private final Partings partings = new Partings();
+  private final Deadline deadline;
+  private int seatsMade;
+
+  /** {@code nodes} is by rank. */
+  public Supervisor(List<String> nodes, Site site, long nowMillis) {
+    this.site = site;
+    this.deadline = new Deadline(nowMillis);
+    for (String node : nodes) {
+      hosts.add(new ArrayList<>());
+      seat(hosts.size() - 1, node);
+    }
+  }
+
+  /** By rank, and within a rank the older first. */
+  public List<Seat> seats() {
+    return all().map(host -> host.seat).toList();
+  }
+
+  public void hear(Standing standing, long nowMillis) {
+    Host host = bySeat.get(standing.seat());
+    if (host != null && host.hear(standing)) deadline.moved(nowMillis);
+  }
+
+  /** Returns the seat's rank if this is the result that counts for it. */
+  public OptionalInt ended(int seat, Ending ending) {
+    Host host = bySeat.get(seat);
+    if (host == null || (host.ending != null && !host.done())) return OptionalInt.empty();
+    host.ending = ending;
+    int rank = host.seat.rank();
+    return host.done() && balanceByRank.putIfAbsent(rank, ending.balance()) == null
+        ? OptionalInt.of(rank)
+        : OptionalInt.empty();
+  }
+
+  /** May change the {@link #seats}. Returns the team's ending once it has one. */
+  public Optional<Ending> step(long nowMillis) {
+    if (balanceByRank.size() == hosts.size()) {
+      long balance = balanceByRank.values().stream().mapToLong(Long::longValue).sum();
+      return Optional.of(
+          !replayed() || balance == 0
+              ? Ending.done(0)
+              : Ending.of(Kind.ABORTED, "a rank sent other messages when it was run again"));
+    }
+    Map<Host, Partings.Blame> blamed = partings.step(hosts, nowMillis);
+    for (int rank = 0; rank < hosts.size(); rank++) {
+      Optional<Ending> ending = tend(rank, blamed, nowMillis);
+      if (ending.isPresent()) return ending;
+    }
+    return deadline.missed(all().toList(), nowMillis).map(why -> Ending.of(Kind.ABORTED, why));
+  }
+
+  private Optional<Ending> tend(int rank, Map<Host, Partings.Blame> blamed, long nowMillis) {
+    List<Host> seated = hosts.get(rank);
+    for (Host host : seated) {
+      if (trouble(host, blamed.get(host), nowMillis) != null) host.troubledMillis = nowMillis;
+    }
+    if (seated.size() == 2) settleRace(seated.getFirst(), seated.getLast(), nowMillis);
+    if (seated.size() == 2) return Optional.empty();
+
+    Host host = seated.getFirst();
+    Ending loss = host.loss(nowMillis);
+    if (loss != null) return replace(host, loss);
+    Trouble trouble = trouble(host, blamed.get(host), nowMillis);
+    if (trouble == null || !needed(host) || standIn(host, trouble) || !trouble.lasting) {
+      return Optional.empty();
+    }
+    site.passOver(host.node());
+    return Optional.of(Ending.of(Kind.ABORTED, trouble.reason));
+  }
+
+  private @Nullable Trouble trouble(Host host, Partings.@Nullable Blame blame, long nowMillis) {
+    if (blame != null) {
+      return new Trouble(
+          host.node() + " and " + blame.other() + " cannot reach each other",
+          blame.millis(),
+          blame.millis() >= Partings.PARTED_MILLIS + Pulse.LOST_MILLIS);
+    }
+    if (host.absentMillis() >= Pulse.SUSPECT_MILLIS) {
+      return new Trouble(
+          host.node() + " is stopped for most of the time",
+          host.absentMillis(),
+          host.absentMillis() >= Pulse.LOST_MILLIS && site.canDoWithout(host.node()));
+    }
+    return host.pulse.silentMillis(nowMillis) >= Pulse.SUSPECT_MILLIS
+        ? new Trouble(host.node() + " is slow to answer", host.pulse.silentMillis(nowMillis), false)
+        : null;
+  }
+
+  private void settleRace(Host first, Host spare, long nowMillis) {
+    Ending firstLoss = first.loss(nowMillis);
+    Ending spareLoss = spare.loss(nowMillis);
+    if (spareLoss != null) {
+      if (spare.ending != null) unrepeatable.add(spare.seat.rank());
+      dismiss(spare, spareLoss.reason());
+    } else if (firstLoss != null) {
+      site.passOver(first.node());
+      dismiss(first, firstLoss.reason());
+    } else if (spare.taken() > first.taken() && spare.troubledMillis < first.troubledMillis) {
+      site.passOver(first.node());
+      dismiss(first, spare.node() + " has overtaken it");
+    } else if (nowMillis - first.troubledMillis >= CALM_MILLIS) {
+      dismiss(spare, first.node() + " has recovered");
+    } else if (spare.troubledMillis == nowMillis
+        && first.troubledMillis == nowMillis
+        && spare.absentMillis() + spare.pulse.silentMillis(nowMillis) >= Pulse.LOST_MILLIS) {
+      site.passOver(spare.node());
+      dismiss(spare, "it does no better than " + first.node());
+    }
+  }
+
+  /** The rank's only seat is lost. */
+  private Optional<Ending> replace(Host host, Ending loss) {
+    if (loss.kind() != Kind.FAILED) {
+      // After a replay, the refusal may rest on messages that no single run would have sent.
+      return Optional.of(replayed() ? Ending.of(Kind.ABORTED, loss.reason()) : loss);
+    }
+    if (!needed(host)) return Optional.empty();
+    site.passOver(host.node());
+    // A program that fails at a second node would fail at every spare in turn.
+    boolean failedAgain = host.ending != null && !host.done() && host.seat.id() >= hosts.size();
+    if (failedAgain || !standIn(host, new Trouble(loss.reason(), Pulse.LOST_MILLIS, true))) {
+      return Optional.of(Ending.of(Kind.ABORTED, loss.reason()));
+    }
+    dismiss(host, loss.reason());
+    return Optional.empty();
+  }
+
+  /** A finished seat matters only while another lacks a message from its log. */
+  private boolean needed(Host host) {
+    return !host.done() || all().anyMatch(other -> other.awaits(host.seat.rank()));
+  }
+
+  /** An idle node is tried at once. One that has a rank would slow it, so it is tried later. */
+  private boolean standIn(Host host, Trouble trouble) {
+    int rank = host.seat.rank();
+    if (unrepeatable.contains(rank)) return false;
+    Map<String, Long> load =
+        all().collect(Collectors.groupingBy(Host::node, Collectors.counting()));
+    long mostLoad = trouble.millis >= SHARE_MILLIS ? Long.MAX_VALUE : 1;
+    Optional<Spare> found =
+        site.spares(rank).stream()
+            .filter(
+                spare -> !spare.node.equals(host.node()) && (trouble.lasting || !spare.passedOver))
+            .filter(spare -> load.getOrDefault(spare.node, 0L) < Math.min(spare.room, mostLoad))
+            .min(
+                Comparator.comparing(Spare::passedOver)
+                    .thenComparingLong(spare -> load.getOrDefault(spare.node, 0L)));
+    found.ifPresent(spare -> {
+      seat(rank, spare.node);
+      site.note("%s runs rank %d again, since %s".formatted(spare.node, rank, trouble.reason));
+    });
+    return found.isPresent();
+  }
+
+  private void seat(int rank, String node) {
+    Host host = new Host(new Seat(seatsMade++, rank, node), site.pulse(node));
+    hosts.get(rank).add(host);
+    bySeat.put(host.seat.id(), host);
+  }
+
+  private void dismiss(Host host, String reason) {
+    hosts.get(host.seat.rank()).remove(host);
+    bySeat.remove(host.seat.id());
+    site.note("%s leaves rank %d, since %s".formatted(host.node(), host.seat.rank(), reason));
+  }
+
+  private boolean replayed() {
+    return seatsMade > hosts.size();
+  }
+
+  private Stream<Host> all() {
+    return hosts.stream().flatMap(List::stream);
+  }
+}

@@ -1,0 +1,16 @@
+/**
+ * Who computes at a site, and what is done when one of them fails. These are pure machines: time,
+ * and all that was heard, are arguments.
+ *
+ * <ul>
+ *   <li>The {@link org.crosscut.site.team.Lineup} picks a team that meets a round's {@link
+ *       org.crosscut.site.team.Needs}, or says what is lacking.
+ *   <li>A node's {@link org.crosscut.site.team.Pulse} says how it answers its leader, and its
+ *       {@link org.crosscut.site.team.Absence} how much of the time it runs.
+ *   <li>The {@link org.crosscut.site.team.Supervisor} follows a team's {@code Host}s, by each one's
+ *       {@link org.crosscut.site.team.Standing} and {@link org.crosscut.site.team.Ending}, and has
+ *       spares run the ranks that are in trouble. {@code Partings} finds nodes that have lost each
+ *       other, and {@code Deadline} a team that has stopped.
+ * </ul>
+ */
+package org.crosscut.site.team;

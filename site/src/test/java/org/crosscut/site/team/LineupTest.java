@@ -1,0 +1,142 @@
+package org.crosscut.site.team;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.team.Lineup.Candidate;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class LineupTest {
+  private static final long ROOM = 900 << 20;
+  private static final Member A = voter("a", "one", null);
+  private static final Member B = voter("b", "one", null);
+  private static final Member C = voter("c", "one", null);
+  private static final Member D = voter("d", "two", null);
+  private static final Member E = voter("e", "three", null);
+
+  private static Member voter(String name, String host, @Nullable String machine) {
+    return new Member(name, host, machine, true, 1, 2, 3);
+  }
+
+  private static List<Member> withWorkers(int workers, Member... voters) {
+    Stream<Member> others =
+        IntStream.range(0, workers).mapToObj(n -> new Member("w" + n, "w", null, false, 1, 2, 3));
+    return Stream.concat(Stream.of(voters), others).toList();
+  }
+
+  private static List<Candidate> up(List<Member> nodes, Member... prepared) {
+    return nodes.stream()
+        .map(node -> new Candidate(node, ROOM, List.of(prepared).contains(node)))
+        .toList();
+  }
+
+  /** A round that fills this many nodes. */
+  private static Needs needs(int useful, double nodes) {
+    return new Needs(useful, 256, ranks -> (long) (nodes * ROOM / ranks));
+  }
+
+  private static List<String> team(Lineup lineup, List<Candidate> available, int useful) {
+    return lineup.team(available, needs(useful, 0.1), 0, false).orElseThrow();
+  }
+
+  @Test
+  void onOneMachineOneFollowerComputesAndAPreparedOneComesFirst() {
+    Lineup lineup = new Lineup(List.of(A, B, C), A, true);
+    assertEquals(1, lineup.ranks(9));
+    assertFalse(lineup.indispensable());
+    assertEquals(List.of("b"), team(lineup, up(List.of(A, B, C)), 3));
+    assertEquals(List.of("c"), team(lineup, up(List.of(A, B, C), C), 3));
+    assertEquals(List.of("b"), team(lineup, up(List.of(A, B), C), 3));
+    assertEquals(List.of("a"), team(lineup, up(List.of(A), C), 3));
+  }
+
+  @Test
+  void aPreparedVoterThatComesToLeadGoesOnComputingUnlessItHasClients() {
+    List<Member> all = List.of(A, B, C);
+    assertEquals(List.of("a"), team(new Lineup(all, A, false), up(all, A), 3));
+    assertEquals(List.of(), new Lineup(all, A, false).choose(up(all, A)));
+    assertEquals(List.of("b"), team(new Lineup(all, A, true), up(all, A), 3));
+  }
+
+  @Test
+  void votersOnMachinesOfTheirOwnAllComputeUnderTheLeader() {
+    Member e = voter("e", "one", "another");
+    Lineup lineup = new Lineup(List.of(A, D, e), D, false);
+    assertEquals(3, lineup.ranks(1));
+    assertTrue(lineup.indispensable());
+    assertEquals(List.of("d", "a", "e"), team(lineup, up(List.of(A, D, e), A, e), 3));
+  }
+
+  @Test
+  void aLeaderWithClientsComputesOnlyWhileAFollowerIsMissingOrItsMemoryIsNeeded() {
+    List<Member> all = List.of(A, D, E);
+    Lineup lineup = new Lineup(all, D, true);
+    assertEquals(2, lineup.ranks(1));
+    assertEquals(2, lineup.ranks(9));
+    assertEquals(List.of("a", "e"), team(lineup, up(all), 2));
+    assertEquals(List.of("d", "e"), team(lineup, up(List.of(D, E)), 2));
+    assertEquals(
+        Optional.of(List.of("a", "e", "d")), lineup.team(up(all), needs(2, 2.5), 0, false));
+    assertEquals(1, new Lineup(List.of(D), D, true).ranks(9));
+  }
+
+  @Test
+  void besideEnoughWorkersNoVoterComputesAndSomeWorkersAreSpares() {
+    List<Member> all = withWorkers(45, A, D, E);
+    Lineup lineup = new Lineup(all, A, true);
+    assertEquals(List.of("w0", "w1", "w2"), team(lineup, up(all), 1));
+    List<String> full = lineup.team(up(all), needs(256, 30), 0, false).orElseThrow();
+    assertEquals(IntStream.range(0, 44).mapToObj(n -> "w" + n).toList(), full);
+    assertEquals(
+        List.of("w44", "d", "e", "a"),
+        lineup.spares(up(all), needs(256, 30), 44).stream()
+            .map(spare -> spare.member().name())
+            .filter(name -> !full.contains(name))
+            .toList());
+    assertEquals(Optional.of(List.of("d", "w0", "w1")), lineup.team(up(all), needs(3, 1), 0, true));
+  }
+
+  @Test
+  void besideFewWorkersOneVoterOfEachMachineComputesToo() {
+    Member e = voter("e", "two", null);
+    List<Member> all = withWorkers(1, A, B, D, e);
+    Lineup lineup = new Lineup(all, A, true);
+    assertEquals(3, lineup.ranks(9));
+    assertTrue(new Lineup(all, all.getLast(), true).indispensable());
+    assertEquals(List.of("b", "e", "w0"), team(lineup, up(all, e), 9));
+  }
+
+  @Test
+  void aRoundKeepsItsNumberOfRanksWhileThereIsMemoryForThem() {
+    Lineup lineup = new Lineup(List.of(A, D, E), A, false);
+    List<Candidate> left = up(List.of(A, E));
+    assertEquals(Optional.of(List.of("a", "e", "a")), lineup.team(left, needs(3, 1), 3, false));
+    assertEquals(Optional.of(List.of("a", "e")), lineup.team(left, needs(3, 1.8), 3, false));
+  }
+
+  @Test
+  void aRoundThatDoesNotFitIsToldWhatWouldBeEnough() {
+    List<Member> all = withWorkers(33, A, D, E);
+    Lineup lineup = new Lineup(all, A, true);
+    assertEquals(Optional.empty(), lineup.team(up(all), needs(256, 45), 0, false));
+    assertEquals(
+        "not enough memory: the round needs 12 more workers with 1000 MiB of heap,"
+            + " or 1407 MiB of heap at each of 32 workers",
+        Shortfall.explain(lineup, up(all), needs(256, 45), List.of()));
+    List<Member> more = withWorkers(45, A, D, E);
+    assertTrue(lineup.team(up(more), needs(256, 45), 0, false).isPresent());
+
+    Lineup alone = new Lineup(List.of(A), A, true);
+    assertEquals(
+        "not enough memory: the round needs 2 more workers with 1000 MiB of heap,"
+            + " or 1800 MiB of free heap at one node; down: w0",
+        Shortfall.explain(alone, up(List.of(A)), needs(1, 1.5), List.of("w0")));
+  }
+}
