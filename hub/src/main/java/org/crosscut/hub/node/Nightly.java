@@ -12,9 +12,13 @@ import org.crosscut.site.NodeConfig;
 
 /**
  * When the scheduled round is due. It follows from the hub's log and the clock alone, so a new
- * leader neither repeats a night nor skips one.
+ * leader neither repeats a night nor skips one. A round that is dated in the future ran under a
+ * wrong clock, and counts for no night, nor do those before it.
  */
 record Nightly(LocalTime at, ZoneId zone, Duration retryAfter) {
+  /** By which the clocks of two leaders may differ without a night being repeated. */
+  private static final Duration SKEW = Duration.ofMinutes(10);
+
   static Nightly of(NodeConfig.Schedule schedule) {
     return new Nightly(
         LocalTime.parse(schedule.at()),
@@ -39,10 +43,17 @@ record Nightly(LocalTime at, ZoneId zone, Duration retryAfter) {
     if (ended.isEmpty()) {
       return !slot.isBefore(upSince);
     }
-    List<Ended> tonight = ended.stream().filter(r -> !r.requestedAt().isBefore(slot)).toList();
+    Instant future = now.plus(SKEW);
+    List<Ended> tonight =
+        ended.reversed().stream()
+            .takeWhile(round ->
+                !round.requestedAt().isBefore(slot) && round.requestedAt().isBefore(future))
+            .toList();
     if (tonight.stream().anyMatch(round -> round.refusal() == null)) {
       return false;
     }
-    return tonight.isEmpty() || !now.isBefore(tonight.getLast().endedAt().plus(retryAfter));
+    return tonight.isEmpty()
+        || tonight.getFirst().endedAt().isAfter(future)
+        || !now.isBefore(tonight.getFirst().endedAt().plus(retryAfter));
   }
 }

@@ -17,7 +17,7 @@ final class Scheduler {
   private final RoundDesk desk;
   private final Nightly nightly;
   private final RoundRequest request;
-  private final Instant upSince = Instant.now();
+  private Instant upSince = Instant.now();
   private String lastObstacle = "";
 
   private Scheduler(Voter<HubState, ?, ?> voter, RoundDesk desk, NodeConfig.Schedule schedule) {
@@ -34,10 +34,15 @@ final class Scheduler {
   }
 
   private void look() {
+    Instant now = Instant.now();
+    if (now.isBefore(upSince)) {
+      // The node started under a clock that was ahead.
+      upSince = now;
+    }
     HubState state = voter.state();
     if (voter.tenure().isEmpty()
         || state.current() != null
-        || !nightly.due(Instant.now(), upSince, state.ended())) {
+        || !nightly.due(now, upSince, state.ended())) {
       return;
     }
     try {

@@ -46,6 +46,29 @@ class NightlyTest {
     assertTrue(NIGHTLY.due(morning, morning, List.of(round(NEW_YEAR_NOON, null))));
   }
 
+  @Test
+  void aRoundUnderAWrongClockStopsNoNight() {
+    for (long wrongByDays : new long[] {-365, 2, 200}) {
+      List<Ended> ended =
+          new ArrayList<>(List.of(round(NEW_YEAR_NOON.plus(Duration.ofDays(wrongByDays)), null)));
+      Instant end = NEW_YEAR_NOON.plus(Duration.ofDays(365));
+      for (Instant now = NEW_YEAR_NOON; now.isBefore(end); now = now.plusSeconds(600)) {
+        if (NIGHTLY.due(now, NEW_YEAR_NOON, ended)) {
+          ended.add(round(now, null));
+        }
+      }
+      // The wrong one, one to make up for it, and one each night.
+      assertEquals(2 + 365, ended.size());
+    }
+  }
+
+  @Test
+  void aRefusalThatEndedUnderAWrongClockIsTriedAgain() {
+    Instant slot = Instant.parse("2026-01-02T01:30:00Z");
+    Ended refused = new Ended(1, slot, "schedule", slot.plus(Duration.ofDays(365)), "no quorum");
+    assertTrue(NIGHTLY.due(slot.plusSeconds(660), NEW_YEAR_NOON, List.of(refused)));
+  }
+
   private static Ended round(Instant at, @Nullable String refusal) {
     return new Ended(1, at, "schedule", at.plusSeconds(60), refusal);
   }
