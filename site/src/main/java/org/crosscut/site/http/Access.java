@@ -39,6 +39,16 @@ final class Access {
         .orElseThrow(() -> new ApiError(401, "the token is not valid at this site"));
   }
 
+  /** Whether {@link #identify} would accept the header. */
+  boolean knows(@Nullable String authorization) {
+    try {
+      identify(authorization);
+      return true;
+    } catch (RuntimeException refused) {
+      return false;
+    }
+  }
+
   static void require(Grant grant, Set<Role> anyOf) {
     if (Collections.disjoint(grant.roles(), anyOf)) {
       throw new ApiError(403, "this call needs a token for " + String.join(" or ", names(anyOf)));

@@ -42,7 +42,7 @@ public final class Api {
   private final Access access;
   private final Metrics metrics = new Metrics();
   private final RequestMetrics requests = new RequestMetrics(metrics);
-  private final UnreadBodies unread = new UnreadBodies();
+
   private final Auditor auditor;
   private final ReadRelay relay;
   private final List<Route> routes = new ArrayList<>();
@@ -104,7 +104,7 @@ public final class Api {
     config.http.compressionStrategy = CompressionStrategy.NONE;
     config.http.prefer405over404 = true;
     config.requestLogger.http(requests::count);
-    Jetty.configure(config, node);
+    Jetty.configure(config, node, new Bodies(access::knows));
     for (Route route : routes) {
       requests.expect(route);
       config.routes.addHttpHandler(route.method(), route.path(), request -> serve(route, request));
@@ -121,6 +121,7 @@ public final class Api {
         call.caller = access.identify(request.header("Authorization"));
         Access.require(call.caller, route.roles());
       }
+      Bodies.requireWhole(request);
       handleOrRelay(route, request);
     } catch (Exception e) {
       auditor.refused(call, Problem.of(e));
@@ -154,7 +155,7 @@ public final class Api {
     if (problem.status() == Problem.UNEXPECTED) {
       LOG.error("{} failed", request.endpoint(), failure);
     }
-    unread.discard(request);
+
     problem.send(request);
   }
 }

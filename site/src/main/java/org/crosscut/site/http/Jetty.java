@@ -23,7 +23,8 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 final class Jetty {
   private Jetty() {}
 
-  static void configure(JavalinConfig config, Node node) {
+  static void configure(JavalinConfig config, Node node, Bodies bodies) {
+    config.jetty.modifyServer(server -> server.setHandler(bodies));
     config.jetty.addConnector((server, http) -> connector(node, server, http));
     config.jetty.modifyServer(server -> server.setErrorHandler(Jetty::refuse));
     config.jetty.modifyServletContextHandler(
@@ -58,9 +59,12 @@ final class Jetty {
   private static boolean refuse(Request request, Response response, Callback done) {
     int status = response.getStatus();
     String detail =
-        status == Problem.UNEXPECTED
-            ? "the node failed; see its log"
-            : "cannot read the request: " + HttpStatus.getMessage(status);
+        switch (status) {
+          case Problem.UNEXPECTED -> "the node failed; see its log";
+          case HttpStatus.SERVICE_UNAVAILABLE_503 ->
+              "the node is busy; send the request again shortly";
+          default -> "cannot read the request: " + HttpStatus.getMessage(status);
+        };
     Problem problem = new Problem(status, detail);
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, Api.JSON);
     response.write(true, ByteBuffer.wrap(problem.body()), done);
