@@ -12,7 +12,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** Writes that outlast a power cut, and folder chores. */
+/**
+ * Writes that outlast a power cut, and folder chores.
+ *
+ * <p>After a sync has failed, the bytes still read back from the cache and a second sync succeeds,
+ * yet they never reach the disk. So nothing here leaves such a file to be found: it must be written
+ * anew.
+ */
 public final class Disk {
   private static final int BUFFER_BYTES = 1 << 16;
 
@@ -30,7 +36,12 @@ public final class Disk {
     if (!Files.isDirectory(folder)) {
       Path parent = createFolder(parent(folder));
       Files.createDirectories(folder);
-      sync(parent);
+      try {
+        sync(parent);
+      } catch (IOException e) {
+        Files.deleteIfExists(folder);
+        throw e;
+      }
     }
     return folder;
   }
@@ -42,18 +53,37 @@ public final class Disk {
 
   /** The same, with content that is the pieces, end to end. */
   public static void write(Path file, List<byte[]> pieces) throws IOException {
-    Path draft = file.resolveSibling(file.getFileName() + ".tmp");
+    Path draft = draftOf(file);
     try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft), BUFFER_BYTES)) {
       for (byte[] piece : pieces) out.write(piece);
+      out.flush();
+      // While it is open, the system cannot forget an error from writing it in the background.
+      publish(draft, file);
     }
-    publish(draft, file);
   }
 
-  /** Syncs a finished file or folder, then gives it its final name, durably. */
+  /** A name beside the file's, under which no content is ever trusted. */
+  public static Path draftOf(Path file) {
+    return file.resolveSibling(file.getFileName() + ".tmp");
+  }
+
+  /**
+   * Syncs a finished file or folder, then gives it its final name, durably. A failure deletes it,
+   * unless it has already taken another's place.
+   */
   public static void publish(Path draft, Path target) throws IOException {
-    sync(draft);
-    Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
-    sync(parent(target));
+    boolean replaces = Files.exists(target);
+    try {
+      sync(draft);
+      Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
+      sync(parent(target));
+    } catch (IOException e) {
+      if (!replaces && Files.exists(target)) {
+        Files.move(target, draft, StandardCopyOption.ATOMIC_MOVE);
+      }
+      deleteTree(draft);
+      throw e;
+    }
   }
 
   /** The children of a folder, sorted; none if it does not exist. */

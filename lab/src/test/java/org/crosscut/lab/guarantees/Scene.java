@@ -25,9 +25,13 @@ final class Scene implements AutoCloseable {
   static final List<String> BANKS = List.of("bank0", "bank1", "bank2");
   static final int K = 10;
 
-  private final TemporaryCluster temporary = new TemporaryCluster("-XX:TieredStopAtLevel=1");
+  private final TemporaryCluster temporary;
 
-  Scene(ClusterSpec spec) {
+  Scene(ClusterSpec spec, String... jvmOptions) {
+    temporary =
+        new TemporaryCluster(
+            Stream.concat(Stream.of("-XX:TieredStopAtLevel=1"), Stream.of(jvmOptions))
+                .toArray(String[]::new));
     cluster().up(spec.forSmallGraphs(), Reporter.SILENT);
   }
 

@@ -31,6 +31,8 @@ final class Checkpoints {
   Checkpoints(LogConfig config) throws IOException {
     folder = Disk.createFolder(config.folder().resolve("checkpoints"));
     draft = folder.resolve("draft");
+    // A process that was killed may have left a name that is not yet durable.
+    Disk.sync(folder);
   }
 
   @Nullable Checkpoint latest() {

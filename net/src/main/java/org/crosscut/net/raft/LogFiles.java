@@ -3,12 +3,12 @@ package org.crosscut.net.raft;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Properties;
@@ -66,14 +66,7 @@ record LogFiles(
     kept.forEach(prefix -> dropped.remove(prefix.segment()));
     // Last first: whatever a crash leaves is then found the same way again.
     for (Segment segment : dropped.reversed()) Files.delete(segment.file());
-    for (Segment.Prefix prefix : kept) {
-      Path file = prefix.segment().file();
-      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-        channel.truncate(prefix.bytes());
-      }
-      // Also syncs what a killed process left in the page cache, which Ratis takes for durable.
-      Disk.publish(file, prefix.closedFile());
-    }
+    for (Segment.Prefix prefix : kept) close(prefix);
     // Ratis's note of the members may name an entry that is gone. The members never change.
     Files.deleteIfExists(folder.resolve(VOTE_FILE + ".conf"));
     Properties vote = new Properties();
@@ -82,6 +75,21 @@ record LogFiles(
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     vote.store(text, null);
     Disk.write(folder.resolve(VOTE_FILE), text.toByteArray());
+  }
+
+  /**
+   * Ratis syncs a segment before it names its last index. Any other may be in the page cache only,
+   * and after a failed sync no later one would write it. So it is copied to a new file.
+   */
+  private static void close(Segment.Prefix prefix) throws IOException {
+    Path file = prefix.segment().file();
+    if (file.equals(prefix.closedFile()) && Files.size(file) == prefix.bytes()) return;
+
+    Disk.write(file, Arrays.copyOf(Files.readAllBytes(file), prefix.bytes()));
+    if (!prefix.segment().scan(prefix.last().getIndex()).last().equals(prefix.last())) {
+      throw new IOException(file + " lost entries that had only been in the page cache");
+    }
+    Files.move(file, prefix.closedFile(), StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static List<Segment> segments(Path folder) throws IOException {

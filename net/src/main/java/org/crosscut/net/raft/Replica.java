@@ -3,6 +3,7 @@ package org.crosscut.net.raft;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -57,6 +58,11 @@ final class Replica implements AutoCloseable {
   private final ReentrantLock storing = new ReentrantLock();
 
   private final Contact contact;
+  private final DiskWatch disk;
+
+  /** Bounds the threads that wait for the server's lock, should a disk hang under it. */
+  private final Semaphore heartbeats = new Semaphore(8);
+
   private volatile boolean closing;
 
   /** Starts the server. The machine must be in the checkpoint's state. */
@@ -65,14 +71,16 @@ final class Replica implements AutoCloseable {
       Peers peers,
       Machine machine,
       @Nullable Checkpoint restored,
-      TermIndex floor)
+      TermIndex floor,
+      DiskWatch disk)
       throws IOException {
     this.config = config;
     this.floor = floor;
+    this.disk = disk;
     contact = new Contact(config);
     followers = new Followers(config, this::fail);
     applier = new Applier(machine, restored, RatisSettings.logFolder(config), this::fail);
-    transport = new Transport(config, peers, floor, followers);
+    transport = new Transport(config, peers, floor, followers, disk);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(config.self()))
@@ -133,6 +141,13 @@ final class Replica implements AutoCloseable {
   /** Whether the log holds all that this voter may ever have acknowledged. */
   boolean whole() {
     return Positions.reaches(last(), floor);
+  }
+
+  /** The first entry that is in the log but not yet on its disk. */
+  OptionalLong unsyncedEntry() {
+    RaftLog log = division.getRaftLog();
+    long next = log.getFlushIndex() + 1;
+    return running() && next < log.getNextIndex() ? OptionalLong.of(next) : OptionalLong.empty();
   }
 
   Report report() {
@@ -212,7 +227,10 @@ final class Replica implements AutoCloseable {
   byte[] onEntries(byte[] body) throws IOException, InterruptedException {
     AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(body);
     int count = request.getEntriesCount();
-    if (count == 0 && !request.hasPreviousLog()) return store(request).toByteArray();
+    if (disk.hung() && request.getLeaderTerm() > term()) {
+      throw new IOException("the disk of " + config.self() + " hangs, and cannot save a new term");
+    }
+    if (count == 0 && !request.hasPreviousLog()) return onHeartbeat(request);
     if (count > 0 && !config.hasRoomForControl(body.length)) {
       throw new IOException("the disk of " + config.self() + " is full");
     }
@@ -273,6 +291,16 @@ final class Replica implements AutoCloseable {
     if (last != null) return last;
     SnapshotInfo checkpoint = applier.getLatestSnapshot();
     return checkpoint == null ? Positions.NONE : checkpoint.getTermIndex();
+  }
+
+  private byte[] onHeartbeat(AppendEntriesRequestProto request)
+      throws IOException, InterruptedException {
+    if (!heartbeats.tryAcquire()) throw new IOException(config.self() + " is not keeping up");
+    try {
+      return store(request).toByteArray();
+    } finally {
+      heartbeats.release();
+    }
   }
 
   private AppendEntriesReplyProto store(AppendEntriesRequestProto request)

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.crosscut.base.Unavailable;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.socket.Threads;
@@ -122,6 +123,16 @@ public final class ReplicatedLog implements AutoCloseable {
                 isLeader() ? "leading" : (caughtUp() ? "following " : "catching up with ") + name)
             .orElse("waiting for a leader");
     return config.hasRoomForData() ? role : role + "; the disk is nearly full";
+  }
+
+  /** Why this voter's disk cannot take data, if it is full, failing or hung. Waits for no write. */
+  public Optional<String> diskTrouble() {
+    return voter.disk().trouble();
+  }
+
+  /** Makes {@link #append} fail, here and for others while this voter leads, given a reason. */
+  public void refuseDataWhile(Supplier<Optional<String>> reason) {
+    requests.refuseDataWhile(reason);
   }
 
   /** Takes a checkpoint soon, on this voter, if anything was applied since the last. */

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.crosscut.base.Unavailable;
@@ -38,6 +39,7 @@ final class Requests {
   private final LogConfig config;
   private final Voter voter;
   private final Forwarder forwarder;
+  private volatile Supplier<Optional<String>> dataRefusal = Optional::empty;
   private final Executor afterRetryPause =
       CompletableFuture.delayedExecutor(RETRY_NANOS, NANOSECONDS, Threads.POOL);
 
@@ -45,6 +47,10 @@ final class Requests {
     this.config = config;
     this.voter = voter;
     forwarder = new Forwarder(peers, (kind, body) -> send(kind, body, false), this::doubtLeader);
+  }
+
+  void refuseDataWhile(Supplier<Optional<String>> reason) {
+    dataRefusal = reason;
   }
 
   /** The result fails only with {@link Unavailable}, and never completes on a thread of Ratis's. */
@@ -143,6 +149,13 @@ final class Requests {
           case BARRIER -> true;
         };
     if (!room) throw new Unavailable("the disk of " + config.self() + " is nearly full");
+    if (kind == Kind.DATA) {
+      dataRefusal
+          .get()
+          .ifPresent(reason -> {
+            throw new Unavailable(reason);
+          });
+    }
   }
 
   /** Gives a request up once its leader is gone. A paused one would keep the connection open. */

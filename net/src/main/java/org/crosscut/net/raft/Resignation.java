@@ -2,12 +2,13 @@ package org.crosscut.net.raft;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a leader whose disk is nearly full give way, since it refuses all of its site's data. An
- * empty {@code raft.room} call fails unless the callee has room and has caught up.
+ * Makes a leader whose disk is full, failing or hung give way, since it holds up all of its site's
+ * data. An empty {@code raft.room} call fails unless the callee has a sound disk and has caught up.
  */
 final class Resignation {
   private static final Logger LOG = LoggerFactory.getLogger(Resignation.class);
@@ -15,29 +16,31 @@ final class Resignation {
 
   private final LogConfig config;
   private final Peers peers;
+  private final DiskWatch disk;
   private long earliestNanos = System.nanoTime();
 
-  Resignation(LogConfig config, Peers peers, Voter voter) {
+  Resignation(LogConfig config, Peers peers, Voter voter, DiskWatch disk) {
+    this.disk = disk;
     this.config = config;
     this.peers = peers;
     peers.serve(
         METHOD,
         (_, _) -> {
-          if (config.hasRoomForData() && voter.running().contact().caughtUp()) return Peers.EMPTY;
+          if (disk.trouble().isEmpty() && voter.running().contact().caughtUp()) return Peers.EMPTY;
           throw new IOException(config.self() + " cannot take over");
         });
   }
 
   void step(Replica replica) throws IOException {
-    if (System.nanoTime() - earliestNanos < 0 || !replica.isLeader() || config.hasRoomForData()) {
-      return;
-    }
+    if (System.nanoTime() - earliestNanos < 0 || !replica.isLeader()) return;
+    Optional<String> trouble = disk.trouble();
+    if (trouble.isEmpty()) return;
     Duration pause = config.electionTimeout();
     if (config.others().stream().anyMatch(this::couldTakeOver)) {
-      LOG.warn("the disk of {} is nearly full, so it gives up the lead", config.self());
+      LOG.warn("giving up the lead: {}", trouble.get());
       replica.resign();
       // If it is elected again after all, it should get some rounds done before the next try.
-      pause = config.contactTimeout().multipliedBy(10);
+      pause = config.contactTimeout().multipliedBy(disk.hung() ? 1 : 10);
     }
     earliestNanos = System.nanoTime() + pause.toNanos();
   }

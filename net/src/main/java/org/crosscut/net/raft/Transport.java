@@ -61,9 +61,11 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private final Peers peers;
   private final TermIndex floor;
   private final Followers followers;
+  private final DiskWatch disk;
   private volatile long abstainUntilNanos = System.nanoTime();
 
-  Transport(LogConfig config, Peers peers, TermIndex floor, Followers followers) {
+  Transport(LogConfig config, Peers peers, TermIndex floor, Followers followers, DiskWatch disk) {
+    this.disk = disk;
     this.config = config;
     this.peers = peers;
     this.floor = floor;
@@ -76,8 +78,12 @@ final class Transport implements ServerFactory, RaftServerRpc {
     return parameters;
   }
 
-  /** Refuses a candidate, this voter included, that may lack an entry which it acknowledged. */
+  /**
+   * Refuses a candidate, this voter included, that may lack an entry which it acknowledged. With a
+   * hung disk it refuses all, since Ratis would save the vote while it holds the server's lock.
+   */
   void checkCandidate(RequestVoteRequestProto request) throws IOException {
+    if (disk.hung()) throw new IOException("the disk of " + config.self() + " hangs");
     TermIndex last = TermIndex.valueOf(request.getCandidateLastEntry());
     if (!Positions.reaches(last, floor)) {
       throw new IOException("the candidate's log ends at " + last + ", before " + floor);

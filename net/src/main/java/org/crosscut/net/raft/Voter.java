@@ -2,7 +2,9 @@ package org.crosscut.net.raft;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -40,9 +42,10 @@ final class Voter implements AutoCloseable {
   private final Compactor compactor;
   private final Surveyor surveyor;
   private final Resignation resignation;
+  private final DiskWatch disk;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final AtomicReference<@Nullable String> checkpointSource = new AtomicReference<>();
-  private @Nullable Thread thread;
+  private final List<Thread> threads = new ArrayList<>();
   private volatile @Nullable Replica replica;
   private volatile @Nullable Report stoppedReport;
   private volatile String waitingFor = "starting";
@@ -62,7 +65,8 @@ final class Voter implements AutoCloseable {
             config, peers, checkpoints, file -> fail(new IOException(file + " is damaged")));
     compactor = new Compactor(config, machine, checkpoints, copy);
     surveyor = new Surveyor(config, peers, this::report);
-    resignation = new Resignation(config, peers, this);
+    disk = new DiskWatch(config);
+    resignation = new Resignation(config, peers, this, disk);
     peers.serve(Transport.VOTE, (_, body) -> running().onVote(body));
     peers.serve(Transport.ENTRIES, (_, body) -> running().onEntries(body));
     peers.serve(
@@ -83,8 +87,9 @@ final class Voter implements AutoCloseable {
               + ", and this site has no other voter to copy from. Nothing was changed: restore the"
               + " folder from a backup, or overrule to go on with what is intact");
     }
-    thread =
-        Thread.ofPlatform().daemon().name("voter-" + config.self()).start(() -> run(found, onTick));
+    spawn("voter", () -> run(found, onTick));
+    spawn("disk-probe", () -> repeat(DiskWatch.PROBE_EVERY, disk::probe));
+    spawn("disk-watch", () -> repeat(DiskWatch.LOOK_EVERY, this::watchDisk));
   }
 
   @Nullable Replica replica() {
@@ -101,6 +106,10 @@ final class Voter implements AutoCloseable {
   /** Why there is no replica. */
   String waitingFor() {
     return waitingFor;
+  }
+
+  DiskWatch disk() {
+    return disk;
   }
 
   long term() {
@@ -125,11 +134,30 @@ final class Voter implements AutoCloseable {
   public void close() throws IOException {
     closed.countDown();
     try {
-      if (thread != null) thread.join();
+      for (Thread thread : threads) thread.join();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
       folder.close();
+    }
+  }
+
+  private void spawn(String name, Runnable task) {
+    threads.add(Thread.ofPlatform().daemon().name(name + "-" + config.self()).start(task));
+  }
+
+  private void repeat(Duration pause, Runnable task) {
+    for (; !isClosed(); pause(pause)) task.run();
+  }
+
+  /** Not on the voter's own thread, which a hung disk may hold in a checkpoint. */
+  private void watchDisk() {
+    Replica current = replica;
+    try {
+      disk.look(current == null ? OptionalLong.empty() : current.unsyncedEntry());
+      if (current != null) resignation.step(current);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("{} could not act on the state of its disk", config.self(), e);
     }
   }
 
@@ -208,14 +236,13 @@ final class Voter implements AutoCloseable {
     checkpoints.sweep(List.of());
     files.repair(knownTerm, config.self());
     checkpointSource.set(null);
-    Replica current = new Replica(config, peers, machine, checkpoints.latest(), admitted);
+    Replica current = new Replica(config, peers, machine, checkpoints.latest(), admitted, disk);
     try (current) {
       replica = current;
       for (; !isClosed(); pause(config.heartbeat())) {
         current.checkHealth();
         onTick.accept(current);
         if (isOverruled(current) || copiedCheckpoint(current)) return;
-        resignation.step(current);
         compactor.step(current);
       }
     } finally {

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
  * lock           held while the voter runs
  * owner          Envelope("log-owner", version 1) of string: the voter and the set of all voters
  * overrule       empty; an operator's order, valid for ten minutes from its modification time
+ * probe          see {@link DiskWatch}
  * ratis/         see {@link LogFiles}
  * checkpoints/   see {@link Checkpoints}
  * incoming/      see {@link CheckpointCopy}
@@ -57,7 +58,8 @@ final class VoterFolder implements Closeable {
 
   boolean overruled() {
     long orderedMillis = folder.resolve(OVERRULE).toFile().lastModified();
-    return System.currentTimeMillis() - orderedMillis < OVERRULE_LIFETIME.toMillis();
+    return orderedMillis != 0
+        && Math.abs(System.currentTimeMillis() - orderedMillis) < OVERRULE_LIFETIME.toMillis();
   }
 
   void clearOverrule() throws IOException {

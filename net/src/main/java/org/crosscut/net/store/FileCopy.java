@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -83,7 +84,8 @@ public final class FileCopy {
       var _ = rpc.call(peer, service + ".doubt", name.getBytes(UTF_8), PIECE_TIMEOUT);
       throw new IOException("the copy of " + name + " from " + peer + " is damaged");
     }
-    Disk.publish(partial, target);
+    // No fetch may go on from bytes whose sync has failed, even if this process dies right then.
+    Disk.publish(Files.move(partial, Disk.draftOf(target), StandardCopyOption.ATOMIC_MOVE), target);
   }
 
   /** Where a copy grows. A fetch goes on from whatever is there. */

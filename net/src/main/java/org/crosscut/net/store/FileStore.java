@@ -79,6 +79,8 @@ public final class FileStore implements AutoCloseable {
   public FileStore(Path folder, String self, List<String> voters, Rpc rpc, Duration grace)
       throws IOException {
     this.folder = Disk.createFolder(folder);
+    // A process that was killed may have left names that are not yet durable.
+    Disk.sync(folder);
     this.rpc = rpc;
     this.grace = grace;
     others = voters.stream().filter(voter -> !voter.equals(self)).toList();

@@ -222,7 +222,9 @@ class RecoveryTest {
   private static Replica startTrusting(Node node) throws IOException {
     node.machine.restore(null);
     Peers peers = new Peers(node.listen(), node.config.voters());
-    Replica replica = new Replica(node.config, peers, node.machine, null, Positions.NONE);
+    Replica replica =
+        new Replica(
+            node.config, peers, node.machine, null, Positions.NONE, new DiskWatch(node.config));
     peers.serve(Transport.VOTE, (_, body) -> replica.onVote(body));
     peers.serve(Transport.ENTRIES, (_, body) -> replica.onEntries(body));
     return replica;

@@ -65,7 +65,7 @@ public final class FaultAgent implements ClassFileTransformer {
       ClassLoader loader, String path, Class<?> loaded, ProtectionDomain domain, byte[] bytes) {
     String name = String.valueOf(path).replace('/', '.');
     if (name.equals(CHANNEL)) {
-      return rewrite(bytes, "force", FaultAgent::hookSync);
+      return rewrite(bytes, "implForce", FaultAgent::hookSync);
     }
     if (name.equals(FILE)) {
       return rewrite(bytes, "getUsableSpace", FaultAgent::hookSpace);

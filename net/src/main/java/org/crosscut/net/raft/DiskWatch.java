@@ -1,0 +1,87 @@
+package org.crosscut.net.raft;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows whether a voter's disk is full, failing or hung, without waiting for it. One thread keeps
+ * syncing a probe, so that an idle voter finds out too. Another, which touches no disk, counts how
+ * long that probe or the log's own write has been waiting.
+ */
+final class DiskWatch {
+  static final Duration PROBE_EVERY = Duration.ofMillis(1500);
+  static final Duration LOOK_EVERY = Duration.ofMillis(250);
+
+  /** Five seconds. They are counted in looks, so that a pause of the process is not a hang. */
+  private static final int LOOKS_TO_HANG = 20;
+
+  /** Counts the looks at which one write was unfinished. */
+  private static final class Wait {
+    private OptionalLong write = OptionalLong.empty();
+    private int looks;
+
+    int look(OptionalLong unfinished) {
+      looks = unfinished.isPresent() && unfinished.equals(write) ? looks + 1 : 0;
+      write = unfinished;
+      return looks;
+    }
+  }
+
+  private final LogConfig config;
+  private final Wait forProbe = new Wait();
+  private final Wait forLog = new Wait();
+  private long probes;
+  private volatile OptionalLong unfinishedProbe = OptionalLong.empty();
+  private volatile @Nullable IOException probeFailure;
+  private volatile int waitingLooks;
+
+  DiskWatch(LogConfig config) {
+    this.config = config;
+  }
+
+  /** Writes and syncs a few bytes, however long that takes. */
+  void probe() {
+    unfinishedProbe = OptionalLong.of(++probes);
+    try (FileChannel file = FileChannel.open(config.folder().resolve("probe"), CREATE, WRITE)) {
+      file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, probes));
+      file.force(false);
+      probeFailure = null;
+    } catch (IOException e) {
+      probeFailure = e;
+    } finally {
+      unfinishedProbe = OptionalLong.empty();
+    }
+  }
+
+  /** {@code unsyncedEntry} is the first that the log has yet to make durable, if any. */
+  void look(OptionalLong unsyncedEntry) {
+    waitingLooks = Math.max(forProbe.look(unfinishedProbe), forLog.look(unsyncedEntry));
+  }
+
+  boolean hung() {
+    return waitingLooks >= LOOKS_TO_HANG;
+  }
+
+  /** Why this disk cannot take data now, if it cannot. */
+  Optional<String> trouble() {
+    String disk = "the disk of " + config.self();
+    if (hung()) {
+      long seconds = LOOK_EVERY.multipliedBy(waitingLooks).toSeconds();
+      return Optional.of("%s has not finished a write for %d s".formatted(disk, seconds));
+    }
+    if (!config.hasRoomForData()) {
+      return Optional.of(
+          "%s is nearly full: %d MiB are free, and it takes no transfers below %d"
+              .formatted(disk, config.freeBytes().getAsLong() >> 20, config.floorBytes() >> 20));
+    }
+    return Optional.ofNullable(probeFailure).map(e -> disk + " fails: " + e.getMessage());
+  }
+}
