@@ -63,6 +63,7 @@ public final class BankNode {
       Api api = new Api(voter);
       ServedClusterings servedClusterings = new ServedClusterings(voter);
       StatusRoutes.add(api, voter);
+      HeapRoom.guard(node, voter.log(), ledger::heapBytes, api.metrics());
       ClusteringRoutes.add(api, servedClusterings);
       TransferRoutes.add(
           api, new Intake(config.banks(), config.siteNumber(), voter.log()::append, ledger::stamp));

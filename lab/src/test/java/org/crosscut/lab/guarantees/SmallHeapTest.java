@@ -1,0 +1,120 @@
+package org.crosscut.lab.guarantees;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.http.ClusterFile;
+import org.crosscut.client.http.Reply;
+import org.crosscut.client.http.Request;
+import org.crosscut.client.http.SiteClient;
+import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.net.tls.Credentials;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.http.NodeStatus;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/** Nothing that clients send kills a voter, though it has a heap of only 256 MiB. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class SmallHeapTest {
+  private static final String VOTER = "bank0-1";
+  private static final String HEADER = "from_bank,from_account,to_bank,to_account,amount\n";
+
+  private static Scene scene;
+  private static SiteClient bank;
+
+  @BeforeAll
+  static void start() {
+    scene =
+        new Scene(
+            ClusterSpec.of(List.of("bank0"), 1), "-Xms64m", "-Xmx256m", "-XX:TieredStopAtLevel=4");
+    bank = scene.client().site("bank0");
+  }
+
+  @AfterAll
+  static void close() {
+    scene.close();
+  }
+
+  /** The large ones are more than the heap, and the small ones more than the server's threads. */
+  @Test
+  @Order(1)
+  void unfinishedBodiesKeepNoOtherClientOut() throws IOException {
+    List<Socket> stalled = new ArrayList<>();
+    try {
+      for (int client = 0; client < 340; client++) {
+        stalled.add(beginBatch(client < 70 ? 3_900_000 : 1));
+      }
+      assertTrue(bank.status(VOTER).orElseThrow().healthy());
+      bank.send(uuids(0, 20_000), Duration.ofSeconds(10)).orFail();
+    } finally {
+      for (Socket socket : stalled) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  @Order(2)
+  void newAccountsAreRefusedAfterAnAlertAndTheVoterStartsAgain() throws IOException {
+    int alertedBatches = 0;
+    Reply reply;
+    for (int batch = 1; (reply = bank.ask(VOTER, uuids(batch, 20_000))).succeeded(); batch++) {
+      alertedBatches += bank.status(VOTER).orElseThrow().healthy() ? 0 : 1;
+    }
+    assertEquals(503, reply.status());
+    assertTrue(reply.detail().contains("memory is exhausted"), reply.detail());
+    assertTrue(alertedBatches >= 5, "alerted for only " + alertedBatches + " batches");
+
+    scene.cluster().kill(VOTER);
+    scene.cluster().start(VOTER, Reporter.SILENT);
+    NodeStatus status = bank.status(VOTER).orElseThrow();
+    assertTrue(status.ready());
+    assertFalse(status.healthy());
+    assertEquals("memory", status.troubles().getFirst().kind());
+  }
+
+  private static Request uuids(int seed, int rows) {
+    Random random = new Random(seed);
+    StringBuilder csv = new StringBuilder(HEADER);
+    for (int row = 0; row < 2 * rows; row++) {
+      csv.append("bank0,").append(new UUID(random.nextLong(), random.nextLong()));
+      csv.append(row % 2 == 0 ? "," : ",1\n");
+    }
+    return Request.transfers("uuids " + seed, csv.toString().getBytes(UTF_8));
+  }
+
+  /** Announces a batch of the largest size, and sends only so much of it. */
+  private static Socket beginBatch(int bytes) throws IOException {
+    ClusterFile.Site site = scene.client().file().site("bank0");
+    URI url = URI.create(String.valueOf(site.nodes().getFirst().url()));
+    Path keys = Path.of(NodeConfig.read(scene.cluster().folder().config(VOTER)).keys());
+    Socket socket =
+        Credentials.load(keys)
+            .siteContext()
+            .getSocketFactory()
+            .createSocket(url.getHost(), url.getPort());
+    String head =
+        "POST /v1/transfers HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nIdempotency-Key: k\r\nContent-Length: 4000000\r\n\r\n"
+            .formatted(url.getAuthority(), site.token());
+    socket.getOutputStream().write(head.getBytes(UTF_8));
+    socket.getOutputStream().write(new byte[bytes]);
+    return socket;
+  }
+}
