@@ -13,9 +13,10 @@ import org.crosscut.bsp.Team;
  * One rank's part of an undirected weighted graph, in compressed sparse rows.
  *
  * <p>A <em>slot</em> is a local vertex number. Slots below {@link #owned} are this rank's vertices,
- * in global order. The rest are the <em>halo</em>: their neighbours that other ranks own, also in
- * global order. Each owned vertex has a row with all its edges, sorted by the neighbour's global
- * id, without loops or repeats. An edge stands in both its ends' rows with the same weight.
+ * in global order. The rest are the <em>halo</em>: their neighbours that other ranks own, in about
+ * the order in which the rows first name them. Each owned vertex has a row with all its edges,
+ * sorted by the neighbour's global id, without loops or repeats. An edge stands in both its ends'
+ * rows with the same weight.
  *
  * <p>Accessors return the backing arrays, which must not be changed. Those by entry may be longer
  * than {@link #entries}.
@@ -58,7 +59,9 @@ public final class Graph {
    */
   public static Graph ofRows(
       Team team, Partition partition, int[] start, int[] globalTarget, float[] weight) {
-    Halo halo = Halo.localizeInPlace(team, partition, globalTarget, start[start.length - 1]);
+    HaloLayout layout =
+        HaloLayout.localizeInPlace(partition, team.rank(), globalTarget, start[start.length - 1]);
+    Halo halo = new Halo(team, partition, layout);
     return new Graph(team, partition, start, globalTarget, weight, halo);
   }
 
@@ -127,7 +130,7 @@ public final class Graph {
 
   /** Fills the halo slots with their owners' values. Collective. */
   public void refresh(int[] bySlot) {
-    halo.plan().fetch(bySlot, bySlot, owned());
+    halo.refresh(bySlot);
   }
 
   /**
@@ -140,7 +143,7 @@ public final class Graph {
     if (team.size() > 1) {
       BitSet marks = new BitSet(owned());
       changed.accept(marks::set);
-      halo.plan().fetchChanged(bySlot, marks, bySlot, owned());
+      halo.refreshChanged(bySlot, marks);
     }
   }
 
@@ -151,17 +154,17 @@ public final class Graph {
 
   /** Fills the halo slots' rows of {@code width} numbers with their owners'. Collective. */
   public void refresh(double[] bySlot, int width) {
-    halo.plan().fetch(bySlot, width, bySlot, owned());
+    RowCodecs.doubles(halo, bySlot, width);
   }
 
   /** Fills the halo slots' rows of {@code width} numbers with their owners'. Collective. */
   public void refresh(float[] bySlot, int width) {
-    halo.plan().fetch(bySlot, width, bySlot, owned());
+    RowCodecs.floats(halo, bySlot, width);
   }
 
-  /** Fills the halo slots with their owners' values, which fit in so many bytes. Collective. */
-  public void refresh(long[] bySlot, int bytes) {
-    halo.plan().fetch(bySlot, bytes, bySlot, owned());
+  /** For refreshing values that have a coding of their own. */
+  public Halo halo() {
+    return halo;
   }
 
   /**
@@ -182,12 +185,12 @@ public final class Graph {
             bySlot[i] = Float.intBitsToFloat((bits + (1 << (Short.SIZE - 1))) & (-1 << Short.SIZE));
           }
         });
-    halo.plan().fetchUpperHalves(bySlot, width, bySlot, owned());
+    RowCodecs.upperHalves(halo, bySlot, width);
   }
 
   /** Folds the values in halo slots into their owners' entries. Collective. */
   public void combineHaloIntoOwners(int[] bySlot, IntBinaryOperator combine) {
-    halo.plan().combineInto(bySlot, bySlot, owned(), combine);
+    halo.combineIntoOwners(bySlot, combine);
   }
 
   /** The same edges with other weights, which the caller keeps symmetric. */

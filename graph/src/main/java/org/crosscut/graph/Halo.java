@@ -1,33 +1,178 @@
 package org.crosscut.graph;
 
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntBinaryOperator;
+import java.util.function.IntFunction;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.Narrow;
+import org.crosscut.base.codec.Packed;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
-import org.crosscut.bsp.Remote;
 import org.crosscut.bsp.Team;
 
-/** The neighbours that other ranks own, in global order, with the plan for reading their values. */
-record Halo(int[] ids, Remote plan) {
-  private static final int GRAIN = 1 << 16;
+/**
+ * The neighbours that other ranks own, with the plan for reading their values. Making it and each
+ * use of it are collective, and cost one superstep.
+ */
+public final class Halo {
+  private static final int GRAIN = 1 << 14;
+  private static final byte[] NOTHING = new byte[0];
 
-  /** Finds the halo of the first {@code entries} targets, and turns them into slots. Collective. */
-  static Halo localizeInPlace(Team team, Partition partition, int[] target, int entries) {
-    int[] ids = team.size() == 1 ? new int[0] : localize(partition, team.rank(), target, entries);
-    return new Halo(ids, new Remote(team, partition, ids));
+  private final Team team;
+  private final int owned;
+  private final int[] ids;
+  private final int[] runStart;
+
+  /** For each rank, the vertices owned here that are in its halo, in its order. */
+  private final int[][] served;
+
+  /** Writes the rows of {@code vertices[from..to)} to the same places of a message. */
+  public interface Pack {
+    void rows(int[] vertices, int from, int to, byte[] message);
   }
 
-  private static int[] localize(Partition partition, int rank, int[] target, int entries) {
-    int first = partition.first(rank);
-    int owned = partition.count(rank);
-    Distinct halo = Distinct.outside(target, entries, partition.total(), first, first + owned);
-    Parallel.forRange(
-        entries,
-        GRAIN,
-        (from, to) -> {
-          for (int e = from; e < to; e++) {
-            int id = target[e];
-            target[e] = id >= first && id < first + owned ? id - first : owned + halo.numberOf(id);
+  /** Reads so many of a message's rows, from its {@code row}-th on, into consecutive slots. */
+  public interface Unpack {
+    void rows(byte[] message, int row, int slot, int count);
+  }
+
+  /** One run of slots, which begins at this place among those that its owner serves. */
+  private interface Run {
+    void slots(int place, int slot, int count);
+  }
+
+  Halo(Team team, Partition partition, HaloLayout layout) {
+    this.team = team;
+    this.owned = partition.count(team.rank());
+    this.ids = layout.ids();
+    this.runStart = layout.runStart();
+    int[][] wanted = byOwner(ids, -owned);
+    for (int rank = 0; rank < wanted.length; rank++) {
+      for (int i = 0; i < wanted[rank].length; i++) {
+        wanted[rank][i] -= partition.first(rank);
+      }
+    }
+    this.served = Collectives.exchange(team, wanted);
+  }
+
+  /** The global id of each halo slot. */
+  int[] ids() {
+    return ids;
+  }
+
+  /** How many rows this rank sends in a refresh. */
+  public long served() {
+    return Arrays.stream(served).mapToLong(vertices -> vertices.length).sum();
+  }
+
+  /** Fills the halo from rows of so many bytes. Several threads pack and unpack. */
+  public void refresh(int rowBytes, Pack pack, Unpack unpack) {
+    byte[][] arrived =
+        exchange(rank -> {
+          byte[] message = new byte[Math.multiplyExact(served[rank].length, rowBytes)];
+          Parallel.forRange(
+              served[rank].length, GRAIN, (from, to) -> pack.rows(served[rank], from, to, message));
+          return message;
+        });
+    Parallel.forEach(
+        arrived.length,
+        rank -> runs(rank, (place, slot, count) -> unpack.rows(arrived[rank], place, slot, count)));
+  }
+
+  /** A message has the {@link Narrow} values. */
+  void refresh(int[] bySlot) {
+    byte[][] arrived = exchange(rank -> Narrow.of(Tables.select(bySlot, served[rank])));
+    Parallel.forEach(
+        arrived.length,
+        rank -> {
+          if (arrived[rank].length > 0) {
+            int[] values = Narrow.ints(arrived[rank]);
+            runs(rank, (place, slot, n) -> System.arraycopy(values, place, bySlot, slot, n));
           }
         });
-    return halo.ids();
+  }
+
+  /** A message has the changed vertices' {@link Narrow} values, and then their places likewise. */
+  void refreshChanged(int[] bySlot, BitSet changed) {
+    long[] marks = Arrays.copyOf(changed.toLongArray(), Math.ceilDiv(owned, Long.SIZE));
+    byte[][] arrived =
+        exchange(rank -> changed.isEmpty() ? NOTHING : packChanged(served[rank], bySlot, marks));
+    Parallel.forEach(arrived.length, rank -> unpackChanged(rank, arrived[rank], bySlot));
+  }
+
+  private static byte[] packChanged(int[] vertices, int[] bySlot, long[] marks) {
+    int[] places = new int[vertices.length];
+    int count = 0;
+    for (int i = 0; i < vertices.length; i++) {
+      places[count] = i;
+      count += (int) (marks[vertices[i] >>> 6] >>> vertices[i]) & 1;
+    }
+    int[] values = new int[count];
+    for (int i = 0; i < count; i++) {
+      values[i] = bySlot[vertices[places[i]]];
+    }
+    return count == 0 ? NOTHING : Packed.join(Narrow.of(values), Narrow.of(places, 0, count));
+  }
+
+  private void unpackChanged(int rank, byte[] message, int[] bySlot) {
+    if (message.length == 0) {
+      return;
+    }
+    int[] values = Narrow.ints(message);
+    int[] places = Narrow.ints(Arrays.copyOfRange(message, Narrow.length(message), message.length));
+    for (int run = rank, place = 0, i = 0; i < places.length; run += team.size()) {
+      int shift = owned + runStart[run] - place;
+      place += runStart[run + 1] - runStart[run];
+      for (; i < places.length && places[i] < place; i++) {
+        bySlot[shift + places[i]] = values[i];
+      }
+    }
+  }
+
+  /** Folds the halo slots' values into their owners' entries, in a fixed order. */
+  void combineIntoOwners(int[] bySlot, IntBinaryOperator combine) {
+    int[][] arrived = Collectives.exchange(team, byOwner(bySlot, 0));
+    for (int rank = 0; rank < arrived.length; rank++) {
+      int[] vertices = served[rank];
+      for (int i = 0; i < vertices.length; i++) {
+        bySlot[vertices[i]] = combine.applyAsInt(bySlot[vertices[i]], arrived[rank][i]);
+      }
+    }
+  }
+
+  /** Each owner's part of the halo's values. A slot's stands at its number plus the shift. */
+  private int[][] byOwner(int[] values, int shift) {
+    int[][] parts = new int[team.size()][];
+    Parallel.forEach(
+        parts.length,
+        rank -> {
+          int[] part = new int[runs(rank, (_, _, _) -> {})];
+          runs(rank, (place, slot, n) -> System.arraycopy(values, slot + shift, part, place, n));
+          parts[rank] = part;
+        });
+    return parts;
+  }
+
+  /** Visits the runs that a rank owns, and returns the number of their slots. */
+  private int runs(int rank, Run action) {
+    int place = 0;
+    for (int run = rank; run + 1 < runStart.length; run += team.size()) {
+      int count = runStart[run + 1] - runStart[run];
+      if (count > 0) {
+        action.slots(place, owned + runStart[run], count);
+        place += count;
+      }
+    }
+    return place;
+  }
+
+  /** A rank that is served nothing gets an empty message. */
+  private byte[][] exchange(IntFunction<byte[]> message) {
+    byte[][] messages = new byte[team.size()][];
+    Parallel.forEach(
+        messages.length,
+        rank -> messages[rank] = served[rank].length == 0 ? NOTHING : message.apply(rank));
+    return team.exchange(messages);
   }
 }

@@ -3,7 +3,8 @@
  *
  * <p>To build a {@link org.crosscut.graph.Graph}, {@code EdgeRouter} sends each {@code EdgeSlice}
  * of an {@link org.crosscut.graph.EdgeList} to its ranks, {@code Rows} and {@code BucketSorter}
- * sort the rows, and {@code Halo} numbers the {@code Distinct} neighbours. {@link
+ * sort the rows, and {@code HaloLayout} numbers the {@code Distinct} neighbours on other ranks. The
+ * {@link org.crosscut.graph.Halo} then fetches their values, by {@code RowCodecs}. {@link
  * org.crosscut.graph.Tables} reads and moves numbers that are spread over ranks.
  */
 package org.crosscut.graph;

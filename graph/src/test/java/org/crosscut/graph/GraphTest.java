@@ -19,6 +19,7 @@ import org.crosscut.base.Hashing;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
+import org.junit.jupiter.api.Test;
 
 class GraphTest {
   @Property(seed = "1", tries = 40)
@@ -122,6 +123,27 @@ class GraphTest {
           for (int v = 0; v < graph.owned(); v++) {
             assertEquals(graph.start()[v + 1] - graph.start()[v], received[v]);
           }
+          return 0;
+        });
+  }
+
+  @Test
+  void aLargeHaloStandsInTheOrderOfFirstUseAndIsStillRefreshed() {
+    LocalTeams.run(
+        3,
+        team -> {
+          Graph graph = build(team, 200_000, 600_000);
+          int[] ids = new int[graph.slots()];
+          Arrays.setAll(ids, slot -> slot < graph.owned() ? graph.globalId(slot) : -1);
+          int[] changed = ids.clone();
+          graph.refresh(ids);
+          graph.refreshChanged(changed, IntStream.range(0, graph.owned())::forEach);
+          assertArrayEquals(IntStream.range(0, ids.length).map(graph::globalId).toArray(), ids);
+          assertArrayEquals(ids, changed);
+          int[] early = Arrays.copyOf(graph.target(), 1 << 16);
+          long named =
+              Arrays.stream(early).filter(slot -> slot >= graph.owned()).distinct().count();
+          assertEquals(graph.owned() + named - 1, Arrays.stream(early).max().orElseThrow());
           return 0;
         });
   }

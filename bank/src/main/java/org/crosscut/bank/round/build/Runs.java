@@ -1,8 +1,8 @@
 package org.crosscut.bank.round.build;
 
-import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.Sparsifier;
@@ -16,6 +16,7 @@ import org.crosscut.spectral.sparsify.Sparsifier;
  */
 public record Runs(int banks, Partition ranges) {
   private static final int STRIDE = 256;
+  private static final int GRAIN = 1 << 16;
 
   /** The run of a block's accounts on one side, as {@link AccountHashes} number those. */
   static int number(int banks, int block, int side) {
@@ -55,15 +56,23 @@ public record Runs(int banks, Partition ranges) {
 
   /** Gives a vertex's block, without a search. */
   public IntUnaryOperator blockFinder() {
-    int[] ends = IntStream.rangeClosed(1, blocks()).map(this::first).toArray();
-    int[] blockOfStride = new int[Math.ceilDiv(vertices(), STRIDE)];
-    Arrays.setAll(blockOfStride, stride -> ranges.owner(stride * STRIDE) / (banks + 1));
+    IntUnaryOperator runOf = runFinder();
+    return vertex -> runOf.applyAsInt(vertex) / (banks + 1);
+  }
+
+  private IntUnaryOperator runFinder() {
+    int[] starts = ranges.starts();
+    int[] runOfStride = new int[Math.ceilDiv(vertices(), STRIDE)];
+    for (int stride = 0, run = 0; stride < runOfStride.length; stride++) {
+      run = ranges.owner(stride * STRIDE, run);
+      runOfStride[stride] = run;
+    }
     return vertex -> {
-      int block = blockOfStride[vertex / STRIDE];
-      while (vertex >= ends[block]) {
-        block++;
+      int run = runOfStride[vertex / STRIDE];
+      while (vertex >= starts[run + 1]) {
+        run++;
       }
-      return block;
+      return run;
     };
   }
 
@@ -74,16 +83,19 @@ public record Runs(int banks, Partition ranges) {
   /** For each of the graph's slots, a ghost's bank, or else {@link Sparsifier#OWN}. */
   byte[] ghostBanks(Graph graph) {
     byte[] bank = new byte[graph.slots()];
-    for (int slot = 0; slot < bank.length; ) {
-      int run = ranges.owner(graph.globalId(slot));
-      // Global ids ascend among the owned slots, and again in the halo.
-      int end = slot < graph.owned() ? graph.owned() : bank.length;
-      int from = slot;
-      while (slot < end && graph.globalId(slot) < ranges.first(run + 1)) {
-        slot++;
-      }
-      Arrays.fill(bank, from, slot, bankOfRun(run));
+    byte[] ofRun = new byte[ranges.ranks()];
+    for (int run = 0; run < ofRun.length; run++) {
+      ofRun[run] = bankOfRun(run);
     }
+    IntUnaryOperator runOf = runFinder();
+    Parallel.forRange(
+        bank.length,
+        GRAIN,
+        (from, to) -> {
+          for (int slot = from; slot < to; slot++) {
+            bank[slot] = ofRun[runOf.applyAsInt(graph.globalId(slot))];
+          }
+        });
     return bank;
   }
 

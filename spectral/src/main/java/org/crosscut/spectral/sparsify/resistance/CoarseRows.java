@@ -1,11 +1,11 @@
 package org.crosscut.spectral.sparsify.resistance;
 
+import static org.crosscut.spectral.kernel.Block.INTS;
 import static org.crosscut.spectral.kernel.Block.WIDTH;
 
 import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.graph.Graph;
-import org.crosscut.spectral.kernel.Block;
-import org.crosscut.spectral.sparsify.rows.Magnitudes;
 import org.crosscut.spectral.sparsify.rows.Sweep;
 
 /**
@@ -16,87 +16,136 @@ import org.crosscut.spectral.sparsify.rows.Sweep;
  * of 2<sup>bits</sup> even steps across that range.
  */
 final class CoarseRows {
-  private final int[] block;
-  private final int bits;
+  private static final int SIGNIFICAND_BITS = 23;
+  private static final int BIAS = 127;
 
-  private CoarseRows(int[] block, int bits) {
-    this.block = block;
-    this.bits = bits;
-  }
+  /** Doubles both numbers in an int of a block. */
+  private static final int BOTH_DOUBLED = 1 << SIGNIFICAND_BITS | 1 << (SIGNIFICAND_BITS - 16);
+
+  private final Graph graph;
+  private final int[] rows;
+  private final int bits;
+  private final int rowBytes;
+
+  /** By level, its value in steps, as the upper half of a float. None is zero. */
+  private final int[] halves;
+
+  /** By owned vertex. */
+  private final long[] codes;
 
   /**
-   * Leaves the owned rows as they are. Collective.
-   *
    * @param rows the owned vertices that other ranks may see; the rest are sent as zeros
-   * @param codes room for a number a slot
    * @param bits at most 7
    */
-  static void refresh(Graph graph, int[] rows, int[] block, long[] codes, int bits) {
+  CoarseRows(Graph graph, int[] rows, int bits) {
+    this.graph = graph;
+    this.rows = rows;
+    this.bits = bits;
+    this.rowBytes = 1 + bits * WIDTH / Byte.SIZE;
+    this.halves = new int[1 << bits];
+    for (int level = 0; level < halves.length; level++) {
+      halves[level] = Float.floatToRawIntBits(level - (halves.length - 1) / 2f) >>> Short.SIZE;
+    }
+    this.codes = new long[graph.team().size() == 1 ? 0 : graph.owned()];
+  }
+
+  /** Leaves the owned rows as they are. Collective. */
+  void refresh(int[] block) {
     if (graph.team().size() == 1) {
       return;
     }
-    CoarseRows coarse = new CoarseRows(block, bits);
     Parallel.forRange(
         rows.length,
         Sweep.GRAIN,
         (from, to) -> {
-          float[] row = new float[WIDTH];
           for (int i = from; i < to; i++) {
-            Block.get(block, rows[i], row);
-            codes[rows[i]] = coarse.encode(row);
+            codes[rows[i]] = encode(block, rows[i]);
           }
         });
-    graph.refresh(codes, 1 + bits * WIDTH / Byte.SIZE);
-    coarse.decode(codes, graph.owned(), graph.slots());
+    graph
+        .halo()
+        .refresh(
+            rowBytes,
+            this::pack,
+            (message, row, slot, count) -> {
+              for (int i = 0; i < count; i++) {
+                decode(read(message, (row + i) * rowBytes), block, slot + i);
+              }
+            });
   }
 
   /** Also rounds the owned rows, so that all ranks see one and the same block. Collective. */
-  static void roundAndRefresh(Graph graph, int[] rows, int[] block, long[] codes, int bits) {
-    refresh(graph, rows, block, codes, bits);
-    if (graph.team().size() > 1) {
-      new CoarseRows(block, bits).decode(codes, 0, graph.owned());
+  void roundAndRefresh(int[] block) {
+    refresh(block);
+    Parallel.forRange(
+        codes.length,
+        Sweep.GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            decode(codes[v], block, v);
+          }
+        });
+  }
+
+  /** A row is written as a whole long, whose excess the next row overwrites. The last has none. */
+  private void pack(int[] vertices, int from, int to, byte[] message) {
+    for (int i = from; i < to - 1; i++) {
+      Packed.LONGS.set(message, i * rowBytes, codes[vertices[i]]);
+    }
+    for (int j = 0; j < rowBytes; j++) {
+      message[(to - 1) * rowBytes + j] = (byte) (codes[vertices[to - 1]] >>> Byte.SIZE * j);
     }
   }
 
-  private long encode(float[] row) {
-    float largest = 0;
-    for (int column = 0; column < WIDTH; column++) {
-      largest = Magnitudes.max(largest, Math.abs(row[column]));
+  /** The bits beyond the row are the next row's. */
+  private long read(byte[] message, int at) {
+    if (at + Long.BYTES <= message.length) {
+      return (long) Packed.LONGS.get(message, at);
     }
-    int exponent = Math.max(Magnitudes.level(largest) / Magnitudes.AN_OCTAVE, bits);
-    float perStep = 1 / step(exponent);
     long code = 0;
-    for (int column = WIDTH - 1; column >= 0; column--) {
-      int level = (int) (row[column] * perStep + (1 << (bits - 1)));
-      code = code << bits | Math.min(level, (1 << bits) - 1);
+    for (int j = 0; j < rowBytes; j++) {
+      code |= (message[at + j] & 0xffL) << Byte.SIZE * j;
+    }
+    return code;
+  }
+
+  private long encode(int[] block, int row) {
+    int exponent = bits;
+    for (int i = 0; i < INTS; i++) {
+      int pair = block[row * INTS + i];
+      int upper = pair >>> SIGNIFICAND_BITS & 0xff;
+      exponent = Math.max(exponent, Math.max(upper, pair >>> SIGNIFICAND_BITS - 16 & 0xff));
+    }
+    float perStep = Float.intBitsToFloat(BIAS - stepOctave(exponent) << SIGNIFICAND_BITS);
+    long code = 0;
+    for (int i = INTS - 1; i >= 0; i--) {
+      int pair = block[row * INTS + i];
+      code = code << bits | level(pair & -1 << Short.SIZE, perStep);
+      code = code << bits | level(pair << Short.SIZE, perStep);
     }
     return code << Byte.SIZE | exponent;
   }
 
-  private void decode(long[] codes, int first, int end) {
-    Parallel.forRange(
-        end - first,
-        Sweep.GRAIN,
-        (from, to) -> {
-          float[] row = new float[WIDTH];
-          for (int slot = first + from; slot < first + to; slot++) {
-            decode(codes[slot], row);
-            Block.set(block, slot, row);
-          }
-        });
+  private int level(int floatBits, float perStep) {
+    int level = (int) (Float.intBitsToFloat(floatBits) * perStep + (1 << (bits - 1)));
+    return Math.min(level, halves.length - 1);
   }
 
-  private void decode(long code, float[] row) {
-    float step = step((int) code & 0xff);
-    float middle = ((1 << bits) - 1) / 2f;
-    for (int column = 0; column < WIDTH; column++) {
-      int level = (int) (code >>> (Byte.SIZE + bits * column)) & ((1 << bits) - 1);
-      row[column] = (level - middle) * step;
+  /** A step is a power of two, so the values need only their exponents changed. */
+  private void decode(long code, int[] block, int row) {
+    int exponent = (int) code & 0xff;
+    int scale = stepOctave(exponent) * BOTH_DOUBLED;
+    int isSent = -exponent >> 31;
+    int mask = halves.length - 1;
+    for (int i = 0; i < INTS; i++) {
+      int levels = (int) (code >>> (Byte.SIZE + 2 * bits * i));
+      int pair = halves[levels >>> bits & mask] << Short.SIZE | halves[levels & mask];
+      block[row * INTS + i] = (pair + scale) & isSent;
     }
   }
 
-  /** Numbers with at most this exponent lie in a range four times its power of two. */
-  private float step(int exponent) {
-    return Magnitudes.value(Math.max(0, exponent + 2 - bits) * Magnitudes.AN_OCTAVE);
+  /** Numbers with at most this biased exponent lie in a range four times its power of two. */
+  private int stepOctave(int exponent) {
+    return exponent + 2 - bits - BIAS;
   }
 }

@@ -59,10 +59,9 @@ final class SlowModes {
     Skeleton skeleton = new Skeleton(share, locality, Hashing.mix(seed, 0));
     // The skeleton's halo is a part of the share's, so one block has room for either.
     int[] block = Block.ofRows(share.slots());
-    long[] codes = new long[share.team().size() == 1 ? 0 : share.slots()];
     int[] occupied = Indices.where(share.owned(), v -> skeleton.degree(v) > 0);
-    filter(skeleton, occupied, locality, block, codes, Hashing.mix(seed, 1));
-    CoarseRows.roundAndRefresh(share, occupied, block, codes, RESULT_BITS);
+    filter(skeleton, occupied, locality, block, Hashing.mix(seed, 1));
+    new CoarseRows(share, occupied, RESULT_BITS).roundAndRefresh(block);
     SlowModes modes = new SlowModes(share, locality, block);
     Sweep.slots(share, modes::markLeaves);
     return modes;
@@ -79,9 +78,10 @@ final class SlowModes {
   }
 
   private static void filter(
-      Skeleton skeleton, int[] occupied, Locality locality, int[] result, long[] codes, long seed) {
+      Skeleton skeleton, int[] occupied, Locality locality, int[] result, long seed) {
     Graph graph = skeleton.halo();
     Kernel.Matrix walk = skeleton.walk();
+    CoarseRows coarse = new CoarseRows(graph, occupied, STEP_BITS);
     int[] spare = Block.ofRows(graph.slots());
     int[] current = STEPS % 2 == 0 ? result : spare;
     int[] previous = STEPS % 2 == 0 ? spare : result;
@@ -97,7 +97,7 @@ final class SlowModes {
       double gain = twice * next / radius;
       Kernel.Step term =
           new Kernel.Step((float) gain, (float) (-gain * centre), (float) (-next * ratio));
-      CoarseRows.refresh(graph, occupied, current, codes, STEP_BITS);
+      coarse.refresh(current);
       int[] x = current;
       int[] y = previous;
       Sweep.rows(graph, (from, to) -> step(walk, from, to, term, x, y));

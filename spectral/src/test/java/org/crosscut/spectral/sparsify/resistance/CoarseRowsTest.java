@@ -38,7 +38,7 @@ class CoarseRowsTest {
                 Block.set(block, v, row);
               }
               int[] rows = IntStream.range(0, graph.owned()).toArray();
-              CoarseRows.roundAndRefresh(graph, rows, block, new long[graph.slots()], bits);
+              new CoarseRows(graph, rows, bits).roundAndRefresh(block);
               float[] ordered = new float[VERTICES * WIDTH];
               for (int slot = 0; slot < graph.slots(); slot++) {
                 Block.get(block, slot, row);
