@@ -34,16 +34,20 @@ public record Partition(int[] starts) {
     return new Partition(starts);
   }
 
+  /** Ranges of these lengths. */
+  public static Partition ofSizes(int[] sizes) {
+    int[] starts = new int[sizes.length + 1];
+    for (int rank = 0; rank < sizes.length; rank++) {
+      starts[rank + 1] = Math.addExact(starts[rank], sizes[rank]);
+    }
+    return new Partition(starts);
+  }
+
   /** The partition in which each rank has the count that it gives. Collective. */
   public static Partition ofCounts(Team team, int count) {
     long[] own = new long[team.size()];
     own[team.rank()] = count;
-    long[] counts = Collectives.sum(team, own);
-    int[] starts = new int[counts.length + 1];
-    for (int rank = 0; rank < counts.length; rank++) {
-      starts[rank + 1] = Math.toIntExact(starts[rank] + counts[rank]);
-    }
-    return new Partition(starts);
+    return ofSizes(Arrays.stream(Collectives.sum(team, own)).mapToInt(Math::toIntExact).toArray());
   }
 
   public int ranks() {

@@ -5,8 +5,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Supplier;
-import org.crosscut.base.Depot;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -14,7 +12,6 @@ import org.crosscut.base.codec.Segments;
 
 /** Moves lists of messages to and from rank 0. Its own are not copied. All are collective. */
 public final class Relay {
-  private static final int RANKS_AT_ONCE = 8;
 
   private Relay() {}
 
@@ -35,26 +32,6 @@ public final class Relay {
     for (int rank = 1; rank < team.size(); rank++) {
       unbundle(team.receive(rank)).forEach(sink);
     }
-  }
-
-  /** As {@link #gather}, into a depot. Only a few ranks' messages are in memory at once. */
-  public static List<byte[]> gatherInTurns(Team team, Depot depot, List<byte[]> messages) {
-    if (team.rank() > 0) {
-      if (team.rank() > RANKS_AT_ONCE) {
-        team.receive(0);
-      }
-      team.send(0, bundle(messages));
-      return List.of();
-    }
-    List<Supplier<byte[]>> all = new ArrayList<>();
-    messages.forEach(message -> all.add(depot.put(message)));
-    for (int rank = 1; rank < team.size(); rank++) {
-      unbundle(team.receive(rank)).forEach(message -> all.add(depot.put(message)));
-      if (rank + RANKS_AT_ONCE < team.size()) {
-        team.send(rank + RANKS_AT_ONCE, new byte[0]);
-      }
-    }
-    return Depot.view(all);
   }
 
   /** Those of rank 0's messages, in order, for whose place {@code rankOf} names this rank. */

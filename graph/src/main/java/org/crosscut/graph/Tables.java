@@ -6,7 +6,6 @@ import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Narrow;
-import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Remote;
 import org.crosscut.bsp.Team;
@@ -16,40 +15,6 @@ public final class Tables {
   private static final int GRAIN = 1 << 16;
 
   private Tables() {}
-
-  /** Rank 0's table of all the graph's vertices, as this rank's values by slot. */
-  public static int[] toSlots(Graph graph, int[] table) {
-    return withHalo(graph, Collectives.scatter(graph.team(), graph.partition(), table));
-  }
-
-  /** The same, of a table that rank 0 makes a range at a time. */
-  public static int[] toSlots(Graph graph, Parallel.RangeMap<int[]> table) {
-    return withHalo(graph, Collectives.scatter(graph.team(), graph.partition(), table));
-  }
-
-  private static int[] withHalo(Graph graph, int[] owned) {
-    int[] bySlot = Arrays.copyOf(owned, graph.slots());
-    graph.refresh(bySlot);
-    return bySlot;
-  }
-
-  /** Rank 0's table of small numbers for all the graph's vertices, by owned vertex. */
-  public static byte[] toOwned(Graph graph, byte[] table) {
-    Team team = graph.team();
-    if (team.rank() > 0) {
-      return team.receive(0);
-    }
-    Partition owners = graph.partition();
-    for (int rank = 1; rank < team.size(); rank++) {
-      team.send(rank, Arrays.copyOfRange(table, owners.first(rank), owners.first(rank + 1)));
-    }
-    return Arrays.copyOf(table, graph.owned());
-  }
-
-  /** At rank 0, the table of all the graph's vertices, from every rank's values by slot. */
-  public static int[] fromSlots(Graph graph, int[] bySlot) {
-    return Collectives.gather(graph.team(), Arrays.copyOf(bySlot, graph.owned()));
-  }
 
   /** Consecutive entries of a table, from this id on. */
   public record Piece(int first, int[] values) {}
@@ -116,15 +81,6 @@ public final class Tables {
             values[i] = table[places[i]];
           }
         });
-  }
-
-  /** The table's entries at the given places. Not collective. */
-  public static byte[] select(byte[] table, int[] places) {
-    byte[] values = new byte[places.length];
-    for (int i = 0; i < values.length; i++) {
-      values[i] = table[places[i]];
-    }
-    return values;
   }
 
   /** The arrays, end to end. Not collective. */

@@ -3,14 +3,13 @@ package org.crosscut.ledger;
 import java.util.Objects;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.store.Dictionary;
-import org.crosscut.ledger.store.Visitor;
 
 /**
  * The accounts that a bank knew at a cut, numbered from 0 in order of first appearance: its own,
  * and those at other banks that its customers have paid. Not all of them are vertices. Any thread
  * may read while ingest goes on.
  */
-public final class Accounts implements NameSource {
+public final class Accounts {
   /** A record is the bank's number in one byte, then the name. */
   private static final int BANK_BYTES = 1;
 
@@ -32,13 +31,15 @@ public final class Accounts implements NameSource {
     return dictionary.firstByte(Objects.checkIndex(id, size));
   }
 
-  /** A name is the account's id at its bank, and so the same at every bank. */
-  @Override
-  public void forEach(int[] ids, Visitor visitor) {
-    for (int id : ids) {
-      Objects.checkIndex(id, size);
-    }
-    dictionary.forEach(ids, BANK_BYTES, spellings.renaming(ids, visitor));
+  /** A name is the account's id at its bank, in UTF-8, and so the same at every bank. */
+  public byte[] name(int id) {
+    byte[][] name = {dictionary.get(Objects.checkIndex(id, size), BANK_BYTES)};
+    spellings.forEachAlias(id, id + 1, (alias, _) -> name[0] = alias);
+    return name[0];
+  }
+
+  byte[] page(int page) {
+    return NamePage.encode(spellings, Objects.checkIndex(page, NamePage.count(size)), size);
   }
 
   /** The account's number, or -1. */

@@ -3,7 +3,9 @@ package org.crosscut.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.List;
 import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.LabelTable.Label;
 
 /** Steps through the accounts of one bucket of a {@link LabelTable}. */
@@ -16,17 +18,17 @@ final class Bucket {
   private int cluster;
   private int candidate;
 
-  /** Of a block in which each name is followed by its label. */
-  Bucket(byte[] both) {
-    this.names = both;
-    this.nameReader = new ByteReader(both);
-    this.labelReader = nameReader;
+  /**
+   * Of a block of names and one of labels, or of one in which each name is followed by its label.
+   */
+  Bucket(List<byte[]> blocks) {
+    this.names = blocks.getFirst();
+    this.nameReader = new ByteReader(names);
+    this.labelReader = blocks.size() == 1 ? nameReader : new ByteReader(blocks.getLast());
   }
 
-  Bucket(byte[] names, byte[] labels) {
-    this.names = names;
-    this.nameReader = new ByteReader(names);
-    this.labelReader = new ByteReader(labels);
+  static void writeLabel(int cluster, int candidate, ByteWriter out) {
+    out.writeVarInt(cluster).writeVarInt(candidate + 1);
   }
 
   /** Moves to the next account, if there is one. */

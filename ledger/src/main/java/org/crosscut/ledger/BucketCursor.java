@@ -26,8 +26,8 @@ final class BucketCursor {
 
   /** The cluster of the account whose name is the given range, or -1. */
   int clusterOf(byte[] bytes, int from, int to) {
-    long hash = Buckets.hash(bytes, from, to);
-    moveTo(Buckets.bucketOf(hash, buckets));
+    long hash = LabelTable.hash(bytes, from, to);
+    moveTo(Names.rangeOf(hash, buckets));
     for (int tried = 0; tried < hashes.size(); tried++) {
       int entry = likely + tried - (likely + tried < hashes.size() ? 0 : hashes.size());
       if (hashes.getLong(entry) == hash
@@ -52,7 +52,7 @@ final class BucketCursor {
     Bucket accounts = open.apply(bucket);
     names = accounts.names();
     while (accounts.next()) {
-      hashes.add(Buckets.hash(names, accounts.nameFrom(), accounts.nameTo()));
+      hashes.add(LabelTable.hash(names, accounts.nameFrom(), accounts.nameTo()));
       nameFrom.add(accounts.nameFrom());
       nameTo.add(accounts.nameTo());
       clusters.add(accounts.cluster());

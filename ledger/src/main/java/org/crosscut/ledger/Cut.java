@@ -1,7 +1,6 @@
 package org.crosscut.ledger;
 
 import java.math.BigDecimal;
-import java.util.BitSet;
 import java.util.List;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -95,7 +94,12 @@ final class Cut implements Snapshot {
   }
 
   @Override
-  public List<BitSet> mirroredPayees() {
-    return Shards.mirroredPayees(pairs, round(), totals().size(), accounts.size());
+  public byte[] mirrors(int shard) {
+    return Shards.encodeMirrors(pairs, round(), shard);
+  }
+
+  @Override
+  public byte[] namePage(int page) {
+    return accounts.page(page);
   }
 }

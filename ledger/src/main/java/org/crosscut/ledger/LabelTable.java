@@ -12,31 +12,39 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.crosscut.base.Depot;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteReader;
-import org.crosscut.base.codec.Packed;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.files.ContentName;
 import org.crosscut.ledger.rows.Cells;
 import org.crosscut.ledger.store.BlockFile;
+import org.crosscut.ledger.store.ByteHash;
 
 /**
- * One bank's part of a clustering, readable with nothing but its own bytes. Safe for any thread.
- * Version 3 is a {@link BlockFile}:
+ * One bank's part of a clustering, readable with nothing but its own files. Safe for any thread.
+ * Version 4 is an index and two files for each {@link LabelPart}, all of them {@link BlockFile}s:
  *
  * <pre>
- * LabelTable = Names{buckets} Labels{buckets} Ring{candidates} Header        one block each
- * Names      = name:bytes*                           the bucket is {@link Buckets#bucketOf}
- * Labels     = Label*                                one for each of the bucket's names
+ * Index      = Ring{candidates} Header                  one block each
+ * NamesFile  = Names{buckets / parts}
+ * LabelsFile = Labels{buckets / parts}
+ * Header     = round:varint size:varint buckets:varint candidates:ints Part*   ascending
+ * Part       = namesFile:string labelsFile:string       their SHA-256s
+ * Names      = name:bytes*                              the buckets are equal ranges of {@link #hash}
+ * Labels     = Label*                                   one for each of the bucket's names
  * Ring       = count:varint (name:bytes Label){count} (from:varint to:varint weight:f32)*
- * Header     = round:varint size:varint buckets:varint candidates:ints    ascending
  * Label      = cluster:varint candidatePlusOne:varint
  * </pre>
  *
- * <p>The names come first, as they are most of the file and are known long before the labels.
- * Version 2 is {@code Header Bucket{buckets} Ring{candidates}}, where a bucket has each name and
- * then its label.
+ * <p>Earlier versions are one file, whose header has no parts. Version 3 is {@code Names{buckets}
+ * Labels{buckets} Ring{candidates} Header}. Version 2 is {@code Header Bucket{buckets}
+ * Ring{candidates}}, where a bucket has each name and then its label.
  *
  * <p>The order depends on the names alone, so a table gives away nothing about pseudonyms.
  */
@@ -44,7 +52,10 @@ public final class LabelTable {
   public static final int NO_CANDIDATE = -1;
 
   static final String FORMAT = "crosscut.labels";
-  static final int VERSION = 3;
+  static final String NAMES_FORMAT = FORMAT + ".names";
+  static final String LABELS_FORMAT = FORMAT + ".labels";
+  static final int VERSION = 4;
+  private static final int ONE_FILE_VERSION = 3;
   private static final int INTERLEAVED_VERSION = 2;
 
   /** An account's cluster, and its ring candidate or {@link #NO_CANDIDATE}. */
@@ -57,45 +68,65 @@ public final class LabelTable {
   public record Ring(List<Label> members, List<Pair> pairs) {}
 
   private final BlockFile blocks;
-  private final boolean interleaved;
+  private final int version;
   private final long round;
   private final int size;
   private final int buckets;
   private final int[] candidates;
 
-  private LabelTable(MemorySegment bytes) {
-    interleaved = BlockFile.version(FORMAT, bytes) == INTERLEAVED_VERSION;
-    blocks = new BlockFile(FORMAT, interleaved ? INTERLEAVED_VERSION : VERSION, bytes);
-    ByteReader header = new ByteReader(blocks.block(interleaved ? 0 : blocks.count() - 1));
+  /** Each part's names and then its labels. */
+  private final List<BlockFile> parts = new ArrayList<>();
+
+  private LabelTable(MemorySegment index, Function<String, MemorySegment> files) {
+    version = Math.clamp(BlockFile.version(FORMAT, index), INTERLEAVED_VERSION, VERSION);
+    blocks = new BlockFile(FORMAT, version, index);
+    ByteReader header =
+        new ByteReader(blocks.block(version == INTERLEAVED_VERSION ? 0 : blocks.count() - 1));
     round = header.readVarLong();
     size = header.readVarInt();
     buckets = header.readVarInt();
     candidates = header.readInts();
+    while (header.remaining() > 0) {
+      parts.add(new BlockFile(NAMES_FORMAT, VERSION, files.apply(header.readString())));
+      parts.add(new BlockFile(LABELS_FORMAT, VERSION, files.apply(header.readString())));
+    }
   }
 
   /**
-   * Begins the table of accounts 0 to {@code count - 1}. Ordering the names is most of the work,
-   * and can be done before the labels are known.
+   * Maps the table's files. The mappings end when the table is collected, so readers need no lock.
+   *
+   * @param files finds a file by its content name
    */
-  public static LabelTableWriter draft(int count, NameSource names, Depot depot) {
-    return new LabelTableWriter(count, names, depot);
+  public static LabelTable open(String name, Function<String, Path> files) {
+    Arena arena = Arena.ofAuto();
+    Function<String, MemorySegment> mapped = files.andThen(file -> map(file, arena));
+    return new LabelTable(mapped.apply(name), mapped);
   }
 
-  /** Maps the file. The mapping ends when the table is collected, so readers need no lock. */
-  public static LabelTable open(Path file) {
+  private static MemorySegment map(Path file, Arena arena) {
     try {
-      return new LabelTable(BlockFile.map(file, Arena.ofAuto()));
+      return BlockFile.map(file, arena);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the labels in " + file, e);
     }
   }
 
-  public static LabelTable of(byte[] encoded) {
-    return new LabelTable(MemorySegment.ofArray(encoded));
+  /** A table in memory: its index, and then its other files in any order. */
+  public static LabelTable of(List<byte[]> files) {
+    Map<String, byte[]> byName = new HashMap<>();
+    files.forEach(file -> byName.put(ContentName.of(file), file));
+    return new LabelTable(
+        MemorySegment.ofArray(files.getFirst()),
+        name -> {
+          byte[] file = byName.get(name);
+          if (file == null) throw new FormatException("a label table lacks its file " + name);
+          return MemorySegment.ofArray(file);
+        });
   }
 
-  public static LabelTable of(List<byte[]> pieces) {
-    return of(Packed.join(pieces.toArray(byte[][]::new)));
+  /** Stored tables depend on this. */
+  static long hash(byte[] bytes, int from, int to) {
+    return ByteHash.of(0, bytes, from, to);
   }
 
   /** The round that made these labels. */
@@ -116,9 +147,13 @@ public final class LabelTable {
     return find(name).map(Label::cluster).orElse(-1);
   }
 
-  /** {@link #clusterOf} for each of the draft's accounts. */
-  public int[] clustersOf(LabelTableWriter draft) {
-    return draft.buckets().clustersIn(buckets, this::bucket);
+  /** The buckets that one of another table's parts needs, for {@link LabelPart#clustersIn}. */
+  public byte[] excerpt(int part, int ofParts) {
+    int first = (int) ((long) buckets * part / ofParts);
+    int end = (int) Math.ceilDiv((long) buckets * (part + 1), ofParts);
+    List<byte[]> some =
+        IntStream.range(first, end).mapToObj(this::blocksOf).flatMap(List::stream).toList();
+    return new Excerpt(buckets, first, some.size() / (end - first), some).encode();
   }
 
   /** Empty if the candidate has no member at this bank. */
@@ -127,8 +162,8 @@ public final class LabelTable {
     List<Pair> pairs = new ArrayList<>();
     int place = Arrays.binarySearch(candidates, candidate);
     if (place >= 0) {
-      ByteReader in =
-          new ByteReader(blocks.block((interleaved ? 1 + buckets : 2 * buckets) + place));
+      int end = blocks.count() - (version == INTERLEAVED_VERSION ? 0 : 1);
+      ByteReader in = new ByteReader(blocks.block(end - candidates.length + place));
       for (int left = in.readVarInt(); left > 0; left--) {
         members.add(new Label(in.readString(), in.readVarInt(), in.readVarInt() - 1));
       }
@@ -163,7 +198,7 @@ public final class LabelTable {
   }
 
   private Optional<Label> find(byte[] name) {
-    Bucket bucket = bucket(Buckets.bucketOf(Buckets.hash(name, 0, name.length), buckets));
+    Bucket bucket = bucket(Names.rangeOf(hash(name, 0, name.length), buckets));
     while (bucket.next()) {
       if (bucket.isNamed(name)) {
         return Optional.of(bucket.label());
@@ -173,8 +208,19 @@ public final class LabelTable {
   }
 
   private Bucket bucket(int number) {
-    return interleaved
-        ? new Bucket(blocks.block(1 + number))
-        : new Bucket(blocks.block(number), blocks.block(buckets + number));
+    return new Bucket(blocksOf(number));
+  }
+
+  private List<byte[]> blocksOf(int bucket) {
+    return switch (version) {
+      case INTERLEAVED_VERSION -> List.of(blocks.block(1 + bucket));
+      case ONE_FILE_VERSION -> List.of(blocks.block(bucket), blocks.block(buckets + bucket));
+      default -> {
+        int aPart = buckets / (parts.size() / 2);
+        int names = 2 * (bucket / aPart);
+        yield List.of(
+            parts.get(names).block(bucket % aPart), parts.get(names + 1).block(bucket % aPart));
+      }
+    };
   }
 }

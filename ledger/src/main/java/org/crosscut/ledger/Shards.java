@@ -1,15 +1,13 @@
 package org.crosscut.ledger;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import org.crosscut.base.Parallel;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.Segments;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.PairStore;
@@ -25,7 +23,7 @@ import org.crosscut.ledger.store.Sums;
  *
  * <p>With S shards, an owned pair lies in partition payer % S of the store under the key (payer /
  * S, payee). Mirrors are summed by payee and paying bank alone, in partition S + payee % S under
- * (bank, payee / S), and are never part of a shard.
+ * (bank, payee / S), and travel apart, in the same form.
  */
 public final class Shards {
   private static final String FORMAT = "crosscut.shard";
@@ -38,11 +36,7 @@ public final class Shards {
   public static EdgeList decode(byte[] bytes, Weighting weighting) {
     ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
     int shard = in.readVarInt();
-    List<byte[]> runs = new ArrayList<>();
-    while (in.remaining() > 0) {
-      runs.add(in.readBytes());
-    }
-    Sums sums = new Sums(runs);
+    Sums sums = new Sums(Segments.read(in));
     EdgeList edges = new EdgeList(sums.sizeBound());
     while (sums.next()) {
       if (sums.amount().signum() > 0) {
@@ -52,6 +46,26 @@ public final class Shards {
       }
     }
     return edges;
+  }
+
+  /** Hears of a bank that, by its mirrors, pays an account. */
+  public interface MirrorVisitor {
+    void visit(int payerBank, int payee);
+  }
+
+  /** Visits a shard's mirrors that have a positive sum. */
+  public static void decodeMirrors(byte[] bytes, MirrorVisitor visitor) {
+    ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
+    int shard = in.readVarInt();
+    for (Sums sums = new Sums(Segments.read(in)); sums.next(); ) {
+      if (sums.amount().signum() > 0) {
+        visitor.visit(Run.major(sums.key()), Run.minor(sums.key()) * COUNT + shard);
+      }
+    }
+  }
+
+  static byte[] encodeMirrors(PairStore pairs, long pin, int shard) {
+    return encode(shard, pairs.runs(pin, COUNT + Objects.checkIndex(shard, COUNT)));
   }
 
   static byte[] encode(PairStore pairs, long pin, int shard) {
@@ -74,29 +88,5 @@ public final class Shards {
 
   static void addMirror(PairStore pairs, int payerBank, int payee, Decimal amount) {
     pairs.add(COUNT + payee % COUNT, Run.key(payerBank, payee / COUNT), amount);
-  }
-
-  /** For each paying bank, the payees whose mirrors have a positive sum. */
-  static List<BitSet> mirroredPayees(PairStore pairs, long pin, int banks, int accounts) {
-    long[][] words = new long[banks][Math.ceilDiv(accounts, Long.SIZE)];
-    // The payees in one word are of 64 neighbouring shards, so no two tasks share a word.
-    Parallel.forRange(
-        COUNT,
-        Long.SIZE,
-        (from, to) -> {
-          for (int shard = from; shard < to; shard++) {
-            markPayees(new Sums(pairs.runs(pin, COUNT + shard)), shard, words);
-          }
-        });
-    return Arrays.stream(words).map(BitSet::valueOf).toList();
-  }
-
-  private static void markPayees(Sums mirrors, int shard, long[][] words) {
-    while (mirrors.next()) {
-      if (mirrors.amount().signum() > 0) {
-        int payee = Run.minor(mirrors.key()) * COUNT + shard;
-        words[Run.major(mirrors.key())][payee / Long.SIZE] |= 1L << payee;
-      }
-    }
   }
 }

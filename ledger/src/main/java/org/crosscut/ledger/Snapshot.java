@@ -1,7 +1,6 @@
 package org.crosscut.ledger;
 
 import java.math.BigDecimal;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -34,10 +33,13 @@ public interface Snapshot {
   byte[] shard(int shard);
 
   /**
-   * For each paying bank, the own accounts whose mirrors from it have a positive sum. It is a good
-   * guess at that bank's ghosts here, and no more. Each call reads all mirrors.
+   * The mirrors whose payee's number is {@code shard} modulo {@link #SHARDS}, for {@link
+   * Shards#decodeMirrors}. They are a good guess at the peers' ghosts here, and no more.
    */
-  List<BitSet> mirroredPayees();
+  byte[] mirrors(int shard);
+
+  /** One {@link NamePage} of the accounts. This too costs the voter only a copy. */
+  byte[] namePage(int page);
 
   /** One for each bank, in order. */
   List<PeerTotals> totals();

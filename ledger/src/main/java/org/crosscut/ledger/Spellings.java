@@ -2,6 +2,7 @@ package org.crosscut.ledger;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -9,7 +10,6 @@ import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.rows.Ibans;
 import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.Dictionary;
-import org.crosscut.ledger.store.Visitor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,22 +67,16 @@ final class Spellings {
     return aliases().find(record);
   }
 
-  /** Gives the visitor canonical names, where it would have had these accounts' stored ones. */
-  Visitor renaming(int[] ids, Visitor visitor) {
+  /** Gives the canonical name of each account in a range that is stored under another. */
+  void forEachAlias(int from, int to, ObjIntConsumer<byte[]> visitor) {
     Aliases known = aliases();
     IntArrayList accounts = known.accounts;
-    if (accounts.isEmpty()) {
-      return visitor;
+    int found = Arrays.binarySearch(accounts.elements(), 0, accounts.size(), from);
+    for (int alias = found < 0 ? -found - 1 : found;
+        alias < accounts.size() && accounts.getInt(alias) < to;
+        alias++) {
+      visitor.accept(known.canonical.get(alias, 1), accounts.getInt(alias));
     }
-    return (place, bytes, from, to) -> {
-      int alias = Arrays.binarySearch(accounts.elements(), 0, accounts.size(), ids[place]);
-      if (alias < 0) {
-        visitor.visit(place, bytes, from, to);
-      } else {
-        byte[] name = known.canonical.get(alias, 1);
-        visitor.visit(place, name, 0, name.length);
-      }
-    };
   }
 
   /** A {@link Batch}'s rows, with their accounts spelled as they are stored. */

@@ -7,12 +7,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
 import org.crosscut.graph.EdgeList;
 import org.junit.jupiter.api.Test;
@@ -32,10 +34,12 @@ class DamageTest {
       byte[] shard = bank.cut(1, 0).shard(0);
       refusesDamage("shard", shard, bytes -> Shards.decode(bytes, Weighting.AMOUNT));
       refusesDamage("entry", bank.entries.getFirst(), bytes -> bank.ledger.apply(9, bytes));
-      refusesDamage(
-          "labels",
-          LabelTableTest.encode(LabelTableTest.labels(100), new EdgeList()),
-          DamageTest::readLabels);
+      refusesDamage("names", bank.ledger.snapshot(1).namePage(0), NamePage::new);
+      List<byte[]> table = LabelTableTest.encode(LabelTableTest.labels(100), new EdgeList());
+      refusesDamage("excerpt", LabelTable.of(table).excerpt(0, 1), Excerpt::decode);
+      for (byte[] file : table) {
+        refusesDamage("labels", file, bytes -> readLabels(table, file, bytes));
+      }
 
       Path checkpoint = bank.checkpoint();
       Set<String> kinds = new TreeSet<>();
@@ -60,8 +64,13 @@ class DamageTest {
     }
   }
 
-  private static void readLabels(byte[] bytes) {
-    LabelTable table = LabelTable.of(bytes);
+  /** Reads a table from the disk, with other bytes in one of its files. */
+  private void readLabels(List<byte[]> files, byte[] changed, byte[] bytes) throws IOException {
+    Path stored = Files.createTempDirectory(folder, "labels");
+    for (byte[] file : files) {
+      Files.write(stored.resolve(ContentName.of(file)), file == changed ? bytes : file);
+    }
+    LabelTable table = LabelTable.open(ContentName.of(files.getFirst()), stored::resolve);
     table.forEach(label -> table.ring(label.candidate()));
   }
 

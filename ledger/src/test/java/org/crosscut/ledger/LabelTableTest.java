@@ -6,14 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import de.siegmar.fastcsv.reader.CsvReader;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -21,8 +18,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.crosscut.base.Depot;
-import org.crosscut.base.codec.Packed;
+import org.crosscut.base.Indices;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.files.ContentName;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.ledger.LabelTable.Label;
 import org.crosscut.ledger.LabelTable.Pair;
@@ -30,30 +28,72 @@ import org.crosscut.ledger.LabelTable.Ring;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LabelTableTest {
   @TempDir Path folder;
 
-  static byte[] encode(List<Label> labels, EdgeList pairs) {
-    Int2IntMap candidates = new Int2IntOpenHashMap();
-    IntStream.range(0, labels.size())
-        .filter(account -> labels.get(account).candidate() != LabelTable.NO_CANDIDATE)
-        .forEach(account -> candidates.put(account, labels.get(account).candidate()));
-    List<byte[]> pieces =
-        draft(labels.size(), account -> labels.get(account).account().getBytes(UTF_8))
-            .encode(7, labels.stream().mapToInt(Label::cluster).toArray(), candidates, pairs);
-    return Packed.join(pieces.toArray(byte[][]::new));
+  /** The index, and then each part's names and labels. */
+  static List<byte[]> encode(List<Label> labels, EdgeList pairs) {
+    List<byte[]> files = new ArrayList<>();
+    for (int[] accounts : parts(names(labels))) {
+      LabelPart part = new LabelPart(labels.size(), names(labels).select(accounts));
+      int[] clusters = IntStream.of(accounts).map(n -> labels.get(n).cluster()).toArray();
+      files.add(part.namesFile());
+      files.add(part.labelsFile(clusters, i -> labels.get(accounts[i]).candidate()));
+    }
+    List<LabelIndex.Member> members = new ArrayList<>();
+    for (int n = 0; n < labels.size(); n++) {
+      Label label = labels.get(n);
+      if (label.candidate() != LabelTable.NO_CANDIDATE) {
+        members.add(
+            new LabelIndex.Member(
+                n, label.account().getBytes(UTF_8), label.cluster(), label.candidate()));
+      }
+    }
+    List<String> names = files.stream().map(ContentName::of).toList();
+    files.addFirst(LabelIndex.encode(7, labels.size(), names, members, pairs));
+    return files;
   }
 
-  @Test
-  void manyAccountsAreLookedUpAtOnce() {
-    List<Label> labels = labels(5000);
-    LabelTable table = LabelTable.of(encode(labels.subList(0, 4000), new EdgeList()));
+  private static Names names(List<Label> labels) {
+    ByteWriter out = new ByteWriter();
+    labels.forEach(label -> out.writeString(label.account()));
+    return Names.read(out.toArray(), _ -> {});
+  }
+
+  private static List<int[]> parts(Names names) {
+    int parts = LabelPart.count(names.size());
+    return IntStream.range(0, parts)
+        .mapToObj(part -> Indices.where(names.size(), n -> LabelPart.of(names, n, parts) == part))
+        .toList();
+  }
+
+  /** As a later round with these accounts reads the table. */
+  private static int[] clustersIn(LabelTable table, List<Label> later) {
+    Names names = names(later);
+    List<int[]> parts = parts(names);
+    int[] clusters = new int[names.size()];
+    for (int part = 0; part < parts.size(); part++) {
+      int[] accounts = parts.get(part);
+      int[] found =
+          new LabelPart(names.size(), names.select(accounts))
+              .clustersIn(table.excerpt(part, parts.size()));
+      IntStream.range(0, found.length).forEach(i -> clusters[accounts[i]] = found[i]);
+    }
+    return clusters;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 5", "4000, 5000", "3, 140000", "140000, 270000", "140000, 50"})
+  void aLaterTablesPartsFindTheirAccounts(int before, int after) {
+    List<Label> labels = labels(after);
+    LabelTable table = LabelTable.of(encode(labels(before), new EdgeList()));
     assertEquals(7, table.round());
     assertArrayEquals(
-        IntStream.range(0, 5000).map(n -> n < 4000 ? labels.get(n).cluster() : -1).toArray(),
-        table.clustersOf(draft(5000, n -> labels.get(n).account().getBytes(UTF_8))));
+        IntStream.range(0, after).map(n -> n < before ? labels.get(n).cluster() : -1).toArray(),
+        clustersIn(table, labels));
   }
 
   /** Release 0.1.0 wrote this one, with each bucket in order of name. */
@@ -61,24 +101,15 @@ class LabelTableTest {
   void anEarlierReleasesTableStillGivesEveryLabel() throws IOException {
     LabelTable table;
     try (var stored = LabelTableTest.class.getResourceAsStream("labels-by-name.table")) {
-      table = LabelTable.of(stored.readAllBytes());
+      table = LabelTable.of(List.of(stored.readAllBytes()));
     }
     int[] expected = IntStream.range(0, 300).map(n -> n < 100 ? 7 * n : -1).toArray();
     IntFunction<byte[]> name = n -> ("acct-" + n).getBytes(UTF_8);
-    assertArrayEquals(expected, table.clustersOf(draft(300, name)));
+    List<Label> later =
+        IntStream.range(0, 300).mapToObj(n -> new Label("acct-" + n, 0, -1)).toList();
+    assertArrayEquals(expected, clustersIn(table, later));
     assertArrayEquals(
         expected, IntStream.range(0, 300).map(n -> table.clusterOf(name.apply(n))).toArray());
-  }
-
-  private static LabelTableWriter draft(int count, IntFunction<byte[]> name) {
-    NameSource names =
-        (accounts, visitor) -> {
-          for (int i = 0; i < accounts.length; i++) {
-            byte[] bytes = name.apply(accounts[i]);
-            visitor.visit(i, bytes, 0, bytes.length);
-          }
-        };
-    return LabelTable.draft(count, names, Depot.HEAP);
   }
 
   static List<Label> labels(int count) {
@@ -89,11 +120,14 @@ class LabelTableTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 33, 40_000})
+  @ValueSource(ints = {0, 1, 33, 140_000})
   void everyAccountIsFoundAndExportedOnce(int count) throws IOException {
     List<Label> labels = labels(count);
-    Path file = Files.write(folder.resolve("labels"), encode(labels, new EdgeList()));
-    LabelTable table = LabelTable.open(file);
+    List<byte[]> files = encode(labels, new EdgeList());
+    for (byte[] file : files) {
+      Files.write(folder.resolve(ContentName.of(file)), file);
+    }
+    LabelTable table = LabelTable.open(ContentName.of(files.getFirst()), folder::resolve);
     assertEquals(count, table.size());
     labels.forEach(label -> assertEquals(Optional.of(label), table.find(label.account())));
     assertEquals(-1, table.clusterOf("0".getBytes(UTF_8)));
@@ -112,18 +146,18 @@ class LabelTableTest {
   @Test
   void mostOfATableIsKnownBeforeItsLabels() {
     List<Label> labels = labels(5000);
-    LabelTableWriter draft = draft(5000, n -> labels.get(n).account().getBytes(UTF_8));
-    byte[] beginning = Packed.join(draft.beginning().toArray(byte[][]::new));
-    byte[] whole = encode(labels, new EdgeList());
-    assertArrayEquals(beginning, Arrays.copyOf(whole, beginning.length));
-    assertTrue(2 * beginning.length > whole.length);
+    byte[] early = new LabelPart(5000, names(labels)).namesFile();
+    List<byte[]> whole = encode(labels, new EdgeList());
+    assertArrayEquals(early, whole.get(1));
+    assertTrue(2 * early.length > whole.stream().mapToInt(file -> file.length).sum());
   }
 
   @Test
   void theBytesSayNothingOfTheOrderGiven() {
     List<Label> shuffled = new ArrayList<>(labels(5000));
     Collections.shuffle(shuffled, new Random(1));
-    assertArrayEquals(encode(labels(5000), new EdgeList()), encode(shuffled, new EdgeList()));
+    assertArrayEquals(
+        encode(labels(5000), new EdgeList()).toArray(), encode(shuffled, new EdgeList()).toArray());
   }
 
   @Test

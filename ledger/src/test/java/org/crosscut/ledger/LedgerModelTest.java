@@ -2,7 +2,6 @@ package org.crosscut.ledger;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -150,11 +150,15 @@ class LedgerModelTest {
 
       Map<String, List<Row>> byPayee = new HashMap<>(from.stream().collect(groupingBy(Row::to)));
       byPayee.values().removeIf(mirrors -> sum(mirrors).signum() <= 0);
-      assertEquals(
-          byPayee.keySet(),
-          snapshot.mirroredPayees().get(peer.bank()).stream()
-              .mapToObj(id -> Replica.name(snapshot.accounts(), id))
-              .collect(toSet()));
+      Set<String> mirrored = new HashSet<>();
+      for (int shard = 0; shard < Snapshot.SHARDS; shard++) {
+        Shards.decodeMirrors(
+            snapshot.mirrors(shard),
+            (payer, payee) -> {
+              if (payer == peer.bank()) mirrored.add(Replica.name(snapshot.accounts(), payee));
+            });
+      }
+      assertEquals(byPayee.keySet(), mirrored);
     }
   }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -19,7 +20,6 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.files.Disk;
-import org.crosscut.ledger.store.ByteHash;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -178,14 +178,24 @@ class LedgerTest {
       bank.add(rows(70_000, row -> "a," + row + ",b," + row + ",1"));
       bank.restart();
       bank.add("a,69999,a,last,1");
-      Accounts accounts = bank.cut(1, 0).accounts();
+      Snapshot snapshot = bank.cut(1, 0);
+      bank.add("a,69999,a,after the cut,1");
+      Accounts accounts = snapshot.accounts();
       assertEquals(140_001, accounts.size());
       for (int row = 0; row < 70_000; row++) {
         assertEquals(2 * row + 1, accounts.find(1, Integer.toString(row).getBytes(UTF_8)));
-        Hasher hasher = (bytes, from, to) -> ByteHash.of(9, bytes, from, to);
-        long[] hashes = accounts.hashes(new int[] {2 * row, 2 * row + 1}, hasher);
-        assertEquals(hashes[0], hashes[1]);
       }
+      List<String> paged = new ArrayList<>();
+      for (int page = 0; page < NamePage.count(accounts.size()); page++) {
+        new NamePage(snapshot.namePage(page))
+            .forEach((_, holder, name, from, to) ->
+                paged.add(holder + ":" + new String(name, from, to - from, UTF_8)));
+      }
+      assertEquals(
+          IntStream.rangeClosed(0, 140_000)
+              .mapToObj(id -> id == 140_000 ? "0:last" : id % 2 + ":" + id / 2)
+              .toList(),
+          paged);
     }
   }
 

@@ -2,129 +2,112 @@ package org.crosscut.bank.align;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.crosscut.bank.align.PayeeSide.Payees;
-import org.crosscut.base.Aborted;
-import org.crosscut.base.Aside;
-import org.crosscut.base.Background;
-import org.crosscut.base.Column;
-import org.crosscut.base.Depot;
-import org.crosscut.ledger.Snapshot;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.FormatException;
 import org.crosscut.protocol.Courier;
-import org.crosscut.protocol.RoundSpec;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Aligns a bank with all its peers at once. With whole mirrors it waits for one one-way trip. */
-public final class Aligner {
-  private static final Logger LOG = LoggerFactory.getLogger(Aligner.class);
-
-  /** What was agreed with one peer: its accounts that are paid from here, and the reverse. */
-  private record Agreement(Column ghosts, Payees payees) {}
-
-  private Aligner() {}
-
-  /**
-   * Returns as soon as this bank has what it needs. A peer that is still mending its guess is
-   * served in the background, until it is done or the courier is aborted.
-   *
-   * @param live the dictionary ids at either end of a pair that this bank owns
-   */
-  public static Alignment run(
-      Courier courier,
-      RoundSpec spec,
-      int bank,
-      Snapshot snapshot,
-      BitSet live,
-      byte[] secret,
-      Depot depot) {
-    OrderKey order = OrderKey.ofPseudonyms(secret, spec.round());
-    Directory directory = new Directory(snapshot, spec.hub(), bank, live, order, depot);
-    Turns turns = new Turns();
-    List<Aside<Agreement>> pending = new ArrayList<>();
-    for (int other = 0; other < spec.hub(); other++) {
-      int peer = other;
-      byte[] pairKey = OrderKey.derive(secret, "ghosts at " + peer, spec.round()).bytes();
-      PayerSide payer =
-          new PayerSide(
-              courier, peer, directory.accounts(), directory.ghosts(peer), pairKey, turns);
-      pending.add(
-          new Aside<>(
-              "align-payee",
-              () ->
-                  peer == bank
-                      ? new Agreement(Column.EMPTY, new Payees(new BitSet(), List.of()))
-                      : agree(payer, directory)));
-    }
-    try {
-      return combine(directory, pending.stream().map(Aside::await).toList());
-    } finally {
-      pending.forEach(Aside::close);
-    }
-  }
-
-  private static Agreement agree(PayerSide payer, Directory directory) {
-    int peer = payer.peer();
-    payer.offer(directory.order());
-    BitSet guess = directory.guess(peer);
-    Offer offer = Offer.decode(payer.courier().receive(peer, Offer.TOPIC));
-    Background.start("align-payer", () -> serve(payer, offer.orderKey()));
-    Payees payees =
-        new PayeeSide(payer.courier(), peer, directory, offer, guess, payer.turns()).resolve();
-    Column ghosts = payer.ghosts();
-    Supplier<Column> sort =
-        () ->
-            offer
-                .orderKey()
-                .sort(ghosts.slices().stream(), ghosts.size(), payer.accounts(), directory.depot());
-    return new Agreement(payer.turns().take(sort), payees);
-  }
-
-  private static void serve(PayerSide payer, OrderKey peersOrder) {
-    try {
-      payer.serve(peersOrder);
-    } catch (Aborted e) {
-      LOG.debug("stopped aligning: {}", e.getMessage());
-    } catch (RuntimeException e) {
-      LOG.warn("cannot answer bank {} about its accounts: {}", payer.peer(), e.toString());
-    }
-  }
-
-  /** An account is a vertex if it is live here or some peer pays it. */
-  private static Alignment combine(Directory directory, List<Agreement> agreed) {
-    List<byte[]> adopted = new ArrayList<>();
-    List<BitSet> lacking = adopt(agreed, adopted);
-    BitSet known = directory.liveOwn();
-    agreed.forEach(agreement -> known.or(agreement.payees().known()));
-    Payees vertices = new Payees(known, adopted);
-    Names names = new Names(directory.accounts(), adopted);
-    int count = known.cardinality() + adopted.size();
-    Column own = directory.order().sort(vertices.ids(), count, names, directory.depot());
-    List<Ids> paid =
-        IntStream.range(0, agreed.size())
-            .mapToObj(peer -> new Ids(agreed.get(peer).payees().known(), lacking.get(peer)))
+/**
+ * Aligns one rank's slices with all peers at once. It needs no other rank, so it can wait for the
+ * peers on a thread of its own.
+ *
+ * <p>All slices take each step together: ask, answer the peers' questions, and hear their answers.
+ * A rank sends all of a step's questions before it waits for anything of that step, so no two can
+ * wait for each other, however the banks have dealt their slices.
+ *
+ * @param sent this bank's greetings, by receiver
+ * @param heard each bank's greeting to this one, and its own
+ */
+public record Aligner(Courier courier, int bank, List<Greeting> sent, List<Greeting> heard) {
+  /** Returns the bank's own slices in the order given, with their vertices and true payers. */
+  public List<Slice> run(List<Slice> slices) {
+    List<PayerSide> payers =
+        slices.stream()
+            .filter(slice -> slice.bank() != bank)
+            .map(ghosts -> new PayerSide(ghosts, sent.get(ghosts.bank())))
             .toList();
-    return new Alignment(own, names, agreed.stream().map(Agreement::ghosts).toList(), paid);
+    List<byte[]> offers = Parallel.map(payers.size(), i -> payers.get(i).offer().encode());
+    for (int i = 0; i < payers.size(); i++) {
+      Slice ghosts = payers.get(i).ghosts();
+      courier.send(ghosts.bank(), Tally.topic(ghosts.number()), offers.get(i));
+    }
+    List<Slice> own = slices.stream().filter(slice -> slice.bank() == bank).toList();
+    List<List<PayeeSide>> payees = own.stream().map(this::guess).toList();
+    converse(payees.stream().flatMap(List::stream).toList(), payers);
+    return Parallel.map(own.size(), i -> combine(own.get(i), payees.get(i)));
   }
 
-  /** Lists each lacking name once, and returns the places of each peer's. */
-  private static List<BitSet> adopt(List<Agreement> agreed, List<byte[]> adopted) {
-    Map<ByteBuffer, Integer> placeOfName = new HashMap<>();
-    List<BitSet> paid = new ArrayList<>();
-    for (Agreement agreement : agreed) {
-      BitSet lacking = new BitSet();
-      for (byte[] name : agreement.payees().lacking()) {
-        Integer earlier = placeOfName.putIfAbsent(ByteBuffer.wrap(name), adopted.size());
-        lacking.set(earlier != null ? earlier : adopted.size());
-        if (earlier == null) adopted.add(name);
+  private List<PayeeSide> guess(Slice slice) {
+    int[] peers = IntStream.range(0, heard.size()).filter(peer -> peer != bank).toArray();
+    List<Tally> offers =
+        Arrays.stream(peers)
+            .mapToObj(peer -> Tally.decode(courier.receive(peer, Tally.topic(slice.number()))))
+            .toList();
+    return Parallel.map(
+        peers.length,
+        i -> new PayeeSide(slice, heard.get(bank), peers[i], heard.get(peers[i]), offers.get(i)));
+  }
+
+  private void converse(List<PayeeSide> allPayees, List<PayerSide> allPayers) {
+    List<PayeeSide> payees = allPayees;
+    List<PayerSide> payers = allPayers;
+    for (int step = 0; !payees.isEmpty() || !payers.isEmpty(); step++) {
+      if (step == Request.MAX_STEPS) {
+        throw new FormatException("a peer still asks after " + step + " steps of alignment");
       }
-      paid.add(lacking);
+      payees = ask(step, payees);
+      payers = answer(step, payers);
+      hear(step, payees);
     }
-    return paid;
+  }
+
+  /** Returns those that expect a reply. */
+  private List<PayeeSide> ask(int step, List<PayeeSide> payees) {
+    for (PayeeSide payee : payees) {
+      courier.send(
+          payee.peer(), Request.topic(step, payee.slice().number()), payee.request().encode());
+    }
+    return payees.stream().filter(payee -> !(payee.request() instanceof Request.Done)).toList();
+  }
+
+  /** Returns those that will be asked again. */
+  private List<PayerSide> answer(int step, List<PayerSide> payers) {
+    List<PayerSide> asked = new ArrayList<>();
+    List<Request> requests = new ArrayList<>();
+    for (PayerSide payer : payers) {
+      Slice ghosts = payer.ghosts();
+      Request request =
+          Request.decode(courier.receive(ghosts.bank(), Request.topic(step, ghosts.number())));
+      if (!(request instanceof Request.Done)) {
+        asked.add(payer);
+        requests.add(request);
+      }
+    }
+    List<byte[]> replies = Parallel.map(asked.size(), i -> asked.get(i).answer(requests.get(i)));
+    for (int i = 0; i < asked.size(); i++) {
+      Slice ghosts = asked.get(i).ghosts();
+      courier.send(ghosts.bank(), Request.replyTopic(step, ghosts.number()), replies.get(i));
+    }
+    return asked;
+  }
+
+  private void hear(int step, List<PayeeSide> payees) {
+    List<byte[]> replies =
+        payees.stream()
+            .map(payee ->
+                courier.receive(payee.peer(), Request.replyTopic(step, payee.slice().number())))
+            .toList();
+    Parallel.forEach(payees.size(), i -> payees.get(i).hear(replies.get(i)));
+  }
+
+  private Slice combine(Slice slice, List<PayeeSide> payees) {
+    long[] payers = new long[slice.size()];
+    Map<ByteBuffer, Long> lacking = new LinkedHashMap<>();
+    payees.forEach(payee -> payee.mark(payers, lacking));
+    return slice.agreed(heard.get(bank), payers, lacking);
   }
 }

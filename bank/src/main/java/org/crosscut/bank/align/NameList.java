@@ -3,7 +3,8 @@ package org.crosscut.bank.align;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.crosscut.ledger.Names;
 import org.crosscut.protocol.wire.SymbolReader;
 import org.crosscut.protocol.wire.SymbolWriter;
 
@@ -30,8 +31,8 @@ final class NameList {
 
   private NameList() {}
 
-  static byte[] encode(int[] ids, IntFunction<byte[]> nameOf) {
-    byte[][] names = Arrays.stream(ids).mapToObj(nameOf).toArray(byte[][]::new);
+  static byte[] encode(Names list) {
+    byte[][] names = IntStream.range(0, list.size()).mapToObj(list::get).toArray(byte[][]::new);
     Arrays.sort(names, Arrays::compareUnsigned);
     SymbolWriter out = new SymbolWriter();
     out.put(COUNT, names.length);

@@ -3,14 +3,9 @@ package org.crosscut.bank.align;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
-import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import org.crosscut.base.Column;
-import org.crosscut.base.Depot;
-import org.crosscut.base.HashOrder;
 import org.crosscut.ledger.Hasher;
-import org.crosscut.ledger.NameSource;
 
 /** The key that orders one bank's accounts in one round. Its peers get it; the hub never does. */
 public record OrderKey(byte[] bytes) {
@@ -28,12 +23,6 @@ public record OrderKey(byte[] bytes) {
   /** Pseudonyms are in the unsigned order of this hash. */
   public Hasher hasher() {
     return new KeyedHash(bytes);
-  }
-
-  /** Puts {@code count} ids in the order of pseudonyms. */
-  Column sort(Stream<int[]> ids, int count, NameSource names, Depot depot) {
-    return Column.of(
-        depot, names.sort(ids, new HashOrder(count), hasher(), (_, sorted) -> sorted).stream());
   }
 
   private static Mac mac(byte[] key) {

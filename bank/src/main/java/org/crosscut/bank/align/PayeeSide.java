@@ -1,21 +1,20 @@
 package org.crosscut.bank.align;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.crosscut.base.Column;
-import org.crosscut.base.Depot;
+import java.util.Map;
+import java.util.stream.LongStream;
 import org.crosscut.base.codec.FormatException;
-import org.crosscut.protocol.Courier;
+import org.crosscut.ledger.Hasher;
+import org.crosscut.ledger.Names;
 
 /**
- * Works out which of this bank's accounts one peer pays. Mirrors give a first guess, and each
- * remedy costs one round trip:
+ * Works out which accounts of one slice one peer pays. Mirrors give a first guess, and each remedy
+ * costs one round trip:
  *
  * <ol>
  *   <li>a sketch, which mends the guess or replaces it;
@@ -27,157 +26,116 @@ import org.crosscut.protocol.Courier;
  * <p>Only a guess that matches the peer's tally is accepted, so no estimate can make it wrong.
  */
 final class PayeeSide {
-  /** The accounts that a peer pays: dictionary ids, and the names that the dictionary lacks. */
-  record Payees(BitSet known, List<byte[]> lacking) {
-    /** All of them in slices, with {@code ~i} for {@code lacking.get(i)}. */
-    Stream<int[]> ids() {
-      int[] negative = IntStream.range(0, lacking.size()).map(i -> ~i).toArray();
-      return Stream.concat(Bits.slices(known), Stream.of(negative));
-    }
-  }
-
-  private static final int SPARE_BITS = 5;
-
-  private final Courier courier;
+  private final Slice slice;
+  private final Greeting own;
   private final int peer;
-  private final Directory directory;
-  private final Offer offer;
-  private final Turns turns;
-  private final BitSet known;
+  private final Greeting payer;
+  private final Tally wanted;
+  private final BitSet known = new BitSet();
   private final List<byte[]> lacking = new ArrayList<>();
-  private int step;
+  private Request request;
+  private boolean sketchFailed;
 
-  /** Of {@link #known}. It follows small changes, which spares hashing the rest again. */
-  private Tally knownTally;
-
-  /** {@code guess} is changed in place. */
-  PayeeSide(
-      Courier courier, int peer, Directory directory, Offer offer, BitSet guess, Turns turns) {
-    this.courier = courier;
+  /** {@code own} is this bank's greeting, and {@code payer} and {@code wanted} are the peer's. */
+  PayeeSide(Slice slice, Greeting own, int peer, Greeting payer, Tally wanted) {
+    this.slice = slice;
+    this.own = own;
     this.peer = peer;
-    this.directory = directory;
-    this.offer = offer;
-    this.turns = turns;
-    this.known = guess;
-    this.knownTally = tallyOf(Bits.slices(guess));
-  }
-
-  Payees resolve() {
+    this.payer = payer;
+    this.wanted = wanted;
+    Arrays.stream(slice.paidBy(peer)).forEach(known::set);
     Tally guessed = tally();
-    if (!guessed.matches(offer.ghosts()) && !mendBySketch(guessed)) {
+    request =
+        guessed.matches(wanted)
+            ? new Request.Done()
+            : Remedies.any(wanted.size(), wanted.distance(guessed), slice.size());
+  }
+
+  Slice slice() {
+    return slice;
+  }
+
+  int peer() {
+    return peer;
+  }
+
+  /** What to ask next. */
+  Request request() {
+    return request;
+  }
+
+  /** Takes the reply to {@link #request}. */
+  void hear(byte[] reply) {
+    if (request instanceof Request.ForSketch shape) {
+      request = apply(Sketch.decode(reply, shape), shape);
+      return;
+    }
+    boolean all = request instanceof Request.ForAllNames;
+    if (all) {
       known.clear();
-      knownTally = tallyOf(Stream.empty());
       lacking.clear();
-      addNames(new Request.ForAllNames());
-      if (!tally().matches(offer.ghosts())) {
-        throw new FormatException("the ids from bank " + peer + " do not match their digest");
-      }
     }
-    courier.send(peer, Request.topic(step), new Request.Done().encode());
-    return new Payees(known, lacking);
+    NameList.decode(reply).forEach(this::add);
+    request = doneOrAllNames();
+    if (all && !(request instanceof Request.Done)) {
+      throw new FormatException("the ids from bank " + peer + " do not match their digest");
+    }
   }
 
-  /** Returns whether the guess is now right. */
-  private boolean mendBySketch(Tally guessed) {
-    Tally wanted = offer.ghosts();
-    Request first = Remedies.any(wanted.size(), wanted.distance(guessed), directory.ownCount());
-    if (!(first instanceof Request.ForSketch shape)) return false;
-    if (!applySketch(shape)) {
-      // Unless a filter has changed the guess, this is the estimate that has just proved too low.
-      double distance = Math.max(wanted.distance(tally()), shape.cells());
-      if (!(Remedies.withoutFilter(wanted.size(), distance) instanceof Request.ForSketch larger)
-          || !applySketch(larger)) {
-        return false;
-      }
-    }
-    return tally().matches(wanted);
+  /** Once done, sets the peer's bit for each account that it pays, known or lacking. */
+  void mark(long[] payers, Map<ByteBuffer, Long> payersOfLacking) {
+    known.stream().forEach(account -> payers[account] |= 1L << peer);
+    lacking.forEach(
+        name -> payersOfLacking.merge(ByteBuffer.wrap(name), 1L << peer, (a, b) -> a | b));
   }
 
-  /** Returns false if the sketch's table was too small. */
-  private boolean applySketch(Request.ForSketch shape) {
-    byte[] reply = ask(shape);
-    Tokens tokens = directory.ownTokens(Offer.pairSeed(offer.pairKey()));
-    LongSet difference =
-        turns
-            .take(() -> mend(tokens, Sketch.decode(reply, shape), shape.filterBits()))
-            .orElse(null);
-    if (difference == null) return false;
-    if (!difference.isEmpty()) {
-      addNames(
-          new Request.ForNames(Tokens.prefixes(difference.toLongArray(), Request.PREFIX_BITS)));
+  private Request apply(Sketch sketch, Request.ForSketch shape) {
+    long[] tokens = Tokens.of(slice, payer);
+    if (shape.filterBits() > 0) {
+      known.clear();
+      Arrays.stream(Tokens.withPrefixIn(tokens, sketch.prefixes(), shape.filterBits()))
+          .forEach(known::set);
     }
-    return true;
-  }
-
-  /** Returns the entries of the payees that are lacking here, unless the table is too small. */
-  private Optional<LongSet> mend(Tokens tokens, Sketch sketch, int filterBits) {
-    if (filterBits > 0) guessByFilter(tokens, sketch.prefixes(), filterBits);
-    // Hashing these again is as quick as reading all accounts' tokens, which may be on disk.
-    Column guessed = Column.of(Depot.HEAP, Bits.slices(known));
-    Tokens.of(guessed, directory.accounts(), directory.order(), tokens.pairSeed())
-        .forEach((_, token) -> sketch.table().toggle(token));
+    known.stream().forEach(account -> sketch.table().toggle(tokens[account]));
     LongSet difference = sketch.table().peelInPlace();
-    if (difference == null) return Optional.empty();
-    // Few tokens pass this, and the rest are spared a look-up.
-    int bits =
-        Math.min(
-            Request.PREFIX_BITS,
-            SPARE_BITS + Integer.SIZE - Integer.numberOfLeadingZeros(difference.size()));
-    int[] prefixes =
-        difference.longStream().mapToInt(entry -> Tokens.prefix(entry, bits)).toArray();
-    IntArrayList wrong = new IntArrayList();
-    tokens.forEachWithPrefixIn(
-        prefixes,
-        bits,
-        (id, token) -> {
-          if (difference.remove(DifferenceTable.entry(token))) wrong.add(id);
-        });
-    flip(wrong.toIntArray());
-    return Optional.of(difference);
-  }
-
-  private void guessByFilter(Tokens tokens, int[] prefixes, int bits) {
-    known.clear();
-    tokens.forEachWithPrefixIn(prefixes, bits, (id, _) -> known.set(id));
-    knownTally = tallyOf(Bits.slices(known));
-  }
-
-  private void addNames(Request request) {
-    IntArrayList found = new IntArrayList();
-    for (byte[] name : NameList.decode(ask(request))) {
-      int id = directory.accounts().find(directory.bank(), name);
-      if (id < 0) {
-        lacking.add(name);
-      } else if (!known.get(id)) {
-        found.add(id);
-      }
+    if (difference == null) {
+      if (sketchFailed) return new Request.ForAllNames();
+      sketchFailed = true;
+      // Unless a filter has changed the guess, this is the estimate that has just proved too low.
+      return Remedies.withoutFilter(
+          wanted.size(), Math.max(wanted.distance(tally()), shape.cells()));
     }
-    flip(found.toIntArray());
+    int[] prefixes = Tokens.prefixes(difference.toLongArray(), Request.PREFIX_BITS);
+    for (int account : Tokens.withPrefixIn(tokens, prefixes, Request.PREFIX_BITS)) {
+      if (difference.remove(DifferenceTable.entry(tokens[account]))) known.flip(account);
+    }
+    return difference.isEmpty()
+        ? doneOrAllNames()
+        : new Request.ForNames(Tokens.prefixes(difference.toLongArray(), Request.PREFIX_BITS));
   }
 
-  private void flip(int[] ids) {
-    IntArrayList added = new IntArrayList();
-    IntArrayList removed = new IntArrayList();
-    for (int id : ids) {
-      (known.get(id) ? removed : added).add(id);
-      known.flip(id);
+  private void add(byte[] name) {
+    long hash = own.order().hasher().hash(name, 0, name.length);
+    if (Names.rangeOf(hash, own.slices()) != slice.number()) {
+      throw new FormatException("bank " + peer + " sent an id from another slice");
     }
-    knownTally =
-        knownTally
-            .plus(1, tallyOf(Stream.of(added.toIntArray())))
-            .plus(-1, tallyOf(Stream.of(removed.toIntArray())));
+    int account = slice.find(name, hash);
+    if (account < 0) {
+      lacking.add(name);
+    } else {
+      known.set(account);
+    }
+  }
+
+  private Request doneOrAllNames() {
+    return tally().matches(wanted) ? new Request.Done() : new Request.ForAllNames();
   }
 
   private Tally tally() {
-    return knownTally.plus(1, tallyOf(new Payees(new BitSet(), lacking).ids()));
-  }
-
-  private Tally tallyOf(Stream<int[]> ids) {
-    return Tally.of(offer.pairKey(), ids, new Names(directory.accounts(), lacking));
-  }
-
-  private byte[] ask(Request request) {
-    courier.send(peer, Request.topic(step), request.encode());
-    return courier.receive(peer, Request.replyTopic(step++));
+    Hasher hasher = new KeyedHash(payer.pairKey());
+    return Tally.of(
+        LongStream.concat(
+            known.stream().mapToLong(account -> slice.names().hash(account, hasher)),
+            lacking.stream().mapToLong(name -> hasher.hash(name, 0, name.length))));
   }
 }

@@ -1,11 +1,11 @@
 package org.crosscut.bank.align;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
-import org.crosscut.graph.Tables;
 import org.crosscut.protocol.wire.SymbolReader;
 import org.crosscut.protocol.wire.SymbolWriter;
 
@@ -21,8 +21,8 @@ import org.crosscut.protocol.wire.SymbolWriter;
 record Sketch(int[] prefixes, DifferenceTable table) {
   private static final String FORMAT = "sketch";
 
-  static Sketch of(Tokens tokens, Request.ForSketch shape) {
-    int ghosts = tokens.ids().size();
+  static Sketch of(long[] tokens, Request.ForSketch shape) {
+    int ghosts = tokens.length;
     if (shape.filterBits() > Request.PREFIX_BITS
         || shape.cells() == 0
         || shape.cells() % DifferenceTable.PARTS != 0
@@ -30,12 +30,10 @@ record Sketch(int[] prefixes, DifferenceTable table) {
       throw new FormatException(shape + " does not suit " + ghosts + " ghosts");
     }
     DifferenceTable table = new DifferenceTable(new long[shape.cells()]);
+    Arrays.stream(tokens).forEach(table::toggle);
     BitSet prefixes = new BitSet(1 << shape.filterBits());
-    tokens.forEach((_, token) -> {
-      table.toggle(token);
-      prefixes.set(Tokens.prefix(token, shape.filterBits()));
-    });
-    return new Sketch(Tables.join(Bits.slices(prefixes).toList()), table);
+    Arrays.stream(tokens).forEach(token -> prefixes.set(Tokens.prefix(token, shape.filterBits())));
+    return new Sketch(prefixes.stream().toArray(), table);
   }
 
   byte[] encode(Request.ForSketch shape) {

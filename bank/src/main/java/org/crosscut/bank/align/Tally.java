@@ -1,40 +1,58 @@
 package org.crosscut.bank.align;
 
 import java.util.Arrays;
-import java.util.stream.Stream;
-import org.crosscut.ledger.NameSource;
-import org.crosscut.ledger.store.Visitor;
+import java.util.stream.LongStream;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
 
 /**
  * A few hundred bytes that tell whether two sets of keyed hashes are equal and, if not, about how
- * far apart they are.
+ * far apart they are. A payer offers one for each slice of its ghosts.
+ *
+ * <pre>
+ * Offer = Envelope("offer", 2, [sum:u64 count:varint{128}])       nothing for an empty set
+ * </pre>
  *
  * @param sum of the hashes; different sets agree on it with probability 2^-64
  * @param counts how many hashes fall in each bucket
  */
 record Tally(long sum, int[] counts) {
   /** The estimate's standard error is sqrt(2 / BUCKETS), an eighth. */
-  static final int BUCKETS = 128;
+  private static final int BUCKETS = 128;
 
-  static Tally of(byte[] key, Stream<int[]> ids, NameSource names) {
-    KeyedHash hasher = new KeyedHash(key);
+  private static final String FORMAT = "offer";
+
+  static Tally of(LongStream hashes) {
     long[] sum = new long[1];
     int[] counts = new int[BUCKETS];
-    Visitor add =
-        (_, bytes, from, to) -> {
-          long hash = hasher.hash(bytes, from, to);
-          sum[0] += hash;
-          counts[(int) hash & (BUCKETS - 1)]++;
-        };
-    ids.forEachOrdered(slice -> names.forEach(slice, add));
+    hashes.forEach(hash -> {
+      sum[0] += hash;
+      counts[(int) hash & (BUCKETS - 1)]++;
+    });
     return new Tally(sum[0], counts);
   }
 
-  /** With the other's hashes added, or for -1 taken away. */
-  Tally plus(int sign, Tally other) {
-    int[] sums = new int[BUCKETS];
-    Arrays.setAll(sums, bucket -> counts[bucket] + sign * other.counts[bucket]);
-    return new Tally(sum + sign * other.sum, sums);
+  static String topic(int slice) {
+    return "align/offer/" + slice;
+  }
+
+  byte[] encode() {
+    ByteWriter out = new ByteWriter();
+    if (size() > 0) {
+      out.writeLong(sum);
+      Arrays.stream(counts).forEach(out::writeVarInt);
+    }
+    return Envelope.seal(FORMAT, 2, out.toArray());
+  }
+
+  static Tally decode(byte[] sealed) {
+    ByteReader in = Envelope.read(FORMAT, 2, sealed);
+    if (in.remaining() == 0) return of(LongStream.empty());
+    Tally tally = new Tally(in.readLong(), new int[BUCKETS]);
+    Arrays.setAll(tally.counts, _ -> in.readVarInt());
+    in.expectEnd();
+    return tally;
   }
 
   long size() {

@@ -8,16 +8,14 @@
  * is ever sent.
  *
  * <ul>
- *   <li>{@link org.crosscut.bank.align.Aligner} runs the exchange with every peer, and gives an
- *       {@link org.crosscut.bank.align.Alignment}. Its {@code Directory} sorts the bank's accounts
- *       out first.
+ *   <li>A bank's {@link org.crosscut.bank.align.Greeting} gives its peers that key, and cuts its
+ *       accounts into {@link org.crosscut.bank.align.Slice}s. Each is aligned apart from the rest.
+ *   <li>{@link org.crosscut.bank.align.Aligner} runs the exchange for one rank's slices.
  *   <li>{@code PayerSide} and {@code PayeeSide} are the two ends for one set, and {@code Remedies}
  *       picks the cheapest way to mend a guess.
- *   <li>{@code Offer}, {@code Request}, {@code Sketch} and {@code NameList} are the messages.
- *   <li>{@code Tally} compares two sets, and {@code DifferenceTable} finds where they differ.
- *   <li>{@code KeyedHash} and {@code Tokens} hash {@link org.crosscut.bank.align.Names}.
- *   <li>Lists wait in a depot, sets of {@link org.crosscut.bank.align.Ids} are read in slices of
- *       {@code Bits}, and the few steps that need much memory take {@code Turns}.
+ *   <li>{@code Tally}, {@code Request}, {@code Sketch} and {@code NameList} are the messages. The
+ *       first compares two sets, and {@code DifferenceTable} finds where they differ.
+ *   <li>{@code KeyedHash} and {@code Tokens} hash names.
  * </ul>
  */
 package org.crosscut.bank.align;

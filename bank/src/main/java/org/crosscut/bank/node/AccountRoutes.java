@@ -23,10 +23,13 @@ final class AccountRoutes {
   private final ServedClusterings servedClusterings;
   private final Opened<String, LabelTable> tables;
 
-  AccountRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings) {
+  AccountRoutes(
+      Voter<?, ?, ?> voter,
+      ServedClusterings servedClusterings,
+      Opened<String, LabelTable> tables) {
     this.bank = voter.node().config().site();
     this.servedClusterings = servedClusterings;
-    this.tables = new Opened<>(name -> LabelTable.open(voter.files().get(name)));
+    this.tables = tables;
   }
 
   void add(Api api) {

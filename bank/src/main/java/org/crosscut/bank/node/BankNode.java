@@ -2,23 +2,23 @@ package org.crosscut.bank.node;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.concurrent.atomic.AtomicReference;
+import org.crosscut.base.files.Disk;
 import org.crosscut.ledger.Intake;
+import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Ledger;
-import org.crosscut.net.raft.LogConfig;
-import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.BankState;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ClusteringRoutes;
+import org.crosscut.site.http.Opened;
 import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.http.StatusRoutes;
 import org.crosscut.site.node.Heap;
 import org.crosscut.site.node.Node;
-import org.crosscut.site.node.Rank;
 import org.crosscut.site.node.Voter;
 import org.crosscut.site.node.Worker;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a node of a bank. */
 public final class BankNode {
@@ -31,28 +31,25 @@ public final class BankNode {
 
   public static Node start(NodeConfig config) throws IOException {
     Node node = new Node(config);
-    ShardSource shards = new ShardSource(node);
-    var first = new CompletableFuture<BiFunction<BankWork, Rank, byte[]>>();
+    var local = new AtomicReference<@Nullable VoterService>();
     Worker worker =
         new Worker(
             node,
             spec ->
-                new BankWork(
-                    spec,
-                    config.siteNumber(),
-                    shards,
-                    (work, rank) -> first.join().apply(work, rank)));
+                BankRole.computation(
+                    spec, config.siteNumber(), new VoterCalls(node, spec.round(), local.get())));
     if (config.self().voter()) {
       Ledger ledger =
           node.own(new Ledger(node.path("ledger"), config.banks(), config.siteNumber()));
-      Depots depots =
-          new Depots(
-              node.path("spill"), Runtime.getRuntime().maxMemory(), LogConfig.DEFAULT_FLOOR_BYTES);
-      BankRole role = new BankRole(config, ledger, depots);
-      var voter = Voter.start(node, worker, role);
-      first.complete((work, rank) -> Json.write(role.lead(voter, work, rank)));
-      node.repeat("tidy", TIDY_EVERY, () -> tidy(voter, depots));
-      shards.serve(ledger, voter.log()::reportDamage);
+      // Release 0.2 kept a round's ids here, and may have been stopped during one.
+      Disk.deleteTree(node.path("spill"));
+      var voter = Voter.start(node, worker, new BankRole(config, ledger));
+      node.repeat("tidy", TIDY_EVERY, () -> tidy(voter));
+      Opened<String, LabelTable> tables = new Opened<>(name -> BankRole.open(voter, name));
+      VoterService service =
+          new VoterService(ledger, voter.files(), tables::get, voter.log()::reportDamage);
+      service.serve(node.rpc());
+      local.set(service);
       node.expectLargeRoundsOnce(() -> ledger.ownedRows() >= LARGE_ROWS);
       node.repeat(
           "heap-watch",
@@ -67,7 +64,7 @@ public final class BankNode {
       ClusteringRoutes.add(api, servedClusterings);
       TransferRoutes.add(
           api, new Intake(config.banks(), config.siteNumber(), voter.log()::append, ledger::stamp));
-      new AccountRoutes(voter, servedClusterings).add(api);
+      new AccountRoutes(voter, servedClusterings, tables).add(api);
       ReconciliationRoutes.add(api, voter, ledger);
       api.start();
     }
@@ -75,11 +72,9 @@ public final class BankNode {
   }
 
   /** Frees the disk of what a round left behind, however it ended. */
-  private static void tidy(Voter<BankState, ?, ?> voter, Depots depots) {
-    BankState state = voter.state();
-    depots.end(state.newestRoundOver());
-    if (!state.open()) {
-      voter.files().abandonBeginning();
+  private static void tidy(Voter<BankState, ?, ?> voter) {
+    if (!voter.state().open()) {
+      voter.files().release();
     }
   }
 

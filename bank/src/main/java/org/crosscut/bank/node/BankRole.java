@@ -5,6 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.crosscut.bank.round.BankResult;
+import org.crosscut.bank.round.BankRound;
+import org.crosscut.bank.round.Brief;
+import org.crosscut.bank.round.Voters;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Snapshot;
@@ -17,7 +20,7 @@ import org.crosscut.protocol.control.BankState;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.Participant;
 import org.crosscut.site.NodeConfig;
-import org.crosscut.site.node.Rank;
+import org.crosscut.site.node.Computation;
 import org.crosscut.site.node.Role;
 import org.crosscut.site.node.RoundState;
 import org.crosscut.site.node.Tenure;
@@ -25,23 +28,23 @@ import org.crosscut.site.node.Voter;
 import org.crosscut.site.team.Needs;
 import org.jspecify.annotations.Nullable;
 
-/** A bank's log, which orders transfers and cuts together, and its leader's computation. */
+/** A bank's log, which orders transfers and cuts together, and its leader's part in a round. */
 final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   /** With fewer accounts to a worker, supersteps cost more than the work that they share. */
   private static final int ACCOUNTS_A_WORKER = 120_000;
 
   private static final int HEAP_BYTES_AN_ACCOUNT = 1050;
   private static final int HEAP_BYTES_A_TRANSFER = 150;
-  private static final long HELD_BYTES_AN_ACCOUNT = 30;
 
   private final NodeConfig config;
   private final Ledger ledger;
-  private final Depots depots;
   private final byte[] secret;
   private final RoundState<BankState> rounds = new RoundState<>(BankState.class, BankState.EMPTY);
+  private @Nullable Briefed briefed;
 
-  BankRole(NodeConfig config, Ledger ledger, Depots depots) throws IOException {
-    this.depots = depots;
+  private record Briefed(long round, Brief brief) {}
+
+  BankRole(NodeConfig config, Ledger ledger) throws IOException {
     this.config = config;
     this.ledger = ledger;
     this.secret = Files.readAllBytes(Path.of(config.keys(), NodeConfig.SECRET_FILE));
@@ -122,52 +125,66 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   @Override
   public long heldBytes() {
-    return ledger.accounts() * HELD_BYTES_AN_ACCOUNT;
+    return ledger.heapBytes();
   }
 
   @Override
   public boolean firstRankAtVoter() {
-    return true;
+    return false;
+  }
+
+  /** The program of every rank. */
+  static Computation computation(RoundSpec spec, int bank, Voters voters) {
+    BankRound round = new BankRound(spec, bank);
+    return rank ->
+        round
+            .run(
+                rank.team(),
+                rank.courier(),
+                Json.read(rank.brief(), Brief.class),
+                voters,
+                rank.progress())
+            .map(BankResult::encode)
+            .orElse(new byte[0]);
   }
 
   @Override
   public byte[] brief(
       Voter<BankState, BankEvent, Participant.Result> voter, RoundSpec spec, int rank) {
-    return new byte[0];
+    return Json.write(brief(voter, spec));
+  }
+
+  /** All ranks must get the same, even if the earlier table is lost or found meanwhile. */
+  private synchronized Brief brief(
+      Voter<BankState, BankEvent, Participant.Result> voter, RoundSpec spec) {
+    if (briefed == null || briefed.round != spec.round()) {
+      Brief.Earlier earlier =
+          voter
+              .state()
+              .latest()
+              .flatMap(c ->
+                  voter.recall(
+                      c.files().labels(),
+                      name -> new Brief.Earlier(name, open(voter, name).round())))
+              .orElse(null);
+      briefed =
+          new Briefed(spec.round(), Brief.of(spec, ledger.snapshot(spec.round()), secret, earlier));
+    }
+    return briefed.brief;
+  }
+
+  static LabelTable open(Voter<?, ?, ?> voter, String table) {
+    return LabelTable.open(table, voter.files()::get);
   }
 
   @Override
   public Participant.Result conclude(
       Voter<BankState, BankEvent, Participant.Result> voter, RoundSpec spec, List<byte[]> results) {
-    return Json.read(results.getFirst(), Participant.Result.class);
-  }
-
-  /** Rank 0's part of an attempt, up to storing its files. */
-  Participant.Result lead(
-      Voter<BankState, BankEvent, Participant.Result> voter, BankWork work, Rank rank) {
-    RoundSpec spec = rank.spec();
+    BankResult result = BankResult.decode(results.getFirst());
     Snapshot snapshot = ledger.snapshot(spec.round());
-    LabelTable previous =
-        voter
-            .state()
-            .latest()
-            .flatMap(c -> voter.recall(c.files().labels(), LabelTable::open))
-            .orElse(null);
-    BankResult result =
-        work.round()
-            .lead(
-                rank.team(),
-                rank.courier(),
-                snapshot,
-                work.shards(),
-                secret,
-                previous,
-                voter::beginLabels,
-                depots.of(spec.round(), snapshot.accounts().size()),
-                rank.progress());
     Long windowStart = config.policy().window() == null ? null : snapshot.windowStart();
     return new Participant.Result(
         new Manifest.Cut(snapshot.position(), snapshot.transfers(), snapshot.amount(), windowStart),
-        voter.store(null, result.labelTable(), result.auditPseudonyms()));
+        voter.store(null, result.labelIndex(), result.labelParts(), result.auditPseudonyms()));
   }
 }

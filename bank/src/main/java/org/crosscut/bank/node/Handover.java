@@ -8,7 +8,6 @@ import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.control.Custody;
 import org.crosscut.protocol.control.Participant;
 import org.crosscut.protocol.outcome.Outcome;
-import org.crosscut.protocol.wire.Parcels;
 import org.crosscut.site.node.Node;
 import org.crosscut.site.node.Tenure;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +55,7 @@ final class Handover implements Participant.Outcomes {
 
   @Override
   public synchronized void expect() {
-    Courier courier = new Parcels(tenure.courier());
+    Courier courier = tenure.courier();
     awaited =
         CompletableFuture.supplyAsync(() -> courier.receive(hub, Outcome.TOPIC), Threads.POOL)
             .thenAccept(this::put);

@@ -25,13 +25,16 @@ public final class Tallies {
   private final int[] tally;
   private final Int2IntOpenHashMap placeOfVertex;
 
-  /** The two arrays, which have one length, are rank 0's. {@code isOwn} is by global id. */
+  /**
+   * The two arrays, which have one length, are the same on every rank. {@code isOwn} is by global
+   * id.
+   */
   public Tallies(Graph share, IntPredicate isOwn, int[] vertex, int[] tally) {
     this.share = share;
     this.team = share.team();
     this.isOwn = isOwn;
-    this.vertex = Collectives.broadcast(team, vertex);
-    this.tally = Collectives.broadcast(team, tally);
+    this.vertex = vertex;
+    this.tally = tally;
     this.placeOfVertex = places(this.vertex);
   }
 
@@ -44,9 +47,8 @@ public final class Tallies {
     return places;
   }
 
-  /** The encoded {@link TallySums}. The number of tallies is rank 0's. */
-  public byte[] sum(int talliesAtRankZero) {
-    int tallies = (int) Collectives.max(team, (long) talliesAtRankZero);
+  /** The encoded {@link TallySums}. */
+  public byte[] sum(int tallies) {
     double[] sums = new double[FIELDS * tallies];
     double[] edges = new double[sums.length];
     for (int place = 0; place < vertex.length; place++) {

@@ -1,12 +1,32 @@
 package org.crosscut.bank.round;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a bank must store before the hub may publish the round.
  *
- * @param labelTable an encoded {@code LabelTable} of the bank's own accounts, in pieces
+ * @param labelIndex the file that makes a {@code LabelTable} of the parts
+ * @param labelParts the names of the parts' files, which the voters already have
  * @param auditPseudonyms encoded {@code AuditPseudonyms}, if the round is audited
  */
-public record BankResult(List<byte[]> labelTable, byte @Nullable [] auditPseudonyms) {}
+public record BankResult(
+    byte[] labelIndex, List<String> labelParts, byte @Nullable [] auditPseudonyms) {
+  /** For the way from rank 0 to the leader. */
+  public byte[] encode() {
+    ByteWriter out = new ByteWriter().writeBytes(labelIndex).writeVarInt(labelParts.size());
+    labelParts.forEach(out::writeString);
+    return (auditPseudonyms == null ? out : out.writeBytes(auditPseudonyms)).toArray();
+  }
+
+  public static BankResult decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new BankResult(
+        in.readBytes(),
+        Stream.generate(in::readString).limit(in.readVarInt()).toList(),
+        in.remaining() == 0 ? null : in.readBytes());
+  }
+}

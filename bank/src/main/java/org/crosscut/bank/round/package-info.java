@@ -1,10 +1,15 @@
 /**
- * A bank's side of a round, with no socket or disk: rank 0 keeps its lists in whatever depot it is
- * given.
+ * A bank's side of a round, with no socket or disk. {@link org.crosscut.bank.round.BankRound} is
+ * the one program that every rank runs. It is given a {@link org.crosscut.bank.round.Brief}, reads
+ * and stores through {@link org.crosscut.bank.round.Voters}, and ends in a {@link
+ * org.crosscut.bank.round.BankResult}. Its stages are the packages:
  *
- * <p>{@link org.crosscut.bank.round.BankRound} runs the stages, each in a package of its own.
- * {@code build} makes the share, {@code names} joins it to the numbering agreed with the peers,
- * {@code groups} groups accounts if the round asks for that, {@code upload} samples and sends, and
- * {@code close} turns the hub's labels into a {@link org.crosscut.bank.round.BankResult}.
+ * <ol>
+ *   <li>{@code build} makes the share, a graph of the pairs that the bank owns.
+ *   <li>{@code names} agrees with the peers how its vertices are numbered.
+ *   <li>{@code groups}, if the round has them, stands between the accounts and the hub.
+ *   <li>{@code upload} samples the share and sends the sample.
+ *   <li>{@code close} refines the hub's labels, scores them, and writes the label table.
+ * </ol>
  */
 package org.crosscut.bank.round;

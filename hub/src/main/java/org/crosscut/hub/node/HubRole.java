@@ -127,7 +127,7 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
       if (rank.team().rank() == 0) {
         return Json.write(lead(voter.get(), round, rank));
       }
-      round.assist(rank.team());
+      round.assist(rank.team(), rank.courier());
       return new byte[0];
     };
   }
@@ -140,7 +140,9 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
             .state()
             .latest()
             .flatMap(c ->
-                voter.recall(c.outcome(), file -> Outcome.decode(ServedClusterings.read(file))))
+                voter.recall(
+                    c.outcome(),
+                    name -> Outcome.decode(ServedClusterings.read(voter.files().get(name)))))
             .orElse(null);
     StageClock clock = new StageClock(rank.progress());
     HubResult result = round.lead(rank.team(), rank.courier(), previous, clock);
@@ -155,6 +157,6 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
         errors,
         stageSeconds,
         result.outcome().length,
-        voter.store(result.outcome(), null, result.auditGraph()));
+        voter.store(result.outcome(), null, List.of(), result.auditGraph()));
   }
 }

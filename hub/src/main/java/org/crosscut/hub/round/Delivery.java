@@ -52,7 +52,6 @@ final class Delivery {
   private final byte[][] indexes;
   private final AtomicInteger indexesMissing;
   private @Nullable Layout layout;
-  private boolean delivered;
 
   /**
    * Rank 0 calls {@code admit} when it has the last index, and before any large upload may come.
@@ -86,21 +85,12 @@ final class Delivery {
   List<Part> deliver(Consumer<Part> reader) {
     Consumer<List<Part>> read =
         parts -> Parallel.forEach(parts.size(), i -> reader.accept(parts.get(i)));
-    delivered = true;
     List<Part> audit = new ArrayList<>();
     if (team.rank() > 0) {
       Feed.drain(List.of(this::receiveFromRankZero), read);
     }
     Relay.checkAtRankZero(team, () -> lead(read, audit));
     return audit;
-  }
-
-  /** Tells the banks that their parts are not needed, unless they were delivered. Collective. */
-  void decline() {
-    List<Upload> uploads = layout().uploads();
-    if (courier != null && !delivered) {
-      uploads.forEach(upload -> flow(upload).decline());
-    }
   }
 
   private void lead(Consumer<List<Part>> read, List<Part> audit) {
@@ -169,7 +159,9 @@ final class Delivery {
 
   private void receiveFromBank(int bank, Consumer<Part> sink) {
     Upload upload = upload(bank);
-    flow(upload).receive((bytes, number) -> sink.accept(new Part(upload, number, bytes)));
+    for (int number = 0; number < upload.parts(); number++) {
+      sink.accept(new Part(upload, number, courier().receive(bank, upload.partTopic(number))));
+    }
   }
 
   /** At rank 0, from one thread for each bank at a time. */
@@ -192,11 +184,7 @@ final class Delivery {
   private void admitAll() {
     Layout all = Layout.of(spec.round(), Arrays.asList(indexes));
     admit.accept(all);
-    all.uploads().forEach(upload -> flow(upload).admit());
-  }
-
-  private UploadFlow flow(Upload upload) {
-    return new UploadFlow(spec, courier(), upload);
+    all.uploads().forEach(upload -> UploadFlow.admit(spec, courier(), upload));
   }
 
   private Courier courier() {

@@ -1,18 +1,17 @@
 package org.crosscut.hub.round;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.crosscut.base.Indices;
 import org.crosscut.base.Method;
 import org.crosscut.base.Parallel;
-import org.crosscut.bsp.Collectives;
-import org.crosscut.bsp.Relay;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
 import org.crosscut.hub.analysis.Descent;
 import org.crosscut.hub.round.Tiling.Strip;
+import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
@@ -32,51 +31,47 @@ final class History {
   private final Graph graph;
   private final long since;
 
-  /** At rank 0, the banks that have that round's labels. */
+  /** The banks that have that round's labels. */
   private final int[] witnesses;
 
   /** By owned vertex; empty in a first round. */
   private final int[] earlier;
 
-  /** {@code messages} are rank 0's {@link EarlierLabels}, by bank. */
-  History(Merged merged, List<byte[]> messages) {
+  History(Merged merged, Courier courier) {
     this.graph = merged.graph();
-    long[] rounds = messages.stream().mapToLong(EarlierLabels::round).toArray();
-    this.since =
-        Collectives.max(graph.team(), Arrays.stream(rounds).max().orElse(Lineage.NO_ROUND));
+    long[] rounds =
+        IntStream.range(0, merged.layout().banks())
+            .mapToLong(
+                bank -> EarlierLabels.decodeRound(courier.receive(bank, EarlierLabels.TOPIC)))
+            .toArray();
+    this.since = Arrays.stream(rounds).max().orElse(Lineage.NO_ROUND);
     this.witnesses = IntStream.range(0, rounds.length).filter(b -> rounds[b] == since).toArray();
-    this.earlier = since == Lineage.NO_ROUND ? new int[0] : decode(merged, messages);
+    this.earlier = since == Lineage.NO_ROUND ? new int[0] : receive(merged, courier);
   }
 
-  private int[] decode(Merged merged, List<byte[]> messages) {
-    List<Strip> all = merged.tiling().strips();
-    List<byte[]> byStrip = new ArrayList<>();
-    for (int bank = 0; bank < messages.size(); bank++) {
-      byte[] message = messages.get(bank);
-      boolean isWitness = EarlierLabels.round(message) == since;
-      List<byte[]> pages =
-          isWitness ? EarlierLabels.pages(message, merged.tiling().banks().count(bank)) : List.of();
-      while (byStrip.size() < all.size() && all.get(byStrip.size()).bank() == bank) {
-        byStrip.add(isWitness ? pages.get(all.get(byStrip.size()).page()) : new byte[0]);
-      }
-    }
-    List<byte[]> own = Relay.scatter(graph.team(), byStrip, strip -> all.get(strip).rank());
+  private int[] receive(Merged merged, Courier courier) {
+    List<Strip> own = merged.strips();
+    int[] told =
+        Indices.where(own.size(), i -> Arrays.binarySearch(witnesses, own.get(i).bank()) >= 0);
+    List<byte[]> pages =
+        Arrays.stream(told)
+            .mapToObj(i -> own.get(i).receive(courier, EarlierLabels.TOPIC))
+            .toList();
     int[] labels = new int[graph.owned()];
-    Parallel.forEach(own.size(), i -> decodeStrip(merged, i, own.get(i), labels));
+    Arrays.fill(labels, Overlaps.UNKNOWN);
+    Parallel.forEach(
+        told.length,
+        i -> {
+          Strip strip = own.get(told[i]);
+          int[] read = EarlierLabels.decodePage(pages.get(i), merged.runsOfPage(told[i]));
+          System.arraycopy(
+              read,
+              strip.firstRow() % EdgePage.ROWS,
+              labels,
+              merged.firstSlot(strip),
+              strip.rows());
+        });
     return labels;
-  }
-
-  /** An empty page stands for a bank that cannot say. */
-  private static void decodeStrip(Merged merged, int i, byte[] page, int[] labels) {
-    Strip strip = merged.strips().get(i);
-    int slot = merged.firstSlot(strip);
-    if (page.length == 0) {
-      Arrays.fill(labels, slot, slot + strip.rows(), Overlaps.UNKNOWN);
-      return;
-    }
-    int bankRows = merged.tiling().banks().count(strip.bank());
-    int[] read = EarlierLabels.decode(page, strip.page(), bankRows, merged.blockStarts().get(i));
-    System.arraycopy(read, strip.firstRow() % EdgePage.ROWS, labels, slot, strip.rows());
   }
 
   /** The solution to publish in place of a fresh one. */

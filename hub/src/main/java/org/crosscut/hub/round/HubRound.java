@@ -18,9 +18,7 @@ import org.crosscut.protocol.outcome.ClusterTable;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.wire.ClusterSums;
-import org.crosscut.protocol.wire.EarlierLabels;
 import org.crosscut.protocol.wire.GroupNumbers;
-import org.crosscut.protocol.wire.Parcels;
 import org.crosscut.protocol.wire.RowCount;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.spectral.Solution;
@@ -32,9 +30,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One hub node's part in one round: merge, solve, send labels down, check, and send the outcome.
  *
- * <p>All ranks run the same steps, and only rank 0 has a courier. A new attempt waits here until
- * the last one has left, and reuses the merged graph and its solution if the uploads and the team
- * are the same. A {@code Refusal} is thrown on every rank.
+ * <p>All ranks run the same steps. A new attempt waits here until the last one has left, and reuses
+ * the merged graph and its solution if the uploads and the team are the same. A {@code Refusal} is
+ * thrown on every rank.
  */
 public final class HubRound {
   private final RoundSpec spec;
@@ -49,17 +47,18 @@ public final class HubRound {
   /** Runs one attempt as rank 0. */
   public synchronized HubResult lead(
       Team attemptTeam, Courier courier, @Nullable Outcome previous, Progress progress) {
-    return Objects.requireNonNull(run(attemptTeam, new Parcels(courier), previous, progress));
+    return Objects.requireNonNull(run(attemptTeam, courier, previous, progress));
   }
 
   /** Runs one attempt as any other rank. */
-  public synchronized void assist(Team attemptTeam) {
-    run(attemptTeam, null, null, Progress.NONE);
+  public synchronized void assist(Team attemptTeam, Courier courier) {
+    run(attemptTeam, courier, null, Progress.NONE);
   }
 
   private @Nullable HubResult run(
-      Team attemptTeam, @Nullable Courier courier, @Nullable Outcome previous, Progress progress) {
+      Team attemptTeam, Courier ofRank, @Nullable Outcome previous, Progress progress) {
     team.renew(attemptTeam);
+    Courier courier = team.rank() == 0 ? ofRank : null;
     progress.stage("sparsify");
 
     Tiling tiling = tile(courier);
@@ -77,24 +76,22 @@ public final class HubRound {
             team,
             stamps,
             () -> Solver.solve(graph, accounts, k, spec.method(), spec.seed(), progress));
-    History history =
-        new History(
-            merged, courier == null ? List.of() : fromEachBank(courier, EarlierLabels.TOPIC));
+    History history = new History(merged, ofRank);
     Solution solution = history.carryOn(fresh, accounts, spec);
     int limit = k + solution.islands();
 
     progress.stage("labels");
     LabelPost post = new LabelPost(merged, solution.label(), limit);
-    post.sendGhostLabels(courier);
+    post.sendGhostLabels(ofRank);
     post.sendAssignments(
-        courier,
+        ofRank,
         ClusterTotals.measure(graph, accounts, solution.label(), k).encode(),
         Holds.measure(graph, solution.label(), k, merged.paid()));
 
     progress.stage("refine at banks");
     RingPost rings = new RingPost(merged, accounts, solution.label(), limit);
     rings.send(courier);
-    int[] label = post.receiveChanges(courier, k);
+    int[] label = post.receiveChanges(ofRank, k);
     // Refined labels split groups, so their cuts are checked under the hub's own.
     ClusterTotals kept =
         ClusterTotals.measure(graph, accounts, spec.hasGroups() ? solution.label() : label, k);
@@ -150,9 +147,7 @@ public final class HubRound {
     if (!keptMerged.get(team, null, merge).layout().stamps().equals(delivery.layout().stamps())) {
       keptMerged.drop();
     }
-    Merged merged = keptMerged.get(team, null, merge);
-    delivery.decline();
-    return merged;
+    return keptMerged.get(team, null, merge);
   }
 
   private ClusterTable receiveSums(Courier courier, String topic, int limit) {

@@ -1,12 +1,13 @@
 package org.crosscut.hub.round;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Partition;
-import org.crosscut.bsp.Relay;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
@@ -14,14 +15,14 @@ import org.crosscut.hub.round.GhostVertices.Stretch;
 import org.crosscut.hub.round.Tiling.Strip;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.wire.Assignment;
+import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.GhostLabels;
 import org.crosscut.protocol.wire.LabelChanges;
-import org.crosscut.protocol.wire.LabelRuns;
-import org.jspecify.annotations.Nullable;
+import org.crosscut.protocol.wire.Topics;
 
 /**
- * Sends the hub's labels to the banks, and takes their changes back. Each rank codes its own strips
- * and its own stretches of ghosts, and rank 0 only joins the segments. All methods are collective.
+ * Sends the hub's labels to the banks, and takes their changes back. Each rank sends the pages that
+ * begin in its strips, and its own stretches of ghosts. All methods are collective.
  *
  * <p>The hub knows every list of ghosts, so it sends their labels itself, which saves the trip from
  * the ghost's bank to the payer's.
@@ -43,7 +44,7 @@ final class LabelPost {
   }
 
   /** These are most of the bytes, so they should leave first. */
-  void sendGhostLabels(@Nullable Courier courier) {
+  void sendGhostLabels(Courier courier) {
     GhostVertices tickets = merged.tickets();
     int[] labels = Tables.lookUp(team, merged.graph().partition(), label, tickets.vertices());
     List<Stretch> own = tickets.own();
@@ -52,97 +53,73 @@ final class LabelPost {
             own.size(),
             i -> {
               int from = tickets.offset(own.get(i));
-              return GhostLabels.segment(limit, labels, from, from + own.get(i).ghosts());
+              return GhostLabels.encode(limit, labels, from, from + own.get(i).ghosts());
             });
-    if (courier == null) {
-      Relay.gather(team, coded);
-    } else {
-      GhostLists lists = new GhostLists(merged.layout(), courier);
-      Relay.gather(team, coded, lists::add);
-    }
-  }
-
-  /** Sends each list as soon as it is whole, so that rank 0 never holds the labels twice. */
-  private static final class GhostLists {
-    private final Layout layout;
-    private final Courier courier;
-    private final List<byte[]> segments = new ArrayList<>();
-    private int list;
-
-    GhostLists(Layout layout, Courier courier) {
-      this.layout = layout;
-      this.courier = courier;
-      sendWhole();
-    }
-
-    /** Segments come in the order of their tickets. */
-    void add(byte[] segment) {
-      segments.add(segment);
-      sendWhole();
-    }
-
-    private void sendWhole() {
-      for (int banks = layout.banks(); list < banks * banks; list++) {
-        int payee = list / banks;
-        int payer = list % banks;
-        int ghosts = layout.firstTicket(payee, payer + 1) - layout.firstTicket(payee, payer);
-        if (segments.size() < Math.ceilDiv(ghosts, GhostLabels.SEGMENT)) {
-          return;
-        }
-        if (payer != payee) {
-          courier.send(payer, GhostLabels.topic(payee), GhostLabels.seal(segments));
-        }
-        segments.clear();
-      }
+    for (int i = 0; i < own.size(); i++) {
+      Stretch stretch = own.get(i);
+      int place =
+          stretch.firstTicket() - merged.layout().firstTicket(stretch.payee(), stretch.payer());
+      String topic = Topics.piece(GhostLabels.topic(stretch.payee()), place / GhostLabels.SEGMENT);
+      courier.send(stretch.payer(), topic, coded.get(i));
     }
   }
 
   /** {@code hold} is by owned vertex. */
-  void sendAssignments(@Nullable Courier courier, byte[] totals, byte[] hold) {
-    List<Strip> own = merged.strips();
+  void sendAssignments(Courier courier, byte[] totals, byte[] hold) {
+    Assignment assignment = new Assignment(limit, totals);
+    if (team.rank() == 0) {
+      byte[] encoded = assignment.encode();
+      IntStream.range(0, banks.ranks()).forEach(b -> courier.send(b, Assignment.TOPIC, encoded));
+    }
+    int[] sizes = new int[team.size()];
+    merged.tiling().strips().stream()
+        .filter(LabelPost::beginsPage)
+        .forEach(strip -> sizes[strip.rank()] += merged.tiling().pageRows(strip));
+    Partition pages = Partition.ofSizes(sizes);
+    int[] labels = byPages(pages, v -> label[v]);
+    int[] holds = byPages(pages, v -> hold[v]);
+    List<Strip> strips = merged.strips();
+    int[] own = Indices.where(strips.size(), i -> beginsPage(strips.get(i)));
     List<byte[]> coded =
         Parallel.map(
-            own.size(),
+            own.length,
             i -> {
-              Strip strip = own.get(i);
-              int[] runs =
-                  LabelRuns.starts(
-                      merged.blockStarts().get(i),
-                      strip.firstRow(),
-                      strip.firstRow() + strip.rows());
-              return Assignment.segment(limit, runs, label, hold, merged.firstSlot(strip));
+              int offset = strips.get(own[i]).firstVertex() - pages.first(team.rank());
+              return assignment.encodePage(merged.runsOfPage(own[i]), labels, holds, offset);
             });
-    List<byte[]> segments = Relay.gather(team, coded);
-    List<Strip> all = merged.tiling().strips();
-    for (int bank = 0, next = 0; courier != null && bank < banks.ranks(); bank++) {
-      int first = next;
-      while (next < all.size() && all.get(next).bank() == bank) {
-        next++;
-      }
-      courier.send(
-          bank, Assignment.TOPIC, Assignment.seal(limit, totals, segments.subList(first, next)));
+    for (int i = 0; i < own.length; i++) {
+      Strip strip = strips.get(own[i]);
+      courier.send(strip.bank(), Topics.piece(Assignment.TOPIC, strip.page()), coded.get(i));
     }
   }
 
-  /** Waits for every bank's refinement, and returns the final labels by slot. */
-  int[] receiveChanges(@Nullable Courier courier, int k) {
+  private static boolean beginsPage(Strip strip) {
+    return strip.firstRow() % EdgePage.ROWS == 0;
+  }
+
+  private int[] byPages(Partition pages, IntUnaryOperator ofOwned) {
+    int[] owned = new int[merged.graph().owned()];
+    Arrays.setAll(owned, ofOwned);
+    return Tables.assemble(team, pages, List.of(new Tables.Piece(merged.graph().first(), owned)));
+  }
+
+  /** Waits for the banks' refinement, and returns the final labels by slot. */
+  int[] receiveChanges(Courier courier, int k) {
     int[] changed = label.clone();
-    List<byte[]> arrived =
-        courier == null
-            ? List.of()
-            : IntStream.range(0, banks.ranks())
-                .mapToObj(bank -> courier.receive(bank, LabelChanges.TOPIC))
-                .toList();
-    List<byte[]> messages = Relay.multicast(team, arrived, merged.tiling()::owners);
-    int[] own = merged.tiling().banksOf(team.rank());
+    List<Strip> own = merged.strips();
+    List<byte[]> pages =
+        own.stream().map(strip -> strip.receive(courier, LabelChanges.TOPIC)).toList();
     List<LabelChanges> changes =
-        Parallel.map(own.length, i -> LabelChanges.decode(messages.get(i), k, banks.count(own[i])));
+        Parallel.map(
+            own.size(),
+            i -> LabelChanges.decode(pages.get(i), k, merged.tiling().pageRows(own.get(i))));
     Graph graph = merged.graph();
     IntArrayList moved = new IntArrayList();
-    for (int i = 0; i < own.length; i++) {
+    for (int i = 0; i < own.size(); i++) {
+      Strip strip = own.get(i);
       int[] places = changes.get(i).places();
       for (int j = 0; j < places.length; j++) {
-        int slot = banks.first(own[i]) + places[j] - graph.first();
+        int slot = merged.firstSlot(strip) - strip.firstRow() % EdgePage.ROWS + places[j];
         if (slot >= 0 && slot < graph.owned()) {
           changed[slot] = changes.get(i).labels()[j];
           moved.add(slot);

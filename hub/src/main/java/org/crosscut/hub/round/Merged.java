@@ -7,6 +7,8 @@ import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.hub.round.Tiling.Strip;
+import org.crosscut.protocol.wire.EdgePage;
+import org.crosscut.protocol.wire.LabelRuns;
 
 /**
  * One rank's part of the merged sparsifier: the sum of the banks' Laplacians.
@@ -80,5 +82,12 @@ record Merged(
   /** The slot of the first row of one of this rank's strips. */
   int firstSlot(Strip strip) {
     return strip.firstVertex() - graph.first();
+  }
+
+  /** The {@link LabelRuns#starts} of the whole page that this rank's i-th strip is on. */
+  int[] runsOfPage(int i) {
+    Strip strip = strips().get(i);
+    int first = strip.page() * EdgePage.ROWS;
+    return LabelRuns.starts(blockStarts.get(i), first, first + tiling.pageRows(strip));
   }
 }

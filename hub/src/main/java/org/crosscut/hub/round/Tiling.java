@@ -5,7 +5,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.bsp.Partition;
+import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.wire.EdgePage;
+import org.crosscut.protocol.wire.Topics;
 import org.crosscut.protocol.wire.Upload;
 
 /**
@@ -24,6 +26,11 @@ final class Tiling {
   record Strip(int bank, int firstRow, int rows, int firstVertex, int rank) {
     int page() {
       return firstRow / EdgePage.ROWS;
+    }
+
+    /** What its bank says of its page. */
+    byte[] receive(Courier courier, String topic) {
+      return courier.receive(bank, Topics.piece(topic, page()));
     }
   }
 
@@ -97,6 +104,11 @@ final class Tiling {
   /** The banks of which this rank owns any row, ascending. */
   int[] banksOf(int rank) {
     return strips(rank).stream().mapToInt(Strip::bank).distinct().toArray();
+  }
+
+  /** The rows of the whole page that a strip is on. */
+  int pageRows(Strip strip) {
+    return Math.min(EdgePage.ROWS, banks.count(strip.bank) - strip.page() * EdgePage.ROWS);
   }
 
   int stripOf(int vertex) {

@@ -53,7 +53,7 @@ class MergedTest {
   private final EdgeList all = new EdgeList();
   private final int[] paidEdges = new int[IntStream.of(ROWS).sum()];
   private final Map<String, CompletableFuture<byte[]>> mail = new ConcurrentHashMap<>();
-  private final List<Upload.Sealed> uploads = uploads();
+  private final List<Sealed> uploads = uploads();
 
   private final Courier courier =
       new Courier() {
@@ -131,7 +131,7 @@ class MergedTest {
     UploadHeader header = Upload.open(uploads.getFirst().index(), 1, 0).header();
     Roster none = new Roster(1, new int[ROWS[0]], new int[BANKS][0]);
     List<byte[]> pages = pages(0, header, none);
-    uploads.set(0, Upload.seal(1, 0, header, inPages(none), pages));
+    uploads.set(0, Sealed.of(0, header, inPages(none), pages));
     IntStream.range(0, BANKS).forEach(this::post);
     Tiling tiling = new Tiling(ROWS, 1);
     Delivery delivery = delivery(Team.SOLO, tiling, () -> {});
@@ -204,7 +204,7 @@ class MergedTest {
   }
 
   private void post(int bank) {
-    Upload.Sealed upload = uploads.get(bank);
+    Sealed upload = uploads.get(bank);
     slot(bank, Upload.TOPIC).complete(upload.index());
     for (int number = 0; number < upload.parts().size(); number++) {
       slot(bank, Upload.open(upload.index(), 1, bank).partTopic(number))
@@ -213,8 +213,8 @@ class MergedTest {
   }
 
   /** Each bank is one block, so a row is its pseudonym. Every row is on every peer's list. */
-  private List<Upload.Sealed> uploads() {
-    List<Upload.Sealed> sealed = new ArrayList<>();
+  private List<Sealed> uploads() {
+    List<Sealed> sealed = new ArrayList<>();
     for (int bank = 0; bank < BANKS; bank++) {
       List<UploadHeader.Peer> peers = new ArrayList<>();
       int[][] paidBy = new int[BANKS][];
@@ -224,7 +224,7 @@ class MergedTest {
       }
       UploadHeader header = new UploadHeader(ROWS[bank], peers, Map.of());
       Roster roster = new Roster(1, new int[ROWS[bank]], paidBy);
-      sealed.add(Upload.seal(1, bank, header, inPages(roster), pages(bank, header, roster)));
+      sealed.add(Sealed.of(bank, header, inPages(roster), pages(bank, header, roster)));
     }
     return sealed;
   }

@@ -1,13 +1,10 @@
 package org.crosscut.hub.round;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.crosscut.base.Aborted;
 import org.crosscut.base.Method;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.Weighting;
@@ -15,11 +12,9 @@ import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.ClusterTable;
 import org.crosscut.protocol.wire.ClusterSums;
-import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.junit.jupiter.api.Test;
@@ -38,27 +33,6 @@ class PromisesTest {
   }
 
   @Test
-  void aLargeUploadSendsNoPartUntilTheHubAgrees() {
-    List<String> sent = new ArrayList<>();
-    Courier silentHub =
-        new Courier() {
-          @Override
-          public void send(int site, String topic, byte[] body) {
-            sent.add(topic);
-          }
-
-          @Override
-          public byte[] receive(int site, String topic) {
-            throw new Aborted("refused");
-          }
-        };
-    assertThrows(Aborted.class, () -> upload(100_000, 0).send(silentHub, SPEC, 0, 0));
-    assertEquals(List.of("upload"), sent);
-    upload(10, 0).send(silentHub, SPEC, 0, 0);
-    assertEquals(List.of("upload", "upload", "upload/0", "upload/1"), sent);
-  }
-
-  @Test
   void cutsIslandsAndAccountsAreHeldAgainstTheSparsifier() {
     int[] accounts = {1, 1, 2};
     checkClusters(accounts, 0.7, 0);
@@ -71,13 +45,13 @@ class PromisesTest {
     assertRefused("5 accounts of 4", () -> checkClusters(new int[] {2, 1, 2}, 1, 0));
   }
 
-  private static Upload.Sealed upload(int bytes, double error) {
+  private static Sealed upload(int bytes, double error) {
     List<UploadHeader.Peer> peers = List.of(new UploadHeader.Peer(1, 0, 0));
     UploadHeader header = new UploadHeader(4, peers, Map.of(UploadHeader.MEASURED, error));
-    return Upload.seal(1, 0, header, List.of(new byte[0]), List.of(new byte[bytes]));
+    return Sealed.of(0, header, List.of(new byte[0]), List.of(new byte[bytes]));
   }
 
-  private static void checkUpload(Upload.Sealed upload) {
+  private static void checkUpload(Sealed upload) {
     Promises.checkUploads(SPEC, Layout.of(1, List.of(upload.index())), 4);
   }
 

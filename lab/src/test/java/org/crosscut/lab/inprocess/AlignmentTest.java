@@ -22,18 +22,22 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.crosscut.bank.align.Aligner;
-import org.crosscut.bank.align.Alignment;
+import org.crosscut.bank.align.Greeting;
+import org.crosscut.bank.round.build.Places;
+import org.crosscut.bank.round.names.AccountPages;
+import org.crosscut.bank.round.names.Alignment;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Method;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.LocalTeams;
-import org.crosscut.graph.Tables;
+import org.crosscut.bsp.Team;
 import org.crosscut.ledger.Accounts;
 import org.crosscut.ledger.LocalLedger;
-import org.crosscut.ledger.NameSource;
+import org.crosscut.ledger.Names;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.node.inprocess.Switchboard;
+import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -75,16 +79,19 @@ class AlignmentTest {
         for (double missing : new double[] {0, 0.01, 0.5, 1}) {
           World world = new World(accounts, receiveOnly, missing, missing < 0.5 ? 25 : 0);
           assertEquals(expected, align(world, round, new Switchboard()), world.toString());
+          if (accounts > 1 && receiveOnly > 0) {
+            assertEquals(expected, align(world, round, new Switchboard(), 3), "sliced " + world);
+          }
         }
       }
     }
   }
 
   @Test
-  void wholeMirrorsCostOneSmallMessageAndNobodyWaitsForAReply() throws IOException {
+  void wholeMirrorsCostAFewSmallMessagesAndNoReply() throws IOException {
     Switchboard board = new Switchboard();
     align(new World(9000, 0.1, 0, 0), 1, board);
-    assertEquals(Set.of("align/offer", "align/request0"), topics(board));
+    assertEquals(Set.of("align/greeting", "align/offer", "align/request0"), topics(board));
     assertTrue(board.bytes() < 6 * 300, board.bytes() + " bytes");
   }
 
@@ -98,7 +105,8 @@ class AlignmentTest {
     align(new World(9000, 0, 1, 0), 1, none);
     assertTrue(none.bytes() < 6 * 3000 * 2, none.bytes() + " bytes");
     assertEquals(
-        Set.of("align/offer", "align/request0", "align/reply0", "align/request1"), topics(none));
+        Set.of("align/greeting", "align/offer", "align/request0", "align/reply0", "align/request1"),
+        topics(none));
   }
 
   @Test
@@ -120,7 +128,13 @@ class AlignmentTest {
 
   @Test
   void anyMessageCutShortFailsTheAttempt() {
-    for (String topic : List.of("align/offer", "align/request0", "align/reply0", "align/reply1")) {
+    for (String topic :
+        List.of(
+            "align/greeting",
+            "align/offer/0",
+            "align/request0/0",
+            "align/reply0/0",
+            "align/reply1/0")) {
       Switchboard board =
           new Switchboard(message ->
               message.topic().equals(topic)
@@ -153,6 +167,12 @@ class AlignmentTest {
   }
 
   private List<Named> align(World world, long round, Switchboard board) throws IOException {
+    return align(world, round, board, 1);
+  }
+
+  /** With several, banks have unequal numbers of slices, and teams of unequal sizes. */
+  private List<Named> align(World world, long round, Switchboard board, int slices)
+      throws IOException {
     RoundSpec spec =
         new RoundSpec(round, 1, 0.5, 1, Method.MULTILEVEL, 1, BANKS, false, Weighting.AMOUNT);
     Path root = Files.createTempDirectory(folder, "ledgers");
@@ -165,11 +185,26 @@ class AlignmentTest {
             try (LocalLedger ledger = new LocalLedger(root.resolve("b" + bank), BANKS, bank)) {
               List<End> ends = fill(ledger, world, bank);
               Snapshot snapshot = ledger.cut();
+              List<Greeting> sent =
+                  Greeting.toEachBank(spec, 1, 1, new byte[] {(byte) bank}).stream()
+                      .map(g ->
+                          new Greeting(
+                              1, 1 + (slices - 1) * (1 + 2 * bank), g.order(), g.pairKey()))
+                      .toList();
+              Courier courier = board.courier(bank);
+              IntStream.range(0, BANKS.size())
+                  .filter(peer -> peer != bank)
+                  .forEach(peer -> sent.get(peer).send(courier, peer));
+              List<Greeting> heard =
+                  IntStream.range(0, BANKS.size())
+                      .mapToObj(
+                          peer -> peer == bank ? sent.get(bank) : Greeting.receive(courier, peer))
+                      .toList();
+              Aligner aligner = new Aligner(courier, bank, sent, heard);
               BitSet live = live(snapshot.accounts(), ends);
-              byte[] secret = {(byte) bank};
+              int ranks = slices == 1 ? 1 : new int[] {7, 1, 2}[bank];
               return named(
-                  Aligner.run(
-                      board.courier(bank), spec, bank, snapshot, live, secret, new TinySlices()),
+                  LocalTeams.run(ranks, rank -> align(rank, aligner, snapshot, live)),
                   snapshot.accounts());
             } catch (RuntimeException e) {
               // As on real nodes, one bank's failure calls the attempt off for those that wait.
@@ -212,18 +247,41 @@ class AlignmentTest {
     return live;
   }
 
-  private static Named named(Alignment alignment, Accounts accounts) {
-    int[] own = alignment.own().toArray();
-    return new Named(
-        names(own, alignment.names()),
-        alignment.ghosts().stream().map(ids -> names(ids.toArray(), accounts)).toList(),
-        alignment.paidBy().stream()
-            .map(paid -> names(Tables.select(own, paid.placesIn(own)), alignment.names()))
-            .toList());
+  /** A live account's vertex is its id. */
+  private static Alignment align(Team team, Aligner aligner, Snapshot snapshot, BitSet live) {
+    Places places = new Places(team, snapshot.accounts().size());
+    int first = places.readers().first(team.rank());
+    int[] vertex =
+        IntStream.range(0, places.readers().count(team.rank()) * places.perShard())
+            .map(p -> p % places.perShard() * Snapshot.SHARDS + first + p / places.perShard())
+            .map(id -> live.get(id) ? id : -1)
+            .toArray();
+    AccountPages pages = new AccountPages(team, aligner.bank(), places, snapshot::namePage);
+    return Alignment.of(aligner, pages.toSlices(aligner.heard(), vertex, snapshot::mirrors).get());
   }
 
-  private static List<String> names(int[] ids, NameSource names) {
-    return Arrays.stream(ids).mapToObj(id -> new String(names.name(id), UTF_8)).toList();
+  private static Named named(List<Alignment> ranks, Accounts accounts) {
+    Named all = new Named(new ArrayList<>(), byBank(), byBank());
+    for (Alignment rank : ranks) {
+      int first = all.own().size();
+      for (Names slice : rank.names()) {
+        IntStream.range(0, slice.size())
+            .forEach(i -> all.own().add(new String(slice.get(i), UTF_8)));
+      }
+      for (int peer = 0; peer < BANKS.size(); peer++) {
+        for (int id : rank.ghosts()[peer]) {
+          all.ghosts().get(peer).add(new String(accounts.name(id), UTF_8));
+        }
+        for (int place : rank.paidBy()[peer]) {
+          all.paidBy().get(peer).add(all.own().get(first + place));
+        }
+      }
+    }
+    return all;
+  }
+
+  private static List<List<String>> byBank() {
+    return BANKS.stream().<List<String>>map(_ -> new ArrayList<>()).toList();
   }
 
   /** Of unequal lengths, some prefixes of others, and not all ASCII. */
@@ -232,6 +290,9 @@ class AlignmentTest {
   }
 
   private static Set<String> topics(Switchboard board) {
-    return new TreeSet<>(board.messages().stream().map(Switchboard.Message::topic).toList());
+    return new TreeSet<>(
+        board.messages().stream()
+            .map(message -> message.topic().replaceFirst("/\\d+$", ""))
+            .toList());
   }
 }

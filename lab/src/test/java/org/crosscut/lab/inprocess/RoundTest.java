@@ -29,13 +29,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Aborted;
-import org.crosscut.base.Depot;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.WeightCode;
-import org.crosscut.base.files.Spill;
 import org.crosscut.hub.round.AuditGraph;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.DatasetFiles;
@@ -95,25 +93,23 @@ class RoundTest {
     Dataset data = new Payments(70_000, 1_000_000, K, 1).banks(1).build();
     Switchboard links = new Switchboard();
     assertTableIsTrue(data, round(data, true, 1).attempt(links, _ -> 2));
+    List<String> topics =
+        links.messages().stream().filter(RoundTest::isUpload).map(Message::topic).toList();
+    assertEquals("upload", topics.getLast());
     assertEquals(
-        List.of("upload/0", "upload/1", "upload/2", "upload/3", "upload"),
-        links.messages().stream().filter(RoundTest::isUpload).map(Message::topic).toList());
+        List.of("upload", "upload/0", "upload/1", "upload/2", "upload/3"),
+        topics.stream().sorted().toList());
   }
 
   @Test
-  void gatewaysThatWorkInSlicesFromADepotStoreTheSameBytes() throws IOException {
+  void aLaterRoundStoresTheSameBytesWithOrWithoutMirrors() {
     Dataset data = HardGraph.RECEIVE_ONLY.build(3000, 3);
     IntUnaryOperator ranks = site -> site == 0 ? 11 : 1 + site % 2;
     Result first = round(data, true, 1).attempt(new Switchboard(), _ -> 1);
     Result expected = round(data, true, 2).after(first).attempt(new Switchboard(), ranks);
-    try (Spill spill = new Spill(folder.resolve("spill"), 0)) {
-      for (Depot depot : List.of(new TinySlices(), spill)) {
-        Result found =
-            round(data, false, 2).after(first).keepingIn(depot).attempt(new Switchboard(), ranks);
-        assertArrayEquals(expected.hub().outcome(), found.hub().outcome());
-        assertEquals(stored(expected), stored(found));
-      }
-    }
+    Result found = round(data, false, 2).after(first).attempt(new Switchboard(), ranks);
+    assertArrayEquals(expected.hub().outcome(), found.hub().outcome());
+    assertEquals(stored(expected), stored(found));
   }
 
   private static List<ByteBuffer> stored(Result result) {
@@ -227,11 +223,11 @@ class RoundTest {
     assertSpliceFails(round, otherSample, message -> message.topic().equals("upload/1"));
     assertSpliceFails(round, otherCut, message -> message.topic().equals("upload/1"));
     assertSpliceFails(round, otherCut, RoundTest::isUpload);
-    assertSpliceFails(round, otherCut, message -> message.topic().equals("ghost-classes"));
+    assertSpliceFails(round, otherCut, message -> message.topic().equals("ghost-classes/0"));
   }
 
   @Test
-  void aLostWorkerChangesNoUploadAndTheHubDoesNotSolveAgain() {
+  void aReplacedWorkerChangesNoUploadAndTheHubDoesNotSolveAgain() {
     List<String> hubStages = new CopyOnWriteArrayList<>();
     InProcessRound round =
         new InProcessRound(
@@ -244,9 +240,13 @@ class RoundTest {
 
     hubStages.clear();
     Switchboard second = new Switchboard();
-    assertTableIsTrue(PAYMENTS, round.attempt(second, site -> site == 0 ? 2 : 3));
+    IntStream.range(0, HUB).forEach(bank -> round.restart(bank, bank));
+    assertTableIsTrue(PAYMENTS, round.attempt(second, _ -> 3));
     assertEquals(bodies(first, RoundTest::isUpload), bodies(second, RoundTest::isUpload));
     assertFalse(hubStages.contains("components"), hubStages.toString());
+
+    // A smaller team draws another sample, of which the hub must take nothing for the old one.
+    assertTableIsTrue(PAYMENTS, round.attempt(new Switchboard(), site -> site == 0 ? 2 : 3));
   }
 
   @Test

@@ -167,6 +167,11 @@ public final class Dictionary {
     }
   }
 
+  /** One page's records among the first {@code limit}. */
+  public PageImage image(int page, int limit) {
+    return pages[page].image(Math.min(Page.RECORDS, limit - page * Page.RECORDS));
+  }
+
   public void checkpoint(Scratch scratch, Path folder, ByteWriter manifest) throws IOException {
     manifest.writeVarInt(pages.length);
     for (Page page : pages) {

@@ -145,7 +145,16 @@ final class Page {
 
   /** Writes a record where there is {@link #ROOM} for one, and returns where it ends. */
   int copy(long cell, byte[] into, int at) {
-    byte[] known = stems;
+    return copy(stems, cell, into, at);
+  }
+
+  /** The first records, which another thread may take while more are added. */
+  PageImage image(int records) {
+    return new PageImage(Arrays.copyOf(cells, records), stems);
+  }
+
+  /** The same, of a page with these stems. */
+  static int copy(byte[] known, long cell, byte[] into, int at) {
     int start = (int) (cell >>> STEM_SHIFT);
     int stemLength = known[start] & 0xff;
     int recordEnd = at + (known[start + 1] & 0xff);

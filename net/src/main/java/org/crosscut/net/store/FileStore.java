@@ -7,17 +7,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -25,6 +27,7 @@ import org.crosscut.base.Unavailable;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
 import org.crosscut.net.rpc.Rpc;
+import org.crosscut.net.socket.Threads;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,8 +40,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * store.has    replies with one byte if the callee has no copy or a damaged one, and otherwise with none
  * store.pull   returns once the callee has a durable copy of the caller's file
- * store.begin  as store.pull, for the beginning of a file to come
- * store.finish as store.pull, going on from that beginning
+ * store.hold   as store.pull, and the callee holds the file
  * </pre>
  */
 public final class FileStore implements AutoCloseable {
@@ -46,6 +48,7 @@ public final class FileStore implements AutoCloseable {
   private static final Duration DEFAULT_GRACE = Duration.ofMinutes(1);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final long SLOWEST_BYTES_PER_SECOND = 5 << 20;
+  private static final int CONFIRMED_AT_ONCE = 16;
   private static final byte[] DONE = {};
   private static final byte[] LACKED = {0};
 
@@ -67,8 +70,8 @@ public final class FileStore implements AutoCloseable {
           Thread.ofPlatform().daemon().name("file-store").factory());
   private volatile @Nullable Set<String> retained;
 
-  /** The beginning of a file to come. It is kept until it is finished, abandoned or replaced. */
-  private final AtomicReference<@Nullable String> begun = new AtomicReference<>();
+  /** Files that no log entry names yet, and that may have to wait longer than the grace. */
+  private final Set<String> held = ConcurrentHashMap.newKeySet();
 
   /** Opens a voter's store, with a minute of grace for files that are not retained. */
   public FileStore(Path folder, String self, List<String> voters, Rpc rpc) throws IOException {
@@ -88,8 +91,12 @@ public final class FileStore implements AutoCloseable {
     copy = new FileCopy(rpc, "store", (_, name) -> fileOf(name), this::condemn);
     rpc.handle("store.has", (_, name) -> offers(fileOf(new String(name, UTF_8))) ? DONE : LACKED);
     handleCopy("store.pull", this::pull);
-    handleCopy("store.begin", this::pullBeginning);
-    handleCopy("store.finish", this::pullRest);
+    handleCopy(
+        "store.hold",
+        (peer, name) -> {
+          held.add(name);
+          pull(peer, name);
+        });
     long periodNanos = Math.min(grace.toNanos(), TimeUnit.SECONDS.toNanos(1));
     var _ = sweeper.scheduleWithFixedDelay(this::sweep, 0, periodNanos, TimeUnit.NANOSECONDS);
   }
@@ -100,38 +107,49 @@ public final class FileStore implements AutoCloseable {
    * @throws Unavailable if it is not
    */
   public String put(byte[] content) {
-    return put(List.of(content));
-  }
-
-  /** The same, for content in pieces, of which only one need be in memory at a time. */
-  public String put(List<byte[]> content) {
     return share("store.pull", saveHere(content));
   }
 
+  /** As {@link #put}. Each voter keeps the file, retained or not, until its {@link #release}. */
+  public String putAndHold(byte[] content) {
+    String name = saveHere(content);
+    held.add(name);
+    return share("store.hold", name);
+  }
+
+  /** Lets the held files go after the grace time, unless they are retained. */
+  public void release() {
+    held.clear();
+  }
+
   /**
-   * Starts to copy the first pieces of a file to the other voters, and does not wait for them. That
-   * only makes {@link #finish} quicker.
+   * Returns once files that any voter was given are on a majority, this one included. A voter that
+   * has restarted since then no longer holds them, and one that has lost its disk lacks them.
+   *
+   * @throws Unavailable if they are not
    */
-  public void begin(List<byte[]> beginning) {
-    if (others.isEmpty()) return;
-    String name = saveHere(beginning);
-    begun.set(name);
-    askOthers("store.begin", name, copyTimeout(name), 0, (_, _) -> true);
+  public void confirm(List<String> names) {
+    held.addAll(names);
+    List<CompletableFuture<Void>> lanes = new ArrayList<>();
+    for (int lane = 0; lane < Math.min(CONFIRMED_AT_ONCE, names.size()); lane++) {
+      int first = lane;
+      Runnable confirmation =
+          () -> {
+            for (int i = first; i < names.size(); i += CONFIRMED_AT_ONCE) {
+              get(names.get(i));
+              share("store.hold", names.get(i));
+            }
+          };
+      lanes.add(CompletableFuture.runAsync(confirmation, Threads.POOL));
+    }
+    try {
+      lanes.forEach(CompletableFuture::join);
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof Unavailable cause ? cause : e;
+    }
   }
 
-  /** As {@link #put}, for the whole of the content that was last begun. */
-  public String finish(List<byte[]> content) {
-    String name = share("store.finish", saveHere(content));
-    begun.set(null);
-    return name;
-  }
-
-  /** Says that what was begun will not be finished, so that it goes after the grace time. */
-  public void abandonBeginning() {
-    begun.set(null);
-  }
-
-  private String saveHere(List<byte[]> content) {
+  private String saveHere(byte[] content) {
     String name = ContentName.of(content);
     try {
       save(name, (_, file) -> Disk.write(file, content));
@@ -231,29 +249,6 @@ public final class FileStore implements AutoCloseable {
     save(name, (_, file) -> copy.fetch(peer, name, file, sweeper::isShutdown));
   }
 
-  private void pullBeginning(String peer, String name) throws IOException {
-    begun.set(name);
-    pull(peer, name);
-  }
-
-  /** A beginning that is missing, or is another file's, only costs a copy of the whole. */
-  private void pullRest(String peer, String name) throws IOException {
-    String beginning = begun.getAndSet(null);
-    if (beginning != null && !holds(name)) {
-      try {
-        Path file = fileOf(beginning);
-        synchronized (lockOf(file)) {
-          verified.remove(file);
-          Files.move(file, FileCopy.partial(fileOf(name)));
-        }
-        pull(peer, name);
-      } catch (IOException e) {
-        LOG.info("copying {} from its start: {}", name, e.toString());
-      }
-    }
-    pull(peer, name);
-  }
-
   private void save(String name, Writer writer) throws IOException {
     Path file = fileOf(name);
     synchronized (lockOf(file)) {
@@ -322,7 +317,7 @@ public final class FileStore implements AutoCloseable {
       List<Path> files = Disk.list(folder);
       unwantedSinceNanos.keySet().retainAll(Set.copyOf(files));
       for (Path file : files) {
-        boolean wanted = names.contains(nameOf(file)) || nameOf(file).equals(begun.get());
+        boolean wanted = names.contains(nameOf(file)) || held.contains(nameOf(file));
         if (wanted) unwantedSinceNanos.remove(file);
         else deleteAfterGrace(file);
       }

@@ -97,33 +97,30 @@ class FileStoreTest {
   }
 
   @Test
-  void aFileGoesOnFromItsBeginning() throws IOException {
-    String begun = begin(Arrays.copyOf(CONTENT, 1000));
-    Object inode = Files.getAttribute(fileAt(1, begun), "fileKey");
-    assertEquals(NAME, stores.getFirst().finish(List.of(CONTENT)));
-    assertEquals(inode, Files.getAttribute(fileAt(1, NAME), "fileKey"));
-    assertArrayEquals(CONTENT, Files.readAllBytes(fileAt(1, NAME)));
-    stores.getFirst().retain(Set.of(NAME));
-    await("the beginning is gone", () -> !Files.exists(fileAt(0, begun)));
+  void aHeldFileOutlastsTheGraceUntilItIsReleased() {
+    String held = stores.getFirst().putAndHold(new byte[1]);
+    String plain = stores.getFirst().put(new byte[2]);
+    for (int node = 0; node < 2; node++) {
+      Path heldFile = fileAt(node, held);
+      Path plainFile = fileAt(node, plain);
+      stores.get(node).retain(Set.of());
+      await("the other is gone", () -> !Files.exists(plainFile));
+      assertTrue(Files.exists(heldFile));
+      stores.get(node).release();
+      await("the released one is gone", () -> !Files.exists(heldFile));
+    }
   }
 
   @Test
-  void onlyTheNewestBeginningOutlastsTheGrace() {
-    String older = begin(new byte[1]);
-    String newest = begin(new byte[2]);
-    stores.get(1).retain(Set.of());
-    await("the older is gone", () -> !Files.exists(fileAt(1, older)));
-    assertTrue(Files.exists(fileAt(1, newest)));
-    stores.get(1).abandonBeginning();
-    await("the abandoned one is gone", () -> !Files.exists(fileAt(1, newest)));
-  }
-
-  @Test
-  void aWrongBeginningOrNoneChangesNothing() throws IOException {
-    begin(new byte[1000]);
-    assertEquals(NAME, stores.getFirst().finish(List.of(CONTENT)));
-    assertArrayEquals(CONTENT, Files.readAllBytes(fileAt(1, NAME)));
-    assertTrue(stores.get(1).holds(stores.getFirst().finish(List.of(new byte[7]))));
+  void confirmingMendsAMajorityThatWasLostOrFails() throws IOException {
+    stores.getFirst().putAndHold(CONTENT);
+    for (int node = 0; node < 2; node++) {
+      Files.delete(fileAt(node, NAME));
+      stores.getFirst().confirm(List.of(NAME));
+      assertArrayEquals(CONTENT, Files.readAllBytes(fileAt(node, NAME)));
+    }
+    List<String> withUnknown = List.of(NAME, ContentName.of(new byte[3]));
+    assertThrows(Unavailable.class, () -> stores.getFirst().confirm(withUnknown));
   }
 
   @Test
@@ -135,13 +132,6 @@ class FileStoreTest {
     await("the newcomer has its copy", () -> Files.exists(fileAt(2, kept)));
     await("the other file is gone", () -> !Files.exists(fileAt(0, NAME)));
     assertTrue(Files.exists(fileAt(0, kept)));
-  }
-
-  private String begin(byte[] beginning) {
-    String name = ContentName.of(beginning);
-    stores.getFirst().begin(List.of(beginning));
-    await("the beginning has arrived", () -> stores.get(1).holds(name));
-    return name;
   }
 
   private FileStore open(int node) throws IOException {

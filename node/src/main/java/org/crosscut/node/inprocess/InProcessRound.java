@@ -10,17 +10,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.BankRound;
-import org.crosscut.base.Depot;
+import org.crosscut.bank.round.Brief;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Team;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.hub.round.HubResult;
 import org.crosscut.hub.round.HubRound;
 import org.crosscut.ledger.LabelTable;
-import org.crosscut.ledger.Shards;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
@@ -37,15 +36,21 @@ public final class InProcessRound {
   private final Map<Node, BankRound> bankNodes = new ConcurrentHashMap<>();
   private final Map<Node, HubRound> hubNodes = new ConcurrentHashMap<>();
 
+  private final Map<String, byte[]> stored = new ConcurrentHashMap<>();
   private @Nullable Outcome previousOutcome;
   private IntFunction<@Nullable LabelTable> previousLabels = _ -> null;
-
-  private Depot depot = Depot.HEAP;
 
   private record Node(int site, int rank) {}
 
   /** What the sites would store. */
-  public record Result(HubResult hub, List<BankResult> banks) {}
+  public record Result(HubResult hub, List<BankFiles> banks) {}
+
+  /**
+   * What a bank would store.
+   *
+   * @param labelTable the files, as {@link LabelTable#of} takes them
+   */
+  public record BankFiles(List<byte[]> labelTable, byte @Nullable [] auditPseudonyms) {}
 
   /** {@code snapshots} are by bank, and {@code progress} gives each site's listener. */
   public InProcessRound(RoundSpec spec, List<Snapshot> snapshots, IntFunction<Progress> progress) {
@@ -68,12 +73,6 @@ public final class InProcessRound {
         bank -> LabelTable.of(earlier.banks.get(bank).labelTable()));
   }
 
-  /** Gives the banks' gateways another depot than the heap. */
-  public InProcessRound keepingIn(Depot other) {
-    depot = other;
-    return this;
-  }
-
   /** Forgets what one node has kept, as a restart would. */
   public void restart(int site, int rank) {
     bankNodes.remove(new Node(site, rank));
@@ -82,7 +81,7 @@ public final class InProcessRound {
 
   /** Runs one attempt. If a site fails, the others are called off and its failure is thrown. */
   public Result attempt(Switchboard links, IntUnaryOperator ranksOfSite) {
-    Map<Integer, BankResult> banks = new ConcurrentHashMap<>();
+    Map<Integer, BankFiles> banks = new ConcurrentHashMap<>();
     AtomicReference<@Nullable HubResult> hub = new AtomicReference<>();
     AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     LocalTeams.run(
@@ -112,7 +111,7 @@ public final class InProcessRound {
     if (failure.get() instanceof RuntimeException exception) {
       throw exception;
     }
-    List<BankResult> byBank = new ArrayList<>();
+    List<BankFiles> byBank = new ArrayList<>();
     for (int bank = 0; bank < spec.hub(); bank++) {
       byBank.add(Objects.requireNonNull(banks.get(bank)));
     }
@@ -136,32 +135,31 @@ public final class InProcessRound {
     if (team.rank() == 0) {
       result.set(node.lead(team, courier, previousOutcome, progress.apply(spec.hub())));
     } else {
-      node.assist(team);
+      node.assist(team, courier);
     }
   }
 
-  private void runBank(int bank, Team team, Courier courier, Map<Integer, BankResult> results) {
+  private void runBank(int bank, Team team, Courier courier, Map<Integer, BankFiles> results) {
     BankRound node =
         bankNodes.computeIfAbsent(new Node(bank, team.rank()), _ -> new BankRound(spec, bank));
     Snapshot snapshot = snapshots.get(bank);
-    IntFunction<EdgeList> shards = shard -> Shards.decode(snapshot.shard(shard), spec.weights());
-    if (team.rank() == 0) {
-      // Nothing here is private, and a fixed secret lets a failing round be run again.
-      byte[] secret = spec.banks().get(bank).getBytes(UTF_8);
-      results.put(
-          bank,
-          node.lead(
-              team,
-              courier,
-              snapshot,
-              shards,
-              secret,
-              previousLabels.apply(bank),
-              _ -> {},
-              depot,
-              progress.apply(bank)));
-    } else {
-      node.assist(team, shards);
-    }
+    // Nothing here is private, and a fixed secret lets a failing round be run again.
+    byte[] secret = spec.banks().get(bank).getBytes(UTF_8);
+    LabelTable earlier = previousLabels.apply(bank);
+    Brief brief =
+        Brief.of(
+            spec,
+            snapshot,
+            secret,
+            earlier == null ? null : new Brief.Earlier("", earlier.round()));
+    Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
+    node.run(team, courier, brief, new LocalVoters(snapshot, earlier, stored), stages)
+        .ifPresent(result -> results.put(bank, files(result)));
+  }
+
+  private BankFiles files(BankResult result) {
+    Stream<byte[]> parts = result.labelParts().stream().map(stored::get);
+    return new BankFiles(
+        Stream.concat(Stream.of(result.labelIndex()), parts).toList(), result.auditPseudonyms());
   }
 }

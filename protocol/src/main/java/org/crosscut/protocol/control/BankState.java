@@ -75,7 +75,7 @@ public record BankState(
     AttemptId committed = new AttemptId(e.manifest().id(), e.manifest().attempts());
     if (prepared != null && attempt.equals(Objects.requireNonNullElse(e.attempt(), committed))) {
       Stored own = prepared.files();
-      Stored files = e.outcome() == null ? own : new Stored(e.outcome(), own.labels(), own.audit());
+      Stored files = e.outcome() == null ? own : own.withOutcome(e.outcome());
       Clustering first = new Clustering(e.manifest().withCut(bank, prepared.cut()), files);
       return closed(first.appendedTo(clusterings, e.kept()));
     }

@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -8,10 +10,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outcome absent while a bank is only prepared, since it comes with the commit
  * @param labels absent at the hub
+ * @param labelParts the further files that {@code labels} lists
  * @param audit present only on a cluster that is audited
  */
-public record Stored(@Nullable String outcome, @Nullable String labels, @Nullable String audit) {
+public record Stored(
+    @Nullable String outcome,
+    @Nullable String labels,
+    List<String> labelParts,
+    @Nullable String audit) {
+  /** Logs from before tables had parts lack the list. */
+  public Stored {
+    labelParts = List.copyOf(Objects.requireNonNullElse(labelParts, List.of()));
+  }
+
+  public Stored(@Nullable String outcome, @Nullable String labels, @Nullable String audit) {
+    this(outcome, labels, List.of(), audit);
+  }
+
+  Stored withOutcome(String name) {
+    return new Stored(name, labels, labelParts, audit);
+  }
+
   public Stream<String> names() {
-    return Stream.of(outcome, labels, audit).flatMap(Stream::ofNullable);
+    return Stream.concat(
+        Stream.of(outcome, labels, audit).flatMap(Stream::ofNullable), labelParts.stream());
   }
 }

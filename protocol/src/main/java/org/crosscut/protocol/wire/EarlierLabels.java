@@ -1,87 +1,64 @@
 package org.crosscut.protocol.wire;
 
-import java.util.List;
-import org.crosscut.base.Parallel;
+import java.util.Arrays;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
-import org.crosscut.base.codec.Segments;
-import org.crosscut.protocol.outcome.Lineage;
 
 /**
  * From a bank to the hub: where its accounts were in the last clustering that it has.
  *
  * <pre>
- * Labels  = Envelope("earlier-labels", 2, round:varint {@link Segments})
- * Segment = limit:varint Symbols(Block*)      one for the rows of each {@link EdgePage}
- * Block   = {@link LabelRuns Run}             labels plus one, for each block with rows on the page
+ * Round = Envelope("earlier-labels", 3, round:varint)
+ * Page  = Envelope("earlier-page", 1, limit:varint Symbols(Block*))    for each {@link EdgePage}
+ * Block = {@link LabelRuns Run}          labels plus one, for each block with rows on the page
  * </pre>
  *
- * <p>A bank with no clustering sends {@link Lineage#NO_ROUND} and nothing more.
+ * <p>Pages are the topic's {@linkplain Topics#piece pieces}. A bank with no clustering sends {@link
+ * Lineage#NO_ROUND} and nothing more.
  */
 public final class EarlierLabels {
   public static final String TOPIC = "earlier-labels";
 
+  private static final String PAGE = "earlier-page";
+
   private EarlierLabels() {}
 
-  public static byte[] none() {
-    return encode(Lineage.NO_ROUND, new int[0], new int[0]);
+  public static byte[] encodeRound(long round) {
+    return Envelope.seal(TOPIC, 3, new ByteWriter().writeVarLong(round).toArray());
   }
 
-  /** {@code labels} are by row, and -1 for an account that the round did not have. */
-  public static byte[] encode(long round, int[] labels, int[] blockStarts) {
-    List<byte[]> pages =
-        Parallel.map(EdgePage.count(labels.length), page -> page(labels, page, blockStarts));
-    return Envelope.seal(
-        TOPIC, 2, Segments.write(new ByteWriter().writeVarLong(round), pages).toArray());
+  public static long decodeRound(byte[] bytes) {
+    return Envelope.read(TOPIC, 3, bytes).readVarLong();
   }
 
-  private static byte[] page(int[] labels, int page, int[] blockStarts) {
-    int[] runs = runs(page, labels.length, blockStarts);
-    int[] shifted = new int[runs[runs.length - 1]];
-    int limit = 1;
-    for (int i = 0; i < shifted.length; i++) {
-      shifted[i] = labels[page * EdgePage.ROWS + i] + 1;
-      limit = Math.max(limit, shifted[i] + 1);
-    }
+  /**
+   * Codes one page.
+   *
+   * @param labels of its rows, with -1 for an account that the round did not have
+   * @param runs their {@link LabelRuns#starts}
+   */
+  public static byte[] encodePage(int[] labels, int[] runs) {
+    int[] shifted = Arrays.stream(labels).map(label -> label + 1).toArray();
+    int limit = Arrays.stream(shifted).max().orElse(0) + 1;
     SymbolWriter out = new SymbolWriter(shifted.length);
     LabelRuns coder = new LabelRuns(limit);
     for (int run = 0; run + 1 < runs.length; run++) {
       coder.put(out, shifted, runs[run], runs[run + 1]);
     }
-    return out.writeTo(new ByteWriter().writeVarInt(limit)).toArray();
+    return Envelope.seal(PAGE, 1, out.writeTo(new ByteWriter().writeVarInt(limit)).toArray());
   }
 
-  public static long round(byte[] bytes) {
-    return Envelope.read(TOPIC, 2, bytes).readVarLong();
-  }
-
-  /** The segments of a message that names a round, from a bank with this many rows. */
-  public static List<byte[]> pages(byte[] bytes, int rows) {
-    ByteReader fields = Envelope.read(TOPIC, 2, bytes);
-    fields.readVarLong();
-    return Segments.read(fields, EdgePage.count(rows));
-  }
-
-  /** The labels of one page's rows. {@code blockStarts} need only have those on that page. */
-  public static int[] decode(byte[] segment, int page, int rows, int[] blockStarts) {
-    ByteReader fields = new ByteReader(segment);
+  public static int[] decodePage(byte[] bytes, int[] runs) {
+    ByteReader fields = Envelope.read(PAGE, 1, bytes);
     int limit = fields.readVarInt();
     SymbolReader in = new SymbolReader(fields);
-    int[] runs = runs(page, rows, blockStarts);
     int[] labels = new int[runs[runs.length - 1]];
     for (int run = 0; run + 1 < runs.length; run++) {
       LabelRuns.get(in, limit, labels, runs[run], runs[run + 1]);
     }
     in.expectEnd();
-    for (int i = 0; i < labels.length; i++) {
-      labels[i]--;
-    }
+    Arrays.setAll(labels, row -> labels[row] - 1);
     return labels;
-  }
-
-  private static int[] runs(int page, int rows, int[] blockStarts) {
-    int first = page * EdgePage.ROWS;
-    return LabelRuns.starts(blockStarts, first, first + Math.min(EdgePage.ROWS, rows - first));
   }
 }

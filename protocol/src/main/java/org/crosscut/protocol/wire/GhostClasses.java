@@ -5,7 +5,9 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 
 /**
- * From a bank to a peer: the resistance class of each account that the peer pays.
+ * From a bank to a peer: the resistance class of each account that the peer pays. Each {@link
+ * GhostLabels#SEGMENT} of its list of ghosts is one of the topic's {@linkplain Topics#piece
+ * pieces}.
  *
  * <pre>
  * Classes = Envelope("ghost-classes", 1, cut:varint Symbols(usual (class - usual){ghosts}))

@@ -1,11 +1,12 @@
 package org.crosscut.protocol.wire;
 
-import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * The accounts that a bank's refinement moved: by row to the hub, and to each peer by place in its
- * list of ghosts. Only the k clusters gain accounts.
+ * The accounts that a bank's refinement moved: to the hub for each {@link EdgePage} of rows, and to
+ * each peer for each {@link GhostLabels#SEGMENT} of its list of ghosts. Those are the topic's
+ * {@linkplain Topics#piece pieces}, and places count from the piece's first. Only the k clusters
+ * gain accounts.
  *
  * <pre>
  * Changes = Envelope("label-changes", 1, Symbols(places:set labels:{@link LabelRuns Run}))
@@ -27,11 +28,6 @@ public record LabelChanges(int[] places, int[] labels) {
     }
     int[] found = places.build().toArray();
     return new LabelChanges(found, IntStream.of(found).map(i -> after[i]).toArray());
-  }
-
-  /** The new labels at some of the places. */
-  public int[] labelsAt(int[] some) {
-    return Arrays.stream(some).map(place -> labels[Arrays.binarySearch(places, place)]).toArray();
   }
 
   /** All places are below {@code count}. */

@@ -1,9 +1,7 @@
 package org.crosscut.protocol.wire;
 
 import java.util.Arrays;
-import java.util.List;
 import org.crosscut.base.Counts;
-import org.crosscut.base.Parallel;
 
 /**
  * A bank's vertices, by pseudonym, as the hub needs to know them.
@@ -55,18 +53,5 @@ public record Roster(int blocks, int[] block, int[][] paidBy) {
     int[][] paid = new int[paidBy.length][];
     Arrays.setAll(paid, peer -> Arrays.stream(paidBy[peer]).map(p -> rows[p]).toArray());
     return paid;
-  }
-
-  /**
-   * Its pages, of which there is at least one. It may be only a stretch of a bank's roster.
-   *
-   * @param rows by pseudonym
-   * @param bankRows how many rows the whole roster has
-   */
-  public List<byte[]> encode(int[] rows, int bankRows) {
-    return Parallel.mapRanges(
-        Math.max(1, vertices()),
-        RosterPage.PSEUDONYMS,
-        (from, to) -> RosterPage.encode(this, rows, bankRows, from, to));
   }
 }

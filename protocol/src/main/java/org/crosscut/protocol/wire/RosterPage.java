@@ -28,7 +28,7 @@ import org.crosscut.graph.Tables;
  */
 public record RosterPage(int[][] paidRows) {
   /** Each page names where it resumes in every block, which this many pseudonyms make up for. */
-  static final int PSEUDONYMS = 1 << 19;
+  public static final int PSEUDONYMS = 1 << 19;
 
   private static final String NAME = "roster";
   private static final int MOST_PLACES = 11;
@@ -38,6 +38,11 @@ public record RosterPage(int[][] paidRows) {
   private static final int BLOCK = SIZES + 1;
   private static final int PAYERS = BLOCK + 1;
   private static final int GAP = PAYERS + 1;
+
+  /** The pages of a bank with this many rows. There is at least one. */
+  public static int count(int rows) {
+    return Math.max(1, Math.ceilDiv(rows, PSEUDONYMS));
+  }
 
   /** Codes the pseudonyms in {@code [from, to)}. {@code rows} are the roster's. */
   public static byte[] encode(Roster roster, int[] rows, int bankRows, int from, int to) {

@@ -5,20 +5,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntConsumer;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.crosscut.base.Depot;
-import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.Sha256;
-import org.crosscut.protocol.Courier;
-import org.crosscut.protocol.RoundSpec;
 
 /**
  * The index of one bank's sparsifier, and the only way to open its parts. The first parts are
@@ -27,16 +19,15 @@ import org.crosscut.protocol.RoundSpec;
  * <pre>
  * Index    = Envelope("upload", 2, Stamp contents:bytes {@link UploadHeader Errors} redrawn:bool)
  * contents = {@link UploadHeader Header} (length:varint sha256:bytes)*       one pair a part
- * Part     = Envelope("upload-part", 1, Stamp number:varint body:bytes)
+ * Part     = Envelope("upload-part", 2, round:varint bank:varint cut:varint number:varint body:bytes)
  * Stamp    = round:varint bank:varint cut:varint hash:bytes      hash = SHA-256 of contents
  * </pre>
  *
- * <p>The hash covers every part's body, and every part repeats it. So a part from another round,
- * bank, cut or attempt, or in another place, fails on read. The hash leaves the errors out, so that
- * parts can {@linkplain Sealed#sendAhead leave} while they are being measured.
+ * <p>The index has the hash of every part's body. So a part from another round, bank, cut or
+ * sample, or in another place, fails on read; and yet a part can leave as soon as it is coded.
  *
- * <p>In version 1, which stored audits may hold, the errors follow the header and nothing follows
- * the contents.
+ * <p>Stored audits may hold earlier versions. A part of version 1 has a whole Stamp before its
+ * number. In an index of version 1 the errors follow the header, and nothing follows the contents.
  */
 public final class Upload {
   /** The topic of the index. */
@@ -63,33 +54,6 @@ public final class Upload {
     }
   }
 
-  /** An upload as it crosses the link. */
-  public record Sealed(byte[] index, List<byte[]> parts) {
-    /**
-     * Sends the first parts of a sample that has yet to be measured. The hub leaves them unread
-     * until an index names them. Returns how many went, for {@link #send}.
-     */
-    public int sendAhead(Courier courier, RoundSpec spec, int bank) {
-      return flow(courier, spec, bank).sendAhead(parts);
-    }
-
-    /** With these errors. {@code redrawn} says that another sample's parts may have gone ahead. */
-    public Sealed measured(Map<String, Double> errors, boolean redrawn) {
-      ByteReader in = Envelope.read(TOPIC, VERSION, index);
-      return new Sealed(sealIndex(Stamp.read(in), in.readBytes(), errors, redrawn), parts);
-    }
-
-    /** Sends the index, and the parts from {@code firstPart} on once they may go. */
-    public void send(Courier courier, RoundSpec spec, int bank, int firstPart) {
-      courier.send(spec.hub(), TOPIC, index);
-      flow(courier, spec, bank).send(parts, firstPart);
-    }
-
-    private UploadFlow flow(Courier courier, RoundSpec spec, int bank) {
-      return new UploadFlow(spec, courier, open(index, spec.round(), bank));
-    }
-  }
-
   private Upload(int version, Stamp stamp, byte[] contents, ByteReader rest) {
     ByteReader in = new ByteReader(contents);
     this.stamp = stamp;
@@ -102,40 +66,37 @@ public final class Upload {
     }
   }
 
-  /** The lists are kept, and a part is read from them and stamped whenever it is asked for. */
-  public static Sealed seal(
-      long round, int bank, UploadHeader header, List<byte[]> roster, List<byte[]> pages) {
-    IntFunction<byte[]> body =
-        number -> number < roster.size() ? roster.get(number) : pages.get(number - roster.size());
-    int parts = roster.size() + pages.size();
-    ByteWriter out = new ByteWriter();
-    header.write(out);
-    for (byte[] entry : Parallel.map(parts, number -> entry(body.apply(number)))) {
-      out.writeRaw(entry, 0, entry.length);
-    }
-    byte[] contents = out.toArray();
-    Stamp stamp = new Stamp(round, bank, header.peers().get(bank).cut(), Sha256.hexOf(contents));
-    return new Sealed(
-        sealIndex(stamp, contents, header.errors(), false),
-        Depot.view(
-            IntStream.range(0, parts)
-                .<Supplier<byte[]>>mapToObj(
-                    number -> () -> sealPart(stamp, number, body.apply(number)))
-                .toList()));
-  }
-
-  private static byte[] entry(byte[] body) {
+  /** What the index says of one part. */
+  public static byte[] entry(byte[] body) {
     return new ByteWriter().writeVarInt(body.length).writeBytes(sha256(body)).toArray();
   }
 
-  private static byte[] sealIndex(
-      Stamp stamp, byte[] contents, Map<String, Double> errors, boolean redrawn) {
-    ByteWriter out = UploadHeader.writeErrors(errors, stamp.write().writeBytes(contents));
+  /**
+   * Seals an index.
+   *
+   * @param entries each part's {@link #entry}, end to end
+   * @param redrawn whether another sample's pages may have gone ahead
+   */
+  public static byte[] index(
+      long round, int bank, UploadHeader header, byte[] entries, boolean redrawn) {
+    ByteWriter fields = new ByteWriter();
+    header.write(fields);
+    byte[] contents = fields.writeRaw(entries, 0, entries.length).toArray();
+    Stamp stamp = new Stamp(round, bank, header.peers().get(bank).cut(), Sha256.hexOf(contents));
+    ByteWriter out = UploadHeader.writeErrors(header.errors(), stamp.write().writeBytes(contents));
     return Envelope.seal(TOPIC, VERSION, out.writeBoolean(redrawn).toArray());
   }
 
-  private static byte[] sealPart(Stamp stamp, int number, byte[] body) {
-    return Envelope.seal(PART, 1, stamp.write().writeVarInt(number).writeBytes(body).toArray());
+  /** Seals a part. */
+  public static byte[] part(long round, int bank, long cut, int number, byte[] body) {
+    ByteWriter head = new ByteWriter().writeVarLong(round).writeVarInt(bank).writeVarLong(cut);
+    return Envelope.seal(
+        PART, VERSION, head.writeVarInt(number).writeVarInt(body.length).toArray(), body);
+  }
+
+  /** {@code redrawn} says that it is a page of a sample that replaces another. */
+  public static String partTopic(int number, boolean redrawn) {
+    return Topics.piece(redrawn ? TOPIC + "/redrawn" : TOPIC, number);
   }
 
   /** Reads an index, which must be this bank's for this round. */
@@ -151,7 +112,7 @@ public final class Upload {
   }
 
   public String partTopic(int number) {
-    return TOPIC + (redrawn ? "/redrawn/" : "/") + number;
+    return partTopic(number, redrawn && number >= rosterPages());
   }
 
   public Stamp stamp() {
@@ -175,10 +136,6 @@ public final class Upload {
     return lengths.intStream().asLongStream().sum();
   }
 
-  int bytes(int number) {
-    return lengths.getInt(number);
-  }
-
   /** Reads one of the first {@link #rosterPages} parts. */
   public RosterPage roster(int number, byte[] part) {
     RosterPage page = RosterPage.decode(body(number, part), header.vertices());
@@ -196,8 +153,13 @@ public final class Upload {
   }
 
   private byte[] body(int number, byte[] part) {
-    ByteReader in = Envelope.read(PART, 1, part);
-    requireStamp(stamp, Stamp.read(in));
+    boolean first = Envelope.version(part) == 1;
+    ByteReader in = Envelope.read(PART, first ? 1 : VERSION, part);
+    requireStamp(
+        stamp,
+        first
+            ? Stamp.read(in)
+            : new Stamp(in.readVarLong(), in.readVarInt(), in.readVarLong(), stamp.hash));
     int found = in.readVarInt();
     byte[] body = in.readBytes();
     if (found != number || !Arrays.equals(sha256(body), hashes.get(number))) {

@@ -21,8 +21,7 @@
  * <p>Nearly all are numbers coded by {@link org.crosscut.protocol.wire.SymbolWriter}, rows through
  * {@code RowCoder} and labels through {@code LabelRuns}. In their grammars, {@code Symbols(...)}
  * encloses such numbers, a {@code set} is a count and ascending gaps, and an {@code amount} is a
- * step of a {@link org.crosscut.protocol.wire.LogScale}. {@link org.crosscut.protocol.wire.Parcels}
- * cuts long messages into pieces, and {@link org.crosscut.base.codec.Segments} lets several threads
- * or ranks code one.
+ * step of a {@link org.crosscut.protocol.wire.LogScale}. Long lists go in pieces, under numbered
+ * {@link org.crosscut.protocol.wire.Topics}.
  */
 package org.crosscut.protocol.wire;

@@ -6,18 +6,16 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.graph.Tables;
-import org.crosscut.protocol.Courier;
 import org.junit.jupiter.api.Test;
 
 /** Each message comes back as it was written, and is refused if any of its end is missing. */
@@ -85,29 +83,26 @@ class FormatsTest {
       int[] labels = random.ints(rows, 0, limit).toArray();
       int[] small = random.ints(rows, 0, 256).toArray();
 
-      byte[] holds = new byte[rows];
-      IntStream.range(0, rows).forEach(row -> holds[row] = (byte) (small[row] % 16));
-      int[] cuts = {0, random.nextInt(rows + 1), rows};
-      List<byte[]> segments =
-          IntStream.range(0, 2)
-              .mapToObj(i ->
-                  Assignment.segment(
-                      limit,
-                      LabelRuns.starts(blockStarts, cuts[i], cuts[i + 1]),
-                      labels,
-                      holds,
-                      cuts[i]))
-              .toList();
       byte[] totals = new byte[random.nextInt(40)];
       random.nextBytes(totals);
-      byte[] assignment = Assignment.seal(limit, totals, segments);
-      Assignment assigned = Assignment.decode(assignment, blockStarts, rows);
+      byte[] assignment = new Assignment(limit, totals).encode();
+      Assignment assigned = Assignment.decode(assignment);
+      assertEquals(limit, assigned.limit());
       assertArrayEquals(totals, assigned.totals());
-      assertArrayEquals(labels, assigned.labels());
-      assertArrayEquals(holds, assigned.holds());
-      assertTruncationRefused(assignment, bytes -> Assignment.decode(bytes, blockStarts, rows));
-      assertThrows(
-          FormatException.class, () -> Assignment.decode(assignment, new int[] {0, 200}, 200));
+      assertTruncationRefused(assignment, Assignment::decode);
+
+      int[] holds = IntStream.of(small).map(hold -> hold % 16).toArray();
+      int[] cuts = {0, random.nextInt(rows + 1), rows};
+      int[][] decoded = new int[2][rows];
+      for (int i = 0; i < 2; i++) {
+        int from = cuts[i];
+        int[] runs = LabelRuns.starts(blockStarts, from, cuts[i + 1]);
+        byte[] page = assigned.encodePage(runs, labels, holds, from);
+        assigned.decodePage(page, runs, decoded[0], decoded[1], from);
+        assertTruncationRefused(
+            page, bytes -> assigned.decodePage(bytes, runs, decoded[0], decoded[1], from));
+      }
+      assertArrayEquals(new int[][] {labels, holds}, decoded);
 
       assertEquals(rows, RowCount.decode(RowCount.encode(rows)));
       assertTruncationRefused(RowCount.encode(rows), RowCount::decode);
@@ -119,7 +114,7 @@ class FormatsTest {
       assertTruncationRefused(classes, bytes -> GhostClasses.decode(bytes, rows));
 
       int[] read = new int[rows];
-      byte[] ghosts = ghostLabels(labels, limit);
+      byte[] ghosts = GhostLabels.encode(limit, labels, 0, rows);
       GhostLabels.decode(ghosts, limit, read, 0, rows);
       assertArrayEquals(labels, read);
       assertTruncationRefused(ghosts, bytes -> GhostLabels.decode(bytes, limit, read, 0, rows));
@@ -135,35 +130,31 @@ class FormatsTest {
   }
 
   @Test
-  void labelsOfSeveralSegments() {
+  void labelsOfManyRows() {
     SplittableRandom random = new SplittableRandom(1);
     int rows = 2 * GhostLabels.SEGMENT + 5;
     int[] labels = random.ints(rows, 0, 50).toArray();
     int[] read = new int[rows];
-    byte[] ghosts = ghostLabels(labels, 50);
+    byte[] ghosts = GhostLabels.encode(50, labels, 0, rows);
     GhostLabels.decode(ghosts, 50, read, 0, rows);
     assertArrayEquals(labels, read);
     assertThrows(FormatException.class, () -> GhostLabels.decode(ghosts, 50, read, 0, rows - 5));
 
     int[] earlier = random.ints(rows, -1, 50).toArray();
     int[] blockStarts = {0, 0, 7, 7, EdgePage.ROWS, 3 * EdgePage.ROWS + 1, rows};
-    byte[] message = EarlierLabels.encode(4, earlier, blockStarts);
-    List<byte[]> pages = EarlierLabels.pages(message, rows);
-    assertArrayEquals(
-        earlier,
-        IntStream.range(0, pages.size())
-            .flatMap(p -> IntStream.of(EarlierLabels.decode(pages.get(p), p, rows, blockStarts)))
-            .toArray());
-    assertTruncationRefused(message, bytes -> EarlierLabels.pages(bytes, rows));
-  }
+    int[] runs = LabelRuns.starts(blockStarts, 0, rows);
+    byte[] page = EarlierLabels.encodePage(earlier, runs);
+    assertArrayEquals(earlier, EarlierLabels.decodePage(page, runs));
+    assertTruncationRefused(page, bytes -> EarlierLabels.decodePage(bytes, runs));
+    assertEquals(4, EarlierLabels.decodeRound(EarlierLabels.encodeRound(4)));
+    assertTruncationRefused(EarlierLabels.encodeRound(4), EarlierLabels::decodeRound);
 
-  private static byte[] ghostLabels(int[] labels, int limit) {
-    return GhostLabels.seal(
-        IntStream.iterate(0, from -> from < labels.length, from -> from + GhostLabels.SEGMENT)
-            .mapToObj(from ->
-                GhostLabels.segment(
-                    limit, labels, from, Math.min(labels.length, from + GhostLabels.SEGMENT)))
-            .toList());
+    Assignment assignment = new Assignment(50, new byte[0]);
+    byte[] assigned = assignment.encodePage(runs, labels, new int[rows], 0);
+    int[] fewer = LabelRuns.starts(blockStarts, 0, rows - 5);
+    assertThrows(
+        FormatException.class,
+        () -> assignment.decodePage(assigned, fewer, read, new int[rows], 0));
   }
 
   @Test
@@ -203,7 +194,7 @@ class FormatsTest {
 
   @Test
   void anUploadOpensOnlyItsOwnParts() {
-    Upload.Sealed sealed = upload(5, 100, 1);
+    Sealed sealed = upload(5, 100, 1);
     Upload upload = Upload.open(sealed.index(), 5, 0);
     assertEquals(100, upload.stamp().cut());
     assertArrayEquals(new int[][] {{}}, upload.roster(0, sealed.parts().get(0)).paidRows());
@@ -215,44 +206,23 @@ class FormatsTest {
         FormatException.class,
         () -> upload.page(1, sealed.parts().get(0), _ -> {}),
         "another place");
-    for (Upload.Sealed other : List.of(upload(4, 100, 1), upload(5, 99, 1), upload(5, 100, 2))) {
+    for (Sealed other : List.of(upload(4, 100, 1), upload(5, 99, 1), upload(5, 100, 2))) {
       assertThrows(FormatException.class, () -> upload.page(1, other.parts().get(1), _ -> {}));
     }
     assertTruncationRefused(sealed.index(), bytes -> Upload.open(bytes, 5, 0));
     assertTruncationRefused(sealed.parts().get(1), bytes -> upload.page(1, bytes, _ -> {}));
   }
 
-  @Test
-  void parcelsOfAnyLengthGoInBoundedPieces() {
-    Map<String, byte[]> posted = new HashMap<>();
-    Courier parcels =
-        new Parcels(
-            new Courier() {
-              @Override
-              public void send(int site, String topic, byte[] body) {
-                assertTrue(body.length <= Parcels.PIECE_BYTES);
-                posted.put(topic, body);
-              }
+  private record Sealed(byte[] index, List<byte[]> parts) {}
 
-              @Override
-              public byte[] receive(int site, String topic) {
-                return Objects.requireNonNull(posted.remove(topic));
-              }
-            });
-    for (int length : new int[] {0, Parcels.PIECE_BYTES - 1, Parcels.PIECE_BYTES, 5 << 20}) {
-      byte[] body = new byte[length];
-      new SplittableRandom(length).nextBytes(body);
-      parcels.send(0, "topic", body);
-      assertArrayEquals(body, parcels.receive(0, "topic"));
-      assertEquals(Map.of(), posted);
-    }
-  }
-
-  private static Upload.Sealed upload(long round, long cut, long seed) {
+  private static Sealed upload(long round, long cut, long seed) {
     Roster roster = new Roster(1, new int[30], new int[][] {{}});
     byte[] page = page(new SplittableRandom(seed), 0, 30, 30).encode(roster.blockStarts(), 30);
     UploadHeader header = new UploadHeader(30, List.of(new UploadHeader.Peer(cut, 0, 0)), Map.of());
-    return Upload.seal(round, 0, header, roster.encode(roster.rows(), 30), List.of(page));
+    byte[] first = RosterPage.encode(roster, roster.rows(), 30, 0, 30);
+    return new Sealed(
+        Upload.index(round, 0, header, Packed.join(Upload.entry(first), Upload.entry(page)), false),
+        List.of(Upload.part(round, 0, cut, 0, first), Upload.part(round, 0, cut, 1, page)));
   }
 
   private static Roster roster(SplittableRandom random, int vertices) {

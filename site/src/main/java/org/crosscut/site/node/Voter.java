@@ -2,7 +2,6 @@ package org.crosscut.site.node;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -141,24 +140,24 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     return role.rounds().get();
   }
 
-  /** Sends the other voters the pieces with which the labels for {@link #store} will begin. */
-  public void beginLabels(List<byte[]> beginning) {
-    files.begin(beginning);
-  }
-
-  /** Puts a clustering's files on a majority of the site's disks. */
+  /** Puts a clustering's files on a majority of the site's disks. Its labels' parts are there. */
   public Stored store(
-      byte @Nullable [] outcome, @Nullable List<byte[]> labels, byte @Nullable [] audit) {
-    return new Stored(
-        outcome == null ? null : files.put(outcome),
-        labels == null ? null : files.finish(labels),
-        audit == null ? null : files.put(audit));
+      byte @Nullable [] outcome,
+      byte @Nullable [] labels,
+      List<String> labelParts,
+      byte @Nullable [] audit) {
+    files.confirm(labelParts);
+    return new Stored(put(outcome), put(labels), labelParts, put(audit));
   }
 
-  /** Reads a file of an earlier clustering. A round can do without one that is lost. */
-  public <T> Optional<T> recall(@Nullable String name, Function<Path, T> reader) {
+  private @Nullable String put(byte @Nullable [] file) {
+    return file == null ? null : files.put(file);
+  }
+
+  /** Reads the files of an earlier clustering. A round can do without one that is lost. */
+  public <T> Optional<T> recall(@Nullable String name, Function<String, T> reader) {
     try {
-      return Optional.ofNullable(name).map(files::get).map(reader);
+      return Optional.ofNullable(name).map(reader);
     } catch (Unavailable | FormatException e) {
       LOG.warn("going on without the previous clustering: {}", e.getMessage());
       return Optional.empty();

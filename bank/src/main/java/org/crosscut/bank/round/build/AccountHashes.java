@@ -1,11 +1,7 @@
 package org.crosscut.bank.round.build;
 
-import java.util.function.Function;
-import org.crosscut.ledger.Accounts;
-import org.crosscut.ledger.Hasher;
-
 /**
- * All that workers are told of an account, in one number: 56 bits of the hash that orders
+ * All that the build knows of an account, in one number: 56 bits of the hash that orders
  * pseudonyms, above its <em>side</em>. That is 0 for the bank's own accounts, and else one more
  * than the account's bank. Whatever is drawn from badges is the same however ids were given out.
  */
@@ -14,16 +10,9 @@ public final class AccountHashes {
 
   private AccountHashes() {}
 
-  /** Gives the badges of dictionary ids. */
-  public static Function<int[], long[]> of(Accounts accounts, int bank, Hasher hasher) {
-    return ids -> {
-      long[] badges = accounts.hashes(ids, hasher);
-      for (int i = 0; i < ids.length; i++) {
-        int holder = accounts.bank(ids[i]);
-        badges[i] = (badges[i] & ~SIDE_MASK) | (holder == bank ? 0 : 1 + holder);
-      }
-      return badges;
-    };
+  /** For an account at the bank {@code holder}, as {@code bank} sees it. */
+  public static long of(long orderHash, int holder, int bank) {
+    return (orderHash & ~SIDE_MASK) | (holder == bank ? 0 : 1 + holder);
   }
 
   static int side(long badge) {

@@ -1,151 +1,118 @@
 package org.crosscut.bank.round.build;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.LongBuffer;
 import java.util.Arrays;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import org.crosscut.base.Column;
-import org.crosscut.base.Depot;
-import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
-import org.crosscut.base.codec.Packed;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
+import org.crosscut.ledger.NamePage;
 import org.crosscut.ledger.Snapshot;
 
 /**
  * Dictionary ids, renumbered shard by shard. Each rank then owns just the payers of the shards that
  * it reads, and no edge has to travel before the blocks are known.
+ *
+ * <p>Names are read by {@link NamePage}, as they are stored. So think of the ids as a table with a
+ * column for each shard: a rank has the names of some of its <em>lines</em>, and the places of some
+ * of its columns.
  */
-final class Places {
-  private static final int GRAIN = 1 << 15;
-  private static final int SLICES_A_BAND = 8;
+public final class Places {
+  private static final int LINES_A_PAGE = NamePage.ACCOUNTS / Snapshot.SHARDS;
 
   private final Team team;
-  private final int accounts;
   private final Partition readers;
-  private final int perShard;
+  private final Partition pages;
+  private final Partition lines;
 
   /** {@code accounts} is the dictionary's size. */
-  Places(Team team, int accounts) {
+  public Places(Team team, int accounts) {
+    int perShard = Math.ceilDiv(accounts, Snapshot.SHARDS);
     this.team = team;
-    this.accounts = accounts;
     this.readers = Workers.deal(Snapshot.SHARDS, team);
-    this.perShard = Math.ceilDiv(accounts, Snapshot.SHARDS);
+    this.pages = Workers.deal(NamePage.count(accounts), team);
+    this.lines =
+        new Partition(
+            Arrays.stream(pages.starts()).map(p -> Math.min(perShard, p * LINES_A_PAGE)).toArray());
   }
 
   /** The shards that each rank reads. */
-  Partition readers() {
+  public Partition readers() {
     return readers;
   }
 
-  int perShard() {
-    return perShard;
+  /** The pages of names that each rank reads. */
+  public Partition pages() {
+    return pages;
+  }
+
+  public int perShard() {
+    return lines.total();
   }
 
   /** The places that each rank owns. The last of a shard may have no account. */
   Partition partition() {
-    return new Partition(Arrays.stream(readers.starts()).map(s -> s * perShard).toArray());
+    return new Partition(Arrays.stream(readers.starts()).map(s -> s * perShard()).toArray());
   }
 
   int of(int id) {
-    return id % Snapshot.SHARDS * perShard + id / Snapshot.SHARDS;
+    return id % Snapshot.SHARDS * perShard() + id / Snapshot.SHARDS;
   }
 
-  /**
-   * As rank 0, sends the other ranks their places' values, a band of every shard at a time, and
-   * returns its own. They can read their shards while those travel. A place with no account has
-   * zero.
-   *
-   * @param valuesOfIds is asked for ascending ids, on several threads
-   */
-  long[] send(Function<int[], long[]> valuesOfIds, int sliceLength) {
-    long[] own = new long[readers.count(0) * perShard];
-    int bandRows = Math.ceilDiv(SLICES_A_BAND * sliceLength, Snapshot.SHARDS);
-    for (int row = 0; row < perShard; row += bandRows) {
-      byte[][] messages = band(valuesOfIds, row, Math.min(bandRows, perShard - row));
-      for (int rank = 1; rank < team.size(); rank++) {
-        if (readers.count(rank) > 0) {
-          team.send(rank, messages[rank]);
-        }
-      }
-      takeBand(messages[0], row, own);
-    }
-    return own;
+  /** The length of an array by id, counted from the first of this rank's pages. */
+  public int idsHere() {
+    return lines.count(team.rank()) * Snapshot.SHARDS;
   }
 
-  /** As any other rank, what {@link #send} sent here. */
-  long[] receive() {
-    long[] own = new long[readers.count(team.rank()) * perShard];
-    for (int row = 0; own.length > 0 && row < perShard; ) {
-      row += takeBand(team.receive(0), row, own);
-    }
-    return own;
-  }
-
-  private byte[][] band(Function<int[], long[]> valuesOfIds, int firstRow, int rows) {
-    byte[][] messages = new byte[team.size()][];
-    Arrays.setAll(messages, rank -> new byte[readers.count(rank) * rows * Long.BYTES]);
-    ByteBuffer[] ofShard = byShard(messages, rows * Long.BYTES);
-    int first = firstRow * Snapshot.SHARDS;
-    Parallel.forRange(
-        Math.min(rows * Snapshot.SHARDS, accounts - first),
-        GRAIN,
-        (from, to) -> {
-          long[] values = valuesOfIds.apply(IntStream.range(first + from, first + to).toArray());
-          for (int i = from; i < to; i++) {
-            ofShard[i % Snapshot.SHARDS].putLong(
-                i / Snapshot.SHARDS * Long.BYTES, values[i - from]);
+  /** By owned place, the values that all ranks give by id. Collective. */
+  public long[] fromIds(long[] byId) {
+    long[][] blocks = new long[team.size()][];
+    Parallel.forEach(
+        team.size(),
+        rank -> {
+          int width = readers.count(rank);
+          blocks[rank] = new long[lines.count(team.rank()) * width];
+          for (int line = 0; line < lines.count(team.rank()); line++) {
+            int first = line * Snapshot.SHARDS + readers.first(rank);
+            System.arraycopy(byId, first, blocks[rank], line * width, width);
           }
         });
-    return messages;
+    long[][] arrived = Collectives.exchange(team, blocks);
+    int width = readers.count(team.rank());
+    long[] byPlace = new long[width * perShard()];
+    Parallel.forEach(
+        team.size(),
+        rank -> {
+          for (int line = lines.first(rank), next = 0; line < lines.first(rank + 1); line++) {
+            for (int shard = 0; shard < width; shard++) {
+              byPlace[shard * perShard() + line] = arrived[rank][next++];
+            }
+          }
+        });
+    return byPlace;
   }
 
-  /** Returns the band's number of rows. */
-  private int takeBand(byte[] message, int firstRow, long[] own) {
-    LongBuffer values = ByteBuffer.wrap(message).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
-    int shards = readers.count(team.rank());
-    int rows = values.remaining() / Math.max(1, shards);
-    for (int shard = 0; shard < shards; shard++) {
-      values.get(own, shard * perShard + firstRow, rows);
+  /** By id, the values that all ranks give by owned place. Collective. */
+  public int[] toIds(int[] byPlace) {
+    int width = readers.count(team.rank());
+    int[][] blocks = new int[team.size()][];
+    Parallel.forEach(
+        team.size(),
+        rank -> {
+          blocks[rank] = new int[lines.count(rank) * width];
+          for (int line = lines.first(rank), next = 0; line < lines.first(rank + 1); line++) {
+            for (int shard = 0; shard < width; shard++) {
+              blocks[rank][next++] = byPlace[shard * perShard() + line];
+            }
+          }
+        });
+    int[][] arrived = Collectives.exchange(team, blocks);
+    int[] byId = new int[idsHere()];
+    for (int rank = 0; rank < team.size(); rank++) {
+      for (int line = 0, theirs = readers.count(rank); line < lines.count(team.rank()); line++) {
+        int first = line * Snapshot.SHARDS + readers.first(rank);
+        System.arraycopy(arrived[rank], line * theirs, byId, first, theirs);
+      }
     }
-    return rows;
-  }
-
-  /** At rank 0 and by dictionary id, the values that all ranks give by owned place. Collective. */
-  Column toRankZero(int[] owned, Depot depot) {
-    byte[][] messages = Collectives.gather(team, Packed.of(owned));
-    if (team.rank() != 0) {
-      return Column.EMPTY;
-    }
-    ByteBuffer[] ofShard = byShard(messages, perShard * Integer.BYTES);
-    return Column.of(
-        depot,
-        Indices.slices(accounts, GRAIN)
-            .map(ids -> {
-              int[] values = new int[ids.length];
-              for (int i = 0; i < ids.length; i++) {
-                int id = ids[i];
-                values[i] =
-                    ofShard[id % Snapshot.SHARDS].getInt(id / Snapshot.SHARDS * Integer.BYTES);
-              }
-              return values;
-            }));
-  }
-
-  /** Each shard's part of its reader's message. */
-  private ByteBuffer[] byShard(byte[][] messages, int shardBytes) {
-    ByteBuffer[] parts = new ByteBuffer[Snapshot.SHARDS];
-    for (int shard = 0; shard < parts.length; shard++) {
-      int rank = readers.owner(shard);
-      parts[shard] =
-          ByteBuffer.wrap(messages[rank])
-              .slice((shard - readers.first(rank)) * shardBytes, shardBytes)
-              .order(ByteOrder.LITTLE_ENDIAN);
-    }
-    return parts;
+    return byId;
   }
 }

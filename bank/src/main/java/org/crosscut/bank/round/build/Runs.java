@@ -27,7 +27,7 @@ public record Runs(int banks, Partition ranges) {
     return ranges.total();
   }
 
-  int blocks() {
+  public int blocks() {
     return ranges.ranks() / (banks + 1);
   }
 

@@ -1,81 +1,63 @@
 package org.crosscut.bank.round.groups;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.crosscut.graph.Tables;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Ranking;
+import org.crosscut.bsp.Team;
 
 /**
  * A bank's accounts, cut into groups of G to 2G - 1 within each region. Smaller groups are left
  * where a region is small, for {@link HeavyEnds}, and for accounts that only other banks pay: the
  * share says nothing of those, not even their component.
  *
- * @param ofRow each account's group
- * @param block by group, ascending: its region if that has several groups, else 0
+ * @param ofRow the group of each of this rank's rows
+ * @param blocks the groups, dealt to blocks as if those were ranks. A region that has several
+ *     groups is a block, and all other groups are in block 0.
  */
-@SuppressWarnings("ArrayRecordComponent")
-record Groups(int[] ofRow, int[] block) {
+record Groups(int[] ofRow, Partition blocks) {
   private static final int FEWEST_GROUPS_IN_BLOCK = 4;
+  private static final int ALONE = 0;
 
-  /** Both arrays are by row; {@code region} is negative for an account that the share lacks. */
-  static Groups cut(int[] region, int[] isHeavyEnd, int least) {
-    int[] ofRow = new int[region.length];
-    IntArrayList block = new IntArrayList();
-    IntArrayList[] members = new IntArrayList[Arrays.stream(region).max().orElse(-1) + 1];
-    Arrays.setAll(members, _ -> new IntArrayList());
-    for (int row = 0; row < region.length; row++) {
-      if (isHeavyEnd[row] == 0 && region[row] >= 0) {
-        members[region[row]].add(row);
-      } else {
-        ofRow[row] = block.size();
-        block.add(0);
+  /**
+   * Each rank gives a stretch of the rows, in order of rank. Collective.
+   *
+   * @param region negative for an account that stays alone
+   */
+  static Groups cut(Team team, int[] region, int least) {
+    int[] key = Arrays.stream(region).map(r -> r < 0 ? ALONE : r + 1).toArray();
+    int keys = 1 + (int) Collectives.max(team, (long) Arrays.stream(key).max().orElse(ALONE));
+    Ranking ranking = Ranking.of(team, key, keys);
+    int[] size = ranking.totals();
+    int[] pieces = new int[keys];
+    Arrays.setAll(
+        pieces, k -> k == ALONE ? size[k] : Math.max(Math.min(1, size[k]), size[k] / least));
+    int[] bySize = IntStream.range(ALONE + 1, keys).toArray();
+    IntArrays.mergeSort(bySize, (a, b) -> Integer.compare(size[a], size[b]));
+    int[] first = new int[keys];
+    IntArrayList blockStarts = IntArrayList.of(0);
+    int groups = pieces[ALONE];
+    for (int k : bySize) {
+      first[k] = groups;
+      if (pieces[k] >= FEWEST_GROUPS_IN_BLOCK) {
+        blockStarts.add(groups);
       }
+      groups += pieces[k];
     }
-    Arrays.sort(members, (a, b) -> Integer.compare(a.size(), b.size()));
-    int blocks = 0;
-    for (IntArrayList rows : members) {
-      int pieces = Math.max(Math.min(1, rows.size()), rows.size() / least);
-      for (int i = 0; i < rows.size(); i++) {
-        ofRow[rows.getInt(i)] = block.size() + (int) ((long) i * pieces / rows.size());
-      }
-      int number = pieces < FEWEST_GROUPS_IN_BLOCK ? 0 : ++blocks;
-      IntStream.range(0, pieces).forEach(_ -> block.add(number));
-    }
-    return new Groups(ofRow, block.toIntArray());
+    blockStarts.add(groups);
+    int[] ofRow = new int[key.length];
+    Arrays.setAll(
+        ofRow,
+        row ->
+            first[key[row]]
+                + (int) ((long) ranking.place()[row] * pieces[key[row]] / size[key[row]]));
+    return new Groups(ofRow, new Partition(blockStarts.toIntArray()));
   }
 
   int count() {
-    return block.length;
-  }
-
-  int blocks() {
-    return count() == 0 ? 1 : block[count() - 1] + 1;
-  }
-
-  int[] sizes() {
-    int[] sizes = new int[count()];
-    Arrays.stream(ofRow).forEach(group -> sizes[group]++);
-    return sizes;
-  }
-
-  /** The groups of the given accounts, once each and ascending. */
-  int[] touchedBy(int[] rows) {
-    boolean[] touched = new boolean[count()];
-    Arrays.stream(rows).forEach(row -> touched[ofRow[row]] = true);
-    return IntStream.range(0, count()).filter(group -> touched[group]).toArray();
-  }
-
-  /** For each of the given accounts, its group's place in {@code touched}. */
-  int[] places(int[] rows, int[] touched) {
-    int[] place = new int[count()];
-    IntStream.range(0, touched.length).forEach(i -> place[touched[i]] = i);
-    return Tables.select(place, Tables.select(ofRow, rows));
-  }
-
-  /** One account of each group. */
-  int[] leaders() {
-    int[] leader = new int[count()];
-    IntStream.range(0, ofRow.length).forEach(row -> leader[ofRow[row]] = row);
-    return leader;
+    return blocks.total();
   }
 }

@@ -7,6 +7,7 @@ import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Remote;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
@@ -79,26 +80,21 @@ final class HeavyEnds {
 
   /**
    * By seat, 1 for a heavy end and else 0. A payee's bank does not own the edge and may lack its
-   * mirror, so the payer tells it.
+   * mirror, so the payer tells it. The ends are rank 0's. Collective.
    */
   static int[] agree(int[] ends, Post post) {
-    RowMap rowMap = post.rowMap();
-    int[] isEnd = new int[rowMap.seats()];
-    for (int seat : Tables.select(rowMap.seatOfVertex().toArray(), ends)) {
-      isEnd[seat] = 1;
-    }
-    int[] starts = rowMap.ghostStarts();
-    int[][] told =
-        post.swapNumbers(
-            GroupNumbers.HEAVY_TOPIC,
-            peer -> Arrays.copyOfRange(isEnd, starts[peer], starts[peer + 1]),
-            peer -> rowMap.paidRows().get(peer).size());
-    for (int peer = 0; peer < told.length; peer++) {
-      int[] rows = rowMap.paidRows(peer);
-      for (int i = 0; i < told[peer].length; i++) {
-        isEnd[rows[i]] |= told[peer][i];
-      }
-    }
+    RowMap map = post.map();
+    int[] byVertex = new int[map.graph().owned()];
+    new Remote(map.team(), map.graph().partition(), ends).combineInto(byVertex, ends, (_, _) -> 1);
+    int[] isEnd = map.fromVertices(byVertex, map.seats().table(0));
+    post.sendToPeers(
+        map.seats(), GroupNumbers.HEAVY_TOPIC, piece -> GroupNumbers.encode(piece.of(isEnd)));
+    int[] told = map.paid().table(0);
+    post.receiveFromPeers(
+        map.paid(),
+        GroupNumbers.HEAVY_TOPIC,
+        (piece, message) -> piece.fill(told, GroupNumbers.decode(message, piece.size())));
+    map.raiseFromPaid(told, isEnd);
     return isEnd;
   }
 }

@@ -1,86 +1,95 @@
 package org.crosscut.bank.round.names;
 
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.List;
-import org.crosscut.base.Column;
-import org.crosscut.base.Parallel;
-import org.crosscut.base.codec.Packed;
-import org.crosscut.base.codec.Sha256;
-import org.crosscut.graph.Tables;
-import org.crosscut.protocol.wire.Roster;
+import org.crosscut.bsp.Remote;
+import org.crosscut.bsp.Team;
+import org.crosscut.graph.Graph;
 
 /**
- * Joins the share's private numbering to the one agreed with the peers. Only rank 0 holds it.
+ * Joins a share's private numbering to the one agreed with the peers. Every rank has a part of it.
  *
  * <p>A <em>seat</em> is a row of the bank's roster or, from the number of rows on, a place in its
  * lists of ghosts. Every vertex of the share has one. So has an account that is only paid by other
- * banks, although the share lacks it.
- *
- * @param roster the pages of the {@link Roster}
- * @param ghostStarts each bank's first seat for ghosts, then the number of seats
- * @param paidRows by peer, the rows of its ghosts in the order of its list
+ * banks, although the share lacks it. Arrays "by seat" are tables of {@link #seats}, and those "as
+ * paid" are tables of {@link #paid}. Methods that turn one kind into another are collective.
  */
-public record RowMap(
-    List<byte[]> roster,
-    int[] blockStarts,
-    int[] ghostStarts,
-    Column seatOfVertex,
-    List<Column> paidRows) {
-  public int rows() {
-    return ghostStarts[0];
+public final class RowMap {
+  private final Graph graph;
+  private final CodedRoster roster;
+  private final Pieces seats;
+  private final Pieces paid;
+  private final int[] seatOfVertex;
+  private final Remote vertexSeats;
+  private final Remote paidRows;
+
+  /** {@code seatOfVertex} is by owned vertex. Collective. */
+  public RowMap(Graph graph, RowOrder order, Pieces seats, int[] seatOfVertex) {
+    this.graph = graph;
+    this.roster = order.roster();
+    this.seats = seats;
+    this.paid = order.paid();
+    this.seatOfVertex = seatOfVertex;
+    this.vertexSeats = seats.at(seatOfVertex);
+    this.paidRows = seats.at(order.paidRows());
   }
 
-  public int seats() {
-    return ghostStarts[ghostStarts.length - 1];
+  public Graph graph() {
+    return graph;
   }
 
-  public int[] paidRows(int peer) {
-    return paidRows.get(peer).toArray();
+  public Team team() {
+    return graph.team();
   }
 
-  /** For any range of vertices, the values that are given by seat. */
-  public Parallel.RangeMap<int[]> toVertices(int[] bySeat) {
-    return (from, to) -> Tables.select(bySeat, seatOfVertex.range(from, to));
+  public CodedRoster roster() {
+    return roster;
   }
 
-  /** By vertex, the values that are given by seat. */
-  public byte[] toVertices(byte[] bySeat) {
-    byte[] byVertex = new byte[seatOfVertex.size()];
-    int vertex = 0;
-    for (int[] seats : seatOfVertex.slices()) {
-      for (int seat : seats) {
-        byVertex[vertex++] = bySeat[seat];
-      }
-    }
-    return byVertex;
+  /** The rows, and the ghosts at each peer. */
+  public Pieces seats() {
+    return seats;
   }
 
-  /** By seat, the values that are given by vertex, or else {@code missing}. */
-  public byte[] toSeats(byte[] byVertex, byte missing) {
-    byte[] bySeat = new byte[seats()];
-    Arrays.fill(bySeat, missing);
-    int vertex = 0;
-    for (int[] seats : seatOfVertex.slices()) {
-      for (int seat : seats) {
-        bySeat[seat] = byVertex[vertex++];
-      }
-    }
+  /** Each peer's list of ghosts at this bank. */
+  public Pieces paid() {
+    return paid;
+  }
+
+  /** By owned vertex. */
+  public int[] seatOfVertex() {
+    return seatOfVertex;
+  }
+
+  /** By owned vertex. */
+  public int[] toVertices(int[] bySeat) {
+    return vertexSeats.fetch(bySeat);
+  }
+
+  /** By slot. */
+  public int[] toSlots(int[] bySeat) {
+    return withHalo(toVertices(bySeat));
+  }
+
+  /** By slot, the values that are given by owned vertex. */
+  public int[] withHalo(int[] byVertex) {
+    int[] bySlot = Arrays.copyOf(byVertex, graph.slots());
+    graph.refresh(bySlot);
+    return bySlot;
+  }
+
+  /** Overwrites the seats that have a vertex, and returns the table. */
+  public int[] fromVertices(int[] byVertex, int[] bySeat) {
+    vertexSeats.combineInto(bySeat, byVertex, (_, value) -> value);
     return bySeat;
   }
 
-  /** The vertices that have the given seats, and each one's seat. */
-  public Column.Found verticesOf(int[] seats) {
-    BitSet wanted = new BitSet(seats());
-    Arrays.stream(seats).forEach(wanted::set);
-    return seatOfVertex.find(wanted);
+  /** As paid, the values of the rows. */
+  public int[] toPaid(int[] bySeat) {
+    return paidRows.fetch(bySeat);
   }
 
-  /** Equal for seatings that would give equal uploads. */
-  public String digest() {
-    Sha256 digest = new Sha256();
-    roster.forEach(digest::add);
-    seatOfVertex.slices().forEach(seats -> digest.add(Packed.of(seats)));
-    return digest.hex();
+  /** Raises each row to the most that any of its payers gives it. */
+  public void raiseFromPaid(int[] asPaid, int[] bySeat) {
+    paidRows.combineInto(bySeat, asPaid, Math::max);
   }
 }

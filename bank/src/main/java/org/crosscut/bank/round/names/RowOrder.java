@@ -1,65 +1,44 @@
 package org.crosscut.bank.round.names;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.crosscut.base.Column;
-import org.crosscut.base.Depot;
 import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Ranking;
+import org.crosscut.bsp.Team;
 import org.crosscut.graph.Tables;
-import org.crosscut.protocol.wire.Roster;
 
-/** Gives pseudonyms their rows and codes the {@link Roster}, a slice of them at a time. */
-public final class RowOrder {
-  private final int[] blockStarts;
-  private final int[] nextRow;
-  private final Depot depot;
-  private final List<Column.Writer> paidRows;
-  private final List<Supplier<byte[]>> pages = new ArrayList<>();
-
-  /** {@code blockStarts} are each block's first row, and then the number of rows. */
-  public RowOrder(int[] blockStarts, int banks, Depot depot) {
-    this.blockStarts = blockStarts;
-    this.nextRow = blockStarts.clone();
-    this.depot = depot;
-    this.paidRows = Stream.generate(() -> new Column.Writer(depot)).limit(banks).toList();
-  }
-
+/**
+ * Gives pseudonyms their rows: by block, and within a block in their own order.
+ *
+ * @param rows of this rank's pseudonyms
+ * @param paid the peers' lists of ghosts at this bank
+ * @param paidRows a table of those lists
+ */
+public record RowOrder(int[] rows, CodedRoster roster, Pieces paid, int[] paidRows) {
   /**
-   * Returns the rows of the next pseudonyms.
+   * Each rank gives a stretch of the pseudonyms, in order of rank. Collective.
    *
-   * @param paidBy gives the places among them that a peer pays, ascending; on several threads
+   * @param block by pseudonym, below {@code blocks}
+   * @param paidBy by peer, the places in that stretch that it pays, ascending
    */
-  public int[] add(int[] blocks, IntFunction<int[]> paidBy) {
-    int[] rows = new int[blocks.length];
-    for (int i = 0; i < rows.length; i++) {
-      rows[i] = nextRow[blocks[i]]++;
-    }
-    int[][] paid = new int[paidRows.size()][];
-    Parallel.forEach(
-        paid.length,
-        peer -> {
-          paid[peer] = paidBy.apply(peer);
-          paidRows.get(peer).addAll(Tables.select(rows, paid[peer]));
-        });
-    int blockCount = blockStarts.length - 1;
-    for (byte[] page : new Roster(blockCount, blocks, paid).encode(rows, blockStarts[blockCount])) {
-      pages.add(depot.put(page));
-    }
-    return rows;
-  }
-
-  public RowMap finish(int[] ghostStarts, Column seatOfVertex) {
-    if (pages.isEmpty()) {
-      add(new int[0], _ -> new int[0]);
-    }
-    return new RowMap(
-        Depot.view(pages),
-        blockStarts,
-        ghostStarts,
-        seatOfVertex,
-        paidRows.stream().map(Column.Writer::finish).toList());
+  public static RowOrder of(Team team, int blocks, int[] block, int[][] paidBy) {
+    Ranking ranking = Ranking.of(team, block, blocks);
+    int[] blockStarts = Partition.ofSizes(ranking.totals()).starts();
+    int[] rows = new int[block.length];
+    Arrays.setAll(rows, i -> blockStarts[block[i]] + ranking.place()[i]);
+    Stretches lists = Stretches.of(team, paidBy);
+    Pieces paid = new Pieces(team, 0, lists.lengths());
+    List<Tables.Piece> own =
+        Parallel.map(
+            paidBy.length,
+            peer ->
+                new Tables.Piece(
+                    paid.start(peer) + lists.first()[peer], Tables.select(rows, paidBy[peer])));
+    return new RowOrder(
+        rows,
+        CodedRoster.of(team, blockStarts, block, rows, paidBy),
+        paid,
+        Tables.assemble(team, paid.holders(), own));
   }
 }

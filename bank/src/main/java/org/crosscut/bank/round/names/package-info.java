@@ -1,8 +1,16 @@
 /**
- * Joins a share's private numbering to the one agreed with the peers. {@link
- * org.crosscut.bank.round.names.RowOrder} gives out the rows, a {@link
- * org.crosscut.bank.round.names.RowMap} joins the two numberings, and an {@link
- * org.crosscut.bank.round.names.AlignedShare} adds the accounts. {@link
- * org.crosscut.bank.round.names.AuditPseudonyms} keeps what an audit needs.
+ * Joins a bank's accounts' names to the numbers under which other sites know them. Each rank has a
+ * part of every list.
+ *
+ * <ol>
+ *   <li>{@link org.crosscut.bank.round.names.AccountPages} reads the dictionary, hashes it for the
+ *       build, and sorts the names into slices.
+ *   <li>{@link org.crosscut.bank.round.names.Alignment} is what the peers then agree to.
+ *   <li>{@code RowOrder} gives out the rows, and has the {@code CodedRoster} for the hub. {@code
+ *       Stretches} says where each rank's part of a list begins.
+ *   <li>{@code AlignedShare} makes the {@link org.crosscut.bank.round.names.RowMap}, which moves
+ *       values between the share's vertices and the {@code Pieces} of messages. Only {@code
+ *       OwnNames} stay, for the label table and for {@code AuditPseudonyms}.
+ * </ol>
  */
 package org.crosscut.bank.round.names;

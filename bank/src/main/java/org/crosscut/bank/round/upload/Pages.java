@@ -2,22 +2,16 @@ package org.crosscut.bank.round.upload;
 
 import java.util.Arrays;
 import java.util.List;
-import org.crosscut.bank.round.build.Workers;
+import org.crosscut.bank.round.names.Pieces;
 import org.crosscut.bank.round.names.RowMap;
-import org.crosscut.base.Column;
 import org.crosscut.base.Counts;
-import org.crosscut.base.Depot;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
-import org.crosscut.bsp.Relay;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
-import org.crosscut.graph.Graph;
-import org.crosscut.graph.Tables;
 import org.crosscut.protocol.wire.EdgePage;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns kept edges into coded pages, over the team. Each edge travels to its page's rank as one
@@ -30,27 +24,20 @@ final class Pages {
   private Pages() {}
 
   /**
-   * At rank 0, all pages in order. The edges are between the share's slots, and are used up. {@code
-   * seating} is null except at rank 0. Collective.
+   * This rank's range of the pages. The edges are between the share's slots, and are used up.
+   * Collective.
    */
-  static List<byte[]> encode(
-      Graph share, List<EdgeList> edges, @Nullable RowMap rowMap, Depot depot) {
-    Team team = share.team();
-    int[] seat =
-        Tables.toSlots(share, (rowMap == null ? Column.EMPTY : rowMap.seatOfVertex())::range);
-    int[] blockStarts =
-        Collectives.broadcast(team, rowMap == null ? new int[0] : rowMap.blockStarts());
-    int seats = (int) Collectives.max(team, rowMap == null ? 0L : rowMap.seats());
-    int rows = blockStarts[blockStarts.length - 1];
-    Partition coders = Workers.deal(EdgePage.count(rows), team);
-    long[][] arrived = Collectives.exchange(team, deal(edges, seat, coders));
+  static List<byte[]> encode(RowMap map, Partition coders, List<EdgeList> edges) {
+    Team team = map.team();
+    Pieces seats = map.seats();
+    long[][] arrived =
+        Collectives.exchange(team, deal(edges, map.withHalo(map.seatOfVertex()), coders));
     int first = coders.first(team.rank());
-    return Relay.gatherInTurns(
-        team,
-        depot,
-        Parallel.map(
-            coders.count(team.rank()),
-            i -> collect(arrived, i, first + i, rows).encode(blockStarts, seats)));
+    return Parallel.map(
+        coders.count(team.rank()),
+        i ->
+            collect(arrived, i, first + i, seats.rows())
+                .encode(map.roster().blockStarts(), seats.total()));
   }
 
   /** For each rank: where each of its pages begins, where the last one ends, and then the edges. */

@@ -1,6 +1,9 @@
 /**
- * From a share to its upload. {@link org.crosscut.bank.round.upload.Sparsifying} samples the share,
- * {@code Pages} codes the sample, and {@code Uploading} sends it. After alignment, all that leaves
- * the bank goes through {@link org.crosscut.bank.round.upload.Post}.
+ * What leaves a bank after alignment. It all goes through a {@link
+ * org.crosscut.bank.round.upload.Post}, from the rank that codes it.
+ *
+ * <p>{@code Sparsifying} swaps classes with the peers and samples the share. {@code Pages} codes
+ * the sample, and {@code Uploading} sends it. From then on the hub is reached by a {@code HubLink},
+ * which is a {@code HubPost} unless the accounts are in groups.
  */
 package org.crosscut.bank.round.upload;

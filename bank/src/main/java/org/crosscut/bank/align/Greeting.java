@@ -1,0 +1,73 @@
+package org.crosscut.bank.align;
+
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import org.crosscut.base.Hashing;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.RoundSpec;
+
+/**
+ * A bank's first message to a peer. It follows from the cut alone, and so arrives during the build.
+ *
+ * <pre>
+ * Greeting = Envelope("greeting", 1, cut:varint slices:varint orderKey:u8{32} pairKey:u8{32})
+ * </pre>
+ *
+ * @param cut the sender's log position, which the peer's upload repeats to the hub
+ * @param slices into how many {@link Slice}s the sender's accounts are cut
+ * @param order orders the sender's accounts
+ * @param pairKey for the accounts that the sender pays at the receiver. It is known to these two
+ *     banks alone, and unrelated to the order key, so that a collision of tokens cannot also fool
+ *     the tally.
+ */
+public record Greeting(long cut, int slices, OrderKey order, byte[] pairKey) {
+  private static final String TOPIC = "align/greeting";
+  private static final String FORMAT = "greeting";
+  private static final int KEY_BYTES = 32;
+
+  /**
+   * A bank's greetings for one round, by receiver.
+   *
+   * @param names about how many names its share and its mirrors have
+   */
+  public static List<Greeting> toEachBank(RoundSpec spec, long cut, long names, byte[] secret) {
+    OrderKey order = OrderKey.ofPseudonyms(secret, spec.round());
+    return IntStream.range(0, spec.hub())
+        .mapToObj(peer -> OrderKey.derive(secret, "ghosts at " + peer, spec.round()).bytes())
+        .map(pairKey -> new Greeting(cut, Slice.count(names), order, pairKey))
+        .toList();
+  }
+
+  public void send(Courier courier, int peer) {
+    ByteWriter out = new ByteWriter().writeVarLong(cut).writeVarInt(slices);
+    out.writeRaw(order.bytes(), 0, KEY_BYTES).writeRaw(pairKey, 0, KEY_BYTES);
+    courier.send(peer, TOPIC, Envelope.seal(FORMAT, 1, out.toArray()));
+  }
+
+  public static Greeting receive(Courier courier, int peer) {
+    ByteReader in = Envelope.read(FORMAT, 1, courier.receive(peer, TOPIC));
+    long cut = in.readVarLong();
+    int slices = in.readVarInt();
+    if (slices < 1 || slices > Slice.MOST) {
+      throw new FormatException("expected 1 to " + Slice.MOST + " slices, found " + slices);
+    }
+    Greeting greeting =
+        new Greeting(cut, slices, new OrderKey(in.readRaw(KEY_BYTES)), in.readRaw(KEY_BYTES));
+    in.expectEnd();
+    return greeting;
+  }
+
+  /**
+   * The token by which the two banks speak of an account with this hash under the payee's order
+   * key. It is scrambled by the part of the pair's key that follows the tally's.
+   */
+  LongUnaryOperator tokens() {
+    long seed = new ByteReader(pairKey, KeyedHash.KEY_BYTES, KEY_BYTES).readLong();
+    return hash -> Hashing.mix(seed, hash);
+  }
+}

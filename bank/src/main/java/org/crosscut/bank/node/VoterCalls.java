@@ -1,0 +1,79 @@
+package org.crosscut.bank.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import org.crosscut.bank.round.Voters;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.node.Node;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One rank's calls to the {@link VoterService}. They are spread over the voters, and each is tried
+ * at all of them in turn.
+ *
+ * @param local this node's own service, if it is a voter, which is used without a call
+ */
+record VoterCalls(Node node, long round, @Nullable VoterService local) implements Voters {
+  private static final Duration LIMIT = Duration.ofSeconds(60);
+
+  @Override
+  public byte[] shard(int shard) {
+    return read(shard, request(VoterService.SHARD, shard));
+  }
+
+  @Override
+  public byte[] mirrors(int shard) {
+    return read(shard, request(VoterService.MIRRORS, shard));
+  }
+
+  @Override
+  public byte[] namePage(int page) {
+    return read(page, request(VoterService.NAMES, page));
+  }
+
+  @Override
+  public byte[] excerpt(String table, int part, int parts) {
+    return read(part, request(VoterService.EXCERPT, part).writeString(table).writeVarInt(parts));
+  }
+
+  @Override
+  public String store(int part, byte[] file) {
+    return new String(
+        local == null ? call(part, VoterService.STORE, file) : local.store(file), UTF_8);
+  }
+
+  private ByteWriter request(int kind, int number) {
+    return new ByteWriter().writeVarLong(round).writeByte(kind).writeVarInt(number);
+  }
+
+  private byte[] read(int turn, ByteWriter request) {
+    return local != null && local.hasCut(round)
+        ? local.read(request.toArray())
+        : call(turn, VoterService.READ, request.toArray());
+  }
+
+  private byte[] call(int turn, String method, byte[] body) {
+    List<String> voters = voters();
+    List<String> failures = new ArrayList<>();
+    for (int tried = 0; tried < voters.size(); tried++) {
+      String voter = voters.get((turn + tried) % voters.size());
+      try {
+        return node.callUnlessDown(voter, method, body, LIMIT).join();
+      } catch (CompletionException e) {
+        failures.add(voter + ": " + Objects.requireNonNullElse(e.getCause(), e).getMessage());
+      }
+    }
+    throw new Aborted("no voter answered " + method + " (" + String.join("; ", failures) + ")");
+  }
+
+  private List<String> voters() {
+    return node.config().voters().stream().map(NodeConfig.Member::name).toList();
+  }
+}

@@ -1,0 +1,87 @@
+package org.crosscut.bank.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.ledger.LabelTable;
+import org.crosscut.ledger.Ledger;
+import org.crosscut.ledger.Snapshot;
+import org.crosscut.net.rpc.Rpc;
+import org.crosscut.net.store.FileStore;
+
+/**
+ * A voter's answers to the ranks' {@link VoterCalls}. It copies stored bytes and stores files.
+ *
+ * <pre>
+ * bank.read    round:varint kind:u8 number:varint [table:string parts:varint]    the last for an excerpt
+ * bank.store   file                                                  replies with its content name
+ * </pre>
+ */
+final class VoterService {
+  static final String READ = "bank.read";
+  static final String STORE = "bank.store";
+
+  static final int SHARD = 0;
+  static final int MIRRORS = 1;
+  static final int NAMES = 2;
+  static final int EXCERPT = 3;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final long MOST_UNSENT_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
+  private final Ledger ledger;
+  private final FileStore files;
+  private final Function<String, LabelTable> tables;
+  private final Consumer<Throwable> onDamage;
+
+  VoterService(
+      Ledger ledger,
+      FileStore files,
+      Function<String, LabelTable> tables,
+      Consumer<Throwable> onDamage) {
+    this.ledger = ledger;
+    this.files = files;
+    this.tables = tables;
+    this.onDamage = onDamage;
+  }
+
+  void serve(Rpc rpc) {
+    rpc.handle(READ, new Throttle((_, body) -> read(body), MOST_UNSENT_BYTES, PATIENCE));
+    rpc.handle(STORE, (_, body) -> store(body));
+  }
+
+  boolean hasCut(long round) {
+    return ledger.heldRounds().contains(round);
+  }
+
+  byte[] store(byte[] file) {
+    return files.putAndHold(file).getBytes(UTF_8);
+  }
+
+  byte[] read(byte[] request) {
+    ByteReader in = new ByteReader(request);
+    long round = in.readVarLong();
+    int kind = in.readByte();
+    int number = in.readVarInt();
+    if (kind == EXCERPT) {
+      return tables.apply(in.readString()).excerpt(number, in.readVarInt());
+    }
+    try {
+      Snapshot snapshot = ledger.snapshot(round);
+      return switch (kind) {
+        case SHARD -> snapshot.shard(number);
+        case MIRRORS -> snapshot.mirrors(number);
+        case NAMES -> snapshot.namePage(number);
+        default -> throw new IllegalArgumentException("expected a kind below 4, found " + kind);
+      };
+    } catch (FormatException e) {
+      onDamage.accept(e);
+      throw new Aborted("a segment is damaged, and is being copied again", e);
+    }
+  }
+}

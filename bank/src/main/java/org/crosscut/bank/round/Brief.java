@@ -1,0 +1,35 @@
+package org.crosscut.bank.round;
+
+import java.util.List;
+import org.crosscut.bank.align.Greeting;
+import org.crosscut.ledger.PeerTotals;
+import org.crosscut.ledger.Snapshot;
+import org.crosscut.protocol.RoundSpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a voter tells every rank before a round. It has that round's keys, and not the bank's
+ * secret.
+ *
+ * @param accounts the dictionary's size at the cut
+ * @param greetings by receiver
+ * @param earlier the bank's last label table, if it has one that can be read
+ */
+public record Brief(long cut, int accounts, List<Greeting> greetings, @Nullable Earlier earlier) {
+  /** A stored label table, and the round that made it. */
+  public record Earlier(String table, long round) {}
+
+  public static Brief of(
+      RoundSpec spec, Snapshot snapshot, byte[] secret, @Nullable Earlier earlier) {
+    int accounts = snapshot.accounts().size();
+    // The dictionary never shrinks, so after transfers have expired it overstates the graph.
+    long ends =
+        2 * snapshot.transfers()
+            + snapshot.totals().stream().mapToLong(PeerTotals::mirroredRows).sum();
+    return new Brief(
+        snapshot.position(),
+        accounts,
+        Greeting.toEachBank(spec, snapshot.position(), Math.min(accounts, ends), secret),
+        earlier);
+  }
+}

@@ -1,0 +1,25 @@
+package org.crosscut.bank.round;
+
+/**
+ * All that a rank asks of its bank's voters in one round. They copy what they have stored, and do
+ * no work for each account. Any thread may call, and every call may be repeated.
+ */
+public interface Voters {
+  /** As {@link Snapshot#shard}. */
+  byte[] shard(int shard);
+
+  /** As {@link Snapshot#mirrors}. */
+  byte[] mirrors(int shard);
+
+  /** As {@link Snapshot#namePage}. */
+  byte[] namePage(int page);
+
+  /** As {@link LabelTable#excerpt}, of the stored table with this name. */
+  byte[] excerpt(String table, int part, int parts);
+
+  /**
+   * Puts a file of the label table's part on a majority of their disks, and returns its content
+   * name.
+   */
+  String store(int part, byte[] file);
+}

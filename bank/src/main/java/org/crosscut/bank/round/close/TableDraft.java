@@ -1,0 +1,163 @@
+package org.crosscut.bank.round.close;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.crosscut.bank.round.Voters;
+import org.crosscut.bank.round.build.Workers;
+import org.crosscut.bank.round.names.OwnNames;
+import org.crosscut.bank.round.names.RowMap;
+import org.crosscut.base.Aside;
+import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Packed;
+import org.crosscut.base.codec.Segments;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Remote;
+import org.crosscut.bsp.Shuffle;
+import org.crosscut.graph.Tables;
+import org.crosscut.ledger.LabelIndex;
+import org.crosscut.ledger.LabelPart;
+import org.crosscut.ledger.LabelTable;
+import org.crosscut.ledger.Names;
+
+/**
+ * One rank's parts of the bank's {@link LabelTable}. Their names go to the voters while the hub
+ * solves, so that only the labels are left for the end of the round.
+ */
+public final class TableDraft implements AutoCloseable {
+  private final RowMap map;
+  private final Voters voters;
+  private final Partition writers;
+  private final List<LabelPart> parts = new ArrayList<>();
+
+  /** The rows of the parts' accounts, end to end. */
+  private final int[] rows;
+
+  private final Partition accountsOfParts;
+  private final Remote atRows;
+  private final List<Aside<List<String>>> storing = new ArrayList<>();
+  private List<LabelIndex.Member> members = List.of();
+
+  /** Sorts all ranks' names into the parts, and starts to store them. Collective. */
+  public TableDraft(RowMap map, OwnNames names, Voters voters) {
+    this.map = map;
+    this.voters = voters;
+    int accounts = map.seats().rows();
+    this.writers = Workers.deal(LabelPart.count(accounts), map.team());
+    Shuffle.Task deal =
+        (number, bin) -> {
+          Names slice = names.slices().get(number);
+          int[] itsRows = names.rows().get(number);
+          for (int i = 0; i < slice.size(); i++) {
+            slice.write(i, bin.apply(LabelPart.of(slice, i, writers.total()))).writeInt(itsRows[i]);
+          }
+        };
+    List<byte[]> records = Shuffle.run(map.team(), writers, names.slices().size(), deal);
+    List<IntArrayList> byPart = records.stream().map(_ -> new IntArrayList()).toList();
+    parts.addAll(
+        Parallel.map(
+            records.size(),
+            i ->
+                new LabelPart(
+                    accounts, Names.read(records.get(i), in -> byPart.get(i).add(in.readInt())))));
+    this.rows = Tables.join(byPart.stream().map(IntArrayList::toIntArray).toList());
+    this.accountsOfParts =
+        Partition.ofSizes(
+            IntStream.concat(byPart.stream().mapToInt(List::size), IntStream.of(0)).toArray());
+    this.atRows = map.seats().at(rows);
+    store(i -> parts.get(i).namesFile());
+  }
+
+  /** By seat, each row's cluster in a stored table, or -1. Collective. */
+  int[] labelsIn(String table) {
+    int first = writers.first(map.team().rank());
+    List<int[]> labels =
+        Parallel.map(
+            parts.size(),
+            i -> parts.get(i).clustersIn(voters.excerpt(table, first + i, writers.total())));
+    int[] bySeat = map.seats().table(-1);
+    atRows.combineInto(bySeat, Tables.join(labels), Math::max);
+    return bySeat;
+  }
+
+  /** Starts to store the labels, which are by seat. Collective. */
+  void label(int[] labels, Int2IntMap candidateOfRow) {
+    int[] cluster = atRows.fetch(labels);
+    members =
+        Arrays.stream(Indices.where(rows.length, i -> candidateOfRow.containsKey(rows[i])))
+            .mapToObj(i -> {
+              int part = accountsOfParts.owner(i);
+              byte[] name = parts.get(part).names().get(i - accountsOfParts.first(part));
+              return new LabelIndex.Member(rows[i], name, cluster[i], candidateOfRow.get(rows[i]));
+            })
+            .toList();
+    store(part -> {
+      int first = accountsOfParts.first(part);
+      return parts
+          .get(part)
+          .labelsFile(
+              Arrays.copyOfRange(cluster, first, accountsOfParts.first(part + 1)),
+              account ->
+                  candidateOfRow.getOrDefault(rows[first + account], LabelTable.NO_CANDIDATE));
+    });
+  }
+
+  private void store(IntFunction<byte[]> fileOfPart) {
+    int first = writers.first(map.team().rank());
+    storing.add(
+        new Aside<>(
+            "label-table",
+            () -> Parallel.map(parts.size(), i -> voters.store(first + i, fileOfPart.apply(i)))));
+  }
+
+  /** At rank 0, the files of all parts as a {@link LabelIndex} lists them. Collective. */
+  List<String> awaitFiles() {
+    List<List<String>> byKind = storing.stream().map(Aside::await).toList();
+    List<byte[]> own = new ArrayList<>();
+    for (int part = 0; part < parts.size(); part++) {
+      for (List<String> files : byKind) {
+        own.add(files.get(part).getBytes(UTF_8));
+      }
+    }
+    return gather(Segments.write(new ByteWriter(), own), ByteReader::readString);
+  }
+
+  /** At rank 0, the members of all ring candidates. Collective. */
+  List<LabelIndex.Member> members() {
+    ByteWriter out = new ByteWriter();
+    for (LabelIndex.Member member : members) {
+      out.writeVarInt(member.number()).writeBytes(member.name());
+      out.writeVarInt(member.cluster()).writeVarInt(member.candidate());
+    }
+    return gather(
+        out,
+        in ->
+            new LabelIndex.Member(
+                in.readVarInt(), in.readBytes(), in.readVarInt(), in.readVarInt()));
+  }
+
+  private <T> List<T> gather(ByteWriter own, Function<ByteReader, T> item) {
+    ByteReader in = new ByteReader(Packed.join(Collectives.gather(map.team(), own.toArray())));
+    List<T> items = new ArrayList<>();
+    while (in.remaining() > 0) {
+      items.add(item.apply(in));
+    }
+    return items;
+  }
+
+  @Override
+  public void close() {
+    storing.forEach(Aside::close);
+  }
+}

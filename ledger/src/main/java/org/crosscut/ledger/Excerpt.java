@@ -1,0 +1,38 @@
+package org.crosscut.ledger;
+
+import java.util.List;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.Segments;
+
+/**
+ * Consecutive buckets of a {@link LabelTable}, as stored, on their way from a voter to a worker.
+ *
+ * <pre>
+ * Excerpt = Envelope("crosscut.excerpt", 1, buckets:varint first:varint width:varint block:bytes*)
+ * </pre>
+ *
+ * @param buckets of the whole table
+ * @param width the blocks that make a bucket
+ */
+record Excerpt(int buckets, int first, int width, List<byte[]> blocks) {
+  private static final String FORMAT = "crosscut.excerpt";
+
+  byte[] encode() {
+    ByteWriter out = new ByteWriter().writeVarInt(buckets).writeVarInt(first).writeVarInt(width);
+    return Envelope.seal(FORMAT, 1, Segments.write(out, blocks).toArray());
+  }
+
+  static Excerpt decode(byte[] sealed) {
+    ByteReader in = Envelope.read(FORMAT, 1, sealed);
+    return new Excerpt(in.readVarInt(), in.readVarInt(), in.readVarInt(), Segments.read(in));
+  }
+
+  BucketCursor cursor() {
+    return new BucketCursor(
+        buckets,
+        bucket ->
+            new Bucket(blocks.subList((bucket - first) * width, (bucket - first + 1) * width)));
+  }
+}
