@@ -46,7 +46,7 @@ final class Steps {
         secondsSince(start),
         totals.savedBefore() == 0
             ? ""
-            : " Of these, %,d were already saved.".formatted(totals.savedBefore()));
+            : " Of these rows, %,d were already saved.".formatted(totals.savedBefore()));
   }
 
   static Manifest round(ClusterClient cluster, RoundRequest request, Terminal terminal) {

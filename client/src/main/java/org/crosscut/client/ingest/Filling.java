@@ -1,5 +1,6 @@
 package org.crosscut.client.ingest;
 
+import java.util.HexFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -43,6 +44,7 @@ final class Filling {
   private final List<Batcher> batchers;
   private final Fingerprint fingerprint;
   private long owned;
+  private long spelling;
 
   /** Sets of banks, as bits: those at an end of every row, and those that another has paid. */
   private long inEveryRow = -1;
@@ -122,6 +124,7 @@ final class Filling {
   private InputFile.Summary seal(InputFile.Summary summary) {
     batchers.forEach(Batcher::flush);
     String prefix = content.add(summary.otherColumns()).hex().substring(0, KEY_DIGITS);
+    spelling = HexFormat.fromHexDigitsToLong(prefix, 0, 2 * Long.BYTES);
     banks().forEach(bank -> spools.get(bank).seal(prefix));
     return summary;
   }
@@ -155,7 +158,7 @@ final class Filling {
   }
 
   Planner planner(List<Load> loads, boolean resume) {
-    return new Planner(fingerprint.known(realPath(), loadId), resume, loads, this::reread);
+    return new Planner(fingerprint.known(realPath(), loadId, spelling), resume, loads, this::reread);
   }
 
   private String realPath() {

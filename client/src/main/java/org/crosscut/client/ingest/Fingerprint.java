@@ -165,11 +165,11 @@ final class Fingerprint {
   }
 
   /** What the file is known by from now on. */
-  KnownFile known(String path, String loadId) {
+  KnownFile known(String path, String loadId, long spelling) {
     byte[] id = loadId.getBytes(UTF_8);
     return new KnownFile(
         path,
-        digests.of(id, 0, id.length),
+        digests.of(id, 0, id.length), spelling,
         sums(),
         firstRow,
         lastRow,

@@ -1,5 +1,7 @@
 package org.crosscut.client.ingest;
 
+import java.util.Objects;
+import java.nio.file.Path;
 import java.util.List;
 import org.crosscut.client.ingest.Fingerprint.Sums;
 
@@ -8,6 +10,7 @@ import org.crosscut.client.ingest.Fingerprint.Sums;
  *
  * @param path where it was
  * @param loadId a digest of its {@code --load-id}; files with different ones have nothing in common
+ * @param spelling a digest of its transfers as they were written
  * @param firstRow a digest of its first transfer
  * @param lastRow and of its last
  * @param openings digests of its first 1, 2, 4... rows, with their other columns
@@ -15,7 +18,7 @@ import org.crosscut.client.ingest.Fingerprint.Sums;
  */
 record KnownFile(
     String path,
-    long loadId,
+    long loadId, long spelling,
     Sums sums,
     long firstRow,
     long lastRow,
@@ -40,6 +43,15 @@ record KnownFile(
   boolean isAt(KnownFile other) {
     String endings = "(?i)(\\.(csv|tsv|txt|gz|parquet))+$";
     return path.replaceFirst(endings, "").equals(other.path.replaceFirst(endings, ""));
+  }
+
+  /**
+   * Of a file with the other's rows: whether it is beside it and spelled otherwise. The program
+   * that wrote the other would have spelled another night's rows the same.
+   */
+  boolean isResaved(KnownFile other) {
+    return spelling != other.spelling
+        && Objects.equals(Path.of(path).getParent(), Path.of(other.path).getParent());
   }
 
   /** Whether it is shorter than the other, and over half of it is how the other begins. */

@@ -15,8 +15,8 @@ import org.crosscut.ledger.Load;
  * What {@code ingest} leaves at a bank with each {@link Load}.
  *
  * <pre>
- * Note = "file1:" base64url(path:string loadId:u64 Sums firstRow:u64 lastRow:u64 openings:ints
- *                           sample:longs bankRows:varint first:varint last:varint)
+ * Note = "file1:" base64url(path:string loadId:u64 spelling:u64 Sums firstRow:u64 lastRow:u64
+ *                           openings:ints sample:longs bankRows:varint first:varint last:varint)
  * Sums = rows:varint transfers:u64 order:u64 others:u64 form:u64
  * </pre>
  *
@@ -36,6 +36,7 @@ record Note(KnownFile file, long bankRows, Load.Rows own) {
         new KnownFile(
             in.readString(),
             in.readLong(),
+            in.readLong(),
             new Sums(in.readVarLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong()),
             in.readLong(),
             in.readLong(),
@@ -49,6 +50,7 @@ record Note(KnownFile file, long bankRows, Load.Rows own) {
   Load newLoad() {
     Sums sums = file.sums();
     ByteWriter out = new ByteWriter().writeString(file.path()).writeLong(file.loadId());
+    out.writeLong(file.spelling());
     out.writeVarLong(sums.rows()).writeLong(sums.transfers()).writeLong(sums.order());
     out.writeLong(sums.others()).writeLong(sums.form());
     out.writeLong(file.firstRow()).writeLong(file.lastRow());

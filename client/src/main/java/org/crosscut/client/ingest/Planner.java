@@ -23,7 +23,7 @@ import org.crosscut.ledger.Load.Rows;
  * <p>An earlier load is <em>in</em> the file if its transfers are all of the file's, or its first,
  * or its last. Their other columns then decide. With other values of the same form, they are
  * another night's. With equal values, they are saved already, if the path is the same or the file
- * has grown and has dates. Anything else is in doubt, and refused unless the user says to resume. A
+ * has grown and has dates, or is a re-saved copy. Anything else is in doubt, and refused unless the user says to resume. A
  * file that shares rows with a load in any other way is refused, if that shows.
  */
 final class Planner {
@@ -152,7 +152,8 @@ final class Planner {
 
   private boolean isCertain(Match match) {
     boolean grown = match.here.rows() < file.rows();
-    return match.othersAreEqual() && (file.isAt(match.earlier.file()) || (grown && file.dated()));
+    KnownFile other = match.earlier.file();
+    return match.othersAreEqual() && (file.isAt(other) || (grown ? file.dated() : file.isResaved(other)));
   }
 
   private Failure overlapping(String how, String bank, Earlier earlier) {

@@ -1,5 +1,6 @@
 package org.crosscut.lab.verify;
 
+import org.crosscut.ledger.rows.Cells;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -76,7 +77,7 @@ public final class ResultFiles {
       while (rows.hasNext()) {
         CsvRecord row = rows.next();
         line = row.getStartingLineNumber();
-        Arrays.setAll(fields, column -> columns[column] < 0 ? "" : row.getField(columns[column]));
+        Arrays.setAll(fields, column -> columns[column] < 0 ? "" : Cells.exact(row.getField(columns[column])));
         sink.accept(fields);
       }
     } catch (NumberFormatException failure) {
