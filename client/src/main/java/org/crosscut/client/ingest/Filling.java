@@ -1,5 +1,6 @@
 package org.crosscut.client.ingest;
 
+import org.jspecify.annotations.Nullable;
 import java.util.HexFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -98,8 +99,8 @@ final class Filling {
     }
   }
 
-  private void addLine(int fromBank, int toBank, byte[] text, int from, int to) {
-    fingerprint.addLine(text, from, to);
+  private void addLine(int fromBank, int toBank, byte[] text, int from, int to, byte @Nullable [] canonical) {
+    fingerprint.addLine(text, from, to, canonical);
     count(fromBank, toBank);
     if (file.owns(fromBank)) {
       batchers.get(fromBank).addLine(text, from, to);
@@ -171,12 +172,7 @@ final class Filling {
   }
 
   private Map<Long, Sums> reread(Set<Long> stops) {
-    Fingerprint again = new Fingerprint(banks, stops);
-    Fingerprint quick = again;
-    if (file.readIfPlain((_, _, text, from, to) -> quick.addLine(text, from, to)).isEmpty()) {
-      again = new Fingerprint(banks, stops);
-      file.readAsWritten(again::add);
-    }
+    Fingerprint again = Fingerprint.of(file, banks, stops);
     if (!again.sums().equals(fingerprint.sums())) {
       throw new Failure(file.path() + " changed while it was being read. Run this again.");
     }

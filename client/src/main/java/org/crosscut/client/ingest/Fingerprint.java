@@ -2,6 +2,8 @@ package org.crosscut.client.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.crosscut.client.input.InputFile;
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -72,6 +74,17 @@ final class Fingerprint {
     this.stops = new LongOpenHashSet(stops);
   }
 
+  /** Reads a file for nothing but this. */
+  static Fingerprint of(InputFile file, List<String> banks, Collection<Long> stops) {
+    Fingerprint quick = new Fingerprint(banks, stops);
+    if (file.readIfPlain((_, _, text, from, to, line) -> quick.addLine(text, from, to, line)).isPresent()) {
+      return quick;
+    }
+    Fingerprint full = new Fingerprint(banks, stops);
+    file.readAsWritten(full::add);
+    return full;
+  }
+
   void add(Transfer written, String[] otherValues) {
     Transfer transfer = written.canonical();
     String amount = transfer.amount();
@@ -117,8 +130,8 @@ final class Fingerprint {
   }
 
   /** Adds one of {@link org.crosscut.client.input.PlainLines}. */
-  void addLine(byte[] text, int from, int to) {
-    addRow(digestOfLine(text, from, to));
+  void addLine(byte[] text, int from, int to, byte @Nullable [] canonical) {
+    addRow(canonical == null ? digestOfLine(text, from, to) : digestOfLine(canonical, 0, canonical.length));
   }
 
   private long digestOfLine(byte[] text, int from, int to) {

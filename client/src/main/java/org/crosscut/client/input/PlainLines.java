@@ -2,6 +2,8 @@ package org.crosscut.client.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -18,7 +20,7 @@ import org.crosscut.ledger.rows.Ids;
  *
  * <pre>
  * File = Header (bank "," id "," bank "," id "," "-"? digits ("." digits)? "\r"? "\n")*
- * id   = ASCII above the comma, so no space, quote or plus sign; no placeholder; an IBAN in capitals
+ * id   = ASCII above the comma, so no quote or plus sign, and single spaces inside; no placeholder
  * </pre>
  */
 public final class PlainLines {
@@ -34,7 +36,10 @@ public final class PlainLines {
 
   /** Takes a line, without its end, as a range of an array that will be used again. */
   public interface Sink {
-    void accept(int fromBank, int toBank, byte[] text, int from, int to);
+    /**
+     * @param canonical the line with each IBAN in its one spelling, or null if it is so already
+     */
+    void accept(int fromBank, int toBank, byte[] text, int from, int to, byte @Nullable [] canonical);
   }
 
   private final byte[][] banks;
@@ -45,6 +50,11 @@ public final class PlainLines {
   private final byte[] text = new byte[BUFFER_BYTES + 1];
 
   private int at;
+
+  /** The line up to {@link #copiedTo}, if an IBAN in it has been given another spelling. */
+  private final ByteArrayOutputStream respelled = new ByteArrayOutputStream();
+
+  private int copiedTo;
 
   /** {@code holder} is the bank that must be at one end of each transfer, or -1. */
   PlainLines(List<String> banks, int holder, Sink sink) {
@@ -88,6 +98,7 @@ public final class PlainLines {
 
   private boolean readTransfer() {
     int start = at;
+    copiedTo = start;
     int fromBank = readBank();
     int toBank = fromBank >= 0 && skipAccount() ? readBank() : -1;
     if (toBank < 0 || !skipAccount() || !skipAmount()) {
@@ -97,7 +108,7 @@ public final class PlainLines {
     if (!skipLineEnd() || (holder >= 0 && fromBank != holder && toBank != holder)) {
       return false;
     }
-    sink.accept(fromBank, toBank, text, start, end);
+    sink.accept(fromBank, toBank, text, start, end, canonical(start, end));
     return true;
   }
 
@@ -115,15 +126,37 @@ public final class PlainLines {
 
   private boolean skipAccount() {
     int start = at;
-    return skipId()
-        && Ids.doubt(text, start, at - 1) == null
-        && Ibans.respelled(text, start, at - 1) == null;
+    if (!skipId() || Ids.doubt(text, start, at - 1) != null) {
+      return false;
+    }
+    byte[] iban = Ibans.respelled(text, start, at - 1);
+    if (iban != null) {
+      respelled.write(text, copiedTo, start - copiedTo);
+      respelled.writeBytes(iban);
+      copiedTo = at - 1;
+    }
+    return true;
+  }
+
+  private byte @Nullable [] canonical(int start, int end) {
+    if (copiedTo == start) {
+      return null;
+    }
+    respelled.write(text, copiedTo, end - copiedTo);
+    byte[] line = respelled.toByteArray();
+    respelled.reset();
+    return line;
   }
 
   /** Skips the comma after it too. */
   private boolean skipId() {
-    int length = skipBetween(',' + 1, '~');
-    return length > 0 && length <= Intake.MAX_ACCOUNT_BYTES && skip(',');
+    int start = at;
+    do {
+      if (skipBetween(',' + 1, '~') == 0) {
+        return false;
+      }
+    } while (skip(' '));
+    return at - start <= Intake.MAX_ACCOUNT_BYTES && skip(',');
   }
 
   private boolean skipAmount() {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,6 +92,29 @@ class IngestTest {
       }
       assertEquals(keysOrRefusal("Title\n" + text), keysOrRefusal(text.toString()), "" + trial);
     }
+  }
+
+  @Test
+  void theShortCutAndAFullReadingKnowAFileAlike() throws IOException {
+    String iban = "gb82 west 1234 5698 7654 32";
+    String text = PlainLines.HEADER + "\na,%s,b,%1$s,10.50\nb,x y,a,%1$s,-200.0\n".formatted(iban);
+    String other = "Title\n" + text.replace(iban, "GB82WEST12345698765432").replace(".0\n", "\n");
+    assertEquals(sums(other), sums(text));
+    assertNotEquals(sums(text.replace("200.0", "20")), sums(text));
+  }
+
+  /** If this fails, banks would not recognize the loads that they have. */
+  @Test
+  void fingerprintsNeverChange() throws IOException {
+    assertEquals(new Fingerprint.Sums(1, -8773409897867758544L, 4137038727472838336L, 9002358929064724123L, -882847404968912905L), sums(NIGHT));
+  }
+
+  private Fingerprint.Sums sums(String text) throws IOException {
+    Path path = Files.writeString(folder.resolve("all.csv"), text);
+    List<String> banks = List.of("a", "b");
+    return Fingerprint.of(
+            TransferInput.open(path, InputOptions.DEFAULT, banks).files().getFirst(), banks, Set.of())
+        .sums();
   }
 
   private static StringBuilder plainText(int rows, SplittableRandom random) {

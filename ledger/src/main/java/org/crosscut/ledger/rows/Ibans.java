@@ -3,8 +3,10 @@ package org.crosscut.ledger.rows;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
+import java.util.regex.Pattern;
 import org.iban4j.CountryCode;
-import org.iban4j.IbanUtil;
+import org.iban4j.bban.BbanStructure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 public final class Ibans {
   private static final int SHORTEST = 15;
   private static final int LONGEST = 34;
+  private static final int LETTERS = 26;
+  private static final Pattern SPACE = Pattern.compile("\\h");
+
+  /** By country, what each character is: 'a' a letter, 'n' a digit, 'c' either. */
+  private static final @Nullable String[] PATTERNS = patterns();
 
   private Ibans() {}
 
@@ -32,32 +39,64 @@ public final class Ibans {
     if (to - from < SHORTEST || isDigit(text[from]) || isCompact(text, from, to)) {
       return null;
     }
-    String id = new String(text, from, to - from, UTF_8);
-    byte[] compact = new byte[LONGEST];
+    byte[] iban = new byte[LONGEST];
     int length = 0;
-    for (int at = 0; at < id.length(); at++) {
-      char next = id.charAt(at);
-      if (next == '\t' || Character.isSpaceChar(next)) {
+    for (int at = from; at < to; at++) {
+      int next = text[at] >= 'a' ? text[at] - 'a' + 'A' : text[at];
+      if (next == ' ' || next == '\t') {
         continue;
       }
-      int capital = next >= 'a' && next <= 'z' ? next - 'a' + 'A' : next;
-      boolean fits = length < 2 ? isCapital(capital) : isDigit(capital);
-      if (length == LONGEST || !(fits || (length >= 4 && isCapital(capital)))) {
+      if (next < 0) {
+        return withOtherSpaces(new String(text, from, to - from, UTF_8));
+      }
+      if (length == LONGEST || !(isCapital(next) || (length > 1 && isDigit(next)))) {
         return null;
       }
-      compact[length++] = (byte) capital;
+      iban[length++] = (byte) next;
     }
-    String iban = new String(compact, 0, length, US_ASCII);
-    return length >= SHORTEST && isValid(iban) ? iban.getBytes(US_ASCII) : null;
+    return length >= SHORTEST && isValid(iban, length) ? Arrays.copyOf(iban, length) : null;
   }
 
-  /** The library refuses by exceptions, which are too slow for a file of hashes. */
-  private static boolean isValid(String iban) {
-    CountryCode country = CountryCode.getByCode(iban.substring(0, 2));
-    return country != null
-        && IbanUtil.isSupportedCountry(country)
-        && IbanUtil.getIbanLength(country) == iban.length()
-        && IbanUtil.isValid(iban);
+  private static byte @Nullable [] withOtherSpaces(String id) {
+    String spaced = SPACE.matcher(id).replaceAll(" ");
+    byte[] ascii = spaced.getBytes(UTF_8);
+    return ascii.length == spaced.length() ? respelled(ascii, 0, ascii.length) : null;
+  }
+
+  /** ISO 13616: with its first four characters moved to the end, the number is 1 modulo 97. */
+  private static boolean isValid(byte[] iban, int length) {
+    String pattern = PATTERNS[country(iban[0], iban[1])];
+    if (pattern == null || pattern.length() != length) {
+      return false;
+    }
+    long rest = 0;
+    for (int step = 4; step < length + 4; step++) {
+      int at = step < length ? step : step - length;
+      boolean digit = isDigit(iban[at]);
+      if (pattern.charAt(at) == (digit ? 'a' : 'n')) {
+        return false;
+      }
+      rest = digit ? 10 * rest + iban[at] - '0' : 100 * rest + iban[at] - 'A' + 10;
+      rest = rest >= 1L << 55 ? rest % 97 : rest;
+    }
+    return rest % 97 == 1;
+  }
+
+  /** The library has the countries' patterns. Its own check made a bulk load three times slower. */
+  private static @Nullable String[] patterns() {
+    @Nullable String[] patterns = new String[LETTERS * LETTERS];
+    for (CountryCode code : BbanStructure.supportedCountries()) {
+      StringBuilder pattern = new StringBuilder("aann");
+      BbanStructure.forCountry(code)
+          .getEntries()
+          .forEach(entry -> pattern.repeat(entry.getCharacterType().name(), entry.getLength()));
+      patterns[country(code.name().charAt(0), code.name().charAt(1))] = pattern.toString();
+    }
+    return patterns;
+  }
+
+  private static int country(int first, int second) {
+    return (first - 'A') * LETTERS + second - 'A';
   }
 
   /** One range, with no space or small letter in it, covers digits and capitals. */

@@ -2,6 +2,12 @@ package org.crosscut.ledger.rows;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.Random;
+import java.util.Locale;
+import org.iban4j.Iban;
+import org.iban4j.IbanUtil;
+import org.iban4j.CountryCode;
+import org.iban4j.bban.BbanStructure;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -30,6 +36,22 @@ class IbansTest {
       })
   void anInvalidOneIsLeftAlone(String id) {
     assertEquals(id, Ibans.canonical(id));
+  }
+
+  @Test
+  void agreesWithTheLibraryInEveryCountry() {
+    Random random = new Random(1);
+    for (CountryCode country : BbanStructure.supportedCountries()) {
+      for (int trial = 0; trial < 40; trial++) {
+        char[] iban = new Iban.Builder(random).countryCode(country).buildRandom().toString().toCharArray();
+        if (trial % 2 == 1) {
+          iban[random.nextInt(iban.length)] = "07AZ".charAt(random.nextInt(4));
+        }
+        String compact = new String(iban);
+        String typed = compact.toLowerCase(Locale.ROOT).replaceAll("....", "$0 ");
+        assertEquals(IbanUtil.isValid(compact) ? compact : typed, Ibans.canonical(typed));
+      }
+    }
   }
 
   /** One in 97 of these has the right check digits for a Belgian account. */
