@@ -136,7 +136,10 @@ class FilesTest {
     succeed("ingest", cluster, write("in.csv", ",day", rows));
     Path sorted =
         write(
-            "in (2).csv", ",day", "east,r3,west,r4,1E+2,2026-03-01", "east,r1,west,r2,1.5,2026-03-01");
+            "in (2).csv",
+            ",day",
+            "east,r3,west,r4,1E+2,2026-03-01",
+            "east,r1,west,r2,1.5,2026-03-01");
     assertContains(succeed("ingest", cluster, sorted), "already saved");
     Path redated = write("in.csv", ",day", String.join("\n", rows).replace("2026-03-01", "1/3/26"));
     refuse("--resume", "ingest", cluster, redated);

@@ -1,9 +1,8 @@
 package org.crosscut.client.ingest;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HexFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +17,7 @@ import org.crosscut.client.ingest.Fingerprint.Sums;
 import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.Transfer;
 import org.crosscut.ledger.Load;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One reading of a file into its banks' spools, and what it showed. Those of a folder run at once,
@@ -99,7 +99,8 @@ final class Filling {
     }
   }
 
-  private void addLine(int fromBank, int toBank, byte[] text, int from, int to, byte @Nullable [] canonical) {
+  private void addLine(
+      int fromBank, int toBank, byte[] text, int from, int to, byte @Nullable [] canonical) {
     fingerprint.addLine(text, from, to, canonical);
     count(fromBank, toBank);
     if (file.owns(fromBank)) {
@@ -159,7 +160,8 @@ final class Filling {
   }
 
   Planner planner(List<Load> loads, boolean resume) {
-    return new Planner(fingerprint.known(realPath(), loadId, spelling), resume, loads, this::reread);
+    return new Planner(
+        fingerprint.known(realPath(), loadId, spelling), resume, loads, this::reread);
   }
 
   private String realPath() {

@@ -2,8 +2,6 @@ package org.crosscut.client.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.crosscut.client.input.InputFile;
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -18,8 +16,10 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.crosscut.base.Hashing;
+import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.Transfer;
 import org.crosscut.ledger.rows.Digests;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Running digests of a file's transfers, whatever their spelling: 20000.00 is 20000, and an IBAN is
@@ -77,7 +77,8 @@ final class Fingerprint {
   /** Reads a file for nothing but this. */
   static Fingerprint of(InputFile file, List<String> banks, Collection<Long> stops) {
     Fingerprint quick = new Fingerprint(banks, stops);
-    if (file.readIfPlain((_, _, text, from, to, line) -> quick.addLine(text, from, to, line)).isPresent()) {
+    if (file.readIfPlain((_, _, text, from, to, line) -> quick.addLine(text, from, to, line))
+        .isPresent()) {
       return quick;
     }
     Fingerprint full = new Fingerprint(banks, stops);
@@ -131,7 +132,10 @@ final class Fingerprint {
 
   /** Adds one of {@link org.crosscut.client.input.PlainLines}. */
   void addLine(byte[] text, int from, int to, byte @Nullable [] canonical) {
-    addRow(canonical == null ? digestOfLine(text, from, to) : digestOfLine(canonical, 0, canonical.length));
+    addRow(
+        canonical == null
+            ? digestOfLine(text, from, to)
+            : digestOfLine(canonical, 0, canonical.length));
   }
 
   private long digestOfLine(byte[] text, int from, int to) {
@@ -182,7 +186,8 @@ final class Fingerprint {
     byte[] id = loadId.getBytes(UTF_8);
     return new KnownFile(
         path,
-        digests.of(id, 0, id.length), spelling,
+        digests.of(id, 0, id.length),
+        spelling,
         sums(),
         firstRow,
         lastRow,

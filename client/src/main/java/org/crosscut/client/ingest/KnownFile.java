@@ -1,8 +1,8 @@
 package org.crosscut.client.ingest;
 
-import java.util.Objects;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.crosscut.client.ingest.Fingerprint.Sums;
 
 /**
@@ -18,7 +18,8 @@ import org.crosscut.client.ingest.Fingerprint.Sums;
  */
 record KnownFile(
     String path,
-    long loadId, long spelling,
+    long loadId,
+    long spelling,
     Sums sums,
     long firstRow,
     long lastRow,

@@ -23,8 +23,9 @@ import org.crosscut.ledger.Load.Rows;
  * <p>An earlier load is <em>in</em> the file if its transfers are all of the file's, or its first,
  * or its last. Their other columns then decide. With other values of the same form, they are
  * another night's. With equal values, they are saved already, if the path is the same or the file
- * has grown and has dates, or is a re-saved copy. Anything else is in doubt, and refused unless the user says to resume. A
- * file that shares rows with a load in any other way is refused, if that shows.
+ * has grown and has dates, or is a re-saved copy. Anything else is in doubt, and refused unless the
+ * user says to resume. A file that shares rows with a load in any other way is refused, if that
+ * shows.
  */
 final class Planner {
   private static final String IF_NEW = "If they are new transfers, give a new --load-id.";
@@ -153,7 +154,8 @@ final class Planner {
   private boolean isCertain(Match match) {
     boolean grown = match.here.rows() < file.rows();
     KnownFile other = match.earlier.file();
-    return match.othersAreEqual() && (file.isAt(other) || (grown ? file.dated() : file.isResaved(other)));
+    return match.othersAreEqual()
+        && (file.isAt(other) || (grown ? file.dated() : file.isResaved(other)));
   }
 
   private Failure overlapping(String how, String bank, Earlier earlier) {

@@ -3,7 +3,6 @@ package org.crosscut.client.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -11,6 +10,7 @@ import java.util.List;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.rows.Ibans;
 import org.crosscut.ledger.rows.Ids;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A short cut through a file that is already in the form that banks take: the five columns in their
@@ -39,7 +39,8 @@ public final class PlainLines {
     /**
      * @param canonical the line with each IBAN in its one spelling, or null if it is so already
      */
-    void accept(int fromBank, int toBank, byte[] text, int from, int to, byte @Nullable [] canonical);
+    void accept(
+        int fromBank, int toBank, byte[] text, int from, int to, byte @Nullable [] canonical);
   }
 
   private final byte[][] banks;

@@ -4,12 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Failure;
@@ -106,14 +106,23 @@ class IngestTest {
   /** If this fails, banks would not recognize the loads that they have. */
   @Test
   void fingerprintsNeverChange() throws IOException {
-    assertEquals(new Fingerprint.Sums(1, -8773409897867758544L, 4137038727472838336L, 9002358929064724123L, -882847404968912905L), sums(NIGHT));
+    assertEquals(
+        new Fingerprint.Sums(
+            1,
+            -8773409897867758544L,
+            4137038727472838336L,
+            9002358929064724123L,
+            -882847404968912905L),
+        sums(NIGHT));
   }
 
   private Fingerprint.Sums sums(String text) throws IOException {
     Path path = Files.writeString(folder.resolve("all.csv"), text);
     List<String> banks = List.of("a", "b");
     return Fingerprint.of(
-            TransferInput.open(path, InputOptions.DEFAULT, banks).files().getFirst(), banks, Set.of())
+            TransferInput.open(path, InputOptions.DEFAULT, banks).files().getFirst(),
+            banks,
+            Set.of())
         .sums();
   }
 

@@ -1,6 +1,5 @@
 package org.crosscut.lab.verify;
 
-import org.crosscut.ledger.rows.Cells;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -17,6 +16,7 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.crosscut.client.Failure;
 import org.crosscut.lab.central.Vertices;
+import org.crosscut.ledger.rows.Cells;
 
 /** Reads exported files and truth files. */
 public final class ResultFiles {
@@ -77,7 +77,9 @@ public final class ResultFiles {
       while (rows.hasNext()) {
         CsvRecord row = rows.next();
         line = row.getStartingLineNumber();
-        Arrays.setAll(fields, column -> columns[column] < 0 ? "" : Cells.exact(row.getField(columns[column])));
+        Arrays.setAll(
+            fields,
+            column -> columns[column] < 0 ? "" : Cells.exact(row.getField(columns[column])));
         sink.accept(fields);
       }
     } catch (NumberFormatException failure) {

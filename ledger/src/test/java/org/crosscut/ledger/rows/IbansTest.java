@@ -2,14 +2,14 @@ package org.crosscut.ledger.rows;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.util.Random;
+import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Random;
+import java.util.SplittableRandom;
+import org.iban4j.CountryCode;
 import org.iban4j.Iban;
 import org.iban4j.IbanUtil;
-import org.iban4j.CountryCode;
 import org.iban4j.bban.BbanStructure;
-import java.util.HexFormat;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,7 +43,8 @@ class IbansTest {
     Random random = new Random(1);
     for (CountryCode country : BbanStructure.supportedCountries()) {
       for (int trial = 0; trial < 40; trial++) {
-        char[] iban = new Iban.Builder(random).countryCode(country).buildRandom().toString().toCharArray();
+        char[] iban =
+            new Iban.Builder(random).countryCode(country).buildRandom().toString().toCharArray();
         if (trial % 2 == 1) {
           iban[random.nextInt(iban.length)] = "07AZ".charAt(random.nextInt(4));
         }

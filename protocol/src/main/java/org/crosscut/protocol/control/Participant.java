@@ -33,6 +33,14 @@ public final class Participant implements Decider<BankState> {
     void forget();
   }
 
+  /** How banks come to keep the same currency. No method blocks. */
+  public interface Currency {
+    /** This bank's code, if it has one. */
+    @Nullable String own();
+
+    void heard(int bank, String code);
+  }
+
   private final int bank;
   private final int hub;
   private final long tenure;
@@ -46,6 +54,7 @@ public final class Participant implements Decider<BankState> {
   private final Pacer pings = new Pacer(Timing.HEARTBEAT_MILLIS);
   private final Download download = new Download();
   private @Nullable Directive directive;
+  private @Nullable Currency currency;
   private long sequence;
   private long reportedVersion = -1;
   private Traffic reportedTraffic = Traffic.NONE;
@@ -71,10 +80,19 @@ public final class Participant implements Decider<BankState> {
     this.hearing = new Hearing(banks + 1, nowMillis);
   }
 
+  /** Has the pings between banks carry their currencies. */
+  public Participant sharing(Currency shared) {
+    currency = shared;
+    return this;
+  }
+
   @Override
   public void hear(int site, Signal message, long nowMillis) {
     if (site != hub) {
       hearing.heard(site, nowMillis);
+      if (currency != null && message instanceof Signal.Ping(String code) && code != null) {
+        currency.heard(site, code);
+      }
     } else if (message instanceof Signal.Piece piece) {
       download.accept(piece).ifPresent(outcomes::store);
     } else if (message instanceof Directive heard
@@ -98,10 +116,11 @@ public final class Participant implements Decider<BankState> {
       shared = state;
     }
     report(state, nowMillis);
-    if (pings.due(tenure, nowMillis)) {
+    Signal.Ping ping = new Signal.Ping(currency == null ? null : currency.own());
+    if (pings.due(ping, nowMillis)) {
       for (int peer = 0; peer < hub; peer++) {
         if (peer != bank) {
-          effects.signal(peer, new Signal.Ping());
+          effects.signal(peer, ping);
         }
       }
     }

@@ -2,6 +2,7 @@ package org.crosscut.protocol.control;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import org.jspecify.annotations.Nullable;
 
 /** A control message between sites. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
@@ -13,8 +14,16 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(Signal.Piece.class)
 })
 public sealed interface Signal permits Directive, Report, Signal.Ping, Signal.Fetch, Signal.Piece {
-  /** From bank to bank, so that a broken link between two of them shows. */
-  record Ping() implements Signal {}
+  /**
+   * From bank to bank, so that a broken link between two of them shows.
+   *
+   * @param currency the code of the sender's, once it has one
+   */
+  record Ping(@Nullable String currency) implements Signal {
+    public Ping() {
+      this(null);
+    }
+  }
 
   /** From a bank that missed a committed outcome: it asks for that file from this offset on. */
   record Fetch(String outcome, int offset) implements Signal {}
