@@ -94,6 +94,7 @@ class HostFaultsTest {
   void aBatchAcknowledgedAfterAllSyncsFailedOutlastsARemount() throws IOException {
     scene.cluster().awaitHealthy(PATIENCE);
     String leader = bank.findLeader().orElseThrow();
+ String earlier = bank.send(batch("earlier")).orFail().text();
     bank.nodes().forEach(node -> hosts.setDisk(node, Disk.FAILING));
     try {
       assertEquals(503, bank.ask(leader, batch("retried")).status());
@@ -107,7 +108,8 @@ class HostFaultsTest {
     scene.cluster().kill(bank.nodes().toArray(String[]::new));
     bank.nodes().forEach(hosts::remount);
     bank.nodes().forEach(scene.cluster()::launch);
-    assertEquals(later, bank.send(batch("later"), PATIENCE).orFail().text());
+    assertEquals(earlier, bank.send(batch("earlier"), PATIENCE).orFail().text());
+ assertEquals(later, bank.send(batch("later"), PATIENCE).orFail().text());
     assertEquals(retried, bank.send(batch("retried"), PATIENCE).orFail().text());
     for (String node : bank.nodes()) {
       assertFalse(Files.readString(scene.cluster().log(node)).contains("is damaged"), node);
