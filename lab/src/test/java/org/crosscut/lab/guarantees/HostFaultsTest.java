@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -77,6 +78,20 @@ class HostFaultsTest {
   }
 
   @Test
+  void aRoundIsPublishedWhileTheDiskOfAVoterThatComputesHangs() {
+    scene.cluster().awaitHealthy(PATIENCE);
+    scene.round();
+    String hung = bank.findLeader().flatMap(bank::status).orElseThrow().team().getFirst();
+    hosts.setDisk(hung, Disk.HUNG);
+    try {
+      assertTimeoutPreemptively(Duration.ofMinutes(1), scene::round);
+    } finally {
+      hosts.setDisk(hung, Disk.SOUND);
+    }
+    awaitNoTrouble(hung);
+  }
+
+  @Test
   void aFullDiskIsATrouble() throws IOException {
     String full = bank.nodes().getFirst();
     hosts.setDisk(full, Disk.FULL);
@@ -94,7 +109,7 @@ class HostFaultsTest {
   void aBatchAcknowledgedAfterAllSyncsFailedOutlastsARemount() throws IOException {
     scene.cluster().awaitHealthy(PATIENCE);
     String leader = bank.findLeader().orElseThrow();
- String earlier = bank.send(batch("earlier")).orFail().text();
+    String earlier = bank.send(batch("earlier")).orFail().text();
     bank.nodes().forEach(node -> hosts.setDisk(node, Disk.FAILING));
     try {
       assertEquals(503, bank.ask(leader, batch("retried")).status());
@@ -109,7 +124,7 @@ class HostFaultsTest {
     bank.nodes().forEach(hosts::remount);
     bank.nodes().forEach(scene.cluster()::launch);
     assertEquals(earlier, bank.send(batch("earlier"), PATIENCE).orFail().text());
- assertEquals(later, bank.send(batch("later"), PATIENCE).orFail().text());
+    assertEquals(later, bank.send(batch("later"), PATIENCE).orFail().text());
     assertEquals(retried, bank.send(batch("retried"), PATIENCE).orFail().text());
     for (String node : bank.nodes()) {
       assertFalse(Files.readString(scene.cluster().log(node)).contains("is damaged"), node);
