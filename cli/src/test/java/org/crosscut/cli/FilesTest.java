@@ -15,13 +15,16 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.ClusterFile;
+import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.input.PlainLines;
 import org.crosscut.cluster.ClusterSpec;
@@ -171,6 +174,12 @@ class FilesTest {
     succeed("ingest", cluster, write("east.csv", ",Moeda", "east,c1,east,c2,1,NOK"));
     Path west = write("west.csv", ",currency", "west,c3,west,c4,8,SEK");
     refuse("the cluster keeps NOK", "ingest", cluster, west);
+    Request loads = Request.get("/v1/loads");
+    Tasks.await(
+        Duration.ofSeconds(60), () -> client.site("west").send(loads).text().contains("\"NOK\""));
+    Reply reply = client.site("west").send(Request.transfers("kronor", Files.readAllBytes(west)));
+    assertEquals(400, reply.status());
+    assertContains(reply.detail(), "the cluster keeps NOK");
     succeed("ingest", cluster, west, "--rates", "NOK=1,SEK=0.25");
     assertAdded(3);
   }

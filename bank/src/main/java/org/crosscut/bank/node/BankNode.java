@@ -43,7 +43,8 @@ public final class BankNode {
           node.own(new Ledger(node.path("ledger"), config.banks(), config.siteNumber()));
       // Release 0.2 kept a round's ids here, and may have been stopped during one.
       Disk.deleteTree(node.path("spill"));
-      var voter = Voter.start(node, worker, new BankRole(config, ledger));
+      SharedCurrency currency = new SharedCurrency(ledger);
+      var voter = Voter.start(node, worker, new BankRole(config, ledger, currency));
       node.repeat("tidy", TIDY_EVERY, () -> tidy(voter));
       Opened<String, LabelTable> tables = new Opened<>(name -> BankRole.open(voter, name));
       VoterService service =
@@ -62,8 +63,10 @@ public final class BankNode {
       StatusRoutes.add(api, voter);
       HeapRoom.guard(node, voter.log(), ledger::heapBytes, api.metrics());
       ClusteringRoutes.add(api, servedClusterings);
-      TransferRoutes.add(
-          api, new Intake(config.banks(), config.siteNumber(), voter.log()::append, ledger::stamp));
+      Intake intake =
+          new Intake(config.banks(), config.siteNumber(), voter.log()::append, ledger::stamp);
+      currency.start(node, intake);
+      TransferRoutes.add(api, intake);
       new AccountRoutes(voter, servedClusterings, tables).add(api);
       ReconciliationRoutes.add(api, voter, ledger);
       api.start();

@@ -38,13 +38,15 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   private final NodeConfig config;
   private final Ledger ledger;
+  private final SharedCurrency currency;
   private final byte[] secret;
   private final RoundState<BankState> rounds = new RoundState<>(BankState.class, BankState.EMPTY);
   private @Nullable Briefed briefed;
 
   private record Briefed(long round, Brief brief) {}
 
-  BankRole(NodeConfig config, Ledger ledger) throws IOException {
+  BankRole(NodeConfig config, Ledger ledger, SharedCurrency currency) throws IOException {
+    this.currency = currency;
     this.config = config;
     this.ledger = ledger;
     this.secret = Files.readAllBytes(Path.of(config.keys(), NodeConfig.SECRET_FILE));
@@ -104,14 +106,15 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   public Decider<BankState> decider(
       Tenure<BankState, BankEvent, Participant.Result> tenure, FileStore files, long nowMillis) {
     return new Participant(
-        config.siteNumber(),
-        config.banks().size(),
-        tenure.id(),
-        config.policy().keptClusterings(),
-        tenure,
-        new Handover(files, tenure, config.banks().size()),
-        round -> ledger.snapshot(round).accounts().size(),
-        nowMillis);
+            config.siteNumber(),
+            config.banks().size(),
+            tenure.id(),
+            config.policy().keptClusterings(),
+            tenure,
+            new Handover(files, tenure, config.banks().size()),
+            round -> ledger.snapshot(round).accounts().size(),
+            nowMillis)
+        .sharing(currency);
   }
 
   /** The heap follows pairs, which the ledger does not count. Each of these may overstate them. */
