@@ -40,11 +40,6 @@
             <artifactId>maven-jar-plugin</artifactId>
             <configuration>
               <outputDirectory>${crosscut.lib}</outputDirectory>
-              <archive>
-                <manifest>
-                  <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
-                </manifest>
-              </archive>
             </configuration>
           </plugin>
           <plugin>

@@ -1,5 +1,5 @@
 # Example alerts for Prometheus. They expect the job "crosscut" to scrape every voter and to give
-# each a "site" label; docs/monitoring.md has such a job.
+# each a "site" label; docs/monitoring.md has such a job. alerts-test.yml tests them.
 groups:
   - name: crosscut-results
     rules:
@@ -33,6 +33,42 @@ groups:
 
   - name: crosscut-sites
     rules:
+      # The other rules need a voter that answers, so they are silent when none does.
+      - alert: CrosscutSiteDown
+        expr: max by (site) (up{job="crosscut"}) == 0 or absent(up{job="crosscut"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No voter of {{ $labels.site }} answers. It takes no transfers, and all rounds are refused."
+      - alert: CrosscutTrouble
+        expr: crosscut_trouble{kind!="memory"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $labels.kind }} trouble. 'crosscut status' says what."
+      - alert: CrosscutMemoryShort
+        expr: crosscut_trouble{kind="memory"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is running out of memory for account ids. Give the voters more."
+      - alert: CrosscutMemoryExhausted
+        expr: crosscut_ledger_heap_bytes >= crosscut_ledger_heap_limit_bytes
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no memory for more account ids, so ingest is refused."
+      - alert: CrosscutCertificateExpiring
+        expr: min by (site, holder) (crosscut_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.holder }} at {{ $labels.site }} has under 30 days left."
+      - alert: CrosscutFilesShort
+        expr: process_open_fds{job="crosscut"} / process_max_fds > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has used over 80% of its open files."
       - alert: CrosscutVoterDown
         expr: up{job="crosscut"} == 0 or crosscut_ready == 0
         for: 5m

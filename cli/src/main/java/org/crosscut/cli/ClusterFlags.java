@@ -12,6 +12,9 @@ import picocli.CommandLine.Option;
 
 /** The shape of a local cluster. An option that is left out keeps its earlier value. */
 final class ClusterFlags {
+  static final String CAPTURE =
+      "Write all traffic between sites, decrypted, to each voter's disk. For test data only.";
+
   @Option(names = "--banks", split = ",", paramLabel = "BANK", description = "The members.")
   private @Nullable List<String> banks;
 
@@ -54,6 +57,9 @@ final class ClusterFlags {
       description = "Keep what is needed to export the sparsifier with its accounts named.")
   private @Nullable Boolean audit;
 
+  @Option(names = "--capture", negatable = true, description = CAPTURE)
+  private @Nullable Boolean capture;
+
   @Option(
       names = "--small",
       description =
@@ -73,6 +79,7 @@ final class ClusterFlags {
         resize(old.hub(), hubVoters, hubWorkers),
         rate(old.wanMbps()),
         requireNonNullElse(audit, old.audit()),
+        requireNonNullElse(capture, old.capture()),
         policy.applyTo(old.policy()),
         small || old.small(),
         old.apart());

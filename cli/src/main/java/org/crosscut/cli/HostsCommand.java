@@ -5,8 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.crosscut.cluster.ClusterFolder;
 import org.crosscut.cluster.HostList;
+import org.crosscut.cluster.SiteKeys;
 import org.crosscut.cluster.Topology;
 import org.crosscut.site.NodeConfig;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +21,12 @@ import picocli.CommandLine.Parameters;
     name = "hosts",
     description = {
       "Makes configuration, certificates and tokens for a list of real hosts.",
+      "With --site it makes only that site's, and 'trust' takes the others' certificates.",
       "Copy DIR/nodes/NODE to each node's host, and run 'node' there."
     },
     footer = {
       "  printf 'hub h1\\nnorth h2\\nsouth h3\\n' > hosts.txt",
-      "  crosscut hosts consortium hosts.txt --data /var/lib/crosscut"
+      "  crosscut hosts north hosts.txt --site north --data /var/lib/crosscut"
     })
 final class HostsCommand extends FolderAction {
 
@@ -32,6 +35,12 @@ final class HostsCommand extends FolderAction {
       paramLabel = "LIST",
       description = "A file with a line 'SITE HOST' for each node. A site's first nodes vote.")
   private Path list;
+
+  @Option(
+      names = "--site",
+      paramLabel = "SITE",
+      description = "Make only this site's keys, secret and tokens. Default: every site's.")
+  private @Nullable String site;
 
   @Option(
       names = "--voters",
@@ -60,6 +69,9 @@ final class HostsCommand extends FolderAction {
   @Option(names = "--audit", description = "Keep what 'export --audit' needs.")
   private boolean audit;
 
+  @Option(names = "--capture", description = ClusterFlags.CAPTURE)
+  private boolean capture;
+
   @Mixin private PolicyFlags policy;
 
   @Override
@@ -67,16 +79,26 @@ final class HostsCommand extends FolderAction {
     Topology topology = HostList.parse(Files.readAllLines(list), voters, port);
     String address = Objects.requireNonNullElse(bind, topology.defaultBind());
     ClusterFolder made = new ClusterFolder(folder);
+    Set<String> own = site == null ? topology.sites().keySet() : Set.of(site);
     made.make(
         topology,
         new ClusterFolder.Settings(
-            address, data, null, audit, policy.applyTo(NodeConfig.Policy.DEFAULT)));
+            address, data, null, audit, capture, policy.applyTo(NodeConfig.Policy.DEFAULT)),
+        own);
+    printNodes(
+        made, own.stream().flatMap(name -> topology.members(name).stream()).toList(), terminal);
+    if (site != null) {
+      terminal.print(
+          "Send %s to the other sites, and give theirs to 'crosscut trust'. Its SHA-256 is%n%s",
+          made.certificate(site), SiteKeys.fingerprint(made, site));
+    }
+  }
+
+  static void printNodes(ClusterFolder made, List<NodeConfig.Member> nodes, Terminal terminal) {
     Columns table = new Columns("HOST", "NODE", "ROLE", "CONFIG");
-    for (List<NodeConfig.Member> site : topology.sites().values()) {
-      for (NodeConfig.Member node : site) {
-        table.add(
-            node.host(), node.name(), node.voter() ? "voter" : "worker", made.config(node.name()));
-      }
+    for (NodeConfig.Member node : nodes) {
+      table.add(
+          node.host(), node.name(), node.voter() ? "voter" : "worker", made.config(node.name()));
     }
     table.print(terminal);
   }

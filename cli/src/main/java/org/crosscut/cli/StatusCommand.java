@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.crosscut.base.Release;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.ClusterFile;
+import org.crosscut.client.http.Probe;
 import org.crosscut.cluster.Link;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.site.http.NodeStatus;
@@ -16,7 +18,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
-    description = {"Shows each node's health."},
+    description = {"Shows each node's health, at the sites that DIR has a token for."},
     footer = {"  crosscut status demo-cluster", "  crosscut status demo-cluster --check || alert"})
 final class StatusCommand extends FolderAction {
 
@@ -32,14 +34,16 @@ final class StatusCommand extends FolderAction {
     try (LocalCluster local = localCluster();
         ClusterClient cluster = client()) {
       boolean isLocal = cluster.file().link() != null;
-      Map<String, Optional<NodeStatus>> statuses = cluster.statuses();
+      Map<String, Probe> probes = cluster.probes();
+      List<ClusterFile.Node> nodes = ownNodes(cluster);
       Columns table = new Columns("SITE", "NODE", "ROLE", "STATE", "PID", "URL", "NOTES");
       int healthy = 0;
-      for (ClusterFile.Node node : cluster.file().nodes()) {
+      for (ClusterFile.Node node : nodes) {
         String site = cluster.file().siteOf(node.name());
-        Optional<NodeStatus> own = statuses.getOrDefault(node.name(), Optional.empty());
+        Optional<Probe> probe = Optional.ofNullable(probes.get(node.name()));
+        Optional<NodeStatus> own = probe.flatMap(Probe::status);
         boolean stopped = isLocal && !local.isRunning(node.name());
-        String state = stopped ? "stopped" : state(site, node, own, statuses);
+        String state = stopped ? "stopped" : state(site, node, probes);
         table.add(
             site,
             node.name(),
@@ -47,7 +51,7 @@ final class StatusCommand extends FolderAction {
             state,
             stopped || node.pid() == null ? "-" : node.pid(),
             Objects.requireNonNullElse(node.url(), "-"),
-            own.map(StatusCommand::notes).orElse(""));
+            own.map(StatusCommand::notes).or(() -> probe.flatMap(Probe::obstacle)).orElse(""));
         boolean hearsAll = own.map(NodeStatus::healthy).orElse(true);
         healthy += state.equals(READY) && hearsAll ? 1 : 0;
       }
@@ -55,12 +59,23 @@ final class StatusCommand extends FolderAction {
       if (isLocal) {
         printLink(local, terminal);
       }
-      int nodes = cluster.file().nodes().size();
-      terminal.print("%d of %d nodes are healthy.", healthy, nodes);
-      if (check && healthy < nodes) {
+      terminal.print("%d of %d nodes are healthy.", healthy, nodes.size());
+      if (check && healthy < nodes.size()) {
         throw new Failure("the cluster is not healthy.");
       }
     }
+  }
+
+  private static List<ClusterFile.Node> ownNodes(ClusterClient cluster) {
+    List<ClusterFile.Node> nodes =
+        cluster.file().sites().keySet().stream()
+            .filter(cluster::hasToken)
+            .flatMap(site -> cluster.file().site(site).all())
+            .toList();
+    if (nodes.isEmpty()) {
+      throw new Failure(cluster.folder().resolve(ClusterFile.NAME) + " has no site's token.");
+    }
+    return nodes;
   }
 
   private static String role(ClusterFile.Node node, Optional<NodeStatus> own) {
@@ -71,17 +86,16 @@ final class StatusCommand extends FolderAction {
   }
 
   /** A worker serves no HTTP, so its leader speaks for it. */
-  private static String state(
-      String site,
-      ClusterFile.Node node,
-      Optional<NodeStatus> own,
-      Map<String, Optional<NodeStatus>> all) {
-    if (node.url() != null) {
-      return own.map(status -> status.ready() ? READY : "not ready").orElse("silent");
+  private static String state(String site, ClusterFile.Node node, Map<String, Probe> probes) {
+    Probe own = probes.get(node.name());
+    if (own != null) {
+      return own.status()
+          .map(status -> status.ready() ? READY : "not ready")
+          .orElse(own.obstacle().isPresent() ? "refused" : "silent");
     }
     boolean seen =
-        all.values().stream()
-            .flatMap(Optional::stream)
+        probes.values().stream()
+            .flatMap(probe -> probe.status().stream())
             .anyMatch(status -> status.site().equals(site) && status.vouchesFor(node.name()));
     return seen ? READY : "silent";
   }
@@ -89,6 +103,9 @@ final class StatusCommand extends FolderAction {
   private static String notes(NodeStatus status) {
     List<String> notes = new ArrayList<>();
     status.troubles().forEach(trouble -> notes.add(trouble.detail()));
+    if (!Release.VERSION.equals(status.version())) {
+      notes.add("runs " + Objects.requireNonNullElse(status.version(), "a release before 0.3.0"));
+    }
     if (!status.ready()) {
       notes.add(status.log());
     }

@@ -1,5 +1,7 @@
 package org.crosscut.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.crosscut.cli.Commands.assertContains;
 import static org.crosscut.cli.Commands.refuse;
 import static org.crosscut.cli.Commands.succeed;
@@ -9,7 +11,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,6 +41,20 @@ class MistakesTest {
     refuse("--schedule-k", "up", folder, "--banks", "a", "--schedule", "2:30");
     refuse("time zone", "up", folder, "--banks", "a", "--zone", "Mars/Olympus");
     refuse("above zero", "up", folder, "--banks", "a", "--wan-mbps", 0);
+    assertFalse(Files.exists(folder));
+  }
+
+  @Test
+  void upSaysWhenItsLinksWouldRunOutOfFiles() throws IOException, InterruptedException {
+    Path folder = scratch.resolve("cluster");
+    String banks = IntStream.range(0, 64).mapToObj(bank -> "b" + bank).collect(joining(","));
+    List<String> line = new ArrayList<>(List.of("sh", "-c", "ulimit -n 1024; exec \"$@\"", "sh"));
+    line.addAll(Commands.inOwnJvm(List.of(), "up", folder, "--banks", banks));
+
+    Process up = new ProcessBuilder(line).redirectErrorStream(true).start();
+
+    assertContains(up.inputReader(UTF_8).readAllAsString(), "the limit is 1024. Raise it");
+    assertEquals(1, up.waitFor());
     assertFalse(Files.exists(folder));
   }
 

@@ -184,6 +184,31 @@ class ThreeNodesASiteTest {
   }
 
   @Test
+  @Order(5)
+  void aWorkerJoinsARunningSiteAndNoOtherNodeRestarts() {
+    try (LocalCluster cluster = LocalCluster.at(folder(), Lifetime.DETACHED)) {
+      List<String> old = cluster.nodes();
+      var before = old.stream().map(cluster::process).toList();
+      refuse("Use --count", "add-workers", folder(), "bank1", "localhost");
+
+      assertContains(succeed("add-workers", folder(), "bank1"), "bank1-4 joined");
+
+      assertTrue(succeed("status", folder()).matches("(?s).*bank1-4 +worker +ready.*"));
+      assertEquals(before, old.stream().map(cluster::process).toList());
+    }
+  }
+
+  @Test
+  @Order(5)
+  void auditAloneCapturesNoTraffic() {
+    try (LocalCluster cluster = LocalCluster.at(folder(), Lifetime.DETACHED)) {
+      for (String node : cluster.nodes()) {
+        assertFalse(Files.exists(cluster.data(node).resolve("link.capture")), node);
+      }
+    }
+  }
+
+  @Test
   @Order(6)
   void theSameFolderStartsTheSameClusterAgain() throws IOException {
     succeed("export", folder(), "--out", scratch.resolve("before"));
@@ -195,6 +220,7 @@ class ThreeNodesASiteTest {
     refuse("need a new folder", "up", folder(), "--banks", "bank0");
 
     succeed("up", folder());
+    assertContains(succeed("status", folder(), "--check"), "10 of 10 nodes");
 
     succeed("export", folder(), "--out", scratch.resolve("after"));
     for (String file : List.of("labels.csv", "clusters.csv")) {

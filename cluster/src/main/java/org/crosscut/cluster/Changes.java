@@ -14,7 +14,7 @@ final class Changes {
     }
     if (!old.bank().equals(wanted.bank()) || !old.hub().equals(wanted.hub())) {
       throw new Failure(
-          "this cluster has %s at each bank and %s at the hub. Other numbers need a new folder."
+          "this cluster has %s at each bank and %s at the hub. Other numbers need a new folder, or 'add-workers'."
               .formatted(describe(old.bank()), describe(old.hub())));
     }
     if (running && !old.equals(wanted)) {

@@ -7,11 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
@@ -21,6 +21,7 @@ import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Address;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.NodeConfig.Policy;
+import org.crosscut.site.keys.BankSecret;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +34,11 @@ import org.jspecify.annotations.Nullable;
  * nodes/NODE/data/  process.log    a local node's disk and output
  * local.json  link/                a local cluster's settings, and its link process's files
  * </pre>
+ *
+ * <p>A site's own folder has no token, authority or node of any other.
  */
 public record ClusterFolder(Path path) {
   private static final String LOCK = ".lock";
-  private static final int SECRET_BYTES = 32;
 
   /** A file lock belongs to the whole JVM, so its threads take turns first. */
   private static final Object THREAD_TURN = new Object();
@@ -51,6 +53,7 @@ public record ClusterFolder(Path path) {
       @Nullable String dataRoot,
       @Nullable Address link,
       boolean audit,
+      boolean capture,
       Policy policy) {}
 
   public boolean isMade() {
@@ -65,37 +68,54 @@ public record ClusterFolder(Path path) {
     return node(node).resolve("node.json");
   }
 
-  Path keys(String node) {
+  public Path keys(String node) {
     return node(node).resolve("keys");
   }
 
-  /** Makes keys, tokens and configuration in a folder that is empty or does not exist. */
+  /** The certificate of a site's authority. */
+  public Path certificate(String site) {
+    return path.resolve(certificateName(site));
+  }
+
+  Path authority(String site) {
+    return path.resolve("authorities").resolve(site);
+  }
+
+  /** Makes all sites' keys, tokens and configuration in a folder that is empty or is not there. */
   public void make(Topology topology, Settings settings) {
+    make(topology, settings, topology.sites().keySet());
+  }
+
+  /** The same for only some sites. They then need the others' certificates: {@link SiteKeys}. */
+  public void make(Topology topology, Settings settings, Set<String> own) {
+    own.forEach(topology::requireSite);
     requireEmpty();
     try {
-      Files.createDirectories(path.resolve("ca"));
+      Files.createDirectories(path);
       Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
-      List<KeyFolders.Site> sites = new ArrayList<>();
-      topology.sites().forEach((site, members) -> sites.add(keyPlan(site, members)));
-      KeyFolders.create(sites);
-      for (KeyFolders.Site site : sites) {
-        Files.copy(
-            site.authorityFolder().resolve(KeyFolders.AUTHORITY_CERTIFICATE),
-            path.resolve(certificate(site.name())));
-      }
       Map<String, SiteTokens> tokens = new LinkedHashMap<>();
-      for (var site : topology.sites().entrySet()) {
-        List<Path> voterKeys =
-            site.getValue().stream().filter(Member::voter).map(node -> keys(node.name())).toList();
-        tokens.put(site.getKey(), SiteTokens.create(voterKeys));
-        if (!site.getKey().equals(NodeConfig.HUB)) {
-          writeSecret(voterKeys);
-        }
+      for (String site : own) {
+        tokens.put(site, makeSecrets(site, topology.members(site)));
       }
       write(topology, settings, tokens);
+      SiteKeys.trust(this, List.of());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private SiteTokens makeSecrets(String site, List<Member> members) throws IOException {
+    KeyFolders.createAlone(
+        new KeyFolders.Site(site, authority(site), members.stream().map(this::keyPlan).toList()));
+    KeyFolders.copyAuthority(
+        authority(site).resolve(KeyFolders.AUTHORITY_CERTIFICATE), certificate(site));
+    List<Path> voterKeys =
+        members.stream().filter(Member::voter).map(node -> keys(node.name())).toList();
+    if (!site.equals(NodeConfig.HUB)) {
+      byte[] secret = BankSecret.draw();
+      voterKeys.forEach(keys -> Folders.writePrivate(keys.resolve(NodeConfig.SECRET_FILE), secret));
+    }
+    return SiteTokens.create(voterKeys);
   }
 
   /** Writes the configuration again, with the same keys and tokens. */
@@ -132,40 +152,40 @@ public record ClusterFolder(Path path) {
     }
   }
 
-  private KeyFolders.Site keyPlan(String site, List<Member> members) {
-    return new KeyFolders.Site(
-        site,
-        path.resolve("authorities").resolve(site),
-        members.stream()
-            .map(node -> new KeyFolders.Node(node.name(), List.of(node.host()), keys(node.name())))
-            .toList());
+  KeyFolders.Node keyPlan(Member node) {
+    return new KeyFolders.Node(node.name(), List.of(node.host()), keys(node.name()));
   }
 
-  private static void writeSecret(List<Path> keyFolders) throws IOException {
-    byte[] secret = new byte[SECRET_BYTES];
-    new SecureRandom().nextBytes(secret);
-    for (Path keys : keyFolders) {
-      Folders.writePrivate(keys.resolve(NodeConfig.SECRET_FILE), secret);
-    }
+  /** A node as cluster.json lists it. */
+  ClusterFile.Node listing(NodeConfig config) {
+    String data =
+        config.link() == null
+            ? config.data()
+            : node(config.name()).resolve(config.data()).toString();
+    return new ClusterFile.Node(config.name(), urlOf(config.self()), null, data);
   }
 
+  /** Only the sites with tokens get configuration, but cluster.json lists all. */
   private void write(Topology topology, Settings settings, Map<String, SiteTokens> tokens) {
     Map<String, ClusterFile.Site> sites = new LinkedHashMap<>();
     boolean local = settings.link != null;
-    tokens.forEach((site, own) -> {
-      List<ClusterFile.Node> voters = new ArrayList<>();
-      List<ClusterFile.Node> workers = new ArrayList<>();
-      for (Member member : topology.members(site)) {
-        NodeConfig config = configOf(site, member, topology, settings);
-        Folders.writeJson(config(member.name()), config);
-        String data = local ? node(member.name()).resolve(config.data()).toString() : config.data();
-        (member.voter() ? voters : workers)
-            .add(new ClusterFile.Node(member.name(), urlOf(member), null, data));
-      }
-      // A folder for real hosts travels, so its paths stay relative.
-      String ca = local ? path.resolve(certificate(site)).toString() : certificate(site);
-      sites.put(site, new ClusterFile.Site(ca, own.operator(), own.byRole(), voters, workers));
-    });
+    topology
+        .sites()
+        .forEach((site, members) -> {
+          List<ClusterFile.Node> voters = new ArrayList<>();
+          List<ClusterFile.Node> workers = new ArrayList<>();
+          for (Member member : members) {
+            NodeConfig config = configOf(site, member, topology, settings);
+            if (tokens.containsKey(site)) {
+              Folders.writeJson(config(member.name()), config);
+            }
+            (member.voter() ? voters : workers).add(listing(config));
+          }
+          // A folder for real hosts travels, so its paths stay relative.
+          String ca = local ? certificate(site).toString() : certificateName(site);
+          SiteTokens own = tokens.getOrDefault(site, SiteTokens.NONE);
+          sites.put(site, new ClusterFile.Site(ca, own.operator(), own.byRole(), voters, workers));
+        });
     String linkFolder = path.resolve(Link.NAME).toString();
     var link = local ? new ClusterFile.Node(Link.NAME, null, null, linkFolder) : null;
     new ClusterFile(sites, link).write(path);
@@ -187,6 +207,7 @@ public record ClusterFolder(Path path) {
         gateways,
         settings.link,
         settings.audit,
+        settings.capture,
         settings.policy);
   }
 
@@ -195,7 +216,7 @@ public record ClusterFolder(Path path) {
     return member.voter() ? "https://" + host + ":" + member.httpPort() : null;
   }
 
-  private static String certificate(String site) {
+  private static String certificateName(String site) {
     return "ca/" + site + ".pem";
   }
 }

@@ -16,6 +16,7 @@ import org.crosscut.site.NodeConfig.Policy;
  * @param bank the nodes of each bank
  * @param wanMbps each link's rate, with the round trips of three continents; 0 leaves it unshaped
  * @param audit whether nodes keep what {@code export --audit} needs
+ * @param capture see {@link NodeConfig}
  * @param small whether banks start cheaply at the price of computing slowly, which pays below a few
  *     hundred thousand transfers
  * @param apart the sites whose voters all compute, as if each had a machine; that is slower here,
@@ -27,6 +28,7 @@ public record ClusterSpec(
     Size hub,
     double wanMbps,
     boolean audit,
+    boolean capture,
     Policy policy,
     boolean small,
     Set<String> apart) {
@@ -64,23 +66,27 @@ public record ClusterSpec(
   /** Unshaped links, no workers and the default policy. */
   public static ClusterSpec of(List<String> banks, int nodesPerSite) {
     Size size = new Size(nodesPerSite, 0);
-    return new ClusterSpec(banks, size, size, 0, false, Policy.DEFAULT, false, Set.of());
+    return new ClusterSpec(banks, size, size, 0, false, false, Policy.DEFAULT, false, Set.of());
   }
 
   public ClusterSpec withSizes(Size eachBank, Size theHub) {
-    return new ClusterSpec(banks, eachBank, theHub, wanMbps, audit, policy, small, apart);
+    return new ClusterSpec(banks, eachBank, theHub, wanMbps, audit, capture, policy, small, apart);
   }
 
   public ClusterSpec withWan(double mbps) {
-    return new ClusterSpec(banks, bank, hub, mbps, audit, policy, small, apart);
+    return new ClusterSpec(banks, bank, hub, mbps, audit, capture, policy, small, apart);
   }
 
   public ClusterSpec withAudit(boolean keep) {
-    return new ClusterSpec(banks, bank, hub, wanMbps, keep, policy, small, apart);
+    return new ClusterSpec(banks, bank, hub, wanMbps, keep, capture, policy, small, apart);
+  }
+
+  public ClusterSpec withCapture() {
+    return new ClusterSpec(banks, bank, hub, wanMbps, audit, true, policy, small, apart);
   }
 
   public ClusterSpec forSmallGraphs() {
-    return new ClusterSpec(banks, bank, hub, wanMbps, audit, policy, true, apart);
+    return new ClusterSpec(banks, bank, hub, wanMbps, audit, capture, policy, true, apart);
   }
 
   /** Puts every second site {@link #apart}, beginning with the first if {@code turn} is even. */
@@ -88,7 +94,7 @@ public record ClusterSpec(
     List<String> sites = sites();
     Set<String> half =
         sites.stream().filter(site -> (sites.indexOf(site) + turn) % 2 == 0).collect(toSet());
-    return new ClusterSpec(banks, bank, hub, wanMbps, audit, policy, small, half);
+    return new ClusterSpec(banks, bank, hub, wanMbps, audit, capture, policy, small, half);
   }
 
   /** The banks, then the hub. */

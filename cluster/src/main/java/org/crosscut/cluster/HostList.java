@@ -44,6 +44,12 @@ public final class HostList {
     return Topology.of(placements, firstPort);
   }
 
+  static void checkHost(String host) {
+    if (!HOST.matcher(host).matches()) {
+      throw new Failure("\"" + host + "\" is not a host name or address.");
+    }
+  }
+
   private static Map<String, List<String>> hostsBySite(List<String> lines) {
     Map<String, List<String>> hosts = new LinkedHashMap<>();
     for (int index = 0; index < lines.size(); index++) {

@@ -8,6 +8,6 @@ public final class LinkMain {
   private LinkMain() {}
 
   public static void main(String[] arguments) {
-    ProcessMain.run(() -> Link.start(Path.of(arguments[0])));
+    ProcessMain.run(() -> ProcessMain.closeAtExit(Link.start(Path.of(arguments[0]))));
   }
 }

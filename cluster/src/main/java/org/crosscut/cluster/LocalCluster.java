@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
@@ -107,12 +106,13 @@ public final class LocalCluster implements AutoCloseable {
    * @param spec may differ from an existing cluster's only in what {@link Changes} allows
    */
   public void up(ClusterSpec spec, Reporter reporter) {
+    OpenFiles.check(spec);
     createFolder();
     List<String> started = new ArrayList<>();
     List<PortBlock> claim = new ArrayList<>();
     try {
       folder.locked(() -> {
-        prepare(spec, reporter).ifPresent(claim::add);
+        prepare(spec, claim, reporter);
         allNodes().stream().map(Node::name).filter(this::spawn).forEach(started::add);
       });
       closeClient();
@@ -148,16 +148,27 @@ public final class LocalCluster implements AutoCloseable {
         .await(List.of(node), whole ? Goal.READY : Goal.LISTENING, Readiness.PATIENCE);
   }
 
+  /** Starts further workers at a running site, and returns their names once they have joined. */
+  public List<String> addWorkers(String site, int count, Reporter reporter) {
+    if (client().site(site).findLeader().isEmpty()) {
+      throw new Failure(site + " has no leader for workers to join. See 'status'.");
+    }
+    List<String> names = new ArrayList<>();
+    try (PortBlock block = PortBlock.claimAny(count)) {
+      folder.locked(() -> names.addAll(NewWorkers.here(folder, site, count, block)));
+      folder.locked(() -> names.forEach(this::spawn));
+      closeClient();
+      readiness(reporter).await(names, Goal.READY, Readiness.PATIENCE);
+    }
+    return names;
+  }
+
   /** Starts a node unless it is running, and does not wait. */
   public void launch(String node) {
     NodeConfig.Member self = settings().topology().member(node);
     // A killed process leaves the process list a moment before the kernel closes its sockets.
     if (!Tasks.await(
-        PORT_PATIENCE,
-        () ->
-            isRunning(node)
-                || IntStream.of(self.httpPort(), self.rpcPort(), self.gatewayPort())
-                    .allMatch(PortBlock::isFree))) {
+        PORT_PATIENCE, () -> isRunning(node) || PortBlock.isFreeFrom(self.httpPort()))) {
       throw new Failure("another program holds a port of " + node + "; 'down' and 'up' move it.");
     }
     folder.locked(() -> spawn(node));
@@ -241,25 +252,24 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Writes the configuration, unless processes are running on it, and claims its ports. */
-  private Optional<PortBlock> prepare(ClusterSpec spec, Reporter reporter) {
+  private void prepare(ClusterSpec spec, List<PortBlock> claims, Reporter reporter) {
     requireOpen();
     if (!folder.isMade()) {
-      return Optional.of(LocalSettings.makeCluster(folder, spec));
+      claims.add(LocalSettings.makeCluster(folder, spec));
+      return;
     }
     LocalSettings old = settings();
     boolean running = allNodes().stream().anyMatch(node -> processes.find(node).isPresent());
     Changes.check(old.spec(), spec, running);
     if (running) {
-      return Optional.empty();
+      return;
     }
-    PortBlock block = PortBlock.reclaim(old.basePort(), spec.nodes());
-    if (block.base() != old.basePort()) {
+    LocalSettings settings = old.reclaim(spec, claims);
+    if (settings.basePort() != old.basePort()) {
       reporter.note("The cluster's ports were taken, so it has new ones: see cluster.json.");
     }
-    LocalSettings settings = new LocalSettings(old.version(), spec, block.base(), old.linkToken());
     folder.reconfigure(settings.topology(), settings.shared());
     settings.write(folder.path());
-    return Optional.of(block);
   }
 
   /** Starts a process unless it is running, and says whether it did. The lock must be held. */

@@ -2,10 +2,16 @@ package org.crosscut.cluster;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.site.NodeConfig.Address;
+import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.Tokens;
 
 /**
@@ -14,12 +20,18 @@ import org.crosscut.site.Tokens;
  *
  * @param basePort the start of its {@link PortBlock}
  * @param linkToken the secret that commands the link process
+ * @param added the workers that joined later, in order
  */
-record LocalSettings(int version, ClusterSpec spec, int basePort, String linkToken) {
+record LocalSettings(
+    int version, ClusterSpec spec, int basePort, String linkToken, List<Added> added) {
   private static final int VERSION = 1;
   private static final String NAME = "local.json";
 
+  /** A worker beyond the spec's. The cluster's block had no room, so its ports lie elsewhere. */
+  record Added(String site, int firstPort) {}
+
   LocalSettings {
+    added = List.copyOf(Objects.requireNonNullElse(added, List.of()));
     if (version != VERSION) {
       throw new IllegalArgumentException("expected version " + VERSION + ", found " + version);
     }
@@ -28,7 +40,8 @@ record LocalSettings(int version, ClusterSpec spec, int basePort, String linkTok
   /** Makes a new local cluster's folder, and returns the claim on its ports. */
   static PortBlock makeCluster(ClusterFolder folder, ClusterSpec spec) {
     PortBlock block = PortBlock.claimAny(spec.nodes());
-    LocalSettings settings = new LocalSettings(VERSION, spec, block.base(), Tokens.draw());
+    LocalSettings settings =
+        new LocalSettings(VERSION, spec, block.base(), Tokens.draw(), List.of());
     folder.make(settings.topology(), settings.shared());
     settings.write(folder.path());
     return block;
@@ -53,7 +66,42 @@ record LocalSettings(int version, ClusterSpec spec, int basePort, String linkTok
   }
 
   Topology topology() {
-    return Topology.onLoopback(spec, PortBlock.firstNodePort(basePort));
+    Map<String, List<Member>> sites = new LinkedHashMap<>();
+    Topology.onLoopback(spec, PortBlock.firstNodePort(basePort))
+        .sites()
+        .forEach((site, members) -> sites.put(site, new ArrayList<>(members)));
+    for (Added worker : added) {
+      List<Member> members = Objects.requireNonNull(sites.get(worker.site));
+      boolean apart = spec.apart().contains(worker.site);
+      members.add(
+          Topology.member(
+              worker.site, members.size() + 1, Topology.LOOPBACK, worker.firstPort, false, apart));
+    }
+    return new Topology(sites);
+  }
+
+  /** With a further worker at each of these sites, on the block's ports. */
+  LocalSettings adding(List<String> sites, PortBlock block) {
+    List<Added> all = new ArrayList<>(added);
+    int port = PortBlock.firstNodePort(block.base());
+    for (String site : sites) {
+      all.add(new Added(site, port));
+      port += Topology.PORTS_A_NODE;
+    }
+    return new LocalSettings(version, spec, basePort, linkToken, all);
+  }
+
+  /** For a new start, on the same ports where they are free. Adds its claims to {@code claims}. */
+  LocalSettings reclaim(ClusterSpec wanted, List<PortBlock> claims) {
+    claims.add(PortBlock.reclaim(basePort, wanted.nodes()));
+    int base = claims.getLast().base();
+    if (base == basePort
+        && added.stream().allMatch(worker -> PortBlock.isFreeFrom(worker.firstPort))) {
+      return new LocalSettings(version, wanted, base, linkToken, added);
+    }
+    claims.add(PortBlock.claimAny(added.size()));
+    return new LocalSettings(version, wanted, base, linkToken, List.of())
+        .adding(added.stream().map(Added::site).toList(), claims.getLast());
   }
 
   Address link() {
@@ -61,6 +109,7 @@ record LocalSettings(int version, ClusterSpec spec, int basePort, String linkTok
   }
 
   ClusterFolder.Settings shared() {
-    return new ClusterFolder.Settings(Topology.LOOPBACK, null, link(), spec.audit(), spec.policy());
+    return new ClusterFolder.Settings(
+        Topology.LOOPBACK, null, link(), spec.audit(), spec.capture(), spec.policy());
   }
 }

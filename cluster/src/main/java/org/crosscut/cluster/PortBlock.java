@@ -79,6 +79,12 @@ final class PortBlock implements AutoCloseable {
     return base + RESERVED_PORTS;
   }
 
+  /** Whether a node whose ports begin there could have them all. */
+  static boolean isFreeFrom(int firstPort) {
+    return IntStream.range(firstPort, firstPort + Topology.PORTS_A_NODE)
+        .allMatch(PortBlock::isFree);
+  }
+
   static boolean isFree(int port) {
     try (ServerSocket socket = bind(port)) {
       return socket != null;

@@ -23,6 +23,9 @@ import org.crosscut.site.Tokens.Role;
 public record SiteTokens(String operator, Map<String, String> byRole) {
   public static final String OPERATOR = "operator";
 
+  /** What a folder lists for a site that is not its own. */
+  static final SiteTokens NONE = new SiteTokens("", Map.of());
+
   static SiteTokens of(ClusterFile.Site site) {
     return new SiteTokens(site.token(), site.roleTokens());
   }
@@ -49,6 +52,9 @@ public record SiteTokens(String operator, Map<String, String> byRole) {
    */
   public static String rotate(ClusterFolder folder, String site, String name, Duration grace) {
     ClusterFile.Site before = ClusterFile.read(folder.path()).site(site);
+    if (before.token().isBlank()) {
+      throw new Failure("%s holds no token of %s to replace.".formatted(folder.path(), site));
+    }
     if (!name.equals(OPERATOR) && !before.roleTokens().containsKey(name)) {
       throw new Failure(
           "the role must be %s or %s, got %s."

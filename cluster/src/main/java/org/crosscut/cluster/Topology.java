@@ -44,17 +44,26 @@ public record Topology(Map<String, List<Member>> sites) {
       List<Member> members = new ArrayList<>();
       for (String host : placement.hosts) {
         int port = firstPort + PORTS_A_NODE * (nodesOnHost.merge(host, 1, Integer::sum) - 1);
-        if (port < 1 || port + PORTS_A_NODE - 1 > LAST_PORT) {
-          throw new Failure("the ports of " + host + " would not lie between 1 and 65535.");
-        }
-        String name = site + "-" + (members.size() + 1);
         boolean voter = members.size() < placement.voters;
-        String machine = placement.apart ? name : null;
-        members.add(new Member(name, host, machine, voter, port, port + 1, port + 2));
+        members.add(member(site, members.size() + 1, host, port, voter, placement.apart));
       }
       sites.put(site, List.copyOf(members));
     });
     return new Topology(sites);
+  }
+
+  /** A site's node with that number, whose ports begin at {@code port}. */
+  static Member member(
+      String site, long number, String host, int port, boolean voter, boolean apart) {
+    if (port < 1 || port + PORTS_A_NODE - 1 > LAST_PORT) {
+      throw new Failure("the ports of " + host + " would not lie between 1 and 65535.");
+    }
+    String name = site + "-" + number;
+    return new Member(name, host, apart ? name : null, voter, port, port + 1, port + 2);
+  }
+
+  static boolean isLoopback(String host) {
+    return host.equals(LOOPBACK) || host.equals("localhost");
   }
 
   static Topology onLoopback(ClusterSpec spec, int firstPort) {
@@ -96,14 +105,18 @@ public record Topology(Map<String, List<Member>> sites) {
   /** Loopback if that is where all nodes are, and otherwise every interface. */
   public String defaultBind() {
     boolean local =
-        sites.values().stream()
-            .flatMap(List::stream)
-            .allMatch(node -> node.host().equals(LOOPBACK) || node.host().equals("localhost"));
+        sites.values().stream().flatMap(List::stream).allMatch(node -> isLoopback(node.host()));
     return local ? LOOPBACK : "0.0.0.0";
   }
 
   public List<Member> members(String site) {
     return sites.getOrDefault(site, List.of());
+  }
+
+  void requireSite(String site) {
+    if (!sites.containsKey(site)) {
+      throw ClusterFile.noSuchSite(site, sites.keySet());
+    }
   }
 
   Member member(String node) {

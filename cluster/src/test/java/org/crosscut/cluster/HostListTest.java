@@ -79,7 +79,8 @@ class HostListTest {
   private ClusterFolder make(String name) {
     ClusterFolder folder = new ClusterFolder(scratch.resolve(name));
     var settings =
-        new ClusterFolder.Settings("127.0.0.1", "/srv", null, false, NodeConfig.Policy.DEFAULT);
+        new ClusterFolder.Settings(
+            "127.0.0.1", "/srv", null, false, false, NodeConfig.Policy.DEFAULT);
     folder.make(HostList.parse(LIST, 3, 7400), settings);
     return folder;
   }

@@ -45,7 +45,7 @@ class RealHostsTest {
       made.make(
           topology,
           new ClusterFolder.Settings(
-              topology.defaultBind(), null, null, false, NodeConfig.Policy.DEFAULT));
+              topology.defaultBind(), null, null, false, false, NodeConfig.Policy.DEFAULT));
       Files.move(made.path().resolve("nodes"), hosts.path().resolve("nodes"));
       Files.move(made.path().resolve("ca"), laptop.resolve("ca"));
       Files.move(made.path().resolve(ClusterFile.NAME), laptop.resolve(ClusterFile.NAME));

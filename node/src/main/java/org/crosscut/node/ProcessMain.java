@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import org.crosscut.bank.node.BankNode;
 import org.crosscut.hub.node.HubNode;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.keys.BankSecret;
 import org.crosscut.site.node.Node;
 import org.slf4j.LoggerFactory;
 
@@ -21,13 +22,14 @@ public final class ProcessMain {
     run(() -> startNode(Path.of(arguments[0])));
   }
 
-  /** Starts a service as this process's only job, and runs it until the process is told to end. */
-  public static void run(Callable<AutoCloseable> start) {
+  /** Starts this process's only job, and runs it until the process is told to end. */
+  public static void run(Callable<?> start) {
     if (Boolean.getBoolean(OWNED_PROPERTY)) {
       Thread.ofPlatform().daemon().name("parent-watch").start(ProcessMain::haltWithParent);
     }
     try {
-      serve(start.call());
+      start.call();
+      Thread.currentThread().join();
     } catch (Exception failure) {
       // The last line is the one that the starting command shows.
       LoggerFactory.getLogger(ProcessMain.class).error("Cannot start", failure);
@@ -38,20 +40,26 @@ public final class ProcessMain {
 
   /** Runs a node until the process is told to end. */
   public static void runNode(Path configFile) throws IOException, InterruptedException {
-    serve(startNode(configFile));
+    startNode(configFile);
+    Thread.currentThread().join();
   }
 
-  private static AutoCloseable startNode(Path configFile) throws IOException {
+  /** Has the service closed when the process ends. */
+  public static <T extends AutoCloseable> T closeAtExit(T service) {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> close(service), "shutdown"));
+    return service;
+  }
+
+  private static Node startNode(Path configFile) throws IOException, InterruptedException {
     NodeConfig config = NodeConfig.read(configFile);
     boolean hub = config.site().equals(NodeConfig.HUB);
-    Node node = hub ? HubNode.start(config) : BankNode.start(config);
+    BankSecret secret = hub || !config.self().voter() ? null : BankSecret.read(config);
+    Node node = closeAtExit(hub ? HubNode.start(config) : BankNode.start(config));
     Preparation.schedule(node);
+    if (secret != null) {
+      secret.awaitMajority(node);
+    }
     return node;
-  }
-
-  private static void serve(AutoCloseable service) throws InterruptedException {
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> close(service), "shutdown"));
-    Thread.currentThread().join();
   }
 
   private static void close(AutoCloseable service) {

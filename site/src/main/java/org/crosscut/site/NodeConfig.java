@@ -25,6 +25,10 @@ import tools.jackson.core.JacksonException;
  * @param gateways for each other site, its voters' gateway addresses
  * @param link the link process through which other sites are reached, on a local cluster
  * @param audit whether to keep what {@code export --audit} needs
+ * @param capture whether a voter writes all that crosses its links, decrypted, to {@code
+ *     link.capture}. That shows a reviewer what leaves a site. It is off because the file holds
+ *     account ids and round keys and is never trimmed; turn it on only with test data
+ *     (journal/operating.md).
  */
 public record NodeConfig(
     int version,
@@ -38,6 +42,7 @@ public record NodeConfig(
     Map<String, List<Address>> gateways,
     @Nullable Address link,
     boolean audit,
+    boolean capture,
     Policy policy) {
   public static final int VERSION = 1;
   public static final String HUB = "hub";
@@ -148,6 +153,7 @@ public record NodeConfig(
           read.gateways,
           read.link,
           read.audit,
+          read.capture,
           read.policy);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the configuration " + file, e);

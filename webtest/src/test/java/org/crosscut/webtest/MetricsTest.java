@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -86,6 +87,20 @@ class MetricsTest {
       caller.expect(404, LATEST + "/accounts/PLANTED");
       Consortium.await("the request is counted", () -> caller.metric(sample) > before);
       assertFalse(caller.get("/metrics").text().contains("PLANTED"));
+    }
+  }
+
+  @Test
+  void refusalsAreListedBeforeTheFirstSoThatItsBurstAlerts() {
+    Map<String, Double> metrics = cluster.at("bank2").metrics();
+    List<String> answered =
+        metrics.keySet().stream()
+            .filter(sample -> sample.matches("crosscut_http_requests_total.*\"200\"}"))
+            .toList();
+    assertFalse(answered.isEmpty());
+    for (String sample : answered) {
+      assertTrue(metrics.containsKey(sample.replace("\"200\"", "\"401\"")), sample);
+      assertTrue(metrics.containsKey(sample.replace("\"200\"", "\"403\"")), sample);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
@@ -66,6 +67,10 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   public SiteClient site(String name) {
+    if (!hasToken(name)) {
+      throw new Failure(
+          "%s has no token for %s.".formatted(folder.resolve(ClusterFile.NAME), name));
+    }
     return sites.computeIfAbsent(name, _ -> new SiteClient(folder, name, file.site(name)));
   }
 
@@ -73,17 +78,26 @@ public final class ClusterClient implements AutoCloseable {
     return site(NodeConfig.HUB);
   }
 
-  /** Every voter's health, by name and in order; empty for one that does not answer. */
+  /** The health of each voter that there is a token for; empty for one that does not answer. */
   public Map<String, Optional<NodeStatus>> statuses() {
+    return askOwnVoters(SiteClient::status);
+  }
+
+  /** As {@link #statuses}, with the reason where a voter gives none. */
+  public Map<String, Probe> probes() {
+    return askOwnVoters(SiteClient::probe);
+  }
+
+  private <T> Map<String, T> askOwnVoters(BiFunction<SiteClient, String, T> question) {
     List<String> voters =
-        file.sites().values().stream()
-            .flatMap(site -> site.nodes().stream().map(ClusterFile.Node::name))
+        file.sites().keySet().stream()
+            .filter(this::hasToken)
+            .flatMap(site -> file.site(site).nodes().stream().map(ClusterFile.Node::name))
             .toList();
-    List<Optional<NodeStatus>> answers =
-        Tasks.map(voters, node -> site(file.siteOf(node)).status(node));
-    Map<String, Optional<NodeStatus>> statuses = new LinkedHashMap<>();
-    voters.forEach(node -> statuses.put(node, answers.get(statuses.size())));
-    return statuses;
+    List<T> answers = Tasks.map(voters, node -> question.apply(site(file.siteOf(node)), node));
+    Map<String, T> byNode = new LinkedHashMap<>();
+    voters.forEach(node -> byNode.put(node, answers.get(byNode.size())));
+    return byNode;
   }
 
   /**

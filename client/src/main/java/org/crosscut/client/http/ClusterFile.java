@@ -2,6 +2,7 @@ package org.crosscut.client.http;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,9 +73,7 @@ public record ClusterFile(Map<String, Site> sites, @Nullable Node link) {
   public Site site(String name) {
     Site site = sites.get(name);
     if (site == null) {
-      throw new Failure(
-          "there is no site %s. The sites are %s."
-              .formatted(name, String.join(", ", sites.keySet())));
+      throw noSuchSite(name, sites.keySet());
     }
     return site;
   }
@@ -90,6 +89,11 @@ public record ClusterFile(Map<String, Site> sites, @Nullable Node link) {
         .filter(site -> site(site).all().anyMatch(each -> each.name.equals(node)))
         .findFirst()
         .orElseThrow(() -> noSuchNode(node));
+  }
+
+  public static Failure noSuchSite(String site, Collection<String> sites) {
+    return new Failure(
+        "there is no site %s. The sites are %s.".formatted(site, String.join(", ", sites)));
   }
 
   public static Failure noSuchNode(String node) {

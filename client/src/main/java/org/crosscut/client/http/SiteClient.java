@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -125,13 +127,28 @@ public final class SiteClient implements AutoCloseable {
   /** A node's health; empty if it does not answer. */
   public Optional<NodeStatus> status(String node) {
     try {
-      Reply reply = ask(node, Request.get("/v1/status").withTimeout(STATUS_TIMEOUT));
-      return reply.status() == UNAVAILABLE
-          ? Optional.empty()
-          : Optional.of(reply.orFail().as(NodeStatus.class));
+      return askStatus(node);
     } catch (IOException silent) {
       return Optional.empty();
     }
+  }
+
+  /** As {@link #status}, but tells a refused token or certificate from silence. */
+  public Probe probe(String node) {
+    try {
+      return new Probe(askStatus(node), Optional.empty());
+    } catch (IOException e) {
+      return new Probe(Optional.empty(), certificateFault(e));
+    } catch (Failure refused) {
+      return new Probe(Optional.empty(), Optional.ofNullable(refused.getMessage()));
+    }
+  }
+
+  private Optional<NodeStatus> askStatus(String node) throws IOException {
+    Reply reply = ask(node, Request.get("/v1/status").withTimeout(STATUS_TIMEOUT));
+    return reply.status() == UNAVAILABLE
+        ? Optional.empty()
+        : Optional.of(reply.orFail().as(NodeStatus.class));
   }
 
   /** The node that says that it leads. Later requests go there first, which saves them a hop. */
@@ -216,9 +233,24 @@ public final class SiteClient implements AutoCloseable {
   }
 
   private static String describe(IOException failure) {
-    return failure instanceof ConnectException || failure.getMessage() == null
-        ? "cannot connect"
-        : failure.getMessage();
+    String message = failure instanceof ConnectException ? null : failure.getMessage();
+    return certificateFault(failure).orElse(message == null ? "cannot connect" : message);
+  }
+
+  /** The innermost reason is the most exact. */
+  private static Optional<String> certificateFault(@Nullable Throwable failure) {
+    if (failure == null) {
+      return Optional.empty();
+    }
+    return certificateFault(failure.getCause())
+        .or(() ->
+            switch (failure) {
+              case CertificateExpiredException e ->
+                  Optional.of("its certificate has expired (" + e.getMessage() + ")");
+              case CertificateException e ->
+                  Optional.of("its certificate is refused (" + e.getMessage() + ")");
+              default -> Optional.empty();
+            });
   }
 
   @Override

@@ -99,10 +99,9 @@ final class RoundDesk {
     if (state.current() != null) {
       return new Answer(0, 409, "round " + state.attempt().round() + " is running");
     }
-    List<String> unreachable =
-        told.get().health().unreachable().stream().map(config::siteName).toList();
+    List<Integer> unreachable = List.copyOf(told.get().health().unreachable());
     if (!unreachable.isEmpty()) {
-      return new Answer(0, 503, "cannot reach " + String.join(", ", unreachable));
+      return new Answer(0, 503, voter.node().keys().whyUnreachable(unreachable));
     }
     return log(new HubEvent.Requested(spec, at, ask.by, tenure.get().id()));
   }

@@ -47,7 +47,8 @@ class HostFaultsTest {
     ClusterSpec.Size one = new ClusterSpec.Size(1, 0);
     scene =
         new Scene(
-            new ClusterSpec(PAYMENTS.bankNames(), three, one, 0, false, window, true, Set.of()),
+            new ClusterSpec(
+                PAYMENTS.bankNames(), three, one, 0, false, false, window, true, Set.of()),
             hosts.jvmOption());
     bank = scene.client().site("bank0");
     scene.ingest(PAYMENTS, 0);

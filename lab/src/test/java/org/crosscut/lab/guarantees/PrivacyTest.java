@@ -68,7 +68,7 @@ class PrivacyTest {
 
   @BeforeAll
   static void plantAndRun() {
-    scene = new Scene(ClusterSpec.of(Scene.BANKS, 1).withAudit(true));
+    scene = new Scene(ClusterSpec.of(Scene.BANKS, 1).withAudit(true).withCapture());
     Dataset dataset = Scene.payments(3000, Scene.BANKS.size());
     scene.ingest(dataset, 0);
     String mirrored = "bank0,%s,bank2,%s,%s".formatted(PAYER, MIRRORED_PAYEE, AMOUNTS.get(2));

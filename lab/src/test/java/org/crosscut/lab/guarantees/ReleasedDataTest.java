@@ -89,7 +89,8 @@ class ReleasedDataTest {
 
   private static ClusterSpec withWindow(String window) {
     Policy policy = new Policy(Policy.DEFAULT.keptClusterings(), Weighting.AMOUNT, window, null);
-    return new ClusterSpec(SPEC.banks(), SPEC.bank(), SPEC.hub(), 0, true, policy, true, Set.of());
+    return new ClusterSpec(
+        SPEC.banks(), SPEC.bank(), SPEC.hub(), 0, true, false, policy, true, Set.of());
   }
 
   private static void startOn(FileSystem zip, Scene scene, ClusterSpec spec) throws IOException {

@@ -16,6 +16,7 @@ import org.crosscut.base.codec.FormatException;
 import org.crosscut.net.link.LinkRequest;
 import org.crosscut.net.socket.Connection;
 import org.crosscut.net.socket.Listener;
+import org.crosscut.net.socket.OtherRelease;
 import org.crosscut.net.socket.RawSocket;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.tls.Credentials;
@@ -90,7 +91,7 @@ final class Connector implements AutoCloseable {
     if (!letRing(socket)) return;
     if (config.link() != null) LinkRequest.limitBuffers(socket);
     Connection connection =
-        Connection.server(socket, credentials.consortiumContext(), Packet.PROTOCOL);
+        credentials.answer(socket, credentials.consortiumContext(), Packet.PROTOCOL);
     int site = credentials.siteOf(connection.peer());
     if (site >= credentials.site()) throw new ProtocolException("site " + site + " may not dial");
 
@@ -160,6 +161,7 @@ final class Connector implements AutoCloseable {
           .attach(Credentials.nodeOf(connection.peer()), session)
           .run(hello.lane(), connection);
     } catch (IOException | FormatException e) {
+      if (e instanceof OtherRelease other) credentials.noteRelease(route.to(), other);
       if (isRefusal(e)) {
         LOG.warn("no session with site {}, voter {}: {}", route.to(), route.voter(), e.toString());
         return true;

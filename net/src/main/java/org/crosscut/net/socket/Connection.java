@@ -6,7 +6,9 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.security.cert.X509Certificate;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 
@@ -18,7 +20,9 @@ import javax.net.ssl.SSLSocket;
  * </pre>
  *
  * <p>Head and body are apart so that a large body is never copied to put a header before it. The
- * protocol's name and version are agreed in the handshake (ALPN), which costs no round trip.
+ * protocol's name and the release are agreed in the handshake (ALPN), which costs no round trip. A
+ * listener that is offered others agrees to none, sends its own as by {@code writeUTF}, and hangs
+ * up. Both ends then know who the other is and what it runs, and throw {@link OtherRelease}.
  */
 public final class Connection implements AutoCloseable {
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
@@ -43,23 +47,50 @@ public final class Connection implements AutoCloseable {
                 .getSocketFactory()
                 .createSocket(
                     socket, socket.getInetAddress().getHostAddress(), socket.getPort(), true);
-    tls.setUseClientMode(client);
-    SSLParameters parameters =
-        new SSLParameters(new String[] {"TLS_AES_128_GCM_SHA256"}, new String[] {"TLSv1.3"});
-    parameters.setNamedGroups(new String[] {"x25519"});
-    parameters.setSignatureSchemes(new String[] {"ecdsa_secp256r1_sha256"});
-    parameters.setApplicationProtocols(new String[] {protocol});
-    parameters.setNeedClientAuth(true);
-    tls.setSSLParameters(parameters);
+    String ours = OtherRelease.qualify(protocol);
+    AtomicReference<String> offered = new AtomicReference<>("");
+    configure(tls, client, ours, offered);
     socket.setSoTimeout(timeoutMillis);
-    tls.startHandshake();
-    socket.setSoTimeout(0);
-    if (!protocol.equals(tls.getApplicationProtocol())) {
-      throw new ProtocolException("the peer does not speak " + protocol);
+    try {
+      tls.startHandshake();
+    } catch (SSLHandshakeException e) {
+      // This alert is all that an early release says, and the JDK has no type for it.
+      if (!String.valueOf(e.getMessage()).contains("no_application_protocol")) throw e;
+      throw new OtherRelease(null, "");
     }
     peer = (X509Certificate) tls.getSession().getPeerCertificates()[0];
     in = new DataInputStream(tls.getInputStream());
     out = new DataOutputStream(new BufferedOutputStream(tls.getOutputStream(), TLS_RECORD_BYTES));
+    if (!ours.equals(tls.getApplicationProtocol())) {
+      if (client) throw new OtherRelease(peer, in.readUTF());
+      tellOurs(ours);
+      throw new OtherRelease(peer, String.valueOf(offered.get()));
+    }
+    socket.setSoTimeout(0);
+  }
+
+  private static void configure(
+      SSLSocket tls, boolean client, String protocol, AtomicReference<String> offered) {
+    tls.setUseClientMode(client);
+    SSLParameters parameters =
+        new SSLParameters(new String[] {"TLS_AES_128_GCM_SHA256"}, new String[] {"TLSv1.3"});
+    parameters.setNamedGroups(new String[] {"x25519"});
+    parameters.setApplicationProtocols(new String[] {protocol});
+    parameters.setNeedClientAuth(true);
+    tls.setSSLParameters(parameters);
+    tls.setHandshakeApplicationProtocolSelector((_, theirs) -> {
+      offered.set(theirs.getFirst());
+      return theirs.contains(protocol) ? protocol : "";
+    });
+  }
+
+  private void tellOurs(String protocol) {
+    try {
+      out.writeUTF(protocol);
+      out.flush();
+    } catch (IOException _) {
+      // An early release has hung up already, and the mismatch is still what the caller must hear.
+    }
   }
 
   /** Shakes hands on a socket that this node dialled. The caller checks {@link #peer}. */

@@ -17,6 +17,7 @@ import java.util.Date;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -24,6 +25,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -32,9 +34,14 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
-/** One site's certificate authority: ECDSA on P-256, signing nodes and no further authorities. */
+/**
+ * One site's certificate authority. One that is made here uses ECDSA on P-256, and signs nodes and
+ * no further authorities.
+ */
 record Authority(X509Certificate certificate, PrivateKey key) {
   private static final Duration LIFETIME = Duration.ofDays(3650);
+  private static final Duration LAST_STRETCH = Duration.ofDays(365);
+  private static final String NAME_PREFIX = "Crosscut site ";
 
   /** A machine whose clock is behind must still accept a certificate made a moment ago. */
   private static final Duration CLOCK_SKEW = Duration.ofDays(1);
@@ -43,12 +50,31 @@ record Authority(X509Certificate certificate, PrivateKey key) {
 
   static Authority create(String site) throws IOException, GeneralSecurityException {
     KeyPair keys = newKeyPair();
-    X500Name name = commonName("Crosscut site " + site);
+    return selfSigned(commonName(NAME_PREFIX + site), keys.getPublic(), keys.getPrivate());
+  }
+
+  /**
+   * This authority, with new dates if it was made here and nears its end. Its name and key stay, so
+   * the certificate that other sites hold still verifies its nodes.
+   */
+  Authority extended() throws IOException, GeneralSecurityException {
+    boolean madeHere =
+        certificate.getSubjectX500Principal().getName().startsWith("CN=" + NAME_PREFIX);
+    boolean due = Validity.end(certificate).isBefore(Instant.now().plus(LAST_STRETCH));
+    return madeHere && due ? selfSigned(name(), certificate.getPublicKey(), key) : this;
+  }
+
+  private static Authority selfSigned(X500Name name, PublicKey publicKey, PrivateKey key)
+      throws IOException, GeneralSecurityException {
     X509v3CertificateBuilder draft =
-        draft(name, name, keys.getPublic())
+        draft(name, name, publicKey)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-    return new Authority(sign(draft, keys.getPrivate()), keys.getPrivate());
+    return new Authority(sign(draft, key), key);
+  }
+
+  private X500Name name() {
+    return X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
   }
 
   static KeyPair newKeyPair() throws GeneralSecurityException {
@@ -60,21 +86,26 @@ record Authority(X509Certificate certificate, PrivateKey key) {
   /** Certifies a node, as client and server, at the given host names and IP addresses. */
   X509Certificate issue(String node, Collection<String> hosts, PublicKey nodeKey)
       throws IOException, GeneralSecurityException {
-    X500Name issuer = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
     GeneralName[] names = hosts.stream().map(Authority::hostName).toArray(GeneralName[]::new);
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     X509v3CertificateBuilder draft =
-        draft(issuer, commonName(node), nodeKey)
+        draft(name(), commonName(node), nodeKey)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
             .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
-            .addExtension(
-                Extension.authorityKeyIdentifier,
-                false,
-                new JcaX509ExtensionUtils()
-                    .createAuthorityKeyIdentifier(certificate.getPublicKey()));
+            .addExtension(Extension.authorityKeyIdentifier, false, keyIdentifier());
     return sign(draft, key);
+  }
+
+  /** Other tools derive an authority's identifier in other ways, and a node must repeat theirs. */
+  private AuthorityKeyIdentifier keyIdentifier() throws IOException, GeneralSecurityException {
+    byte[] own = certificate.getExtensionValue(Extension.subjectKeyIdentifier.getId());
+    return own == null
+        ? new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey())
+        : new AuthorityKeyIdentifier(
+            SubjectKeyIdentifier.getInstance(JcaX509ExtensionUtils.parseExtensionValue(own))
+                .getKeyIdentifier());
   }
 
   private static GeneralName hostName(String host) {
@@ -106,7 +137,9 @@ record Authority(X509Certificate certificate, PrivateKey key) {
       throws GeneralSecurityException {
     try {
       return new JcaX509CertificateConverter()
-          .getCertificate(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+          .getCertificate(
+              draft.build(
+                  new JcaContentSignerBuilder(Identity.signatureAlgorithm(key)).build(key)));
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException("cannot sign with the authority's key", e);
     }

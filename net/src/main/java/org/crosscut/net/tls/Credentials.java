@@ -1,24 +1,28 @@
 package org.crosscut.net.tls;
 
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.KeyManager;
-import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509TrustManager;
+import org.crosscut.net.socket.Connection;
+import org.crosscut.net.socket.OtherRelease;
+import org.crosscut.net.socket.RawSocket;
+import org.crosscut.net.tls.Handshakes.Cause;
 
 /**
  * One node's identity, and the two circles that it trusts.
@@ -28,43 +32,100 @@ import javax.net.ssl.X509TrustManager;
  * where {@link #siteOf} says which site is speaking.
  */
 public final class Credentials {
-  /** The key store exists only in memory, so its password protects nothing. */
-  private static final char[] NO_PASSWORD = {};
-
+  private final Path keys;
   private final String node;
   private final int site;
   private final List<X509Certificate> authorities;
-  private final X509ExtendedKeyManager keyManager;
-  private final X509TrustManager siteTrust;
+  private final Handshakes handshakes = new Handshakes();
+  private final RenewableKey keyManager;
+  private final Trust siteTrust;
   private final SSLContext siteContext;
   private final SSLContext consortiumContext;
+  private volatile X509Certificate authority;
 
   private Credentials(Path keys) throws IOException, GeneralSecurityException {
-    X509Certificate own =
-        Pem.readCertificates(keys.resolve(KeyFolders.NODE_CERTIFICATE)).getFirst();
-    X509Certificate authority =
-        Pem.readCertificates(keys.resolve(KeyFolders.AUTHORITY_CERTIFICATE)).getFirst();
-    own.checkValidity();
-    own.verify(authority.getPublicKey());
+    this.keys = keys;
+    authority = readCertificate(KeyFolders.AUTHORITY_CERTIFICATE);
+    if (!Files.exists(keys.resolve(KeyFolders.CONSORTIUM))) {
+      throw new CertificateException(
+          "%s is missing. 'crosscut trust' makes it from the other sites' certificates"
+              .formatted(KeyFolders.CONSORTIUM));
+    }
     authorities = Pem.readCertificates(keys.resolve(KeyFolders.CONSORTIUM));
-    site = authorities.indexOf(authority);
+    List<PublicKey> signers = authorities.stream().map(X509Certificate::getPublicKey).toList();
+    site = signers.indexOf(authority.getPublicKey());
     if (site < 0) throw new CertificateException("the consortium does not list this site");
-    node = nodeOf(own);
-    keyManager = keyManager(Pem.readKey(keys.resolve(KeyFolders.NODE_KEY)), own);
-    siteTrust = trustManager(List.of(authority));
+    if (Set.copyOf(signers).size() < signers.size()) {
+      throw new CertificateException("two sites of the consortium have the same authority");
+    }
+    siteTrust = Trust.in(List.of(authority), peer -> noteRefused(peer, site));
+    Identity own = readIdentity();
+    node = nodeOf(own.certificate());
+    keyManager = new RenewableKey(own);
     siteContext = context(keyManager, siteTrust);
-    consortiumContext = context(keyManager, trustManager(authorities));
+    consortiumContext = context(keyManager, Trust.in(authorities, this::noteRefused));
   }
 
   /** Reads a node's key folder, as {@link KeyFolders} lays it out. */
   public static Credentials load(Path keys) throws IOException {
+    return KeyWork.in(keys, () -> new Credentials(keys));
+  }
+
+  /**
+   * Takes up a renewed certificate from the key folder. Open connections are not touched.
+   *
+   * @return whether there was one
+   * @throws IOException if the new files are unfit; the old certificate then stays in use
+   */
+  public boolean refresh() throws IOException {
+    return KeyWork.in(
+        keys,
+        () -> {
+          X509Certificate extended = readCertificate(KeyFolders.AUTHORITY_CERTIFICATE);
+          if (extended.getPublicKey().equals(authority.getPublicKey())) authority = extended;
+          if (readCertificate(KeyFolders.NODE_CERTIFICATE).equals(certificate())) return false;
+          Identity next = readIdentity();
+          String named = nodeOf(next.certificate());
+          if (!named.equals(node)) throw new CertificateException("they are those of " + named);
+          keyManager.renew(next);
+          return true;
+        });
+  }
+
+  /** The certificate that this node presents. */
+  public X509Certificate certificate() {
+    return keyManager.current().certificate();
+  }
+
+  /** The certificate of this site's authority. */
+  public X509Certificate authority() {
+    return authority;
+  }
+
+  public Handshakes handshakes() {
+    return handshakes;
+  }
+
+  /** As {@link Connection#server}, and notes a caller that runs another release. */
+  public Connection answer(RawSocket socket, SSLContext context, String protocol)
+      throws IOException {
     try {
-      return new Credentials(keys);
-    } catch (NoSuchFileException e) {
-      throw new IOException("the key file " + e.getFile() + " is missing", e);
-    } catch (GeneralSecurityException e) {
-      throw new IOException("bad keys in " + keys + ": " + e.getMessage(), e);
+      return Connection.server(socket, context, protocol);
+    } catch (OtherRelease other) {
+      X509Certificate caller = other.peer();
+      if (caller != null) noteRelease(siteOf(caller), other);
+      throw other;
     }
+  }
+
+  /** Notes that a node of that site runs another release. */
+  public void noteRelease(int otherSite, OtherRelease other) {
+    X509Certificate peer = other.peer();
+    handshakes.refuse(
+        Cause.RELEASE,
+        otherSite,
+        peer == null ? "" : nameOf(peer),
+        String.valueOf(other.getMessage()));
   }
 
   /** The name in this node's certificate. */
@@ -129,7 +190,47 @@ public final class Credentials {
     }
   }
 
-  private static boolean signed(X509Certificate authority, X509Certificate peer) {
+  private X509Certificate readCertificate(String name) throws IOException, CertificateException {
+    return Pem.readCertificates(keys.resolve(name)).getFirst();
+  }
+
+  /** Refuses now whatever another node would refuse in a handshake. */
+  private Identity readIdentity() throws IOException, GeneralSecurityException {
+    Path file = keys.resolve(KeyFolders.NODE_CERTIFICATE);
+    Identity own = Identity.read(file, keys.resolve(KeyFolders.NODE_KEY));
+    Optional<String> lapse = Validity.lapse(own.certificate());
+    if (lapse.isPresent()) throw new CertificateException(file + " " + lapse.get());
+    if (!signed(authorities.get(site), own.certificate())) {
+      throw new CertificateException(file + " is not signed by this site's authority");
+    }
+    X509Certificate[] chain = {own.certificate()};
+    // "UNKNOWN" is the key exchange that the JDK names for TLS 1.3.
+    siteTrust.judge().checkServerTrusted(chain, "UNKNOWN");
+    siteTrust.judge().checkClientTrusted(chain, own.key().getAlgorithm());
+    return own;
+  }
+
+  private void noteRefused(X509Certificate peer) {
+    IntStream.range(0, authorities.size()).forEach(other -> noteRefused(peer, other));
+  }
+
+  /** A certificate that the site did not sign is a stranger's, and no trouble of the site's. */
+  private void noteRefused(X509Certificate peer, int ofSite) {
+    if (signed(authorities.get(ofSite), peer)) {
+      String why = Validity.lapse(peer).orElse("is not fit for both ends of a connection");
+      handshakes.refuse(Cause.CERTIFICATE, ofSite, nameOf(peer), why);
+    }
+  }
+
+  private static String nameOf(X509Certificate peer) {
+    try {
+      return nodeOf(peer);
+    } catch (SSLPeerUnverifiedException nameless) {
+      return peer.getSubjectX500Principal().getName();
+    }
+  }
+
+  static boolean signed(X509Certificate authority, X509Certificate peer) {
     if (!authority.getSubjectX500Principal().equals(peer.getIssuerX500Principal())) return false;
     try {
       peer.verify(authority.getPublicKey());
@@ -137,31 +238,6 @@ public final class Credentials {
     } catch (GeneralSecurityException e) {
       return false;
     }
-  }
-
-  private static X509ExtendedKeyManager keyManager(PrivateKey key, X509Certificate certificate)
-      throws IOException, GeneralSecurityException {
-    KeyStore store = emptyStore();
-    store.setKeyEntry("node", key, NO_PASSWORD, new X509Certificate[] {certificate});
-    KeyManagerFactory factory = KeyManagerFactory.getInstance("SunX509");
-    factory.init(store, NO_PASSWORD);
-    return (X509ExtendedKeyManager) factory.getKeyManagers()[0];
-  }
-
-  private static X509TrustManager trustManager(List<X509Certificate> anchors)
-      throws IOException, GeneralSecurityException {
-    KeyStore store = emptyStore();
-    for (int i = 0; i < anchors.size(); i++) store.setCertificateEntry("site" + i, anchors.get(i));
-    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
-    factory.init(store);
-    return (X509TrustManager) factory.getTrustManagers()[0];
-  }
-
-  /** JKS rather than PKCS #12, which spends start-up time on stretching the password. */
-  private static KeyStore emptyStore() throws IOException, GeneralSecurityException {
-    KeyStore store = KeyStore.getInstance("JKS");
-    store.load(null, null);
-    return store;
   }
 
   private static SSLContext context(KeyManager identity, TrustManager trust)

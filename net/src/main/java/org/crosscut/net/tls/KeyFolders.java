@@ -7,11 +7,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
+import java.security.MessageDigest;
+import java.security.PublicKey;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.crosscut.base.files.Disk;
 
 /**
  * Writes the folders that hold a cluster's keys. Every file is PEM, with mode 0600.
@@ -22,7 +29,7 @@ import java.util.Set;
  * </pre>
  *
  * <p>{@code consortium.pem} lists every site's {@code ca.pem} in site order, the hub last. No
- * running node needs {@code ca.key}; it only signs new nodes.
+ * running node needs {@code ca.key}; it only signs new and renewed nodes.
  */
 public final class KeyFolders {
   /** The certificate that verifies a site's nodes, and so its {@code https} addresses. */
@@ -44,78 +51,139 @@ public final class KeyFolders {
   private KeyFolders() {}
 
   /**
-   * Makes an authority for each site and a key for each node.
+   * Makes the keys of all sites, which then trust each other.
    *
    * @param sites the banks in configured order, then the hub
    * @throws FileAlreadyExistsException if a site already has an authority; nothing is written
    */
   public static void create(List<Site> sites) throws IOException {
-    try {
-      List<Authority> authorities = new ArrayList<>();
-      for (Site site : sites) {
-        Path key = site.authorityFolder().resolve(AUTHORITY_KEY);
-        if (Files.exists(key)) {
-          throw new FileAlreadyExistsException(key.toString(), null, "the site already has keys");
-        }
-        authorities.add(Authority.create(site.name()));
-      }
-      List<X509Certificate> consortium = authorities.stream().map(Authority::certificate).toList();
-      for (int site = 0; site < sites.size(); site++) {
-        writeSite(sites.get(site), authorities.get(site), consortium);
-      }
-    } catch (GeneralSecurityException e) {
-      throw new IOException("cannot make keys: " + e.getMessage(), e);
-    }
+    for (Site site : sites) requireNoAuthority(site);
+    for (Site site : sites) createAlone(site);
+    List<Path> consortium =
+        sites.stream().map(site -> site.authorityFolder().resolve(AUTHORITY_CERTIFICATE)).toList();
+    for (int own = 0; own < sites.size(); own++) trust(sites.get(own), own, consortium);
   }
 
-  /** Makes a key for one more node of an existing site, such as a dead machine's replacement. */
-  public static void addNode(Path authorityFolder, Node node) throws IOException {
+  /** Makes one site's authority and a key for each node. They need {@link #trust} to start. */
+  public static void createAlone(Site site) throws IOException {
+    requireNoAuthority(site);
+    Path folder = site.authorityFolder();
+    Authority authority = KeyWork.in(folder, () -> Authority.create(site.name()));
+    Pem.writeKey(folder.resolve(AUTHORITY_KEY), authority.key());
+    writeAuthority(folder, authority.certificate());
     try {
-      Authority authority =
-          new Authority(
-              Pem.readCertificates(authorityFolder.resolve(AUTHORITY_CERTIFICATE)).getFirst(),
-              Pem.readKey(authorityFolder.resolve(AUTHORITY_KEY)));
-      writeNode(node, authority, Pem.readCertificates(authorityFolder.resolve(CONSORTIUM)));
-    } catch (GeneralSecurityException e) {
-      throw new IOException("bad authority in " + authorityFolder + ": " + e.getMessage(), e);
-    }
-  }
-
-  private static void writeSite(Site site, Authority authority, List<X509Certificate> consortium)
-      throws IOException, GeneralSecurityException {
-    Pem.writeKey(site.authorityFolder().resolve(AUTHORITY_KEY), authority.key());
-    writeTrust(site.authorityFolder(), authority, consortium);
-    try {
-      site.nodes().parallelStream().forEach(node -> writeUnchecked(node, authority, consortium));
+      site.nodes().parallelStream().forEach(node -> writeUnchecked(node, authority));
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
   }
 
-  private static void writeUnchecked(
-      Node node, Authority authority, List<X509Certificate> consortium) {
-    try {
-      writeNode(node, authority, consortium);
-    } catch (IOException | GeneralSecurityException e) {
-      throw new UncheckedIOException(
-          new IOException("cannot write the keys of " + node.name() + ": " + e, e));
+  /**
+   * Gives a site's nodes the authorities of the consortium. Nothing is written unless all are fit.
+   *
+   * @param own the site's place among them
+   * @param certificates a file for each site, in site order
+   */
+  public static void trust(Site site, int own, List<Path> certificates) throws IOException {
+    List<X509Certificate> consortium = new ArrayList<>();
+    Map<PublicKey, Path> seen = new HashMap<>();
+    for (Path file : certificates) {
+      consortium.add(readAuthority(file));
+      Path twin = seen.put(consortium.getLast().getPublicKey(), file);
+      if (twin != null) throw new IOException(twin + " and " + file + " are the same authority");
+    }
+    for (Node node : site.nodes()) {
+      Path file = node.keyFolder().resolve(NODE_CERTIFICATE);
+      if (!Credentials.signed(consortium.get(own), read(file))) {
+        throw new IOException(file + " is not signed by " + certificates.get(own));
+      }
+    }
+    List<Path> folders = new ArrayList<>(List.of(site.authorityFolder()));
+    site.nodes().forEach(node -> folders.add(node.keyFolder()));
+    for (Path folder : folders) {
+      writeAuthority(folder, consortium.get(own));
+      Pem.writeCertificates(folder.resolve(CONSORTIUM), consortium);
     }
   }
 
-  private static void writeNode(Node node, Authority authority, List<X509Certificate> consortium)
+  /**
+   * Makes a key and a certificate for a node, new or old, and extends its authority if that is due.
+   *
+   * @return when the certificate expires
+   */
+  public static Instant issue(Path authorityFolder, Node node) throws IOException {
+    return KeyWork.in(
+        authorityFolder,
+        () -> {
+          Identity signer =
+              Identity.read(
+                  authorityFolder.resolve(AUTHORITY_CERTIFICATE),
+                  authorityFolder.resolve(AUTHORITY_KEY));
+          Authority authority = new Authority(signer.certificate(), signer.key()).extended();
+          writeAuthority(authorityFolder, authority.certificate());
+          Path consortium = authorityFolder.resolve(CONSORTIUM);
+          if (Files.exists(consortium)) {
+            Pem.writeCertificates(
+                node.keyFolder().resolve(CONSORTIUM), Pem.readCertificates(consortium));
+          }
+          return writeNode(node, authority);
+        });
+  }
+
+  /** The SHA-256 of an authority's certificate, as {@code openssl x509 -fingerprint} writes it. */
+  public static String fingerprint(Path file) throws IOException {
+    X509Certificate authority = readAuthority(file);
+    byte[] hash =
+        KeyWork.in(file, () -> MessageDigest.getInstance("SHA-256").digest(authority.getEncoded()));
+    return HexFormat.ofDelimiter(":").withUpperCase().formatHex(hash);
+  }
+
+  /** Copies an authority's certificate, and nothing else that its file may hold. */
+  public static void copyAuthority(Path from, Path to) throws IOException {
+    Pem.writeCertificates(to, List.of(readAuthority(from)));
+  }
+
+  private static X509Certificate readAuthority(Path file) throws IOException {
+    X509Certificate certificate = read(file);
+    if (certificate.getBasicConstraints() < 0) {
+      throw new IOException(file + " is not the certificate of an authority");
+    }
+    return certificate;
+  }
+
+  private static X509Certificate read(Path file) throws IOException {
+    return KeyWork.in(Disk.parent(file), () -> Pem.readCertificates(file).getFirst());
+  }
+
+  private static void requireNoAuthority(Site site) throws FileAlreadyExistsException {
+    Path key = site.authorityFolder().resolve(AUTHORITY_KEY);
+    if (Files.exists(key)) {
+      throw new FileAlreadyExistsException(key.toString(), null, "the site already has keys");
+    }
+  }
+
+  private static void writeUnchecked(Node node, Authority authority) {
+    try {
+      KeyWork.in(node.keyFolder(), () -> writeNode(node, authority));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A running node watches its certificate, so that is written last. */
+  private static Instant writeNode(Node node, Authority authority)
       throws IOException, GeneralSecurityException {
     Set<String> hosts = new LinkedHashSet<>(node.hosts());
     hosts.addAll(LOOPBACK);
     KeyPair keys = Authority.newKeyPair();
     X509Certificate certificate = authority.issue(node.name(), hosts, keys.getPublic());
+    writeAuthority(node.keyFolder(), authority.certificate());
     Pem.writeKey(node.keyFolder().resolve(NODE_KEY), keys.getPrivate());
     Pem.writeCertificates(node.keyFolder().resolve(NODE_CERTIFICATE), List.of(certificate));
-    writeTrust(node.keyFolder(), authority, consortium);
+    return Validity.end(certificate);
   }
 
-  private static void writeTrust(Path folder, Authority authority, List<X509Certificate> consortium)
-      throws IOException, GeneralSecurityException {
-    Pem.writeCertificates(folder.resolve(AUTHORITY_CERTIFICATE), List.of(authority.certificate()));
-    Pem.writeCertificates(folder.resolve(CONSORTIUM), consortium);
+  private static void writeAuthority(Path folder, X509Certificate authority) throws IOException {
+    Pem.writeCertificates(folder.resolve(AUTHORITY_CERTIFICATE), List.of(authority));
   }
 }

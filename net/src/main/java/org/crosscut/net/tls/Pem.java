@@ -1,5 +1,6 @@
 package org.crosscut.net.tls;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
@@ -10,8 +11,8 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
@@ -20,8 +21,10 @@ import java.security.spec.InvalidKeySpecException;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.List;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.util.io.pem.PemObject;
-import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
 import org.crosscut.base.files.Disk;
 
@@ -35,37 +38,39 @@ final class Pem {
     write(file, List.of(new PemObject(PRIVATE_KEY, key.getEncoded())));
   }
 
-  static void writeCertificates(Path file, List<X509Certificate> certificates)
-      throws IOException, CertificateException {
+  static void writeCertificates(Path file, List<X509Certificate> certificates) throws IOException {
     List<PemObject> blocks = new ArrayList<>();
     for (X509Certificate certificate : certificates) {
-      blocks.add(new PemObject("CERTIFICATE", certificate.getEncoded()));
+      blocks.add(new PemObject("CERTIFICATE", KeyWork.in(file, certificate::getEncoded)));
     }
     write(file, blocks);
   }
 
-  static PrivateKey readKey(Path file) throws IOException, GeneralSecurityException {
-    try (PemReader reader = new PemReader(Files.newBufferedReader(file, US_ASCII))) {
-      PemObject block = reader.readPemObject();
-      if (block == null || !block.getType().equals(PRIVATE_KEY)) {
-        throw new InvalidKeySpecException(file + " holds no PKCS #8 private key");
+  /** The first private key in a file, which may also be in OpenSSL's older forms for EC and RSA. */
+  static PKCS8EncodedKeySpec readKey(Path file) throws IOException, GeneralSecurityException {
+    try (PEMParser parser = new PEMParser(Files.newBufferedReader(file, ISO_8859_1))) {
+      for (Object block; (block = parser.readObject()) != null; ) {
+        Object key = block instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : block;
+        if (key instanceof PrivateKeyInfo info) return new PKCS8EncodedKeySpec(info.getEncoded());
       }
-      return KeyFactory.getInstance("EC")
-          .generatePrivate(new PKCS8EncodedKeySpec(block.getContent()));
     }
+    throw new InvalidKeySpecException(file + " holds no private key, or only an encrypted one");
   }
 
   /** Returns at least one certificate. */
   static List<X509Certificate> readCertificates(Path file)
       throws IOException, CertificateException {
+    List<X509Certificate> certificates;
     try (InputStream in = Files.newInputStream(file)) {
-      List<X509Certificate> certificates =
+      certificates =
           CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
               .map(X509Certificate.class::cast)
               .toList();
-      if (certificates.isEmpty()) throw new CertificateException(file + " holds no certificate");
-      return certificates;
+    } catch (CertificateException e) {
+      throw new CertificateException(file + " holds no certificate: " + e.getMessage(), e);
     }
+    if (certificates.isEmpty()) throw new CertificateException(file + " holds no certificate");
+    return certificates;
   }
 
   private static void write(Path file, List<PemObject> blocks) throws IOException {
@@ -76,7 +81,7 @@ final class Pem {
     Path folder = Disk.parent(file);
     Files.createDirectories(folder, asFileAttribute(fromString("rwx------")));
     Path draft = Files.createTempFile(folder, "pem", "", asFileAttribute(fromString("rw-------")));
-    Files.writeString(draft, text.toString(), US_ASCII);
+    Files.writeString(draft, text.toString(), US_ASCII, StandardOpenOption.DSYNC);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
   }
 }

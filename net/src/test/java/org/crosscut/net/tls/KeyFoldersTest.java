@@ -54,7 +54,7 @@ class KeyFoldersTest {
     TestNetwork network = new TestNetwork(folder, 1, 1);
     Path keys = folder.resolve("new");
     List<String> hosts = List.of("voter4.bank.example", "192.0.2.7");
-    KeyFolders.addNode(network.authorityFolder(1), new KeyFolders.Node("a, b+c", hosts, keys));
+    KeyFolders.issue(network.authorityFolder(1), new KeyFolders.Node("a, b+c", hosts, keys));
 
     assertEquals("a, b+c", Credentials.load(keys).node());
     assertEquals(1, network.credentials(0, 0).siteOf(certificate(keys)));

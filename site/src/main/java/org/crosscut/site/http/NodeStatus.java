@@ -1,15 +1,18 @@
 package org.crosscut.site.http;
 
 import java.util.List;
+import java.util.Objects;
 import org.crosscut.base.Troubles.Trouble;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The reply to {@code GET /v1/status}.
  *
+ * @param version the release that it runs; those before 0.3.0 do not say
  * @param ready whether this node has caught up, holds the latest clustering and hears a leader
  * @param leader that node's name
  * @param unreachable other sites
+ * @param members this site's nodes, with the workers that have joined
  * @param down this site's nodes that do not answer its leader
  * @param troubles what an operator must mend here, since it stops ingest or rounds or soon will
  * @param log what this voter's log is doing, or waiting for
@@ -19,16 +22,23 @@ import org.jspecify.annotations.Nullable;
 public record NodeStatus(
     String site,
     String node,
+    @Nullable String version,
     boolean ready,
     @Nullable String leader,
     boolean stale,
     List<String> unreachable,
+    @Nullable List<String> members,
     List<String> down,
     List<Trouble> troubles,
     String log,
     String stage,
     List<String> team,
     @Nullable Long latest) {
+  public NodeStatus {
+    // An upgrade leaves some nodes of the last release for a while, and status must show them.
+    troubles = Objects.requireNonNullElse(troubles, List.of());
+  }
+
   public boolean healthy() {
     return ready && unreachable.isEmpty() && troubles.isEmpty();
   }
@@ -39,6 +49,7 @@ public record NodeStatus(
 
   /** Whether this is its site's leader, and that member answers it. */
   public boolean vouchesFor(String member) {
-    return ready && leads() && !down.contains(member);
+    boolean known = members == null || members.contains(member);
+    return ready && leads() && known && !down.contains(member);
   }
 }

@@ -3,11 +3,15 @@ package org.crosscut.site.http;
 import io.javalin.http.Context;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
+import java.util.List;
 import org.crosscut.site.metrics.Metrics;
 
 /** Counts and times requests. The label is the route's pattern, never the path that was sent. */
 final class RequestMetrics {
   private static final String UNROUTED = "other";
+
+  /** Alerts watch these, and Prometheus sees no increase in a series that begins above zero. */
+  private static final List<String> EXPECTED_STATUSES = List.of("200", "400", "401", "403", "503");
 
   private final Counter requests;
   private final Histogram seconds;
@@ -15,11 +19,17 @@ final class RequestMetrics {
   RequestMetrics(Metrics metrics) {
     requests = metrics.counter("http_requests_total", "Requests answered.", "route", "status");
     seconds = metrics.latency("http_request_seconds", "Time to answer a request.", "route");
+    expect(UNROUTED);
   }
 
   /** Lists the route from the start, so that a rate counts its first request too. */
   void expect(Route route) {
-    seconds.initLabelValues(label(route));
+    expect(label(route));
+  }
+
+  private void expect(String route) {
+    seconds.initLabelValues(route);
+    EXPECTED_STATUSES.forEach(status -> requests.initLabelValues(route, status));
   }
 
   void count(Context request, float millis) {

@@ -3,6 +3,7 @@ package org.crosscut.site.http;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.crosscut.base.Release;
 import org.crosscut.protocol.control.SiteState;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.Tokens.Grant;
@@ -44,6 +45,7 @@ public final class StatusRoutes {
     return new NodeStatus(
         config.site(),
         config.name(),
+        Release.VERSION,
         voter.ready(),
         voter.log().leader().orElse(null),
         voter.stale(),
@@ -51,6 +53,7 @@ public final class StatusRoutes {
             .flatMap(b -> b.health().unreachable().stream())
             .map(config::siteName)
             .toList(),
+        voter.node().members().stream().map(NodeConfig.Member::name).toList(),
         told.map(Bulletin::down).orElse(List.of()),
         voter.node().troubles().current(),
         voter.log().status(),

@@ -32,6 +32,7 @@ public final class VoterMetrics {
     all.addHealth();
     all.addLinks();
     all.addDisk();
+    all.addCertificates();
     all.addClustering();
   }
 
@@ -97,6 +98,16 @@ public final class VoterMetrics {
         "disk_floor_bytes",
         "The free space below which ingest is refused.",
         () -> Optional.of(LogConfig.DEFAULT_FLOOR_BYTES));
+  }
+
+  private void addCertificates() {
+    metrics.gauges(
+        "certificate_expiry_timestamp_seconds",
+        "When the certificate of this voter, of a worker or of the site's authority expires.",
+        "holder",
+        () ->
+            voter.node().keys().expiries().entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, e -> e.getValue().getEpochSecond())));
   }
 
   private void addClustering() {

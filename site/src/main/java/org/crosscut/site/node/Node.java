@@ -21,6 +21,7 @@ import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.keys.KeyWatch;
 import org.crosscut.site.team.Lineup;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,7 @@ public final class Node implements AutoCloseable {
   private final Rpc rpc;
   private final Mesh mesh;
   private final Members members;
+  private final KeyWatch keys;
   private final long startedMillis = monotonicMillis();
   private final Troubles troubles = new Troubles();
   private final CompletableFuture<Void> chosen = new CompletableFuture<>();
@@ -49,7 +51,7 @@ public final class Node implements AutoCloseable {
 
   public Node(NodeConfig config) throws IOException {
     this.config = config;
-    credentials = Credentials.load(Path.of(config.keys()));
+    credentials = KeyWatch.load(config);
     rpc =
         own(
             new Rpc(
@@ -63,6 +65,7 @@ public final class Node implements AutoCloseable {
     long unreadBytes = Runtime.getRuntime().maxMemory() / UNREAD_SHARES;
     mesh = new Mesh(rpc, path("sent"), LogConfig.DEFAULT_FLOOR_BYTES, unreadBytes);
     members = new Members(config, rpc);
+    keys = KeyWatch.start(this);
     if (lineup().indispensable()) {
       expectToCompute();
     }
@@ -79,6 +82,10 @@ public final class Node implements AutoCloseable {
 
   public Credentials credentials() {
     return credentials;
+  }
+
+  public KeyWatch keys() {
+    return keys;
   }
 
   /** Where any part says what is wrong, for the status and the metrics. */

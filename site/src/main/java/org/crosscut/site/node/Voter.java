@@ -105,7 +105,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
         new InetSocketAddress(config.bind(), config.self().gatewayPort()),
         gateways,
         config.link() == null ? null : config.link().socket(),
-        config.audit() ? node.path("link.capture") : null);
+        config.capture() ? node.path("link.capture") : null);
   }
 
   public Node node() {

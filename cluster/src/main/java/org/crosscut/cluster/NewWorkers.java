@@ -1,0 +1,137 @@
+package org.crosscut.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Folders;
+import org.crosscut.client.http.ClusterFile;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.NodeConfig.Member;
+
+/**
+ * Makes the keys and configuration of further workers. A worker introduces itself to its site's
+ * voters, so no other node's files change.
+ */
+public final class NewWorkers {
+  private NewWorkers() {}
+
+  /** One worker on each of these real hosts, on the first ports that no known node has there. */
+  public static List<Member> onHosts(ClusterFolder folder, String site, List<String> hosts) {
+    hosts.forEach(HostList::checkHost);
+    List<Member> added = new ArrayList<>();
+    folder.locked(() -> {
+      NodeConfig voter = voterConfig(folder, site);
+      Map<String, Integer> lastPorts = lastPortsTaken(folder);
+      int firstPort = voter.voters().stream().mapToInt(Member::httpPort).min().orElseThrow();
+      long before = ClusterFile.read(folder.path()).site(site).all().count();
+      for (String host : hosts) {
+        int port = lastPorts.getOrDefault(host, firstPort - 1) + 1;
+        added.add(Topology.member(site, before + added.size() + 1, host, port, false, false));
+        lastPorts.put(host, added.getLast().gatewayPort());
+      }
+      requireReachable(voter, added);
+      write(folder, site, added);
+    });
+    return added;
+  }
+
+  /** Workers of a local cluster, on the block's ports. The lock must be held. */
+  static List<String> here(ClusterFolder folder, String site, int count, PortBlock block) {
+    LocalSettings settings =
+        LocalSettings.read(folder.path()).adding(Collections.nCopies(count, site), block);
+    List<Member> all = settings.topology().members(site);
+    List<Member> added = all.subList(all.size() - count, all.size());
+    write(folder, site, added);
+    settings.write(folder.path());
+    return added.stream().map(Member::name).toList();
+  }
+
+  /** Writes the workers' folders, and then lists them in cluster.json. */
+  private static void write(ClusterFolder folder, String site, List<Member> workers) {
+    NodeConfig voter = voterConfig(folder, site);
+    ClusterFile file = ClusterFile.read(folder.path());
+    ClusterFile.Site old = file.site(site);
+    List<ClusterFile.Node> listed = new ArrayList<>(old.workers());
+    for (Member worker : workers) {
+      try {
+        SiteKeys.issue(folder, site, worker);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      NodeConfig config = configOf(worker, voter);
+      Folders.writeJson(folder.config(worker.name()), config);
+      listed.add(folder.listing(config));
+    }
+    file.withSite(
+            site,
+            new ClusterFile.Site(old.ca(), old.token(), old.roleTokens(), old.nodes(), listed))
+        .write(folder.path());
+  }
+
+  private static NodeConfig configOf(Member worker, NodeConfig voter) {
+    Path data = Path.of(voter.data());
+    return new NodeConfig(
+        NodeConfig.VERSION,
+        voter.site(),
+        worker.name(),
+        (data.endsWith(voter.name()) ? data.resolveSibling(worker.name()) : data).toString(),
+        voter.keys(),
+        voter.bind(),
+        voter.banks(),
+        Stream.concat(voter.voters().stream(), Stream.of(worker)).toList(),
+        voter.gateways(),
+        voter.link(),
+        voter.audit(),
+        voter.capture(),
+        voter.policy());
+  }
+
+  private static void requireReachable(NodeConfig voter, List<Member> workers) {
+    for (Member worker : workers) {
+      if (voter.bind().equals(Topology.LOOPBACK) && !Topology.isLoopback(worker.host())) {
+        throw new Failure(
+            "%s listens only on loopback, where %s cannot reach it."
+                .formatted(voter.site(), worker.host()));
+      }
+    }
+  }
+
+  /** As it was written, with its paths still relative. */
+  private static NodeConfig voterConfig(ClusterFolder folder, String site) {
+    List<ClusterFile.Node> voters = ClusterFile.read(folder.path()).site(site).nodes();
+    SiteKeys.requireAuthority(folder, site);
+    return configs(folder, voters)
+        .findFirst()
+        .orElseThrow(() ->
+            new Failure(
+                "a worker's settings come from a voter's. Copy one back, as %s."
+                    .formatted(folder.config(voters.getFirst().name()))));
+  }
+
+  /** For each host in any configuration here. A node's gateway port is its last. */
+  private static Map<String, Integer> lastPortsTaken(ClusterFolder folder) {
+    Map<String, Integer> last = new HashMap<>();
+    for (NodeConfig config : configs(folder, ClusterFile.read(folder.path()).nodes()).toList()) {
+      config.members().forEach(node -> last.merge(node.host(), node.gatewayPort(), Math::max));
+      config.gateways().values().stream()
+          .flatMap(List::stream)
+          .forEach(gateway -> last.merge(gateway.host(), gateway.port(), Math::max));
+    }
+    return last;
+  }
+
+  private static Stream<NodeConfig> configs(ClusterFolder folder, List<ClusterFile.Node> nodes) {
+    return nodes.stream()
+        .map(node -> folder.config(node.name()))
+        .filter(Files::exists)
+        .map(file -> Folders.readJson(file, NodeConfig.class));
+  }
+}

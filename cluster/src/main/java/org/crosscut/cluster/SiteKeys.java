@@ -1,0 +1,108 @@
+package org.crosscut.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.crosscut.client.Failure;
+import org.crosscut.client.http.ClusterFile;
+import org.crosscut.net.tls.KeyFolders;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.NodeConfig.Member;
+
+/** What a site does with certificates after its folder is made. */
+public final class SiteKeys {
+  private static final String SUFFIX = ".pem";
+
+  private SiteKeys() {}
+
+  /**
+   * Takes sites' certificates, each in a file SITE.pem. Once there is one for every site, the nodes
+   * whose keys are in the folder get them all.
+   *
+   * @return the sites that still have none
+   */
+  public static List<String> trust(ClusterFolder folder, List<Path> files) throws IOException {
+    ClusterFile cluster = ClusterFile.read(folder.path());
+    Map<String, Path> sources = new LinkedHashMap<>();
+    cluster.sites().keySet().forEach(site -> sources.put(site, folder.certificate(site)));
+    for (Path file : files) {
+      KeyFolders.fingerprint(file);
+      sources.put(siteOf(file, cluster), file);
+    }
+    List<String> sites = List.copyOf(sources.keySet());
+    List<String> missing = new ArrayList<>();
+    sources.forEach((site, file) -> {
+      if (!Files.exists(file)) {
+        missing.add(site);
+      }
+    });
+    for (String site : sites) {
+      if (missing.isEmpty() && Files.isDirectory(folder.authority(site))) {
+        KeyFolders.trust(
+            presentKeys(folder, cluster, site), sites.indexOf(site), List.copyOf(sources.values()));
+      }
+    }
+    for (Path file : files) {
+      KeyFolders.copyAuthority(file, folder.certificate(siteOf(file, cluster)));
+    }
+    return missing;
+  }
+
+  /** The fingerprint of the certificate that the folder holds for a site. */
+  public static String fingerprint(ClusterFolder folder, String site) throws IOException {
+    return KeyFolders.fingerprint(folder.certificate(site));
+  }
+
+  /**
+   * Gives a node a new key and certificate, which it takes up while it runs.
+   *
+   * @return when that certificate expires
+   */
+  public static Instant renew(ClusterFolder folder, String node) throws IOException {
+    String site = ClusterFile.read(folder.path()).siteOf(node);
+    requireAuthority(folder, site);
+    return issue(folder, site, NodeConfig.read(folder.config(node)).self());
+  }
+
+  static Instant issue(ClusterFolder folder, String site, Member node) throws IOException {
+    Instant end = KeyFolders.issue(folder.authority(site), folder.keyPlan(node));
+    KeyFolders.copyAuthority(
+        folder.authority(site).resolve(KeyFolders.AUTHORITY_CERTIFICATE), folder.certificate(site));
+    return end;
+  }
+
+  static void requireAuthority(ClusterFolder folder, String site) {
+    if (!Files.isDirectory(folder.authority(site))) {
+      throw new Failure(
+          "only %s's authority signs its nodes, and %s is not here."
+              .formatted(site, folder.authority(site)));
+    }
+  }
+
+  private static String siteOf(Path file, ClusterFile cluster) {
+    return cluster.sites().keySet().stream()
+        .filter(site -> file.endsWith(site + SUFFIX))
+        .findFirst()
+        .orElseThrow(() ->
+            new Failure(
+                "%s must be named SITE%s. The sites are %s."
+                    .formatted(file, SUFFIX, String.join(", ", cluster.sites().keySet()))));
+  }
+
+  private static KeyFolders.Site presentKeys(
+      ClusterFolder folder, ClusterFile cluster, String site) {
+    List<KeyFolders.Node> nodes =
+        cluster
+            .site(site)
+            .all()
+            .map(node -> new KeyFolders.Node(node.name(), List.of(), folder.keys(node.name())))
+            .filter(node -> Files.isDirectory(node.keyFolder()))
+            .toList();
+    return new KeyFolders.Site(site, folder.authority(site), nodes);
+  }
+}

@@ -1,0 +1,6 @@
+/**
+ * Checks a running node's keys. {@link org.crosscut.site.keys.KeyWatch} takes up renewed
+ * certificates and reports why handshakes fail, {@code Expiries} gathers the workers' dates, and
+ * {@link org.crosscut.site.keys.BankSecret} sees that a bank's voters hold one secret.
+ */
+package org.crosscut.site.keys;
