@@ -28,6 +28,7 @@ final class Cut implements Snapshot {
   private final Header header;
   private final Accounts accounts;
   private final PairStore pairs;
+  private long pairsEstimate = -1;
 
   Cut(Header header, Accounts accounts, PairStore pairs) {
     this.header = header;
@@ -86,6 +87,14 @@ final class Cut implements Snapshot {
   @Override
   public Accounts accounts() {
     return accounts;
+  }
+
+  @Override
+  public synchronized long pairs() {
+    if (pairsEstimate < 0) {
+      pairsEstimate = Math.min(transfers(), Shards.estimatePairs(pairs, round()));
+    }
+    return pairsEstimate;
   }
 
   @Override

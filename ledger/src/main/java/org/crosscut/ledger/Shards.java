@@ -3,6 +3,7 @@ package org.crosscut.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.crosscut.base.Parallel;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -62,6 +63,21 @@ public final class Shards {
         visitor.visit(Run.major(sums.key()), Run.minor(sums.key()) * COUNT + shard);
       }
     }
+  }
+
+  /** From the median of three shards, since one payer can have most of a shard's pairs. */
+  static long estimatePairs(PairStore pairs, long pin) {
+    List<Long> counts =
+        Parallel.map(
+            3,
+            sample -> {
+              long count = 0;
+              for (Sums sums = new Sums(pairs.runs(pin, sample * COUNT / 3)); sums.next(); ) {
+                count += sums.amount().signum() > 0 ? 1 : 0;
+              }
+              return count;
+            });
+    return COUNT * counts.stream().sorted().toList().get(1);
   }
 
   static byte[] encodeMirrors(PairStore pairs, long pin, int shard) {

@@ -25,6 +25,9 @@ public interface Snapshot {
 
   Accounts accounts();
 
+  /** About how many owned pairs have a positive sum, judged by a few shards. */
+  long pairs();
+
   /**
    * The owned pairs whose payer's number is {@code shard} modulo {@link #SHARDS}, for {@link
    * Shards#decode}. It costs the voter only a copy. The bytes may differ from voter to voter; what

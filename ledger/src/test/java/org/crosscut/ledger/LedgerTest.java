@@ -273,4 +273,15 @@ class LedgerTest {
   private static String[] rows(int count, IntFunction<String> row) {
     return IntStream.range(0, count).mapToObj(row).toArray(String[]::new);
   }
+
+  @Test
+  void aCutCountsItsPairsAndNotItsRowsOrOneBusyPayer() throws IOException {
+    try (Replica bank = new Replica(folder, 30_000)) {
+      bank.add(rows(10_000, row -> "a,busy,b," + row + ",1"));
+      for (int repeat = 0; repeat < 3; repeat++) {
+        bank.add(rows(50_000, row -> "a," + row % 25_013 + ",a,p" + row / 25_013 + ",1"));
+      }
+      assertEquals(60_000, bank.cut(1, 0).pairs(), 12_000);
+    }
+  }
 }

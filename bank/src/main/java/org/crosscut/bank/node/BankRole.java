@@ -8,6 +8,9 @@ import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.BankRound;
 import org.crosscut.bank.round.Brief;
 import org.crosscut.bank.round.Voters;
+import org.crosscut.bank.round.build.ShareMemory;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.codec.FormatException;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Snapshot;
@@ -33,8 +36,11 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   /** With fewer accounts to a worker, supersteps cost more than the work that they share. */
   private static final int ACCOUNTS_A_WORKER = 120_000;
 
-  private static final int HEAP_BYTES_AN_ACCOUNT = 1050;
-  private static final int HEAP_BYTES_A_TRANSFER = 150;
+  /** Until there is a cut to count: as in payments of which few repeat. */
+  private static final int PAIRS_AN_ACCOUNT = 7;
+
+  /** Beside the share: an id as long as a UUID, and its places in the lists. */
+  private static final int HEAP_BYTES_A_NAME = 60;
 
   private final NodeConfig config;
   private final Ledger ledger;
@@ -117,13 +123,25 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
         .sharing(currency);
   }
 
-  /** The heap follows pairs, which the ledger does not count. Each of these may overstate them. */
   @Override
   public Needs needs(long accounts) {
-    long heapBytes =
-        Math.min(accounts * HEAP_BYTES_AN_ACCOUNT, ledger.ownedRows() * HEAP_BYTES_A_TRANSFER);
-    int useful = Math.toIntExact(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER));
-    return new Needs(useful, Snapshot.SHARDS, ranks -> heapBytes / ranks);
+    long pairs = pairs(accounts);
+    return new Needs(
+        Math.toIntExact(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER)),
+        Snapshot.SHARDS,
+        ranks ->
+            ShareMemory.workerBytes(Math.min(accounts, 2 * pairs), pairs, ranks)
+                + HEAP_BYTES_A_NAME * accounts / ranks);
+  }
+
+  private long pairs(long accounts) {
+    BankState state = rounds.get();
+    try {
+      if (state.open()) return ledger.snapshot(state.attempt().round()).pairs();
+    } catch (Aborted | FormatException e) {
+      // The round has just ended, or its ranks will report the damage when they read.
+    }
+    return Math.min(ledger.ownedRows(), PAIRS_AN_ACCOUNT * accounts);
   }
 
   @Override

@@ -57,6 +57,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The data path of a round, held against the transfers themselves. */
 @Timeout(300)
@@ -86,6 +87,33 @@ class RoundTest {
   void oneBankWithManyPagesAndMoreRanksThanWork() {
     Dataset data = new Payments(70_000, 200_000, K, 1).banks(1).build();
     assertTableIsTrue(data, round(data, true, 1).attempt(new Switchboard(), _ -> 4));
+  }
+
+  /** Each bank has several slices and parts, and pays more ghosts than fit one message. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void listsOfManyPiecesReachTheirRanks(int groupSize) {
+    Dataset data = new Payments(500_000, 1_300_000, K, 1).banks(2).away(0.5).build();
+    List<Snapshot> snapshots = snapshots(data, groupSize == 1);
+    RoundSpec spec =
+        new RoundSpec(
+            1, K, 0.5, 1, Method.MULTILEVEL, groupSize, data.bankNames(), false, Weighting.AMOUNT);
+    Switchboard links = new Switchboard();
+    Result result =
+        new InProcessRound(spec, snapshots, _ -> Progress.NONE).attempt(links, site -> 5 - site);
+    assertTableIsTrue(data, result);
+    List<String> topics = links.messages().stream().map(Message::topic).toList();
+    assertTrue(topics.containsAll(List.of("align/offer/2", "label-changes/1")));
+    assertTrue(topics.contains(groupSize == 1 ? "ghost-classes/1" : "ghost-groups/1"));
+    assertEquals(5, result.banks().getFirst().labelTable().size());
+  }
+
+  @Test
+  void mirrorsSpareTheMendingOfEveryBankInALargeConsortium() {
+    Dataset data = new Payments(2000, 20_000, K, 1).banks(34).build();
+    Switchboard links = new Switchboard();
+    assertTableIsTrue(data, round(data, true, 1).attempt(links, site -> site == 33 ? 2 : 1));
+    assertFalse(links.messages().stream().anyMatch(m -> m.topic().startsWith("align/reply")));
   }
 
   @Test

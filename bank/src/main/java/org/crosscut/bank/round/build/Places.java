@@ -28,8 +28,8 @@ public final class Places {
   public Places(Team team, int accounts) {
     int perShard = Math.ceilDiv(accounts, Snapshot.SHARDS);
     this.team = team;
-    this.readers = Workers.deal(Snapshot.SHARDS, team);
-    this.pages = Workers.deal(NamePage.count(accounts), team);
+    this.readers = Partition.even(Snapshot.SHARDS, team.size());
+    this.pages = Partition.even(NamePage.count(accounts), team.size());
     this.lines =
         new Partition(
             Arrays.stream(pages.starts()).map(p -> Math.min(perShard, p * LINES_A_PAGE)).toArray());

@@ -11,7 +11,6 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.Voters;
-import org.crosscut.bank.round.build.Workers;
 import org.crosscut.bank.round.names.OwnNames;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Aside;
@@ -54,7 +53,7 @@ public final class TableDraft implements AutoCloseable {
     this.map = map;
     this.voters = voters;
     int accounts = map.seats().rows();
-    this.writers = Workers.deal(LabelPart.count(accounts), map.team());
+    this.writers = Partition.even(LabelPart.count(accounts), map.team().size());
     Shuffle.Task deal =
         (number, bin) -> {
           Names slice = names.slices().get(number);

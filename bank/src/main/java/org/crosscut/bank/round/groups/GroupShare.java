@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.build.Runs;
 import org.crosscut.bank.round.build.Share;
-import org.crosscut.bank.round.build.Workers;
 import org.crosscut.bank.round.names.Pieces;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.names.RowOrder;
@@ -81,7 +80,7 @@ record GroupShare(Share share, RowMap map, int[] groupSeat) {
   private static Paid paid(Groups groups, Post post, int[] groupAsPaid) {
     Team team = post.map().team();
     int banks = post.spec().hub();
-    Partition owners = Workers.deal(groups.count(), team);
+    Partition owners = Partition.even(groups.count(), team.size());
     Partition cells =
         new Partition(
             Arrays.stream(owners.starts()).map(g -> Math.multiplyExact(g, banks)).toArray());

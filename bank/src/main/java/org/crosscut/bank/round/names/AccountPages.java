@@ -8,7 +8,6 @@ import org.crosscut.bank.align.Greeting;
 import org.crosscut.bank.align.Slice;
 import org.crosscut.bank.round.build.AccountHashes;
 import org.crosscut.bank.round.build.Places;
-import org.crosscut.bank.round.build.Workers;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteWriter;
@@ -68,7 +67,7 @@ public final class AccountPages {
     Partition bins = Partition.ofSizes(heard.stream().mapToInt(Greeting::slices).toArray());
     int[] rankOfBin =
         heard.stream()
-            .map(holder -> Workers.deal(holder.slices(), team))
+            .map(holder -> Partition.even(holder.slices(), team.size()))
             .flatMapToInt(ranks -> IntStream.range(0, ranks.total()).map(ranks::owner))
             .toArray();
     Hasher[] order = heard.stream().map(holder -> holder.order().hasher()).toArray(Hasher[]::new);

@@ -3,7 +3,6 @@ package org.crosscut.bank.round.names;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.crosscut.bank.round.build.Workers;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -26,7 +25,7 @@ public record CodedRoster(int[] blockStarts, int count, int firstPage, List<byte
   static CodedRoster of(Team team, int[] blockStarts, int[] block, int[] rows, int[][] paidBy) {
     int bankRows = blockStarts[blockStarts.length - 1];
     int first = Partition.ofCounts(team, block.length).first(team.rank());
-    Partition coders = Workers.deal(RosterPage.count(bankRows), team);
+    Partition coders = Partition.even(RosterPage.count(bankRows), team.size());
     Shuffle.Task deal =
         (page, bin) -> {
           long pageStart = (long) page * RosterPage.PSEUDONYMS - first;

@@ -3,7 +3,6 @@ package org.crosscut.bank.round.names;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.crosscut.bank.round.build.Workers;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Remote;
 import org.crosscut.bsp.Team;
@@ -48,7 +47,7 @@ public final class Pieces {
   public Pieces(Team team, int rows, int[] lengthByPeer) {
     this.team = team;
     this.lists = Partition.ofSizes(Tables.join(List.of(new int[] {rows}, lengthByPeer)));
-    Partition even = Workers.deal(lists.total(), team);
+    Partition even = Partition.even(lists.total(), team.size());
     int[] sizes = new int[team.size()];
     for (int peer = ROWS; peer < lengthByPeer.length; peer++) {
       int most = peer == ROWS ? EdgePage.ROWS : GhostLabels.SEGMENT;
