@@ -88,13 +88,13 @@ class SurvivalTest {
     cluster.link().cut("bank0");
     long round = scene.client().startRound(RoundRequest.of(Scene.K));
     try {
-      assertTrue(Tasks.await(PATIENCE, () -> leaderOf("bank1").stage().equals("resistances")));
+      assertTrue(Tasks.await(PATIENCE, () -> leaderOf("bank1").stage().equals("names")));
       cluster.pause(before.getFirst());
     } finally {
       cluster.link().heal("bank0");
     }
     try {
-      assertTrue(scene.client().awaitRound(round, Reporter.SILENT).attempts() > 1);
+      assertEquals(1, scene.client().awaitRound(round, Reporter.SILENT).attempts());
     } finally {
       cluster.resume(before.getFirst());
     }

@@ -37,7 +37,10 @@ final class Followers {
     return majorityAnswered(System.nanoTime() - config.leadTimeout().toNanos());
   }
 
-  /** Whether a majority accepted this leader too lately to have elected another since. */
+  /**
+   * Whether a majority accepted this leader so lately that each one's {@link Pledge} still binds
+   * it.
+   */
   boolean unrivalled() {
     return majorityAnswered(System.nanoTime() - config.shortestElectionTimeout().toNanos());
   }

@@ -1,6 +1,7 @@
 package org.crosscut.net.raft;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -58,6 +59,7 @@ final class Replica implements AutoCloseable {
   private final ReentrantLock storing = new ReentrantLock();
 
   private final Contact contact;
+  private final Pledge pledge;
   private final DiskWatch disk;
 
   /** Bounds the threads that wait for the server's lock, should a disk hang under it. */
@@ -80,7 +82,12 @@ final class Replica implements AutoCloseable {
     contact = new Contact(config);
     followers = new Followers(config, this::fail);
     applier = new Applier(machine, restored, RatisSettings.logFolder(config), this::fail);
-    transport = new Transport(config, peers, floor, followers, disk);
+    pledge = new Pledge(config.shortestElectionTimeout());
+    // An earlier replica or process may have answered a leader a moment ago.
+    if (!floor.equals(Positions.NONE) || Files.exists(RatisSettings.logFolder(config))) {
+      pledge.give(System.nanoTime());
+    }
+    transport = new Transport(config, peers, floor, followers, disk, pledge);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(config.self()))
@@ -218,10 +225,16 @@ final class Replica implements AutoCloseable {
   byte[] onVote(byte[] body) throws IOException {
     RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(body);
     transport.checkCandidate(request);
-    byte[] reply = server.requestVote(request).toByteArray();
-    // Ratis renames its vote into place, but does not sync the name.
-    if (!request.getPreVote()) Disk.sync(RatisSettings.logFolder(config));
-    return reply;
+    if (request.getPreVote()) return server.requestVote(request).toByteArray();
+    if (!pledge.beginVote(System.nanoTime())) throw new IOException("it has a leader");
+    try {
+      byte[] reply = server.requestVote(request).toByteArray();
+      // Ratis renames its vote into place, but does not sync the name.
+      Disk.sync(RatisSettings.logFolder(config));
+      return reply;
+    } finally {
+      pledge.endVote();
+    }
   }
 
   byte[] onEntries(byte[] body) throws IOException, InterruptedException {
@@ -305,6 +318,9 @@ final class Replica implements AutoCloseable {
 
   private AppendEntriesReplyProto store(AppendEntriesRequestProto request)
       throws IOException, InterruptedException {
+    if (request.getLeaderTerm() >= term() && !pledge.give(System.nanoTime())) {
+      throw new IOException(config.self() + " is voting");
+    }
     AppendEntriesReplyProto reply = awaitDisk(server.appendEntriesAsync(request));
     if (reply.getResult() != AppendResult.NOT_LEADER) contact.heard();
     return reply;

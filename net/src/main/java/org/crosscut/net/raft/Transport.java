@@ -60,15 +60,23 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private final LogConfig config;
   private final Peers peers;
   private final TermIndex floor;
+  private final Pledge pledge;
   private final Followers followers;
   private final DiskWatch disk;
   private volatile long abstainUntilNanos = System.nanoTime();
 
-  Transport(LogConfig config, Peers peers, TermIndex floor, Followers followers, DiskWatch disk) {
+  Transport(
+      LogConfig config,
+      Peers peers,
+      TermIndex floor,
+      Followers followers,
+      DiskWatch disk,
+      Pledge pledge) {
     this.disk = disk;
     this.config = config;
     this.peers = peers;
     this.floor = floor;
+    this.pledge = pledge;
     this.followers = followers;
   }
 
@@ -79,8 +87,9 @@ final class Transport implements ServerFactory, RaftServerRpc {
   }
 
   /**
-   * Refuses a candidate, this voter included, that may lack an entry which it acknowledged. With a
-   * hung disk it refuses all, since Ratis would save the vote while it holds the server's lock.
+   * Refuses a candidate, this voter included, that may lack an entry which it acknowledged, and any
+   * while its {@link Pledge} binds it. With a hung disk it refuses all, since Ratis would save the
+   * vote while it holds the server's lock.
    */
   void checkCandidate(RequestVoteRequestProto request) throws IOException {
     if (disk.hung()) throw new IOException("the disk of " + config.self() + " hangs");
@@ -88,6 +97,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
     if (!Positions.reaches(last, floor)) {
       throw new IOException("the candidate's log ends at " + last + ", before " + floor);
     }
+    if (pledge.binds(System.nanoTime())) throw new IOException("it has a leader");
   }
 
   /** Keeps this voter from standing for as long as the others may need to elect one of them. */

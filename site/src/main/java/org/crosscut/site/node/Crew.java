@@ -21,12 +21,11 @@ final class Crew {
   private final Node node;
   private final Runnable wake;
   private final Roll roll;
+  private final Leases leases;
   private final List<Mate> mates;
   private final BooleanSupplier unrivalled;
   private final Tally tally;
   private @Nullable Bulletin told;
-  private long toldVersion = -1;
-  private long toldSinceMillis;
 
   private static final class Mate {
     final String name;
@@ -34,14 +33,9 @@ final class Crew {
     long sentMillis;
     boolean waiting;
     int failures;
-    long version;
-    @Nullable Long ticket;
 
     /** Whether the next bulletin is the first that can give it a lease, and so cannot wait. */
     boolean leaseDue;
-
-    /** Any lease that it holds began before this. An earlier leader may have given it one. */
-    long answeredMillis = Node.monotonicMillis();
 
     Mate(String name) {
       this.name = name;
@@ -60,6 +54,8 @@ final class Crew {
             .filter(member -> !member.name().equals(node.config().name()))
             .map(member -> new Mate(member.name()))
             .toList();
+    this.leases =
+        new Leases(mates.stream().map(mate -> mate.name).toList(), Node.monotonicMillis());
   }
 
   Roll roll() {
@@ -68,10 +64,7 @@ final class Crew {
 
   synchronized void announce(Bulletin bulletin, Silence silence, long nowMillis) {
     told = bulletin;
-    if (bulletin.version() != toldVersion) {
-      toldVersion = bulletin.version();
-      toldSinceMillis = Node.monotonicMillis();
-    }
+    leases.telling(bulletin.version(), Node.monotonicMillis());
     for (Mate mate : mates) {
       boolean news = !bulletin.equals(mate.sent) || mate.failures == 1 || mate.leaseDue;
       if (!mate.waiting && (news || nowMillis - mate.sentMillis >= BULLETIN_MILLIS)) {
@@ -89,7 +82,7 @@ final class Crew {
     Bulletin.Sent sent =
         new Bulletin.Sent(
             bulletin,
-            unrivalled.getAsBoolean() ? mate.ticket : null,
+            unrivalled.getAsBoolean() ? leases.ticket(mate.name) : null,
             tally.count(Node.monotonicMillis()),
             silence);
     return node.rpc().call(mate.name, Bulletin.METHOD, Json.write(sent), ANSWER_LIMIT);
@@ -100,7 +93,7 @@ final class Crew {
     if (reply == null) {
       mate.failures++;
     } else {
-      mate.leaseDue = mate.ticket == null || mate.failures > 0;
+      mate.leaseDue = leases.ticket(mate.name) == null || mate.failures > 0;
       mate.failures = 0;
       record(mate, Json.read(reply, Bulletin.Answer.class));
     }
@@ -112,10 +105,8 @@ final class Crew {
 
   private void record(Mate voter, Bulletin.Answer answer) {
     tally.learn(answer.count(), Node.monotonicMillis());
-    voter.answeredMillis = Node.monotonicMillis();
-    voter.ticket = answer.ticket();
-    if (answer.version() != voter.version || voter.leaseDue) {
-      voter.version = answer.version();
+    if (leases.answered(voter.name, answer.version(), answer.ticket(), Node.monotonicMillis())
+        || voter.leaseDue) {
       wake.run();
     }
   }
@@ -129,17 +120,7 @@ final class Crew {
     return roll.lastTeam();
   }
 
-  /**
-   * The newest version of the state that every voter either serves or knows itself to lack. One
-   * that is slow or silent is waited for only until its lease from before that version has run out.
-   */
   synchronized long sharedVersion(long nowMillis) {
-    long served =
-        mates.stream()
-            .filter(mate -> nowMillis - mate.answeredMillis <= Lease.MILLIS)
-            .mapToLong(mate -> mate.version)
-            .min()
-            .orElse(Long.MAX_VALUE);
-    return nowMillis - toldSinceMillis > Lease.MILLIS ? Math.max(served, toldVersion) : served;
+    return leases.sharedVersion(nowMillis);
   }
 }

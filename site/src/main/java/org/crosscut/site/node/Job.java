@@ -65,9 +65,7 @@ final class Job<R> {
   private Work<R> compute(long term, RoundSpec spec, Crew crew, long accounts) {
     try {
       List<byte[]> results = runTeam(term + "/" + attempt, spec, crew, accounts);
-      R result = voter.conclude(spec, results);
-      courier.finish();
-      return new Work.Done<>(result);
+      return new Work.Done<>(voter.conclude(spec, results));
     } catch (Refusal e) {
       return new Work.Refused<>(String.valueOf(e.getMessage()));
     } catch (Aborted | Unavailable | InterruptedException e) {
@@ -92,7 +90,8 @@ final class Job<R> {
     Running begun;
     synchronized (roll) {
       if (teamEnded.isDone()) throw new Aborted(teamEnded.join().reason());
-      Supervisor supervisor = new Supervisor(nodes, staffing, roll.nowMillis());
+      Supervisor supervisor =
+          new Supervisor(nodes, staffing, roll.suspects(spec.round()), roll.nowMillis());
       Plan plan = new Plan(team, spec, version, heapBytes, nodes.size(), supervisor.seats());
       begun = new Running(roll, supervisor, plan);
       running = begun;
@@ -185,7 +184,7 @@ final class Job<R> {
   }
 
   /** Has spares take over from the nodes that are in trouble, or else gives up. */
-  void leaveBehind(List<String> unusedDown) {
+  void supervise() {
     Running team = running;
     if (team != null) team.step();
   }

@@ -49,7 +49,7 @@ record Orders(
    * @param process differs each time that the node starts
    * @param roomBytes the heap that it can give to ranks
    * @param prepared whether it has been chosen before, by any leader, and so is ready to compute
-   * @param behind whether it is a voter that has yet to catch up, and has no time for a round
+   * @param behind whether it is a voter that has yet to catch up, or has a bad disk
    * @param round the last in which it heard of a team, so that a new leader can keep its size
    * @param ranks of that team
    * @param team the one that {@code seats} are in

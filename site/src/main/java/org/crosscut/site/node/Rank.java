@@ -10,5 +10,7 @@ import org.crosscut.protocol.RoundSpec;
  *
  * @param progress logs each stage's cost here, and at rank 0 also tells the site's leader
  * @param brief from {@link Role#brief}
+ * @param roomBytes the heap that it may fill here, on which no message may depend
  */
-public record Rank(RoundSpec spec, Team team, Courier courier, Progress progress, byte[] brief) {}
+public record Rank(
+    RoundSpec spec, Team team, Courier courier, Progress progress, byte[] brief, long roomBytes) {}

@@ -45,6 +45,7 @@ final class RankRun {
   private final String leader;
   private final Plan plan;
   private final Seat seat;
+  private final long roomBytes;
   private final MeshWires wires;
   private final SteppedTeam team;
   private final TeamCalls calls;
@@ -53,7 +54,8 @@ final class RankRun {
   private final AtomicBoolean givenUp = new AtomicBoolean();
   private final CompletableFuture<Void> over = new CompletableFuture<>();
 
-  RankRun(Node node, String leader, Plan plan, Seat seat) {
+  RankRun(Node node, String leader, Plan plan, Seat seat, long roomBytes) {
+    this.roomBytes = roomBytes;
     this.name = node.config().name();
     this.leader = leader;
     this.plan = plan;
@@ -107,7 +109,8 @@ final class RankRun {
       preparation.run();
       byte[] brief = calls.call(leader, BRIEF, Integer.toString(seat.rank()), NOTHING);
       byte[] result =
-          computation.run(new Rank(plan.spec(), team, courier, s -> stage(stages, s), brief));
+          computation.run(
+              new Rank(plan.spec(), team, courier, s -> stage(stages, s), brief, roomBytes));
       courier.flush();
       report(Ending.done(wires.balance()), result);
     } catch (Refusal e) {

@@ -19,6 +19,7 @@ import org.crosscut.site.node.Orders.Plan;
 import org.crosscut.site.team.Lineup.Candidate;
 import org.crosscut.site.team.Pulse;
 import org.crosscut.site.team.Standing;
+import org.crosscut.site.team.Suspects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,6 @@ final class Roll {
     int failures;
     long calledMillis;
     boolean prepared;
-    long passedOverInRound = -1;
 
     // What its process is known to have heard.
     @Nullable Told told;
@@ -69,6 +69,8 @@ final class Roll {
   private List<Member> members = List.of();
   private @Nullable Plan plan;
   private List<String> lastTeam = List.of();
+  private Suspects suspects = new Suspects();
+  private long suspectsRound;
   private long serial;
   private long tickedMillis = Node.monotonicMillis();
   private long awakeMillis;
@@ -246,14 +248,11 @@ final class Roll {
     return mates.values().stream().anyMatch(mate -> mate.pulse.undecided(now));
   }
 
-  synchronized void passOver(String name, long round) {
-    Mate mate = mates.get(name);
-    if (mate != null) mate.passedOverInRound = round;
-  }
-
-  synchronized boolean isPassedOver(String name, long round) {
-    Mate mate = mates.get(name);
-    return mate != null && mate.passedOverInRound == round;
+  /** The same for all attempts at a round. */
+  synchronized Suspects suspects(long round) {
+    if (round != suspectsRound) suspects = new Suspects();
+    suspectsRound = round;
+    return suspects;
   }
 
   private List<Candidate> candidates(Predicate<Mate> wanted) {

@@ -47,7 +47,7 @@ final class Staffing implements Supervisor.Site {
       ranks = roll.earlierRanks(round);
       while (!calledOff.getAsBoolean()) {
         if (!roll.undecided()) {
-          Optional<List<String>> team = team(trusted()).or(() -> team(roll.prompt()));
+          Optional<List<String>> team = roll.suspects(round).choose(roll.prompt(), this::team);
           if (team.isPresent()) {
             ranks = team.get().size();
             return team.get();
@@ -72,36 +72,19 @@ final class Staffing implements Supervisor.Site {
   public List<Supervisor.Spare> spares(int rank) {
     long heapBytes = Math.max(1, needs.heapBytes(ranks));
     return node.lineup().spares(roll.prompt(), needs, ranks).stream()
-        .filter(_ -> rank > 0 || !firstAtVoter)
-        .map(spare ->
-            new Supervisor.Spare(
-                spare.member().name(),
-                spare.roomBytes() / heapBytes,
-                roll.isPassedOver(spare.member().name(), round)))
+        .filter(spare -> spare.member().voter() || rank > 0 || !firstAtVoter)
+        .map(spare -> new Supervisor.Spare(spare.member().name(), spare.roomBytes() / heapBytes))
         .toList();
   }
 
   @Override
   public boolean canDoWithout(String name) {
-    List<Candidate> others =
-        trusted().stream().filter(other -> !other.member().name().equals(name)).toList();
-    return !roll.isPassedOver(name, round) && team(others).isPresent();
-  }
-
-  @Override
-  public void passOver(String name) {
-    roll.passOver(name, round);
+    return team(roll.suspects(round).trustedBut(name, roll.prompt())).isPresent();
   }
 
   @Override
   public void note(String event) {
     LOG.info("round {}: {}", round, event);
-  }
-
-  private List<Candidate> trusted() {
-    return roll.prompt().stream()
-        .filter(other -> !roll.isPassedOver(other.member().name(), round))
-        .toList();
   }
 
   private Optional<List<String>> team(List<Candidate> available) {

@@ -63,13 +63,12 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
     return crew.sharedVersion(Node.monotonicMillis());
   }
 
-  /** Gives up a computation whose team is no longer whole, and returns the nodes that are down. */
+  /** Sees to the team's ranks that are in trouble, and returns the nodes that are down. */
   List<String> rollCall() {
-    List<String> down = crew.down();
     if (job != null) {
-      job.leaveBehind(down);
+      job.supervise();
     }
-    return down;
+    return crew.down();
   }
 
   void announce(Bulletin bulletin, Silence silence, long nowMillis) {

@@ -105,6 +105,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
         new InetSocketAddress(config.bind(), config.self().gatewayPort()),
         gateways,
         config.link() == null ? null : config.link().socket(),
+        node.path("messages"),
         config.capture() ? node.path("link.capture") : null);
   }
 
@@ -297,6 +298,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     }
     S state = state();
     tally.end(state.newestRoundOver());
+    gateway.release(state.newestRoundOver());
     if (leader != null) {
       gateway.admitBanks(leader.decider.admitsBanks(state));
       gateway.setActive(true, leader.tenure.term());

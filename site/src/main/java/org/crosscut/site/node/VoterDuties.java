@@ -9,7 +9,7 @@ record VoterDuties(Voter<?, ?, ?> voter) implements Worker.Duties {
 
   @Override
   public boolean behind() {
-    return !voter.log().caughtUp();
+    return !voter.log().caughtUp() || voter.log().diskTrouble().isPresent();
   }
 
   @Override

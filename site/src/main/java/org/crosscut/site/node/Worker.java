@@ -81,16 +81,21 @@ public final class Worker {
     }
     boolean voter = node.config().self().voter();
     Optional<Duties> own = Optional.ofNullable(duties);
-    long heldBytes = own.map(Duties::heldBytes).orElse(0L);
     return new Orders.Answer(
         process,
-        Shortfall.roomBytes(Runtime.getRuntime().maxMemory(), heldBytes, voter),
+        roomBytes(),
         node.computes(),
         own.map(Duties::behind).orElse(voter),
         round,
         ranks,
         team,
         runs.values().stream().flatMap(run -> run.standing().stream()).toList());
+  }
+
+  private long roomBytes() {
+    long heldBytes = Optional.ofNullable(duties).map(Duties::heldBytes).orElse(0L);
+    return Shortfall.roomBytes(
+        Runtime.getRuntime().maxMemory(), heldBytes, node.config().self().voter());
   }
 
   private void follow(String leader, Orders heard) {
@@ -142,7 +147,7 @@ public final class Worker {
           earlier.clear();
           if (own != null) own.prepare(plan);
         };
-    return new RankRun(node, leader, plan, seat).start(preparation, computation);
+    return new RankRun(node, leader, plan, seat, roomBytes()).start(preparation, computation);
   }
 
   private synchronized void leaveTeam(String reason) {

@@ -12,10 +12,14 @@ final class Host {
   @Nullable Standing standing;
   @Nullable Ending ending;
 
-  /** The last time at which it was in any trouble. */
+  /** Its last trouble, when that was, and its {@link #progress} then. */
+  Trouble trouble = Trouble.NONE;
+
   long troubledMillis = Long.MIN_VALUE / 2;
+  long troubledProgress;
 
   private final long restarts;
+  private long messages;
 
   Host(Seat seat, Pulse pulse) {
     this.seat = seat;
@@ -25,11 +29,16 @@ final class Host {
 
   /** Returns whether the seat has sent or received anything since it last spoke. */
   boolean hear(Standing now) {
-    Headway before = standing == null ? null : standing.headway();
+    long before = messages;
     standing = now;
-    return before == null
-        || before.taken() != now.headway().taken()
-        || !before.sent().equals(now.headway().sent());
+    messages = now.headway().taken() + now.headway().sent().stream().mapToLong(n -> n).sum();
+    return messages != before;
+  }
+
+  void suffer(Trouble present, long nowMillis) {
+    trouble = present;
+    troubledMillis = nowMillis;
+    troubledProgress = progress();
   }
 
   boolean done() {
@@ -46,8 +55,8 @@ final class Host {
   }
 
   /** A finished seat is ahead of any that is not. */
-  long taken() {
-    return done() ? Long.MAX_VALUE : standing == null ? 0 : standing.headway().taken();
+  long progress() {
+    return done() ? Long.MAX_VALUE : messages;
   }
 
   Headway.@Nullable Wait awaited() {

@@ -2,10 +2,8 @@ package org.crosscut.site.team;
 
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.crosscut.net.mesh.Headway;
 
 /**
@@ -22,8 +20,12 @@ final class Partings {
 
   private record Owed(Host sender, Host receiver, Headway.Wait awaited) {}
 
-  private final Map<String, Set<String>> partedFrom = new HashMap<>();
+  private final Suspects suspects;
   private Map<Owed, Long> sinceMillis = Map.of();
+
+  Partings(Suspects suspects) {
+    this.suspects = suspects;
+  }
 
   /** The hosts that are to blame now. {@code hosts} is by rank. */
   Map<Host, Blame> step(List<List<Host>> hosts, long nowMillis) {
@@ -41,12 +43,9 @@ final class Partings {
                     .thenComparingInt(debt -> debt.sender.seat.id())
                     .thenComparingInt(debt -> debt.receiver.seat.id()))
             .toList();
-    for (Owed debt : parted) {
-      others(debt.sender).add(debt.receiver.node());
-      others(debt.receiver).add(debt.sender.node());
-    }
+    parted.forEach(debt -> suspects.parted(debt.sender.node(), debt.receiver.node()));
     Comparator<Host> guilt =
-        Comparator.<Host>comparingInt(host -> others(host).size())
+        Comparator.<Host>comparingInt(host -> suspects.partings(host.node()))
             .thenComparingInt(host -> host.seat.rank());
     Map<Host, Blame> blamed = new HashMap<>();
     for (Owed debt : parted) {
@@ -67,9 +66,5 @@ final class Partings {
         .filter(sender -> sender.pulse.prompt(nowMillis) && sender.hasSent(receiver, wait))
         .map(sender -> new Owed(sender, receiver, wait))
         .toList();
-  }
-
-  private Set<String> others(Host host) {
-    return partedFrom.computeIfAbsent(host.node(), _ -> new HashSet<>());
   }
 }

@@ -13,7 +13,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosscut.net.mesh.Seat;
 import org.crosscut.site.team.Ending.Kind;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps every rank of one team running somewhere.
@@ -33,6 +32,9 @@ public final class Supervisor {
   /** Trouble for this long may give a node a second rank, if its heap has room. */
   static final long SHARE_MILLIS = 5000;
 
+  /** For each rank, and one more for trouble that lasts. So any tangle of faults ends the team. */
+  private static final int EARLY_STAND_INS = 3;
+
   /** What the supervisor may see of its site and ask of it. */
   public interface Site {
     Pulse pulse(String node);
@@ -43,9 +45,6 @@ public final class Supervisor {
     /** Whether a new team could do without the node. */
     boolean canDoWithout(String node);
 
-    /** Asks that the node be the last choice for the rest of the round. */
-    void passOver(String node);
-
     /** For the log. */
     void note(String event);
   }
@@ -55,23 +54,29 @@ public final class Supervisor {
    *
    * @param room for this many ranks in all
    */
-  public record Spare(String node, long room, boolean passedOver) {}
-
-  /** {@code lasting} if it is worth ending the team for. */
-  private record Trouble(String reason, long millis, boolean lasting) {}
+  public record Spare(String node, long room) {}
 
   private final Site site;
   private final List<List<Host>> hosts = new ArrayList<>();
   private final Map<Integer, Host> bySeat = new HashMap<>();
   private final Map<Integer, Long> balanceByRank = new HashMap<>();
   private final Set<Integer> unrepeatable = new HashSet<>();
-  private final Partings partings = new Partings();
+
+  /** A node that was passed over gets one more seat, or two bad ones could take turns for ever. */
+  private final Set<String> triedAgain = new HashSet<>();
+
+  private final Suspects suspects;
+  private final Partings partings;
   private final Deadline deadline;
+  private final int[] standIns;
   private int seatsMade;
 
   /** {@code nodes} is by rank. */
-  public Supervisor(List<String> nodes, Site site, long nowMillis) {
+  public Supervisor(List<String> nodes, Site site, Suspects suspects, long nowMillis) {
+    this.suspects = suspects;
+    this.partings = new Partings(suspects);
     this.site = site;
+    this.standIns = new int[nodes.size()];
     this.deadline = new Deadline(nowMillis);
     for (String node : nodes) {
       hosts.add(new ArrayList<>());
@@ -120,7 +125,8 @@ public final class Supervisor {
   private Optional<Ending> tend(int rank, Map<Host, Partings.Blame> blamed, long nowMillis) {
     List<Host> seated = hosts.get(rank);
     for (Host host : seated) {
-      if (trouble(host, blamed.get(host), nowMillis) != null) host.troubledMillis = nowMillis;
+      Trouble trouble = Trouble.of(host, blamed.get(host), this::worthLeaving, nowMillis);
+      if (trouble != null) host.suffer(trouble, nowMillis);
     }
     if (seated.size() == 2) settleRace(seated.getFirst(), seated.getLast(), nowMillis);
     if (seated.size() == 2) return Optional.empty();
@@ -128,51 +134,39 @@ public final class Supervisor {
     Host host = seated.getFirst();
     Ending loss = host.loss(nowMillis);
     if (loss != null) return replace(host, loss);
-    Trouble trouble = trouble(host, blamed.get(host), nowMillis);
-    if (trouble == null || !needed(host) || standIn(host, trouble) || !trouble.lasting) {
+    Trouble trouble = host.trouble;
+    if (host.troubledMillis < nowMillis
+        || !needed(host)
+        || standIn(host, trouble)
+        || !trouble.lasting()) {
       return Optional.empty();
     }
-    site.passOver(host.node());
-    return Optional.of(Ending.of(Kind.ABORTED, trouble.reason));
-  }
-
-  private @Nullable Trouble trouble(Host host, Partings.@Nullable Blame blame, long nowMillis) {
-    if (blame != null) {
-      return new Trouble(
-          host.node() + " and " + blame.other() + " cannot reach each other",
-          blame.millis(),
-          blame.millis() >= Partings.PARTED_MILLIS + Pulse.LOST_MILLIS);
-    }
-    if (host.absentMillis() >= Pulse.SUSPECT_MILLIS) {
-      return new Trouble(
-          host.node() + " is stopped for most of the time",
-          host.absentMillis(),
-          host.absentMillis() >= Pulse.LOST_MILLIS && site.canDoWithout(host.node()));
-    }
-    return host.pulse.silentMillis(nowMillis) >= Pulse.SUSPECT_MILLIS
-        ? new Trouble(host.node() + " is slow to answer", host.pulse.silentMillis(nowMillis), false)
-        : null;
+    suspects.passOver(host.node());
+    return Optional.of(Ending.of(Kind.ABORTED, trouble.reason()));
   }
 
   private void settleRace(Host first, Host spare, long nowMillis) {
     Ending firstLoss = first.loss(nowMillis);
     Ending spareLoss = spare.loss(nowMillis);
+    // A seat whose messages do not arrive still keeps pace with the spare that sends them too.
+    boolean overtaken =
+        first.trouble.parted()
+            ? spare.progress() >= first.troubledProgress
+            : spare.progress() > first.progress();
     if (spareLoss != null) {
-      if (spare.ending != null) unrepeatable.add(spare.seat.rank());
+      if (spare.ending != null && !spare.done()) unrepeatable.add(spare.seat.rank());
       dismiss(spare, spareLoss.reason());
     } else if (firstLoss != null) {
-      site.passOver(first.node());
+      suspects.passOver(first.node());
       dismiss(first, firstLoss.reason());
-    } else if (spare.taken() > first.taken() && spare.troubledMillis < first.troubledMillis) {
-      site.passOver(first.node());
+    } else if (overtaken && spare.troubledMillis < first.troubledMillis) {
+      suspects.passOver(first.node());
       dismiss(first, spare.node() + " has overtaken it");
     } else if (nowMillis - first.troubledMillis >= CALM_MILLIS) {
       dismiss(spare, first.node() + " has recovered");
-    } else if (spare.troubledMillis == nowMillis
-        && first.troubledMillis == nowMillis
-        && spare.absentMillis() + spare.pulse.silentMillis(nowMillis) >= Pulse.LOST_MILLIS) {
-      site.passOver(spare.node());
-      dismiss(spare, "it does no better than " + first.node());
+    } else if (spare.troubledMillis == nowMillis && spare.trouble.millis() >= Pulse.LOST_MILLIS) {
+      suspects.passOver(spare.node());
+      dismiss(spare, spare.trouble.reason());
     }
   }
 
@@ -183,10 +177,10 @@ public final class Supervisor {
       return Optional.of(replayed() ? Ending.of(Kind.ABORTED, loss.reason()) : loss);
     }
     if (!needed(host)) return Optional.empty();
-    site.passOver(host.node());
+    suspects.passOver(host.node());
     // A program that fails at a second node would fail at every spare in turn.
     boolean failedAgain = host.ending != null && !host.done() && host.seat.id() >= hosts.size();
-    if (failedAgain || !standIn(host, new Trouble(loss.reason(), Pulse.LOST_MILLIS, true))) {
+    if (failedAgain || !standIn(host, Trouble.of(loss))) {
       return Optional.of(Ending.of(Kind.ABORTED, loss.reason()));
     }
     dismiss(host, loss.reason());
@@ -201,23 +195,33 @@ public final class Supervisor {
   /** An idle node is tried at once. One that has a rank would slow it, so it is tried later. */
   private boolean standIn(Host host, Trouble trouble) {
     int rank = host.seat.rank();
-    if (unrepeatable.contains(rank)) return false;
+    if (unrepeatable.contains(rank)
+        || standIns[rank] >= EARLY_STAND_INS + (trouble.lasting() ? 1 : 0)) {
+      return false;
+    }
     Map<String, Long> load =
         all().collect(Collectors.groupingBy(Host::node, Collectors.counting()));
-    long mostLoad = trouble.millis >= SHARE_MILLIS ? Long.MAX_VALUE : 1;
+    long mostLoad = trouble.millis() >= SHARE_MILLIS ? Long.MAX_VALUE : 1;
     Optional<Spare> found =
         site.spares(rank).stream()
-            .filter(
-                spare -> !spare.node.equals(host.node()) && (trouble.lasting || !spare.passedOver))
+            .filter(spare -> !triedAgain.contains(spare.node))
+            .filter(spare ->
+                !spare.node.equals(host.node()) && (trouble.lasting() || !passedOver(spare)))
             .filter(spare -> load.getOrDefault(spare.node, 0L) < Math.min(spare.room, mostLoad))
             .min(
-                Comparator.comparing(Spare::passedOver)
+                Comparator.comparing(this::passedOver)
                     .thenComparingLong(spare -> load.getOrDefault(spare.node, 0L)));
     found.ifPresent(spare -> {
+      if (passedOver(spare)) triedAgain.add(spare.node);
+      standIns[rank]++;
       seat(rank, spare.node);
-      site.note("%s runs rank %d again, since %s".formatted(spare.node, rank, trouble.reason));
+      site.note("%s runs rank %d again, since %s".formatted(spare.node, rank, trouble.reason()));
     });
     return found.isPresent();
+  }
+
+  private boolean passedOver(Spare spare) {
+    return suspects.isPassedOver(spare.node);
   }
 
   private void seat(int rank, String node) {
@@ -230,6 +234,11 @@ public final class Supervisor {
     hosts.get(host.seat.rank()).remove(host);
     bySeat.remove(host.seat.id());
     site.note("%s leaves rank %d, since %s".formatted(host.node(), host.seat.rank(), reason));
+  }
+
+  /** A node that was taken although it had been passed over has nobody to replace it. */
+  private boolean worthLeaving(String node) {
+    return !suspects.isPassedOver(node) && site.canDoWithout(node);
   }
 
   private boolean replayed() {

@@ -1,0 +1,38 @@
+package org.crosscut.site.team;
+
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is wrong with a seat that is not yet lost.
+ *
+ * @param millis for how long
+ * @param lasting whether it is worth ending the team for
+ * @param parted whether it hinders another seat, while this one may run on
+ */
+record Trouble(String reason, long millis, boolean lasting, boolean parted) {
+  static final Trouble NONE = new Trouble("", 0, false, false);
+
+  static @Nullable Trouble of(
+      Host host, Partings.@Nullable Blame blame, Predicate<String> worthLeaving, long nowMillis) {
+    String node = host.node();
+    if (blame != null) {
+      boolean lasting = blame.millis() >= Partings.PARTED_MILLIS + Pulse.LOST_MILLIS;
+      String reason = node + " and " + blame.other() + " cannot reach each other";
+      return new Trouble(reason, blame.millis(), lasting, true);
+    }
+    long absentMillis = host.absentMillis();
+    if (absentMillis >= Pulse.SUSPECT_MILLIS) {
+      boolean lasting = absentMillis >= Pulse.LOST_MILLIS && worthLeaving.test(node);
+      return new Trouble(node + " is stopped for most of the time", absentMillis, lasting, false);
+    }
+    long silentMillis = host.pulse.silentMillis(nowMillis);
+    return silentMillis >= Pulse.SUSPECT_MILLIS
+        ? new Trouble(node + " is slow to answer", silentMillis, false, false)
+        : null;
+  }
+
+  static Trouble of(Ending loss) {
+    return new Trouble(loss.reason(), Pulse.LOST_MILLIS, true, false);
+  }
+}

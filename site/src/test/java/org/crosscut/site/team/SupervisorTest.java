@@ -1,0 +1,104 @@
+package org.crosscut.site.team;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.crosscut.net.mesh.Headway;
+import org.crosscut.net.mesh.Seat;
+import org.crosscut.site.team.Ending.Kind;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Programs that go wrong, on nodes that do not. {@link TeamSimulationTest} has the opposite. */
+class SupervisorTest implements Supervisor.Site {
+  private final Map<String, Pulse> pulses = new HashMap<>();
+  private final Supervisor supervisor = new Supervisor(List.of("a", "b"), this, new Suspects(), 0);
+
+  @Test
+  void afterAReplayTheResultCountsOnlyIfAllThatWasSentWasReceived() {
+    pulse("b").refused();
+    assertEquals(Optional.empty(), supervisor.step(0));
+    assertEquals(List.of(new Seat(0, 0, "a"), new Seat(2, 1, "c")), supervisor.seats());
+    supervisor.ended(0, Ending.done(5));
+    supervisor.ended(2, Ending.done(-6));
+    assertEquals(aborted("a rank sent other messages when it was run again"), supervisor.step(0));
+  }
+
+  @Test
+  void oneRanksRefusalIsTheTeamsUnlessAReplayMayHaveCausedIt() {
+    Ending refusal = Ending.of(Kind.REFUSED, "too few accounts");
+    supervisor.ended(1, refusal);
+    assertEquals(Optional.of(refusal), supervisor.step(0));
+
+    Supervisor replayed = new Supervisor(List.of("a", "b"), this, new Suspects(), 0);
+    pulse("a").refused();
+    replayed.step(0);
+    replayed.ended(1, refusal);
+    assertEquals(aborted("too few accounts"), replayed.step(0));
+  }
+
+  @Test
+  void aProgramThatFailsAtASpareTooIsNotTriedAtEveryOther() {
+    supervisor.ended(1, Ending.of(Kind.FAILED, "b failed"));
+    assertEquals(Optional.empty(), supervisor.step(0));
+    supervisor.ended(2, Ending.of(Kind.FAILED, "c failed"));
+    assertEquals(aborted("c failed"), supervisor.step(0));
+  }
+
+  @Test
+  void ranksThatWaitForEachOtherAreGivenUp() {
+    supervisor.hear(standing(0, new Headway.Wait(1, 0, 0), false), 0);
+    supervisor.hear(standing(1, new Headway.Wait(0, 0, 0), false), 0);
+    assertEquals(Optional.empty(), supervisor.step(Deadline.ALL_WAITING_MILLIS - 1));
+    assertEquals(
+        aborted("its ranks wait for each other"), supervisor.step(Deadline.ALL_WAITING_MILLIS));
+  }
+
+  @Test
+  void aStepHasADeadlineThatWaitingForAnotherSiteDoesNotUseUp() {
+    supervisor.hear(standing(0, new Headway.Wait(1, 0, 0), false), 0);
+    supervisor.hear(standing(1, null, true), 0);
+    long later = 5 * Deadline.STEP_MILLIS;
+    assertEquals(Optional.empty(), supervisor.step(later));
+    supervisor.hear(standing(1, null, false), later);
+    assertEquals(Optional.empty(), supervisor.step(later + Deadline.STEP_MILLIS - 1));
+    assertEquals(
+        aborted("b took over 20 minutes for one step"),
+        supervisor.step(later + Deadline.STEP_MILLIS));
+  }
+
+  private static Standing standing(int seat, Headway.@Nullable Wait wait, boolean awaitsSite) {
+    return new Standing(seat, new Headway(0, List.of(0, 0), wait), awaitsSite, 0);
+  }
+
+  private static Optional<Ending> aborted(String reason) {
+    return Optional.of(Ending.of(Kind.ABORTED, reason));
+  }
+
+  @Override
+  public Pulse pulse(String node) {
+    return pulses.computeIfAbsent(
+        node,
+        _ -> {
+          Pulse pulse = new Pulse();
+          pulse.answered(1);
+          return pulse;
+        });
+  }
+
+  @Override
+  public List<Supervisor.Spare> spares(int rank) {
+    return List.of(new Supervisor.Spare("c", 1), new Supervisor.Spare("d", 1));
+  }
+
+  @Override
+  public boolean canDoWithout(String node) {
+    return true;
+  }
+
+  @Override
+  public void note(String event) {}
+}
