@@ -11,6 +11,7 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.Sha256;
+import org.crosscut.protocol.Courier;
 
 /**
  * The index of one bank's sparsifier, and the only way to open its parts. The first parts are
@@ -113,6 +114,11 @@ public final class Upload {
 
   public String partTopic(int number) {
     return partTopic(number, redrawn && number >= rosterPages());
+  }
+
+  /** Waits for a part. */
+  public byte[] receive(Courier courier, int number) {
+    return courier.receive(stamp.bank, partTopic(number));
   }
 
   public Stamp stamp() {

@@ -35,10 +35,10 @@ public final class Sampling {
     Budget budget = prepared.budget();
     this.prepared = prepared;
     this.remoteness = Remoteness.of(share, resistances, budget);
-    this.rates = EdgeRates.of(share, resistances, prepared.ghostBank(), budget);
+    this.rates = EdgeRates.of(share, resistances, prepared.localRates(), budget);
     this.kept = new KeptWeights(share, resistances, rates, budget);
     this.draw = new Draw(share, resistances, rates, kept, prepared.seed());
-    draw.begin();
+    draw.begin(prepared.hasEarlyPairs());
   }
 
   /**
@@ -48,12 +48,33 @@ public final class Sampling {
    * @param ghostClasses by owned vertex, the class that a ghost's bank sent, or {@link
    *     Sparsifier#NO_CLASS}; the entries of own accounts are ignored
    * @param ahead is given the first sample's edges before they are measured, if they are likely to
-   *     pass. Unless there is a repair, they are the result's. It is called on all ranks or none
+   *     pass. A repair only adds to them and changes weights. It is called on all ranks or none
    * @throws Refusal on every rank, if no repair brings the error within the limit
    */
   public Sample finish(byte[] ghostClasses, Consumer<List<EdgeList>> ahead) {
+    float[] ground = vouch(ghostClasses);
+    double limit = prepared.budget().limit();
+    long boundedEdges = draw.finish(limit);
+    for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
+      kept.fitAndRoundInPlace();
+      if (repairs == 0 && remoteness.isLargeAndPlain()) {
+        ahead.accept(kept.edges());
+      }
+      Comparison comparison = Comparison.of(prepared.share(), kept.byEntry(), ground);
+      long seed = Hashing.mix(prepared.seed(), -1, repairs);
+      Measurement measurement =
+          new Measurement(comparison, limit, remoteness, prepared.resistances().hierarchy(), seed);
+      if (measurement.passed()) {
+        return new Sample(kept::edges, measurement.error(), boundedEdges, repairs);
+      }
+      draw.repair(measurement.raises(repairs), limit, repairs);
+    }
+    throw new Refusal("a bank could not bring its sparsifier's measured error within epsilon");
+  }
+
+  /** Returns what stands, in the measurement, for each ghost's other edges at its own bank. */
+  private float[] vouch(byte[] ghostClasses) {
     Graph share = prepared.share();
-    Budget budget = prepared.budget();
     CrossBankBound bound =
         CrossBankBound.of(
             share,
@@ -61,9 +82,8 @@ public final class Sampling {
             prepared.banks(),
             prepared.resistances(),
             ghostClasses,
-            budget);
+            prepared.budget());
     rates.vouchInPlace(bound);
-    // For the measurement, a ghost's class stands for the rest of its edges, at its own bank.
     float[] ground = new float[share.owned()];
     Sweep.rows(
         share,
@@ -72,23 +92,6 @@ public final class Sampling {
             ground[v] = 1 / bound.vouched(v);
           }
         });
-    for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
-      long boundedEdges = draw.finish(budget.limit());
-      List<EdgeList> edges = kept.fitAndRoundInPlace();
-      if (repairs == 0 && remoteness.isLargeAndPlain()) {
-        ahead.accept(edges);
-      }
-      Comparison comparison = Comparison.of(share, kept.byEntry(), ground);
-      long seed = Hashing.mix(prepared.seed(), -1, repairs);
-      Measurement measurement =
-          new Measurement(
-              comparison, budget.limit(), remoteness, prepared.resistances().hierarchy(), seed);
-      if (measurement.passed()) {
-        return new Sample(edges, measurement.error(), boundedEdges, repairs);
-      }
-      rates.raiseInPlace(measurement.raises(repairs));
-      draw.begin();
-    }
-    throw new Refusal("a bank could not bring its sparsifier's measured error within epsilon");
+    return ground;
   }
 }

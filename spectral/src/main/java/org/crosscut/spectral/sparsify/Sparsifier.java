@@ -1,9 +1,11 @@
 package org.crosscut.spectral.sparsify;
 
-import org.crosscut.base.Hashing;
+import java.util.List;
+import java.util.function.Consumer;
 import org.crosscut.base.Refusal;
+import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.spectral.sparsify.resistance.Resistances;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Thins one bank's <em>share</em>, the pairs that it owns, so that the kept edges of all banks
@@ -25,15 +27,29 @@ public final class Sparsifier {
 
   private Sparsifier() {}
 
+  /** Estimates the share's resistances, with no early pairs. Collective. */
+  public static Prepared prepare(
+      Graph share, byte[] ghostBank, int banks, double epsilon, long seed) {
+    return prepare(share, ghostBank, banks, epsilon, seed, null);
+  }
+
   /**
    * Estimates the share's resistances. Collective.
    *
    * @param share no edge joins two ghosts
    * @param ghostBank by slot, a ghost's bank, which is below {@code banks}, or else {@link #OWN}
+   * @param early is given pairs that the sample is sure to have, before the slow resistances are
+   *     estimated. They are between slots, and their weights mean nothing. It is null on all ranks
+   *     or none
    * @throws Refusal on every rank, if epsilon is below {@link #MIN_EPSILON}
    */
   public static Prepared prepare(
-      Graph share, byte[] ghostBank, int banks, double epsilon, long seed) {
+      Graph share,
+      byte[] ghostBank,
+      int banks,
+      double epsilon,
+      long seed,
+      @Nullable Consumer<List<EdgeList>> early) {
     if (!(epsilon >= MIN_EPSILON)) {
       throw new Refusal(
           "epsilon must be at least %s, as weights are rounded by up to 9.1%%; got %s"
@@ -43,8 +59,6 @@ public final class Sparsifier {
       throw new IllegalArgumentException(
           "expected the banks of %d slots, got %d".formatted(share.slots(), ghostBank.length));
     }
-    Resistances resistances = Resistances.estimate(share, Hashing.mix(seed, 0));
-    return new Prepared(
-        share, ghostBank, banks, resistances, Budget.of(epsilon, banks), Hashing.mix(seed, 1));
+    return Prepared.of(share, ghostBank, banks, Budget.of(epsilon, banks), seed, early);
   }
 }

@@ -18,15 +18,15 @@ import org.crosscut.graph.Graph;
 
 /** Deals a graph to banks, runs each bank's sparsifier, passes the classes on, and merges. */
 public final class Banks {
-  /** The errors and counts are the largest, or the sum, over the banks. */
-  public record Merged(Graph graph, double error, long boundedEdges, int repairs) {}
+  /** The errors and counts are the largest, or the sum, over the banks. Early pairs weigh one. */
+  public record Merged(Graph graph, Graph early, double error, long boundedEdges, int repairs) {}
 
   /** One rank's part of a share. */
-  private record Part(Graph graph, Prepared prepared) {}
+  private record Part(Graph graph, Prepared prepared, List<EdgeList> early) {}
 
   /** One bank's pairs, and the account that each of its vertices is. */
   private record Share(EdgeList edges, int[] account, int[] ghostStarts) {
-    Part prepare(Team team, double epsilon, long seed) {
+    Part prepare(Team team, double epsilon, long seed, boolean withEarlyPairs) {
       Partition partition = Partition.even(account.length, team.size());
       Graph graph = Graph.build(team, partition, team.rank() == 0 ? List.of(edges) : List.of());
       byte[] ghostBank = new byte[graph.slots()];
@@ -35,8 +35,23 @@ public final class Banks {
         ghostBank[slot] =
             (byte) (Arrays.stream(ghostStarts).filter(first -> first <= id).count() - 1);
       }
-      return new Part(
-          graph, Sparsifier.prepare(graph, ghostBank, ghostStarts.length - 1, epsilon, seed));
+      List<EdgeList> early = new ArrayList<>();
+      int banks = ghostStarts.length - 1;
+      Prepared prepared =
+          Sparsifier.prepare(
+              graph, ghostBank, banks, epsilon, seed, withEarlyPairs ? early::addAll : null);
+      return new Part(graph, prepared, early);
+    }
+
+    /** Turns slots into accounts. */
+    List<EdgeList> namedInPlace(Graph graph, List<EdgeList> lists) {
+      for (EdgeList edges : lists) {
+        for (int i = 0; i < edges.size(); i++) {
+          edges.from()[i] = account[graph.globalId(edges.from()[i])];
+          edges.to()[i] = account[graph.globalId(edges.to()[i])];
+        }
+      }
+      return lists;
     }
 
     byte[] owned(Team team, byte[] byAccount) {
@@ -52,6 +67,7 @@ public final class Banks {
   private final int accounts;
   private final EdgeList payments;
   private final List<Share> shares = new ArrayList<>();
+  private boolean withEarlyPairs;
 
   /** Each payment belongs to the bank of its first end. */
   public Banks(int accounts, EdgeList payments, IntUnaryOperator bankOf) {
@@ -89,6 +105,12 @@ public final class Banks {
     return new Share(edges, order.stream().mapToInt(v -> v).toArray(), ghostStarts);
   }
 
+  /** From now on every bank gives out early pairs. */
+  public Banks withEarlyPairs() {
+    withEarlyPairs = true;
+    return this;
+  }
+
   public Graph whole() {
     return merge(List.of(payments));
   }
@@ -110,6 +132,7 @@ public final class Banks {
     }
     List<Sample> samples = new ArrayList<>();
     List<EdgeList> kept = new ArrayList<>();
+    List<EdgeList> early = new ArrayList<>();
     for (int bank = 0; bank < shares.size(); bank++) {
       Share share = shares.get(bank);
       List<Part> parts = prepared.get(bank);
@@ -123,24 +146,20 @@ public final class Banks {
       samples.add(byRank.getFirst());
       for (int rank = 0; rank < ranks; rank++) {
         Graph graph = parts.get(rank).graph;
-        for (EdgeList edges : byRank.get(rank).kept()) {
-          for (int i = 0; i < edges.size(); i++) {
-            edges.from()[i] = share.account[graph.globalId(edges.from()[i])];
-            edges.to()[i] = share.account[graph.globalId(edges.to()[i])];
-          }
-          kept.add(edges);
-        }
+        kept.addAll(share.namedInPlace(graph, byRank.get(rank).kept()));
+        early.addAll(share.namedInPlace(graph, parts.get(rank).early));
       }
     }
     return new Merged(
         merge(kept),
+        merge(early),
         samples.stream().mapToDouble(Sample::error).max().orElse(0),
         samples.stream().mapToLong(Sample::boundedEdges).sum(),
         samples.stream().mapToInt(Sample::repairs).sum());
   }
 
   private Part vouch(Team team, Share share, double epsilon, long seed, byte[] classes) {
-    Part here = share.prepare(team, epsilon, seed);
+    Part here = share.prepare(team, epsilon, seed, withEarlyPairs);
     byte[][] byRank = Collectives.gather(team, here.prepared.classes());
     int v = 0;
     for (byte[] part : byRank) {

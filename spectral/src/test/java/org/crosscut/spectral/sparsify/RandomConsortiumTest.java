@@ -32,8 +32,15 @@ class RandomConsortiumTest {
     Random random = new Random(Hashing.mix(3, seed));
     Shape shape = Shape.draw(random);
     Banks banks = shape.build(random);
+    check(banks, shape, seed);
+    check(banks.withEarlyPairs(), shape, seed);
+  }
+
+  private static void check(Banks banks, Shape shape, int seed) {
     Graph whole = banks.whole();
-    Graph thinned = banks.sparsify(shape.epsilon, seed, 1 + seed % 2).graph();
+    Banks.Merged merged = banks.sparsify(shape.epsilon, seed, 1 + seed % 2);
+    Graph thinned = merged.graph();
+    assertTrue(GrowingSampleTest.has(thinned, merged.early()), "seed " + seed);
     assertArrayEquals(Components.of(whole), Components.of(thinned), "seed " + seed);
     if (whole.entries() > 0) {
       ExactRange range = ExactRange.of(whole, thinned);

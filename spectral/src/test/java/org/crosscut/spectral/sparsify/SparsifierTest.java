@@ -18,7 +18,6 @@ import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.components.Components;
-import org.crosscut.spectral.sparsify.resistance.Resistances;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -163,7 +162,11 @@ class SparsifierTest {
               ahead.forEach(list -> Arrays.fill(list.from(), -1));
               ahead.forEach(list -> Arrays.fill(list.to(), -1));
             });
-    assertEquals(List.of(spoiled.kept()), given);
+    assertEquals(1, given.size());
+    List<EdgeList> result = spoiled.kept();
+    for (int i = 0; i < result.size(); i++) {
+      assertArrayEquals(given.getFirst().get(i).weight(), result.get(i).weight());
+    }
     assertEquals(sampleAlone(graph, Budget.of(0.5, 1)).error(), spoiled.error());
   }
 
@@ -174,7 +177,7 @@ class SparsifierTest {
   private static Sample sampleAlone(Graph graph, Budget budget, Consumer<List<EdgeList>> ahead) {
     byte[] noGhosts = new byte[graph.slots()];
     Arrays.fill(noGhosts, Sparsifier.OWN);
-    return new Prepared(graph, noGhosts, 1, Resistances.estimate(graph, 1), budget, 1)
+    return Prepared.of(graph, noGhosts, 1, budget, 1, null)
         .begin()
         .finish(new byte[graph.owned()], ahead);
   }

@@ -56,7 +56,7 @@ class UploadingTest {
     List<EdgeList> edges = edgeTo(1);
     uploading.sendAhead(edges);
     assertEquals(Set.of("row-count", "upload/0", "upload/1"), unread.keySet());
-    uploading.conclude(new Sample(edges, 0.25, 0, 0));
+    uploading.conclude(new Sample(() -> edges, 0.25, 0, 0));
     assertHubReadsEdgeTo(1);
     assertEquals(Set.of("row-count"), unread.keySet());
   }
@@ -64,7 +64,7 @@ class UploadingTest {
   @Test
   void aRepairedSampleReplacesTheOneThatWentAhead() {
     uploading.sendAhead(edgeTo(1));
-    uploading.conclude(new Sample(edgeTo(2), 0.25, 0, 1));
+    uploading.conclude(new Sample(() -> edgeTo(2), 0.25, 0, 1));
     assertHubReadsEdgeTo(2);
     assertEquals(Set.of("row-count", "upload/1"), unread.keySet());
   }
@@ -74,16 +74,17 @@ class UploadingTest {
     List<EdgeList> edges = randomEdges(0.03);
     uploading.sendAhead(edges);
     assertEquals(Set.of("row-count", "upload/0"), unread.keySet());
-    uploading.conclude(new Sample(edges, 0.25, 0, 0));
+    uploading.conclude(new Sample(() -> edges, 0.25, 0, 0));
     assertEquals(Set.of("row-count", "upload/0", "upload/1", "upload"), unread.keySet());
   }
 
   @Test
   void aLargeUploadSendsNoEdgeUntilTheHubAgrees() {
-    assertThrows(Aborted.class, () -> uploading.conclude(new Sample(randomEdges(0.5), 0.25, 0, 0)));
+    assertThrows(
+        Aborted.class, () -> uploading.conclude(new Sample(() -> randomEdges(0.5), 0.25, 0, 0)));
     assertEquals(Set.of("row-count", "upload/0", "upload"), unread.keySet());
     UploadFlow.admit(spec(), courier, Upload.open(courier.receive(0, Upload.TOPIC), 1, 0));
-    uploading.conclude(new Sample(randomEdges(0.5), 0.25, 0, 0));
+    uploading.conclude(new Sample(() -> randomEdges(0.5), 0.25, 0, 0));
     assertEquals(Set.of("row-count", "upload/0", "upload/1", "upload"), unread.keySet());
   }
 

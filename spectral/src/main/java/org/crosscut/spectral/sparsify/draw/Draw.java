@@ -12,22 +12,18 @@ import org.crosscut.spectral.sparsify.rows.Strip;
 import org.crosscut.spectral.sparsify.rows.Sweep;
 
 /**
- * One sample of a share's edges.
+ * One sample of a share's edges, at their {@link Quanta}.
  *
- * <p>An edge lighter than its <em>quantum</em>, the inverse of its rate, is either dropped or
- * raised to the quantum, so that its expected weight is right. One end decides, by a {@link Walk}
- * along its row, so that end's count is right to within one. It is the end that can least afford an
- * error: the ghost, or else the one with the higher resistance.
+ * <p>One end decides, by a {@link Walk} along its row, so that end's count is right to within one.
+ * It is the end that can least afford an error: the ghost, or else the one with the higher
+ * resistance. The other end is left to chance, and among millions some lose most of their edges.
+ * Another walk tops those up, and a forest reconnects what has come apart.
  *
- * <p>The other end is left to chance, and among millions some lose most of their edges. A second
- * walk tops those up, and reconnects what has come apart.
+ * <p>A sample only grows. It has all pairs of an {@link EarlyDraw}, and a {@link Repair} adds more.
  */
 public final class Draw {
   /** A vertex is topped up to half of this shortfall, as a part of the limit on its error. */
   private static final double SHORTFALL_IN_LIMITS = 0.33;
-
-  /** A whole edge's quantum has this part of its weight added to it, so that none is zero. */
-  private static final float LEAST_QUANTUM = 0x1p-20f;
 
   private final Graph share;
   private final Resistances resistances;
@@ -35,6 +31,9 @@ public final class Draw {
   private final KeptWeights kept;
   private final float[] quantum;
   private final long seed;
+
+  /** The forest's edges that reconnect the sample, at their own weights. */
+  private List<EdgeList> bridges = List.of();
 
   public Draw(Graph share, Resistances resistances, EdgeRates rates, KeptWeights kept, long seed) {
     this.share = share;
@@ -46,12 +45,13 @@ public final class Draw {
   }
 
   /**
-   * Begins a sample at the present rates with the inner edges, which need no word from a peer. The
-   * random draws are the same each time, so raising some rates changes little elsewhere.
-   * Collective.
+   * Begins with the inner edges, which need no word from a peer. Collective.
+   *
+   * @param afterEarly whether the pairs of an {@link EarlyDraw} with this seed must be kept
    */
-  public void begin() {
-    Twins.copyInPlace(share, quantum, Sweep.map(share, this::decideInner));
+  public void begin(boolean afterEarly) {
+    Twins.copyInPlace(
+        share, quantum, Sweep.map(share, (from, to) -> decideInner(from, to, afterEarly)));
   }
 
   /**
@@ -64,11 +64,30 @@ public final class Draw {
     LongAdder bounded = new LongAdder();
     List<EdgeList> boundary = Sweep.map(share, (from, to) -> decideBoundary(from, to, bounded));
     Twins.copyInPlace(share, quantum, boundary);
-    kept.tallyAll();
-    add(Sweep.map(share, (from, to) -> topUp(from, to, SHORTFALL_IN_LIMITS * limit)));
+    topUp(limit, 1);
     int[] component = Components.of(share.withWeights(quantum));
-    add(resistances.forest().select((v, e) -> reconnects(v, e, component)));
+    bridges = resistances.forest().select((v, e) -> reconnects(v, e, component));
+    add(bridges);
     return Collectives.sum(share.team(), bounded.sum());
+  }
+
+  /**
+   * Multiplies the rates at each owned vertex, adds the edges that this brings in, and undoes the
+   * fit. Collective.
+   *
+   * @param repairs how many came before
+   */
+  public void repair(float[] factor, double limit, int repairs) {
+    long seedOfRepair = Hashing.mix(seed, -1 - repairs);
+    Repair repair = new Repair(share, rates, rates.raiseInPlace(factor), quantum, seedOfRepair);
+    Twins.copyInPlace(share, quantum, Sweep.map(share, repair::redo));
+    Twins.copyInPlace(share, quantum, bridges);
+    topUp(limit, 2 + repairs);
+  }
+
+  private void topUp(double limit, int draw) {
+    kept.tallyAll();
+    add(Sweep.map(share, (from, to) -> topUp(from, to, SHORTFALL_IN_LIMITS * limit, draw)));
   }
 
   private void add(List<EdgeList> chosen) {
@@ -76,12 +95,17 @@ public final class Draw {
   }
 
   /** Both ends see for themselves which edges stay whole, so only raised ones are listed. */
-  private EdgeList decideInner(int from, int to) {
+  private EdgeList decideInner(int from, int to, boolean afterEarly) {
     Decider decider = new Decider(from, to);
     EdgeRates.Inner inner = rates.new Inner(decider.strip);
+    EarlyDraw early = afterEarly ? new EarlyDraw(share, inner.columns(), seed) : null;
     while (decider.strip.next()) {
       inner.write(decider.rate);
       decider.keepHeavy();
+      if (early != null) {
+        early.pick(decider::raiseEarly);
+        early.conditionInPlace(decider.probability);
+      }
       decider.raiseLight();
     }
     return decider.chosen;
@@ -109,6 +133,7 @@ public final class Draw {
   private final class Decider {
     private final Strip strip;
     private final float[] rate;
+    private final float[] weight;
     private final float[] whole;
 
     /** For the light edges that this end decides, and zero for all others. */
@@ -120,6 +145,7 @@ public final class Draw {
     Decider(int from, int to) {
       this.strip = new Strip(share, from, to);
       this.rate = strip.newFloats();
+      this.weight = strip.newFloats();
       this.whole = strip.newFloats();
       this.probability = strip.newFloats();
       this.chosen = new EdgeList(to - from);
@@ -136,9 +162,19 @@ public final class Draw {
     /** Keeps the edges that are heavy enough to stay whole, and drops the others. */
     void keepHeavy() {
       strip.read(share.weight(), probability);
-      flagHeavy(strip.size(), probability, rate, whole);
-      splitInPlace(strip.size(), rate, probability, whole);
+      Quanta.flagWhole(strip.size(), probability, rate, whole);
+      strip.read(share.weight(), weight);
+      Quanta.probabilitiesInPlace(strip.size(), rate, whole, probability);
+      Quanta.quantaInPlace(strip.size(), rate, weight, whole);
       strip.write(whole, quantum);
+    }
+
+    /** Raises an early pair, unless it has come to stay whole. */
+    void raiseEarly(int v, int place) {
+      if (whole[place] == 0) {
+        chosen.add(v, strip.first() + place, 1 / rate[place]);
+        probability[place] = 0;
+      }
     }
 
     /** Returns how many of the other edges are sampled on the strength of a peer's class. */
@@ -169,29 +205,13 @@ public final class Draw {
     }
   }
 
-  /** One for an edge that stays whole, and zero for any other. */
-  private static void flagHeavy(int size, float[] weight, float[] rate, float[] heavy) {
-    for (int i = 0; i < size; i++) {
-      heavy[i] = (float) (int) Math.min(weight[i] * Math.abs(rate[i]), 1);
-    }
-  }
-
-  /** Turns the weights into probabilities, and the flags into quanta. */
-  private static void splitInPlace(int size, float[] rate, float[] weight, float[] heavy) {
-    for (int i = 0; i < size; i++) {
-      float flag = heavy[i];
-      float least = LEAST_QUANTUM * weight[i] + Float.MIN_VALUE;
-      heavy[i] = flag * (Math.min(1 / Math.abs(rate[i]), weight[i]) + least);
-      weight[i] = Math.max(0, Math.min(weight[i] * rate[i], 1) - flag);
-    }
-  }
-
-  private EdgeList topUp(int from, int to, double shortfall) {
+  private EdgeList topUp(int from, int to, double shortfall, int draw) {
     EdgeList added = new EdgeList();
     Walk walk = new Walk();
     for (int v = from; v < to; v++) {
       double tolerated = shortfall / resistances.local(v);
       if (kept.missing(v) > tolerated && !rates.isGhost(v)) {
+        walk.restart(Hashing.mix(seed, share.globalId(v), draw));
         topUp(v, kept.missing(v) - tolerated / 2, walk, added);
       }
     }
@@ -214,7 +234,6 @@ public final class Draw {
     for (int i = 0; i < probability.length; i++) {
       probability[i] *= part;
     }
-    walk.restart(Hashing.mix(seed, share.globalId(v), 1));
     for (int i = 0; (i = walk.next(probability, i, probability.length)) < probability.length; i++) {
       added.add(v, first + i, -1 / rates.of(v, first + i));
     }

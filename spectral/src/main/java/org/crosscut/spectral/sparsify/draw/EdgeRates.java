@@ -3,7 +3,6 @@ package org.crosscut.spectral.sparsify.draw;
 import java.util.Arrays;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.Budget;
-import org.crosscut.spectral.sparsify.Sparsifier;
 import org.crosscut.spectral.sparsify.hierarchy.WeakCuts;
 import org.crosscut.spectral.sparsify.resistance.CrossBankBound;
 import org.crosscut.spectral.sparsify.resistance.Resistances;
@@ -25,6 +24,7 @@ public final class EdgeRates {
   private final Graph share;
   private final Resistances resistances;
   private final Budget budget;
+  private final LocalRates local;
   private final Prices prices;
   private final int varianceStep;
 
@@ -43,42 +43,40 @@ public final class EdgeRates {
   /** By slot, a factor on the rates of its edges. There is none until the first repair. */
   private float @Nullable [] caution;
 
-  private EdgeRates(Graph share, Resistances resistances, Budget budget) {
+  private EdgeRates(Graph share, Resistances resistances, LocalRates local, Budget budget) {
     this.share = share;
     this.resistances = resistances;
     this.budget = budget;
-    this.prices = new Prices(budget);
+    this.local = local;
+    this.prices = local.prices();
     this.varianceStep = Magnitudes.step(budget.slow() * WeakCuts.LEAST_SLOWNESS);
-    this.ends = new int[share.slots()];
+    this.ends = local.ends();
     this.leg = new char[share.slots()];
     this.likely = new char[share.slots()];
   }
 
-  /** The rates as they are before any peer has vouched for a ghost. Collective. */
+  /** The rates as they are before any peer has vouched for a ghost. */
   public static EdgeRates of(
-      Graph share, Resistances resistances, byte[] ghostBank, Budget budget) {
-    EdgeRates rates = new EdgeRates(share, resistances, budget);
+      Graph share, Resistances resistances, LocalRates local, Budget budget) {
+    EdgeRates rates = new EdgeRates(share, resistances, local, budget);
     Sweep.slots(
         share,
         (from, to) -> {
           for (int slot = from; slot < to; slot++) {
-            rates.describe(slot, ghostBank[slot] != Sparsifier.OWN);
+            rates.describe(slot);
           }
         });
-    rates.prices.settleInPlace(share, rates.ends);
     return rates;
   }
 
-  private void describe(int slot, boolean isGhost) {
-    float local = resistances.local(slot);
-    float harmless = local * budget.single() / budget.slow();
-    likely[slot] = Magnitudes.brief(local);
+  private void describe(int slot) {
+    boolean isGhost = isGhost(slot);
+    float harmless = resistances.local(slot) * budget.single() / budget.slow();
+    likely[slot] = (char) Ends.local(ends[slot]);
     leg[slot] = isGhost ? 0 : Magnitudes.brief(budget.slow() * resistances.toBulk()[slot]);
-    int flags =
-        (isGhost ? Ends.GHOST : 0)
-            | (isGhost || leg[slot] > prices.least(likely[slot]) ? Ends.FAR_FROM_BULK : 0)
+    ends[slot] |=
+        (isGhost || leg[slot] > prices.least(likely[slot]) ? Ends.FAR_FROM_BULK : 0)
             | (resistances.cuts().isBehindCut(slot, harmless) ? Ends.BEHIND_CUT : 0);
-    ends[slot] = Ends.of(likely[slot], flags, Prices.FIRST);
   }
 
   /** Lowers the rates of boundary edges by what the peers have said. No other rate changes. */
@@ -98,14 +96,29 @@ public final class EdgeRates {
         });
   }
 
-  /** Multiplies the rates at each owned vertex. Collective. */
-  public void raiseInPlace(float[] factor) {
+  /**
+   * Multiplies the rates at each owned vertex. Collective.
+   *
+   * @return by slot, the factors that held until now
+   */
+  float[] raiseInPlace(float[] factor) {
+    float[] before = caution;
+    if (before == null) {
+      before = new float[share.slots()];
+      Arrays.fill(before, 1);
+    }
     float[] raised = Arrays.copyOf(factor, share.slots());
-    for (int v = 0; caution != null && v < share.owned(); v++) {
-      raised[v] *= caution[v];
+    for (int v = 0; v < share.owned(); v++) {
+      raised[v] *= before[v];
     }
     share.refresh(raised, 1);
     caution = raised;
+    return before;
+  }
+
+  /** The factor that repairs have put on an edge's rate. */
+  float caution(int v, int u) {
+    return caution == null ? 1 : Math.max(caution[v], caution[u]);
   }
 
   /** The rate of entry e of v's row. */
@@ -122,45 +135,43 @@ public final class EdgeRates {
         rate = Math.clamp(slowRate(v, u, e), rate, Magnitudes.value(across));
       }
     }
-    rate *= caution == null ? 1 : Math.max(caution[v], caution[u]);
-    return Magnitudes.withSignOf(lead(v, u), rate);
+    return Magnitudes.withSignOf(local.lead(v, u), rate * caution(v, u));
   }
 
   /** Whether an error on their edge costs v more than u, so that its rate there is positive. */
   boolean decides(int v, int u) {
-    return lead(v, u) > 0;
+    return local.lead(v, u) > 0;
   }
 
-  private int lead(int v, int u) {
-    int lead = Ends.lead(ends[v], ends[u]);
-    return lead == 0 ? share.globalId(v) - share.globalId(u) : lead;
-  }
-
-  /** Gives the same rates a strip at a time, but zero for boundary edges. One thread uses it. */
+  /**
+   * Gives the same rates a strip at a time, but zero for boundary edges. One thread uses it, before
+   * any repair.
+   */
   final class Inner {
     private final Strip strip;
-    private final int[] near;
-    private final int[] far;
+    private final LocalRates.Columns columns;
     private final int[] rate;
     private final int[] scratch;
 
     Inner(Strip strip) {
       this.strip = strip;
-      this.near = strip.newInts();
-      this.far = strip.newInts();
+      this.columns = local.new Columns(strip);
       this.rate = strip.newInts();
       this.scratch = strip.newInts();
     }
 
+    /** Those of the strip that was last written. */
+    LocalRates.Columns columns() {
+      return columns;
+    }
+
     void write(float[] into) {
-      strip.near(ends, near);
-      strip.far(ends, far);
-      strip.read(resistances.variance(), scratch);
-      prices.steps(strip.size(), near, far, rate);
-      withoutCutsInPlace(strip.size(), near, far, scratch, rate);
-      signInPlace(strip.size(), near, far, rate);
+      columns.read();
+      strip.read(resistances.variance(), rate);
+      withoutCutsInPlace(strip.size(), columns.brief, rate);
+      signInPlace(strip.size(), columns.near, columns.far, rate);
       strip.asFloats(rate, into);
-      flagUnusual(strip.size(), near, far, caution == null ? 0 : 1, scratch);
+      flagUnusual(strip.size(), columns.near, columns.far, scratch);
       for (int i = 0, count = strip.listInPlace(scratch), v = strip.firstRow(); i < count; i++) {
         v = strip.rowOf(scratch[i], v);
         into[scratch[i]] = of(v, strip.first() + scratch[i]);
@@ -168,9 +179,9 @@ public final class EdgeRates {
     }
   }
 
-  private void withoutCutsInPlace(int size, int[] near, int[] far, int[] variance, int[] step) {
+  private void withoutCutsInPlace(int size, int[] localRate, int[] variance) {
     for (int i = 0; i < size; i++) {
-      step[i] = withoutCuts(near[i], far[i], variance[i], step[i]);
+      variance[i] = Math.max(localRate[i], variance[i] + varianceStep);
     }
   }
 
@@ -183,11 +194,11 @@ public final class EdgeRates {
     }
   }
 
-  /** The inner edges that need more care: for a cut, for a tie, or all of them. */
-  private static void flagUnusual(int size, int[] near, int[] far, int all, int[] flags) {
+  /** The inner edges that need more care, for a cut or for a tie. */
+  private static void flagUnusual(int size, int[] near, int[] far, int[] flags) {
     for (int i = 0; i < size; i++) {
-      int tie = (Math.abs(Ends.lead(near[i], far[i])) - 1) >>> 31;
-      flags[i] = (Ends.oneIfCutMatters(near[i], far[i]) | tie | all) & ~(near[i] | far[i]) >>> 31;
+      int forCut = Ends.oneIfCutMatters(near[i], far[i]) & ~(near[i] | far[i]) >>> 31;
+      flags[i] = forCut | Ends.oneIfTied(near[i], far[i]);
     }
   }
 
@@ -218,18 +229,15 @@ public final class EdgeRates {
 
   /** The rate that the share justifies by itself, if no weak cut lies between the ends. */
   private int withoutCuts(int near, int far, int variance) {
-    return withoutCuts(near, far, variance, prices.step(Ends.price(near), Ends.price(far)));
-  }
-
-  private int withoutCuts(int near, int far, int variance, int step) {
+    int step = prices.step(Ends.price(near), Ends.price(far));
     return Math.max(prices.rate(Ends.local(near), Ends.local(far), step), variance + varianceStep);
   }
 
   /** The rate that the route through both banks' bulks justifies; infinite if there is none. */
   private int across(int ghost, int payer) {
     int step = prices.step(Ends.price(ends[payer]), Prices.FIRST);
-    int local = prices.rate(Ends.local(ends[payer]), likely[ghost], step);
-    int rate = Math.max(local, Math.max(leg[ghost], leg[payer]));
+    int ofEnds = prices.rate(Ends.local(ends[payer]), likely[ghost], step);
+    int rate = Math.max(ofEnds, Math.max(leg[ghost], leg[payer]));
     return isVouchedFor(ghost) ? Math.min(rate, Magnitudes.INFINITE) : Magnitudes.INFINITE;
   }
 }

@@ -34,6 +34,11 @@ final class Ends {
     return (near >>> LOCAL_SHIFT) - (far >>> LOCAL_SHIFT);
   }
 
+  /** One for an inner edge that neither end {@linkplain #lead leads}, and else zero. */
+  static int oneIfTied(int near, int far) {
+    return ((Math.abs(lead(near, far)) - 1) & ~(near | far)) >>> 31;
+  }
+
   /** One if both of the flags for cuts are set at one end or the other, and else zero. */
   static int oneIfCutMatters(int near, int far) {
     int both = near | far;

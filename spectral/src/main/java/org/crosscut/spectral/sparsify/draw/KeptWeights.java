@@ -109,11 +109,8 @@ public final class KeptWeights {
     room[v] = rates.isVouchedFor(v) ? 0 : movable;
   }
 
-  /**
-   * Fits the degrees, then rounds to the weight code. Returns the kept edges whose lower end this
-   * rank owns: by slot, and in row order. Collective.
-   */
-  public List<EdgeList> fitAndRoundInPlace() {
+  /** Fits the degrees, then rounds to the weight code. Collective. */
+  public void fitAndRoundInPlace() {
     float[] pull = new float[share.slots()];
     float[] spare = new float[share.slots()];
     for (int sweep = 0; sweep < FIT_SWEEPS; sweep++) {
@@ -132,7 +129,12 @@ public final class KeptWeights {
       spare = before;
     }
     float[] last = pull;
-    return Sweep.map(share, (from, to) -> apply(from, to, last));
+    Sweep.rows(share, (from, to) -> apply(from, to, last));
+  }
+
+  /** After the fit, this rank's part of the kept edges: by slot, and in row order. */
+  public List<EdgeList> edges() {
+    return Sweep.map(share, this::list);
   }
 
   /** What the neighbours' pulls add to a vertex's degree. */
@@ -150,7 +152,7 @@ public final class KeptWeights {
     return Math.clamp(pull + DAMPING * (wanted - pull), -MAX_PULL, MAX_PULL);
   }
 
-  private EdgeList apply(int from, int to, float[] pull) {
+  private void apply(int from, int to, float[] pull) {
     Strip strip = new Strip(share, from, to);
     float[] weight = strip.newFloats();
     float[] quantum = strip.newFloats();
@@ -158,7 +160,6 @@ public final class KeptWeights {
     float[] farPull = strip.newFloats();
     int[] bits = strip.newInts();
     int[] flags = strip.newInts();
-    EdgeList edges = new EdgeList((share.start()[to] - share.start()[from]) / 5);
     while (strip.next()) {
       strip.read(share.weight(), weight);
       strip.read(byEntry, quantum);
@@ -171,9 +172,7 @@ public final class KeptWeights {
       dropInPlace(strip.size(), bits, flags);
       strip.asFloats(bits, weight);
       strip.write(weight, byEntry);
-      list(strip, flags, edges);
     }
-    return edges.trimmed();
   }
 
   private static void moveInPlace(
@@ -190,23 +189,30 @@ public final class KeptWeights {
     }
   }
 
-  /** Zeroes the weights that have no quantum, and leaves a flag of one for the others. */
+  /** Zeroes the weights that have no quantum. */
   private static void dropInPlace(int size, int[] weight, int[] quantum) {
     for (int i = 0; i < size; i++) {
-      int flag = Math.min(quantum[i], 1);
-      weight[i] &= -flag;
-      quantum[i] = flag;
+      weight[i] &= -Math.min(quantum[i], 1);
     }
   }
 
-  private void list(Strip strip, int[] flags, EdgeList edges) {
-    edges.makeRoom(strip.size());
-    for (int v = strip.firstRow(); v < strip.endRow(); v++) {
-      int id = share.globalId(v);
-      for (int i = strip.from(v), to = strip.to(v); i < to; i++) {
-        int u = share.target()[strip.first() + i];
-        edges.addIf(flags[i] & (id - share.globalId(u)) >>> 31, v, u, byEntry[strip.first() + i]);
+  /** Either end could list an edge. Parity spreads that evenly over the ranks. */
+  private EdgeList list(int from, int to) {
+    int[] start = share.start();
+    int[] target = share.target();
+    EdgeList edges = new EdgeList(start[to] - start[from] + 1);
+    for (int v = from; v < to; v++) {
+      for (int e = start[v]; e < start[v + 1]; e++) {
+        edges.addIf(Magnitudes.oneIfBelow(0, byEntry[e]), v, target[e], byEntry[e]);
       }
     }
+    EdgeList listed = new EdgeList(edges.size() + 1);
+    for (int i = 0; i < edges.size(); i++) {
+      int near = share.first() + edges.from()[i];
+      int far = share.globalId(edges.to()[i]);
+      int isHere = ((near - far) >>> 31) ^ ((near ^ far) & 1);
+      listed.addIf(isHere, edges.from()[i], edges.to()[i], edges.weight()[i]);
+    }
+    return listed.trimmed();
   }
 }

@@ -2,6 +2,7 @@ package org.crosscut.spectral.sparsify.hierarchy;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.EdgeList;
@@ -18,8 +19,8 @@ public final class Forest {
   /** The other marks, as lists of rows and their entries. */
   private final List<IntArrayList> later = new ArrayList<>();
 
-  /** By slot, one if it has an edge besides its first mark. Ranks agree after {@link #finish}. */
-  private final int[] branches;
+  /** One if a vertex has an edge besides its first mark: by slot, and by owned once finished. */
+  private int[] branches;
 
   /** A test of an entry of v's row. */
   public interface EntryTest {
@@ -52,6 +53,7 @@ public final class Forest {
   /** Tells the other ranks of the edges that end there. Collective. */
   void finish() {
     share.combineHaloIntoOwners(branches, Math::max);
+    branches = Arrays.copyOf(branches, share.owned());
   }
 
   /** The marks that pass, each as its row, its entry and its weight. Several threads test. */

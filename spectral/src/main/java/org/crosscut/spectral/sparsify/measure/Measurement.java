@@ -75,18 +75,26 @@ public final class Measurement {
    */
   private record Search(double[] error, IntFunction<double[]> energy) {}
 
+  /** What the stars tell. They are let go before the probe needs its memory. */
+  private record Outset(Noise noise, float[] peaks) {
+    static Outset of(Comparison comparison, double limit, long seed) {
+      float[][] stars = Stars.errors(comparison, limit);
+      Noise noise = new Noise(comparison.exact(), stars, limit);
+      return new Outset(noise, Suspects.start(comparison, stars, seed));
+    }
+  }
+
   /** Collective. */
   public Measurement(
       Comparison comparison, double limit, Remoteness remoteness, Hierarchy sets, long seed) {
     this.share = comparison.exact();
     this.limit = limit;
-    float[][] stars = Stars.errors(comparison, limit);
-    Noise noise = new Noise(share, stars, limit);
+    Outset outset = Outset.of(comparison, limit, seed);
+    Noise noise = outset.noise;
     this.typicalError = noise.typical();
     boolean starsSuffice = typicalError <= NOISY_ERROR * limit && remoteness.isLargeAndPlain();
-    float[] peaks = Suspects.start(comparison, stars, seed);
-    float[] spread = search(comparison, peaks, starsSuffice ? SPREADING_STEPS : SEARCHING_STEPS);
-    search(Region.around(comparison, spread), NARROW_STEPS);
+    int steps = starsSuffice ? SPREADING_STEPS : SEARCHING_STEPS;
+    search(Region.around(comparison, search(comparison, outset.peaks, steps)), NARROW_STEPS);
     KeptCuts cuts = new KeptCuts(comparison, sets, remoteness.entries());
     searches.add(new Search(cuts.errors(), side -> cuts.blame(side, limit)));
     if (starsSuffice) {

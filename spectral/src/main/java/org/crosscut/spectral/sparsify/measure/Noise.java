@@ -1,6 +1,8 @@
 package org.crosscut.spectral.sparsify.measure;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.DoubleStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
@@ -14,6 +16,12 @@ import org.crosscut.spectral.sparsify.rows.Sweep;
 final class Noise {
   private static final int RUN_ROWS = 512;
 
+  /**
+   * One run in this many is passed over, or chance alone would raise the largest mean with the size
+   * of the share. So few rows are among the noisiest, which are searched by themselves.
+   */
+  private static final int RUNS_AN_OUTLIER = 2048;
+
   /** A star's error is kept in a byte, which reaches to twice the limit. */
   private static final int STEPS_A_LIMIT = 128;
 
@@ -25,9 +33,6 @@ final class Noise {
   private final Graph share;
   private final float step;
 
-  /** By slot, the upward error above the downward one. */
-  private final int[] stars;
-
   private final float[] around;
   private final double typical;
 
@@ -35,7 +40,8 @@ final class Noise {
   Noise(Graph share, float[][] error, double limit) {
     this.share = share;
     this.step = (float) (limit / STEPS_A_LIMIT);
-    this.stars = new int[share.slots()];
+    // By slot, the upward error above the downward one.
+    int[] stars = new int[share.slots()];
     this.around = new float[share.owned()];
     Sweep.rows(
         share,
@@ -45,8 +51,17 @@ final class Noise {
           }
         });
     share.refresh(stars);
-    List<Double> ofRun = Parallel.mapRanges(share.owned(), RUN_ROWS, this::averageRun);
-    this.typical = Collectives.max(share.team(), ofRun.stream().reduce(0.0, Math::max));
+    List<Double> ofRun =
+        Parallel.mapRanges(share.owned(), RUN_ROWS, (from, to) -> averageRun(stars, from, to));
+    int outliers = share.partition().total() / RUN_ROWS / RUNS_AN_OUTLIER;
+    double[] highest = highest(ofRun.stream().mapToDouble(mean -> mean), 1 + outliers);
+    highest = highest(Arrays.stream(Collectives.gather(share.team(), highest)), 1 + outliers);
+    this.typical = Collectives.max(share.team(), Arrays.stream(highest).min().orElse(0));
+  }
+
+  private static double[] highest(DoubleStream values, int count) {
+    double[] sorted = values.sorted().toArray();
+    return Arrays.copyOfRange(sorted, Math.max(0, sorted.length - count), sorted.length);
   }
 
   /** By owned vertex. */
@@ -54,7 +69,9 @@ final class Noise {
     return around;
   }
 
-  /** The largest mean around any run of rows, which mostly belong to one community. */
+  /**
+   * The largest mean around a run of rows, which mostly belong to one community, but for outliers.
+   */
   double typical() {
     return typical;
   }
@@ -63,16 +80,16 @@ final class Noise {
     return Math.min(MOST_STEPS, (int) (error / step + 0.5f));
   }
 
-  private double averageRun(int from, int to) {
+  private double averageRun(int[] stars, int from, int to) {
     long[] sums = new long[ErrorProbe.SIDES];
     for (int v = from; v < to; v++) {
-      averageRow(v, sums);
+      averageRow(stars, v, sums);
     }
     int entries = Math.max(RUN_ROWS, share.start()[to] - share.start()[from]);
     return (double) step * Math.min(sums[0], sums[1]) / entries;
   }
 
-  private void averageRow(int v, long[] sums) {
+  private void averageRow(int[] stars, int v, long[] sums) {
     int[] target = share.target();
     long low = 0;
     long high = 0;

@@ -25,8 +25,7 @@ public record Resistances(
     WeakCuts cuts,
     Forest forest) {
   /** Collective. */
-  public static Resistances estimate(Graph share, long seed) {
-    Locality locality = new Locality(share);
+  public static Resistances estimate(Graph share, Locality locality, long seed) {
     SlowModes modes = SlowModes.find(share, locality, seed);
     char[] variance = modes.acrossEdges();
     Boruvka boruvka = new Boruvka(share, variance);

@@ -7,11 +7,8 @@ public final class Locality {
   private final Graph share;
   private final double[] degree;
 
-  /**
-   * By slot, the briefs of the heaviest edge and of all the others. With the degree in these two
-   * parts, no precision is lost in taking one edge from it.
-   */
-  private final int[] parts;
+  /** A bit for each slot. */
+  private final long[] leaves;
 
   /** By slot, the briefs of the local resistance and of the mean weight. */
   private final int[] figures;
@@ -20,17 +17,21 @@ public final class Locality {
   public Locality(Graph share) {
     this.share = share;
     this.degree = new double[share.owned()];
-    this.parts = new int[share.slots()];
+    // By slot, the briefs of the heaviest edge and of all the others. With the degree in these two
+    // parts, no precision is lost in taking one edge from it.
+    int[] parts = new int[share.slots()];
+    this.leaves = new long[Math.ceilDiv(parts.length, Long.SIZE)];
     this.figures = new int[share.slots()];
     Sweep.rows(
         share,
         (from, to) -> {
           for (int v = from; v < to; v++) {
-            sumRow(v);
+            parts[v] = sumRow(v);
           }
         });
     share.refresh(parts);
-    Sweep.rows(share, this::describe);
+    Sweep.slots(share, (from, to) -> markLeaves(parts, from, to));
+    Sweep.rows(share, (from, to) -> describe(parts, from, to));
     share.refresh(figures);
   }
 
@@ -49,10 +50,18 @@ public final class Locality {
   }
 
   public boolean isLeaf(int slot) {
-    return (char) parts[slot] == 0 && parts[slot] != 0;
+    return (leaves[slot >>> 6] >>> slot & 1) != 0;
   }
 
-  private void sumRow(int v) {
+  /** A run of slots begins at a whole word. */
+  private void markLeaves(int[] parts, int from, int to) {
+    for (int slot = from; slot < to; slot++) {
+      int isLeaf = ((char) parts[slot] - 1 & -(parts[slot] >>> Character.SIZE)) >>> 31;
+      leaves[slot >>> 6] |= (long) isLeaf << slot;
+    }
+  }
+
+  private int sumRow(int v) {
     float[] weight = share.weight();
     int heaviest = 0;
     double rest = 0;
@@ -62,11 +71,11 @@ public final class Locality {
       heaviest = Math.max(heaviest, bits);
     }
     degree[v] = rest + Float.intBitsToFloat(heaviest);
-    parts[v] = pair(Float.intBitsToFloat(heaviest), (float) rest);
+    return pair(Float.intBitsToFloat(heaviest), (float) rest);
   }
 
-  private void describe(int from, int to) {
-    float[] conductance = conductances(from, to);
+  private void describe(int[] parts, int from, int to) {
+    float[] conductance = conductances(parts, from, to);
     for (int v = from; v < to; v++) {
       int edges = Math.max(1, share.start()[v + 1] - share.start()[v]);
       figures[v] = pair(1 / conductance[v - from], (float) (degree[v] / edges));
@@ -78,7 +87,7 @@ public final class Locality {
    * the degree, this gives no credit for an edge to a leaf or within a heavy pair. The centre of a
    * lone star has no such route, and gets an infinite resistance.
    */
-  private float[] conductances(int from, int to) {
+  private float[] conductances(int[] parts, int from, int to) {
     Strip strip = new Strip(share, from, to);
     int[] far = strip.newInts();
     int[] bits = strip.newInts();

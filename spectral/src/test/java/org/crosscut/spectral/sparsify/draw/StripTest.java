@@ -2,8 +2,8 @@ package org.crosscut.spectral.sparsify.draw;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.crosscut.base.Hashing;
@@ -15,6 +15,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.Budget;
 import org.crosscut.spectral.sparsify.Sparsifier;
 import org.crosscut.spectral.sparsify.resistance.Resistances;
+import org.crosscut.spectral.sparsify.rows.Locality;
 import org.crosscut.spectral.sparsify.rows.Strip;
 import org.junit.jupiter.api.Test;
 
@@ -54,24 +55,25 @@ class StripTest {
     for (int slot = 0; slot < bank.length; slot++) {
       bank[slot] = isGhost(graph.globalId(slot)) ? 0 : Sparsifier.OWN;
     }
-    EdgeRates rates = EdgeRates.of(graph, Resistances.estimate(graph, 1), bank, Budget.of(0.5, 2));
-    for (int repairs = 0; repairs < 2; repairs++) {
-      Strip strip = new Strip(graph, 0, graph.owned());
-      EdgeRates.Inner inner = rates.new Inner(strip);
-      float[] rate = strip.newFloats();
-      while (strip.next()) {
-        inner.write(rate);
-        for (int i = 0, v = strip.firstRow(); i < strip.size(); i++) {
-          v = strip.rowOf(i, v);
-          int e = strip.first() + i;
-          boolean isInner = !rates.isGhost(v) && !rates.isGhost(graph.target()[e]);
-          assertEquals(isInner ? rates.of(v, e) : 0, rate[i]);
-        }
+    Locality locality = new Locality(graph);
+    LocalRates local = new LocalRates(graph, locality, bank, Budget.of(0.5, 2));
+    EdgeRates rates =
+        EdgeRates.of(graph, Resistances.estimate(graph, locality, 1), local, Budget.of(0.5, 2));
+    Strip strip = new Strip(graph, 0, graph.owned());
+    EdgeRates.Inner inner = rates.new Inner(strip);
+    float[] rate = strip.newFloats();
+    float[] localRate = strip.newFloats();
+    while (strip.next()) {
+      inner.write(rate);
+      inner.columns().write(localRate);
+      for (int i = 0, v = strip.firstRow(); i < strip.size(); i++) {
+        v = strip.rowOf(i, v);
+        int e = strip.first() + i;
+        boolean isInner = !rates.isGhost(v) && !rates.isGhost(graph.target()[e]);
+        assertEquals(isInner ? rates.of(v, e) : 0, rate[i]);
+        assertTrue(Math.abs(localRate[i]) <= Math.abs(rates.of(v, e)));
+        assertEquals(isInner && rate[i] > 0, localRate[i] > 0);
       }
-      float[] raise = new float[graph.owned()];
-      Arrays.fill(raise, 0, raise.length / 2, 1.5f);
-      Arrays.fill(raise, raise.length / 2, raise.length, 1);
-      rates.raiseInPlace(raise);
     }
     return true;
   }

@@ -14,6 +14,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.Budget;
 import org.crosscut.spectral.sparsify.resistance.Remoteness;
 import org.crosscut.spectral.sparsify.resistance.Resistances;
+import org.crosscut.spectral.sparsify.rows.Locality;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -87,7 +88,8 @@ class MeasurementTest {
   }
 
   static Measurement measure(Comparison comparison) {
-    Resistances resistances = Resistances.estimate(comparison.exact(), 1);
+    Resistances resistances =
+        Resistances.estimate(comparison.exact(), new Locality(comparison.exact()), 1);
     Remoteness remoteness = Remoteness.of(comparison.exact(), resistances, Budget.of(0.5, 1));
     return new Measurement(comparison, LIMIT, remoteness, resistances.hierarchy(), 1);
   }
