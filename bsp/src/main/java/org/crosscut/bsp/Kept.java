@@ -36,19 +36,6 @@ public final class Kept<T> {
     return part.value;
   }
 
-  /**
-   * As {@link #get}, for a result that only rank 0 needs, and which therefore outlives any change
-   * in the rest of the team. Other ranks get {@code elsewhere}.
-   */
-  public T getAtRankZero(Team team, @Nullable Object inputs, T elsewhere, Supplier<T> compute) {
-    boolean held = part != null && part.rank == 0 && Objects.equals(part.inputs, inputs);
-    if (Collectives.broadcast(team, new byte[] {(byte) (held ? 1 : 0)})[0] == 0) {
-      part = null;
-      part = new Part<>(compute.get(), 0, team.rank(), team.size(), inputs);
-    }
-    return team.rank() == 0 ? Objects.requireNonNull(part).value : elsewhere;
-  }
-
   /** Lets the result go. */
   public void drop() {
     part = null;

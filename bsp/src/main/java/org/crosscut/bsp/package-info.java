@@ -3,8 +3,7 @@
  *
  * <ul>
  *   <li>A {@link org.crosscut.bsp.Team} exchanges messages, and {@link
- *       org.crosscut.bsp.Collectives} and {@link org.crosscut.bsp.Relay} build reductions, gathers
- *       and scatters on it.
+ *       org.crosscut.bsp.Collectives} builds reductions, gathers and scatters on it.
  *   <li>{@link org.crosscut.bsp.SteppedTeam} makes a team of any {@link org.crosscut.bsp.Wires},
  *       such as the threads of {@link org.crosscut.bsp.LocalTeams}. It numbers the steps, counts
  *       their {@link org.crosscut.bsp.Effort}, and sends short messages through a {@code Grid}.

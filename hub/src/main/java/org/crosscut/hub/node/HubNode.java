@@ -1,10 +1,6 @@
 package org.crosscut.hub.node;
 
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
-import org.crosscut.protocol.control.Coordinator;
-import org.crosscut.protocol.control.HubEvent;
-import org.crosscut.protocol.control.HubState;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ClusteringRoutes;
@@ -20,11 +16,9 @@ public final class HubNode {
 
   public static Node start(NodeConfig config) throws IOException {
     Node node = new Node(config);
-    var started = new CompletableFuture<Voter<HubState, HubEvent, Coordinator.Result>>();
-    Worker worker = new Worker(node, spec -> HubRole.computation(spec, started::join));
+    Worker worker = new Worker(node, HubRole::computation);
     if (config.self().voter()) {
       var voter = Voter.start(node, worker, new HubRole(config));
-      started.complete(voter);
       Api api = new Api(voter);
       ServedClusterings servedClusterings = new ServedClusterings(voter);
       RoundDesk desk = new RoundDesk(voter);

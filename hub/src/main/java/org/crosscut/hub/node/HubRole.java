@@ -4,16 +4,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.hub.round.HubMemory;
 import org.crosscut.hub.round.HubResult;
 import org.crosscut.hub.round.HubRound;
 import org.crosscut.net.store.FileStore;
-import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Coordinator;
 import org.crosscut.protocol.control.Decider;
@@ -23,7 +19,6 @@ import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.node.Computation;
-import org.crosscut.site.node.Rank;
 import org.crosscut.site.node.Role;
 import org.crosscut.site.node.RoundState;
 import org.crosscut.site.node.Tenure;
@@ -35,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   /** With fewer accounts to a worker, supersteps cost more than the work that they share. */
   private static final int ACCOUNTS_A_WORKER = 400_000;
-
-  private static final int HEAP_BYTES_AN_ACCOUNT = 150;
 
   private final NodeConfig config;
   private final RoundState<HubState> rounds = new RoundState<>(HubState.class, HubState.EMPTY);
@@ -94,7 +87,7 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
     return new Needs(
         Math.toIntExact(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER)),
         Integer.MAX_VALUE,
-        ranks -> accounts * HEAP_BYTES_AN_ACCOUNT / ranks);
+        ranks -> HubMemory.expectedBytes(accounts, ranks));
   }
 
   @Override
@@ -104,59 +97,50 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
 
   @Override
   public boolean firstRankAtVoter() {
-    return true;
+    return false;
   }
 
+  /** Rank 0 gets the last outcome, if there is one and any voter still has it. */
   @Override
   public byte[] brief(
       Voter<HubState, HubEvent, Coordinator.Result> voter, RoundSpec spec, int rank) {
-    return new byte[0];
+    return voter
+        .state()
+        .latest()
+        .filter(_ -> rank == 0)
+        .flatMap(c -> voter.recall(c.outcome(), name -> soundOutcome(voter.files().get(name))))
+        .orElse(new byte[0]);
+  }
+
+  private static byte[] soundOutcome(Path file) {
+    byte[] bytes = ServedClusterings.read(file);
+    Outcome.decode(bytes);
+    return bytes;
   }
 
   @Override
   public Coordinator.Result conclude(
       Voter<HubState, HubEvent, Coordinator.Result> voter, RoundSpec spec, List<byte[]> results) {
-    return Json.read(results.getFirst(), Coordinator.Result.class);
-  }
-
-  /** {@code voter} is asked only at rank 0. */
-  static Computation computation(
-      RoundSpec spec, Supplier<Voter<HubState, HubEvent, Coordinator.Result>> voter) {
-    HubRound round = new HubRound(spec);
-    return rank -> {
-      if (rank.team().rank() == 0) {
-        return Json.write(lead(voter.get(), round, rank));
-      }
-      round.assist(rank.team(), rank.courier());
-      return new byte[0];
-    };
-  }
-
-  private static Coordinator.Result lead(
-      Voter<HubState, HubEvent, Coordinator.Result> voter, HubRound round, Rank rank) {
-    RoundSpec spec = rank.spec();
-    Outcome previous =
-        voter
-            .state()
-            .latest()
-            .flatMap(c ->
-                voter.recall(
-                    c.outcome(),
-                    name -> Outcome.decode(ServedClusterings.read(voter.files().get(name)))))
-            .orElse(null);
-    StageClock clock = new StageClock(rank.progress());
-    HubResult result = round.lead(rank.team(), rank.courier(), previous, clock);
-    Map<String, Map<String, Double>> errors = new LinkedHashMap<>();
-    for (int bank = 0; bank < spec.banks().size(); bank++) {
-      errors.put(spec.banks().get(bank), result.errors().get(bank));
-    }
-    Map<String, Double> stageSeconds = clock.stop();
+    HubResult result = HubResult.decode(results.getFirst());
+    HubResult.Figures figures = result.figures();
     return new Coordinator.Result(
-        result.vertices(),
-        LongStream.of(result.cutPositions()).boxed().toList(),
-        errors,
-        stageSeconds,
+        figures.vertices(),
+        figures.cutPositions(),
+        figures.errors(),
+        figures.stageSeconds(),
         result.outcome().length,
         voter.store(result.outcome(), null, List.of(), result.auditGraph()));
+  }
+
+  /** The program of every rank. */
+  static Computation computation(RoundSpec spec) {
+    HubRound round = new HubRound(spec);
+    return rank -> {
+      Outcome previous = rank.brief().length == 0 ? null : Outcome.decode(rank.brief());
+      return round
+          .run(rank.team(), rank.courier(), previous, rank.roomBytes(), rank.progress())
+          .map(HubResult::encode)
+          .orElse(new byte[0]);
+    };
   }
 }

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
@@ -15,6 +15,7 @@ import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
+import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.Upload;
 
@@ -32,15 +33,13 @@ public final class AuditGraph {
 
   private AuditGraph() {}
 
-  static byte[] encode(RoundSpec spec, List<byte[]> indexes, List<Delivery.Part> parts) {
+  static byte[] encode(RoundSpec spec, Layout layout, Courier courier) {
     ByteWriter out = new ByteWriter().writeVarLong(spec.round());
     out.writeVarInt(spec.banks().size());
     spec.banks().forEach(out::writeString);
-    indexes.forEach(out::writeBytes);
-    parts.stream()
-        .sorted(
-            Comparator.comparingInt(Delivery.Part::number).thenComparingInt(Delivery.Part::bank))
-        .forEach(part -> out.writeBytes(part.bytes()));
+    layout.indexes().forEach(out::writeBytes);
+    forEachPart(
+        layout, (upload, number) -> out.writeBytes(Delivery.fetch(courier, upload, number)));
     return Envelope.seal(NAME, 1, out.toArray());
   }
 
@@ -55,8 +54,9 @@ public final class AuditGraph {
     Layout layout = Layout.of(round, Stream.generate(in::readBytes).limit(banks.size()).toList());
     int[] rows = layout.uploads().stream().mapToInt(upload -> upload.header().vertices()).toArray();
     Tiling tiling = new Tiling(rows, 1);
-    List<Delivery.Part> parts = readParts(in, layout);
-    Decoded decoded = new Decoded(Team.SOLO, tiling);
+    List<Delivery.Part> parts = new ArrayList<>();
+    forEachPart(layout, (upload, n) -> parts.add(new Delivery.Part(upload, n, in.readBytes())));
+    Decoded decoded = new Decoded(Team.SOLO, tiling, Long.MAX_VALUE);
     Parallel.forEach(parts.size(), i -> decoded.read(parts.get(i)));
     List<StripEdges> strips = decoded.edges(layout, decoded.tickets(layout));
     out.write("from_bank,from_pseudonym,to_bank,to_pseudonym,weight\n".getBytes(UTF_8));
@@ -70,17 +70,15 @@ public final class AuditGraph {
     }
   }
 
-  private static List<Delivery.Part> readParts(ByteReader in, Layout layout) {
-    List<Delivery.Part> parts = new ArrayList<>();
+  private static void forEachPart(Layout layout, ObjIntConsumer<Upload> action) {
     int most = layout.uploads().stream().mapToInt(Upload::parts).max().orElse(0);
     for (int number = 0; number < most; number++) {
       for (Upload upload : layout.uploads()) {
         if (number < upload.parts()) {
-          parts.add(new Delivery.Part(upload, number, in.readBytes()));
+          action.accept(upload, number);
         }
       }
     }
-    return parts;
   }
 
   private static byte[] lines(StripEdges edges, Partition ids, List<String> banks) {

@@ -19,7 +19,11 @@ final class Decoded {
 
   private final Queue<GhostVertices.Page> rosters = new ConcurrentLinkedQueue<>();
 
-  Decoded(Team team, Tiling tiling) {
+  private final HubMemory.Watch memory;
+
+  /** {@code roomBytes} is the heap that the rank may use for the whole round. */
+  Decoded(Team team, Tiling tiling, long roomBytes) {
+    this.memory = new HubMemory.Watch(tiling.vertices(), team.rank(), roomBytes);
     this.team = team;
     this.tiling = tiling;
     this.pages = new EdgePage[tiling.strips(team.rank()).size()];
@@ -47,6 +51,7 @@ final class Decoded {
   private void readPage(Delivery.Part part) {
     IntArrayList blocks = new IntArrayList();
     EdgePage page = part.upload().page(part.number(), part.bytes(), blocks::add);
+    memory.count(page.rows(), page.target().length);
     int pageVertex = tiling.banks().first(part.bank()) + page.firstRow();
     int first = tiling.stripsByRank().first(team.rank());
     int strip = Math.max(tiling.stripOf(pageVertex), first) - first;

@@ -1,11 +1,10 @@
 package org.crosscut.hub.round;
 
 import java.util.Arrays;
-import java.util.List;
 import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
-import org.crosscut.bsp.Relay;
 import org.crosscut.bsp.Team;
+import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.wire.GroupNumbers;
 
 /**
@@ -22,13 +21,13 @@ record GroupSizes(int total, int[] owned) {
     return new GroupSizes(tiling.banks().total(), ones);
   }
 
-  /** Collective. {@code messages} are rank 0's, by bank. */
-  static GroupSizes read(Team team, Tiling tiling, List<byte[]> messages) {
-    List<byte[]> own = Relay.multicast(team, messages, tiling::owners);
+  /** Collective. */
+  static GroupSizes receive(Team team, Tiling tiling, Courier courier) {
     int[] banks = tiling.banksOf(team.rank());
     int[] owned = new int[tiling.vertices().count(team.rank())];
     for (int i = 0, next = 0; i < banks.length; i++) {
-      int[] sizes = GroupNumbers.decode(own.get(i), tiling.banks().count(banks[i]));
+      byte[] message = courier.receive(banks[i], GroupNumbers.SIZES_TOPIC);
+      int[] sizes = GroupNumbers.decode(message, tiling.banks().count(banks[i]));
       int from = tiling.vertices().first(team.rank()) + next - tiling.banks().first(banks[i]);
       int length = Math.min(sizes.length - from, owned.length - next);
       System.arraycopy(sizes, from, owned, next, length);

@@ -15,7 +15,6 @@ import org.crosscut.protocol.wire.LabelRuns;
  *
  * @param blockStarts for each of this rank's strips, the rows on its page at which a block begins
  * @param paid for each strip, the edges by which other banks pay it, between slots and by payee
- * @param audit at rank 0 of an audited round, all parts; otherwise empty
  */
 record Merged(
     Layout layout,
@@ -23,13 +22,12 @@ record Merged(
     Graph graph,
     GhostVertices tickets,
     List<int[]> blockStarts,
-    List<EdgeList> paid,
-    List<Delivery.Part> audit) {
+    List<EdgeList> paid) {
 
   /** Decodes the uploads as they arrive, and builds the graph once the last has. Collective. */
-  static Merged of(Team team, Tiling tiling, Delivery delivery) {
-    Decoded decoded = new Decoded(team, tiling);
-    List<Delivery.Part> audit = delivery.deliver(decoded::read);
+  static Merged of(Team team, Tiling tiling, Delivery delivery, long roomBytes) {
+    Decoded decoded = new Decoded(team, tiling, roomBytes);
+    delivery.deliver(decoded::read);
     Layout layout = delivery.layout();
     GhostVertices tickets = decoded.tickets(layout);
     List<StripRows> rows = rows(team, tiling, decoded.edges(layout, tickets));
@@ -57,7 +55,7 @@ record Merged(
                         strips.get(i).firstVertex() - first, firstEntry[i], start, target, weight));
     Graph graph = Graph.ofRows(team, tiling.vertices(), start, target, weight);
     Parallel.forEach(paid.size(), i -> entriesToSlots(graph, paid.get(i)));
-    return new Merged(layout, tiling, graph, tickets, decoded.blockStarts(), paid, audit);
+    return new Merged(layout, tiling, graph, tickets, decoded.blockStarts(), paid);
   }
 
   private static List<StripRows> rows(Team team, Tiling tiling, List<StripEdges> edges) {

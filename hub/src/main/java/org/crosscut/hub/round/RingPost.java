@@ -24,7 +24,6 @@ import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.protocol.wire.Watchlist;
 import org.crosscut.spectral.rings.Group;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Searches for ring candidates, and has the banks score them. The search runs while the banks
@@ -61,14 +60,14 @@ final class RingPost {
   }
 
   /** Sends each bank its watchlist. Collective. */
-  void send(@Nullable Courier courier) {
+  void send(Courier courier) {
     BitSet isMember = new BitSet();
     Arrays.stream(members).forEach(isMember::set);
     List<Stretch> own = merged.tickets().own();
     int[] sightings =
         Collectives.gather(
             team, Tables.join(Parallel.map(own.size(), i -> sight(own.get(i), isMember))));
-    if (courier == null) {
+    if (team.rank() > 0) {
       return;
     }
     Int2IntOpenHashMap groupOf = new Int2IntOpenHashMap();

@@ -12,14 +12,14 @@ import org.crosscut.protocol.wire.Upload;
 
 /**
  * Which rank works on which rows. It follows from the banks' sizes alone, which come before any
- * upload, so a part can be passed to its rank the moment that it arrives.
+ * upload, so a rank can fetch a part the moment that it arrives.
  *
  * <p>A vertex's id is its row, counted on through the banks in order. Each rank owns a range of
  * ids. A <em>strip</em> is the rows that one rank owns of one page, and is the unit of work from
  * decoding to coding labels.
  */
 final class Tiling {
-  /** From this size of team on, rank 0 owns no rows: it has the links to all banks to serve. */
+  /** From this size of team on, rank 0 owns no rows: it needs its heap for the coarse graph. */
   private static final int RANKS_THAT_SPARE_THE_FIRST = 16;
 
   /** Strips are numbered in the order of their ids. */
@@ -127,28 +127,18 @@ final class Tiling {
     return strip;
   }
 
-  /** The ranks that read one part. Rosters' pages go round the ranks, from the last one down. */
-  int[] readers(Upload upload, int part) {
+  /** The parts of an upload that a rank reads. Rosters' pages go round the ranks, from the last. */
+  int[] partsOf(int rank, Upload upload) {
     int bank = upload.stamp().bank();
-    if (part < upload.rosterPages()) {
-      int ranks = vertices.ranks();
-      return new int[] {ranks - 1 - (part * banks.ranks() + bank) % (ranks - firstWorker(ranks))};
-    }
-    int firstRow = (part - upload.rosterPages()) * EdgePage.ROWS;
-    int rows = Math.min(EdgePage.ROWS, banks.count(bank) - firstRow);
-    return owners(banks.first(bank) + firstRow, rows);
-  }
-
-  /** The ranks that own any row of this bank. */
-  int[] owners(int bank) {
-    return owners(banks.first(bank), banks.count(bank));
-  }
-
-  private int[] owners(int first, int count) {
-    return count == 0
-        ? new int[0]
-        : IntStream.rangeClosed(vertices.owner(first), vertices.owner(first + count - 1))
-            .filter(rank -> vertices.count(rank) > 0)
-            .toArray();
+    int ranks = vertices.ranks();
+    IntStream rosters =
+        IntStream.range(0, upload.rosterPages())
+            .filter(page ->
+                rank == ranks - 1 - (page * banks.ranks() + bank) % (ranks - firstWorker(ranks)));
+    IntStream pages =
+        strips(rank).stream()
+            .filter(strip -> strip.bank == bank)
+            .mapToInt(strip -> upload.rosterPages() + strip.page());
+    return IntStream.concat(rosters, pages).toArray();
   }
 }

@@ -4,8 +4,8 @@
  *
  * <ol>
  *   <li>{@code Tiling} numbers the vertices and cuts them into strips, from the banks' sizes.
- *   <li>{@code Delivery} passes each part of an upload to its rank as it arrives, through a {@code
- *       Feed}, and {@code Decoded} reads it there.
+ *   <li>{@code Delivery} fetches a rank's parts of the uploads as they arrive, through a {@code
+ *       Feed}, and {@code Decoded} reads them.
  *   <li>{@code Layout} numbers the ghosts from the uploads' indexes, and {@code GhostVertices}
  *       finds their vertices. {@code StripEdges} and {@code FarEntries} then give {@code
  *       StripRows}.
@@ -17,6 +17,7 @@
  * </ol>
  *
  * <p>{@link org.crosscut.hub.round.AuditGraph} keeps the merged graph for an audit. {@code
- * GroupSizes} counts the accounts behind each vertex.
+ * GroupSizes} counts the accounts behind each vertex, {@link org.crosscut.hub.round.HubMemory} says
+ * what a rank needs, and {@code StageClock} times the stages.
  */
 package org.crosscut.hub.round;

@@ -78,7 +78,7 @@ class MergedTest {
         ranks,
         team -> {
           Tiling tiling = new Tiling(ROWS, ranks);
-          Merged merged = Merged.of(team, tiling, delivery(team, tiling, () -> {}));
+          Merged merged = Merged.of(team, tiling, delivery(team, tiling, () -> {}), Long.MAX_VALUE);
           Graph found = merged.graph();
           Graph expected =
               Graph.build(team, tiling.vertices(), team.rank() == 0 ? List.of(all) : List.of());
@@ -135,50 +135,42 @@ class MergedTest {
     IntStream.range(0, BANKS).forEach(this::post);
     Tiling tiling = new Tiling(ROWS, 1);
     Delivery delivery = delivery(Team.SOLO, tiling, () -> {});
-    assertThrows(FormatException.class, () -> Merged.of(Team.SOLO, tiling, delivery));
+    assertThrows(
+        FormatException.class, () -> Merged.of(Team.SOLO, tiling, delivery, Long.MAX_VALUE));
   }
 
   @Test
-  void aFailureBetweenALabelAndItsPartIsNotTakenForDamage() {
+  void aRankFetchesOnlyThePartsThatItReads() {
     IntStream.range(0, BANKS).forEach(this::post);
-    Tiling tiling = new Tiling(ROWS, 2);
+    AtomicInteger fetched = new AtomicInteger();
     LocalTeams.run(
-        2,
+        7,
         team -> {
-          Team used = team.rank() == 0 ? new LosingFirstPart(team, new AtomicInteger()) : team;
-          return assertThrows(
-              Aborted.class, () -> Merged.of(used, tiling, delivery(used, tiling, () -> {})));
+          delivery(team, new Tiling(ROWS, 7), () -> {}).deliver(_ -> fetched.incrementAndGet());
+          return true;
         });
+    int parts = uploads.stream().mapToInt(upload -> upload.parts().size()).sum();
+    // Only a page that lies across two ranks goes to both.
+    assertTrue(fetched.get() >= parts && fetched.get() <= parts + 6, fetched + " of " + parts);
   }
 
-  private record LosingFirstPart(Team team, AtomicInteger sent) implements Team {
-    @Override
-    public int rank() {
-      return team.rank();
-    }
+  @Test
+  void aFailedFetchIsNotTakenForDamage() {
+    IntStream.range(0, BANKS).forEach(b -> slot(b, Upload.TOPIC).complete(uploads.get(b).index()));
+    slot(0, Upload.partTopic(0, false)).completeExceptionally(new Aborted("the read failed"));
+    Tiling tiling = new Tiling(ROWS, 1);
+    Delivery delivery = delivery(Team.SOLO, tiling, () -> {});
+    assertThrows(Aborted.class, () -> Merged.of(Team.SOLO, tiling, delivery, Long.MAX_VALUE));
+  }
 
-    @Override
-    public int size() {
-      return team.size();
-    }
-
-    @Override
-    public byte[][] exchange(byte[][] toEachRank) {
-      return team.exchange(toEachRank);
-    }
-
-    @Override
-    public void send(int rank, byte[] message) {
-      if (sent.incrementAndGet() == 2) {
-        throw new Aborted("the write failed");
-      }
-      team.send(rank, message);
-    }
-
-    @Override
-    public byte[] receive(int rank) {
-      return team.receive(rank);
-    }
+  @Test
+  void aGraphTooDenseForTheHeapIsRefusedWithWhatItNeeds() {
+    IntStream.range(0, BANKS).forEach(this::post);
+    Tiling tiling = new Tiling(ROWS, 1);
+    Delivery delivery = delivery(Team.SOLO, tiling, () -> {});
+    Refusal refusal =
+        assertThrows(Refusal.class, () -> Merged.of(Team.SOLO, tiling, delivery, 16 << 20));
+    assertTrue(String.valueOf(refusal.getMessage()).matches(".*needs \\d+ more workers.*MiB.*"));
   }
 
   private void assertPaidByOtherBanks(Merged merged) {
@@ -196,7 +188,7 @@ class MergedTest {
   }
 
   private Delivery delivery(Team team, Tiling tiling, Runnable admit) {
-    return new Delivery(SPEC, team, team.rank() == 0 ? courier : null, tiling, _ -> admit.run());
+    return new Delivery(SPEC, team.rank(), courier, tiling, _ -> admit.run());
   }
 
   private CompletableFuture<byte[]> slot(int bank, String topic) {

@@ -109,7 +109,7 @@ class GroupsTest {
     ClusterScores ours = comparison.ours();
     Outcome outcome = Outcome.decode(result.hub().outcome());
 
-    assertEquals(Arrays.stream(ours.accounts()).sum(), result.hub().vertices());
+    assertEquals(Arrays.stream(ours.accounts()).sum(), result.hub().figures().vertices());
     assertEquals(
         comparison.central().accounts().length, outcome.clusters().size(), "clusters and islands");
     outcome

@@ -132,11 +132,9 @@ public final class InProcessRound {
   private void runHub(Team team, Courier courier, AtomicReference<@Nullable HubResult> result) {
     HubRound node =
         hubNodes.computeIfAbsent(new Node(spec.hub(), team.rank()), _ -> new HubRound(spec));
-    if (team.rank() == 0) {
-      result.set(node.lead(team, courier, previousOutcome, progress.apply(spec.hub())));
-    } else {
-      node.assist(team, courier);
-    }
+    Progress stages = team.rank() == 0 ? progress.apply(spec.hub()) : Progress.NONE;
+    node.run(team, courier, previousOutcome, Runtime.getRuntime().maxMemory(), stages)
+        .ifPresent(result::set);
   }
 
   private void runBank(int bank, Team team, Courier courier, Map<Integer, BankFiles> results) {

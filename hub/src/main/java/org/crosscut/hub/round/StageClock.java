@@ -1,4 +1,4 @@
-package org.crosscut.hub.node;
+package org.crosscut.hub.round;
 
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,0 +1,73 @@
+package org.crosscut.hub.round;
+
+import org.crosscut.base.Refusal;
+import org.crosscut.bsp.Partition;
+
+/** The heap that one of the hub's ranks needs for a round: its live bytes while it solves. */
+public final class HubMemory {
+  private static final double BYTES_A_VERTEX = 100;
+  private static final double BYTES_AN_EDGE = 32;
+  private static final double BYTES_A_HALO_VERTEX = 50;
+  private static final double HALO_AN_EDGE = 0.55;
+
+  /** For the sets that have a bit for each vertex of the whole graph. */
+  private static final double BYTES_ANY_VERTEX = 0.3;
+
+  /** Of a payments graph at the default epsilon. */
+  private static final double USUAL_EDGES_A_VERTEX = 5.3;
+
+  /** Of a payments graph: an account is known to its own bank, and to those that pay it. */
+  private static final double USUAL_BANKS_AN_ACCOUNT = 2.2;
+
+  private HubMemory() {}
+
+  /** Before any upload, from the accounts that the banks know together. */
+  public static long expectedBytes(long known, int ranks) {
+    double vertices = known / USUAL_BANKS_AN_ACCOUNT;
+    return bytes(vertices, USUAL_EDGES_A_VERTEX * vertices, ranks);
+  }
+
+  /** {@code vertices} and {@code edges} are the whole graph's. */
+  private static long bytes(double vertices, double edges, int ranks) {
+    double halo = Math.min(HALO_AN_EDGE * edges / ranks, vertices - vertices / ranks);
+    return (long)
+        ((BYTES_A_VERTEX * vertices + BYTES_AN_EDGE * edges) / ranks
+            + BYTES_A_HALO_VERTEX * halo
+            + BYTES_ANY_VERTEX * vertices);
+  }
+
+  /** Refuses a graph that is denser than expected, while its pages take a quarter of the heap. */
+  static final class Watch {
+    private final Partition vertices;
+    private final int owned;
+    private final long roomBytes;
+    private long rows;
+    private long edges;
+
+    Watch(Partition vertices, int rank, long roomBytes) {
+      this.vertices = vertices;
+      this.owned = vertices.count(rank);
+      this.roomBytes = roomBytes;
+    }
+
+    /** Counts a page that the rank has read. */
+    synchronized void count(int pageRows, int pageEdges) {
+      rows += pageRows;
+      edges += pageEdges;
+      int all = vertices.total();
+      int ranks = Math.max(1, all / owned);
+      if (bytes(all, (double) edges * all / Math.max(rows, owned), ranks) <= roomBytes) {
+        return;
+      }
+      double allEdges = (double) edges * all / rows;
+      int enough = ranks + 1;
+      while (enough < all && bytes(all, allEdges, enough) > roomBytes) {
+        enough += Math.ceilDiv(enough, 16);
+      }
+      throw new Refusal(
+          ("not enough memory: the merged graph has about %d edges, and needs %d more workers"
+                  + " like the present ones, or %d MiB of free heap at each")
+              .formatted((long) allEdges, enough - ranks, bytes(all, allEdges, ranks) >> 20));
+    }
+  }
+}
