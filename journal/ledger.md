@@ -86,10 +86,9 @@ the first time and 0.05 s by the third. So the aim of tens of milliseconds is me
 
 ## Keys
 
-A key is stored as 96 bits of its SHA-256, 64 bits of the body's, and the reply: under 30 bytes. It uses
-the accounts' dictionary class, so a checkpoint writes only new keys. Forgetting by age would let one entry
-from a wild clock erase every key and so admit duplicates. A fixed number of daily generations loses one
-generation to such an entry, and has one to spare. The price is that keys stop ageing after it.
+A key is stored as 96 bits of its SHA-256, 64 bits of the body's, and the reply: under 30 bytes. Keys were first
+held in the heap, in nine daily generations. They are now [on disk](voter-memory.md#keys), and age by
+[proven time](clocks.md).
 
 ## The window
 

@@ -11,6 +11,7 @@
  * its {@link org.crosscut.base.Column} hold lists that need not stay in memory.
  *
  * <p>{@code Method} and {@code Weighting} say what a computation is asked, and {@code Progress} how
- * far it is. {@code Refusal}, {@code Aborted} and {@code Unavailable} are how work fails.
+ * far it is. {@code Refusal}, {@code Aborted} and {@code Unavailable} are how work fails. {@code
+ * Troubles} is how a node says what an operator must mend.
  */
 package org.crosscut.base;
