@@ -19,7 +19,7 @@ import org.crosscut.protocol.RoundSpec;
  * </pre>
  *
  * @param cut the sender's log position, which the peer's upload repeats to the hub
- * @param slices into how many {@link Slice}s the sender's accounts are cut
+ * @param slices how many {@link Slice}s the sender's names need
  * @param order orders the sender's accounts
  * @param pairKey for the accounts that the sender pays at the receiver. It is known to these two
  *     banks alone, and unrelated to the order key, so that a collision of tokens cannot also fool
@@ -49,7 +49,20 @@ public record Greeting(long cut, int slices, OrderKey order, byte[] pairKey) {
     courier.send(peer, TOPIC, Envelope.seal(FORMAT, 1, out.toArray()));
   }
 
-  public static Greeting receive(Courier courier, int peer) {
+  /**
+   * Each bank's greeting to this one, and its own, all with the most slices that any asks for. A
+   * bank with no mirrors cannot tell how many of its accounts are paid, but its payers can.
+   */
+  public static List<Greeting> receiveAll(Courier courier, int bank, List<Greeting> sent) {
+    List<Greeting> heard =
+        IntStream.range(0, sent.size())
+            .mapToObj(peer -> peer == bank ? sent.get(bank) : receive(courier, peer))
+            .toList();
+    int most = heard.stream().mapToInt(Greeting::slices).max().orElseThrow();
+    return heard.stream().map(one -> new Greeting(one.cut, most, one.order, one.pairKey)).toList();
+  }
+
+  private static Greeting receive(Courier courier, int peer) {
     ByteReader in = Envelope.read(FORMAT, 1, courier.receive(peer, TOPIC));
     long cut = in.readVarLong();
     int slices = in.readVarInt();

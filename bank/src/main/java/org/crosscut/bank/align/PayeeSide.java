@@ -2,12 +2,11 @@ package org.crosscut.bank.align;
 
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.ledger.Hasher;
 import org.crosscut.ledger.Names;
@@ -32,7 +31,10 @@ final class PayeeSide {
   private final Greeting payer;
   private final Tally wanted;
   private final BitSet known = new BitSet();
-  private final List<byte[]> lacking = new ArrayList<>();
+
+  /** The names that the dictionary lacks. They may be all of a large bank's, so they lie flat. */
+  private ByteWriter lacking = new ByteWriter();
+
   private Request request;
   private boolean sketchFailed;
 
@@ -73,7 +75,7 @@ final class PayeeSide {
     boolean all = request instanceof Request.ForAllNames;
     if (all) {
       known.clear();
-      lacking.clear();
+      lacking = new ByteWriter();
     }
     NameList.decode(reply).forEach(this::add);
     request = doneOrAllNames();
@@ -85,8 +87,10 @@ final class PayeeSide {
   /** Once done, sets the peer's bit for each account that it pays, known or lacking. */
   void mark(long[] payers, Map<ByteBuffer, Long> payersOfLacking) {
     known.stream().forEach(account -> payers[account] |= 1L << peer);
-    lacking.forEach(
-        name -> payersOfLacking.merge(ByteBuffer.wrap(name), 1L << peer, (a, b) -> a | b));
+    Names names = lackingNames();
+    for (int name = 0; name < names.size(); name++) {
+      payersOfLacking.merge(ByteBuffer.wrap(names.get(name)), 1L << peer, (a, b) -> a | b);
+    }
   }
 
   private Request apply(Sketch sketch, Request.ForSketch shape) {
@@ -121,7 +125,7 @@ final class PayeeSide {
     }
     int account = slice.find(name, hash);
     if (account < 0) {
-      lacking.add(name);
+      lacking.writeBytes(name);
     } else {
       known.set(account);
     }
@@ -136,6 +140,10 @@ final class PayeeSide {
     return Tally.of(
         LongStream.concat(
             known.stream().mapToLong(account -> slice.names().hash(account, hasher)),
-            lacking.stream().mapToLong(name -> hasher.hash(name, 0, name.length))));
+            Arrays.stream(lackingNames().hashes(hasher))));
+  }
+
+  private Names lackingNames() {
+    return Names.read(lacking.toArray(), _ -> {});
   }
 }

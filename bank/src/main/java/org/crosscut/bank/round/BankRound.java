@@ -77,10 +77,7 @@ public final class BankRound {
                     shard -> Shards.decode(voters.shard(shard), spec.weights()),
                     () -> pages.hashes(sent.get(bank).order().hasher())));
     progress.stage("names");
-    List<Greeting> heard =
-        IntStream.range(0, spec.hub())
-            .mapToObj(peer -> peer == bank ? sent.get(bank) : Greeting.receive(courier, peer))
-            .toList();
+    List<Greeting> heard = Greeting.receiveAll(courier, bank, sent);
     Supplier<List<Slice>> slices = pages.toSlices(heard, built.payments().payer(), voters::mirrors);
     Aligner aligner = new Aligner(courier, bank, sent, heard);
     return new Aligning(

@@ -119,6 +119,20 @@ class AlignmentTest {
   }
 
   @Test
+  void aBankThatKnowsNoneOfItsAccountsGetsTheSlicesThatItsPayersNeed() throws IOException {
+    Switchboard board = new Switchboard();
+    World world = new World(9000, 1, 1, 0);
+    assertExact(world, align(world, 1, board, 3));
+    List<Integer> lists =
+        board.messages().stream()
+            .filter(m -> m.from() == 2 && m.to() == 0 && m.topic().startsWith("align/reply0"))
+            .map(m -> m.body().length)
+            .toList();
+    assertEquals(11, lists.size(), "as many as bank 2 asked for, and not bank 0's three");
+    assertTrue(Collections.min(lists) > 500, "each has its part of 3000 names: " + lists);
+  }
+
+  @Test
   void pseudonymsChangeWithTheRound() throws IOException {
     World world = new World(40, 0, 0, 0);
     assertNotEquals(
@@ -170,7 +184,7 @@ class AlignmentTest {
     return align(world, round, board, 1);
   }
 
-  /** With several, banks have unequal numbers of slices, and teams of unequal sizes. */
+  /** With several, banks ask for unequal numbers of slices, and have teams of unequal sizes. */
   private List<Named> align(World world, long round, Switchboard board, int slices)
       throws IOException {
     RoundSpec spec =
@@ -195,11 +209,7 @@ class AlignmentTest {
               IntStream.range(0, BANKS.size())
                   .filter(peer -> peer != bank)
                   .forEach(peer -> sent.get(peer).send(courier, peer));
-              List<Greeting> heard =
-                  IntStream.range(0, BANKS.size())
-                      .mapToObj(
-                          peer -> peer == bank ? sent.get(bank) : Greeting.receive(courier, peer))
-                      .toList();
+              List<Greeting> heard = Greeting.receiveAll(courier, bank, sent);
               Aligner aligner = new Aligner(courier, bank, sent, heard);
               BitSet live = live(snapshot.accounts(), ends);
               int ranks = slices == 1 ? 1 : new int[] {7, 1, 2}[bank];

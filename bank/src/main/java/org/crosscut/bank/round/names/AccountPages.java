@@ -1,9 +1,9 @@
 package org.crosscut.bank.round.names;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.crosscut.bank.align.Greeting;
 import org.crosscut.bank.align.Slice;
 import org.crosscut.bank.round.build.AccountHashes;
@@ -64,12 +64,10 @@ public final class AccountPages {
       List<Greeting> heard, int[] vertex, IntFunction<byte[]> mirrors) {
     int[] vertexOfId = places.toIds(vertex);
     long[] payersOfId = mirroredPayers(heard.size(), mirrors);
-    Partition bins = Partition.ofSizes(heard.stream().mapToInt(Greeting::slices).toArray());
-    int[] rankOfBin =
-        heard.stream()
-            .map(holder -> Partition.even(holder.slices(), team.size()))
-            .flatMapToInt(ranks -> IntStream.range(0, ranks.total()).map(ranks::owner))
-            .toArray();
+    int slices = heard.get(bank).slices();
+    Partition ranks = Partition.even(slices, team.size());
+    int[] rankOfBin = new int[heard.size() * slices];
+    Arrays.setAll(rankOfBin, bin -> ranks.owner(bin % slices));
     Hasher[] order = heard.stream().map(holder -> holder.order().hasher()).toArray(Hasher[]::new);
     Shuffle.Task deal =
         (page, bin) ->
@@ -78,9 +76,8 @@ public final class AccountPages {
                 .forEach((place, holder, name, from, to) -> {
                   int id = page * NamePage.ACCOUNTS + place;
                   if (holder == bank || vertexOfId[id] >= 0) {
-                    int slice =
-                        Names.rangeOf(order[holder].hash(name, from, to), bins.count(holder));
-                    ByteWriter out = bin.apply(bins.first(holder) + slice);
+                    int slice = Names.rangeOf(order[holder].hash(name, from, to), slices);
+                    ByteWriter out = bin.apply(holder * slices + slice);
                     Slice.write(out, name, from, to, vertexOfId[id], payersOfId[id]);
                   }
                 });
@@ -90,9 +87,8 @@ public final class AccountPages {
         Parallel.map(
             own.length,
             i -> {
-              int holder = bins.owner(own[i]);
-              return Slice.read(
-                  holder, own[i] - bins.first(holder), heard.get(holder), records[own[i]]);
+              int holder = own[i] / slices;
+              return Slice.read(holder, own[i] % slices, heard.get(holder), records[own[i]]);
             });
   }
 
