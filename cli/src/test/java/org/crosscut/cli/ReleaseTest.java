@@ -39,9 +39,11 @@ class ReleaseTest {
     List<String> dead = new ArrayList<>();
     int links = 0;
     for (Path page : packed.stream().filter(file -> file.toString().endsWith(".md")).toList()) {
-      for (MatchResult link : LINK.matcher(prose(page).replaceAll("`[^`\n]*`", "")).results().toList()) {
+      for (MatchResult link :
+          LINK.matcher(prose(page).replaceAll("`[^`\n]*`", "")).results().toList()) {
         links++;
-        Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1)).normalize();
+        Path target =
+            link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1)).normalize();
         if (packed.stream().noneMatch(file -> file.startsWith(target))
             || !(link.group(2).isEmpty() || anchors(target).contains(link.group(2)))) {
           dead.add(page + ": " + link.group());
