@@ -72,6 +72,7 @@ class SameRulesTest {
           ,note    | a,1,b,2,7,USD / a,1,b,2,7,EUR / a,1,b,2,7,rent
           ,code    | a,1,b,2,7,978 / a,1,b,2,7,840
           ,ccy,fee | a,1,b,2,7,EUR,USD / a,1,b,2,7,€,GBP
+          ,ccy     | a,1,b,2,7,ＪＰＹ / a,1,b,2,7,jpy / a,1,b,2,7,392
           ,status  | a,1,b,2,7,C / a,1,b,2,7,C
           ,dc      | a,1,b,2,7,D
           """)

@@ -3,6 +3,7 @@ package org.crosscut.ledger.rows;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import java.text.Normalizer;
 import java.util.Comparator;
 import java.util.Currency;
 import java.util.HashMap;
@@ -46,7 +47,7 @@ public final class Currencies {
 
   /** The ISO 4217 code for a code, number, sign or name; else the name in capitals; "" for none. */
   public static String canonical(String name) {
-    String capitals = name.strip().toUpperCase(Locale.ROOT);
+    String capitals = Normalizer.normalize(name, Normalizer.Form.NFKC).strip().toUpperCase(Locale.ROOT);
     String code = OTHER_NAMES.getOrDefault(capitals, capitals);
     return Ids.isPlaceholder(code)
         ? ""
