@@ -38,7 +38,7 @@ class LookUpTest {
                 "main",
                 () ->
                     assertEquals(
-                        labels.get(id.equals("=1+1") ? "'=1+1" : id),
+                        labels.get(List.of("=1+1", "+").contains(id) ? "'" + id : id),
                         bank.json(LATEST + "/accounts" + path).path("cluster").asInt()));
         assertEquals(id, entries.getFirst().path("account").asString(), path);
       }

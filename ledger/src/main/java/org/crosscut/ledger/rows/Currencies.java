@@ -47,7 +47,8 @@ public final class Currencies {
 
   /** The ISO 4217 code for a code, number, sign or name; else the name in capitals; "" for none. */
   public static String canonical(String name) {
-    String capitals = Normalizer.normalize(name, Normalizer.Form.NFKC).strip().toUpperCase(Locale.ROOT);
+    String capitals =
+        Normalizer.normalize(name, Normalizer.Form.NFKC).strip().toUpperCase(Locale.ROOT);
     String code = OTHER_NAMES.getOrDefault(capitals, capitals);
     return Ids.isPlaceholder(code)
         ? ""
