@@ -149,11 +149,6 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     return ledger.heapBytes();
   }
 
-  @Override
-  public boolean firstRankAtVoter() {
-    return false;
-  }
-
   /** The program of every rank. */
   static Computation computation(RoundSpec spec, int bank, Voters voters) {
     BankRound round = new BankRound(spec, bank);

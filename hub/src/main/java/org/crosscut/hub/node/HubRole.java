@@ -95,11 +95,6 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
     return 0;
   }
 
-  @Override
-  public boolean firstRankAtVoter() {
-    return false;
-  }
-
   /** Rank 0 gets the last outcome, if there is one and any voter still has it. */
   @Override
   public byte[] brief(

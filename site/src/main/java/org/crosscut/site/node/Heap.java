@@ -33,7 +33,7 @@ public final class Heap {
   public static void reserve(long bytes) {
     long wanted = Math.min(bytes, Runtime.getRuntime().maxMemory() / 2);
     // Each filling also writes to all that is mapped already, so small steps would add up.
-    boolean worthwhile = wanted > Math.max(reservedBytes * 9 / 8, usedBytes());
+    boolean worthwhile = wanted > Math.max(reservedBytes * 9 / 8, Gauges.usedBytes());
     if (worthwhile && BUSY.compareAndSet(false, true)) {
       reservedBytes = wanted;
       Background.start("heap", () -> fill(wanted));
@@ -52,7 +52,7 @@ public final class Heap {
       Parallel.forEach(
           THREADS,
           first -> {
-            for (int i = first; i < blocks.length && usedBytes() < bytes; i += THREADS) {
+            for (int i = first; i < blocks.length && Gauges.usedBytes() < bytes; i += THREADS) {
               blocks[i] = new SoftReference<>(new byte[BLOCK_BYTES]);
             }
           });
@@ -60,9 +60,5 @@ public final class Heap {
     } finally {
       BUSY.set(false);
     }
-  }
-
-  private static long usedBytes() {
-    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 }

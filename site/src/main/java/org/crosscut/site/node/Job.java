@@ -80,8 +80,7 @@ final class Job<R> {
       throws InterruptedException {
     Roll roll = crew.roll();
     Needs needs = voter.role().needs(accounts);
-    Staffing staffing =
-        new Staffing(voter.node(), roll, spec.round(), needs, voter.role().firstRankAtVoter());
+    Staffing staffing = new Staffing(voter.node(), roll, spec.round(), needs);
     List<String> nodes = staffing.pick(teamEnded::isDone);
     long heapBytes = needs.heapBytes(nodes.size());
     LOG.info(
@@ -91,7 +90,7 @@ final class Job<R> {
     synchronized (roll) {
       if (teamEnded.isDone()) throw new Aborted(teamEnded.join().reason());
       Supervisor supervisor =
-          new Supervisor(nodes, staffing, roll.suspects(spec.round()), roll.nowMillis());
+          new Supervisor(nodes, staffing, roll.distrust(spec.round()), roll.nowMillis());
       Plan plan = new Plan(team, spec, version, heapBytes, nodes.size(), supervisor.seats());
       begun = new Running(roll, supervisor, plan);
       running = begun;

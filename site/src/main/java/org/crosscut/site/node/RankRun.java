@@ -50,7 +50,7 @@ final class RankRun {
   private final SteppedTeam team;
   private final TeamCalls calls;
   private final CourierRelay courier;
-  private final Absence absence = new Absence(Node.monotonicMillis(), StageLog.collectingMillis());
+  private final Vitals vitals = new Vitals();
   private final AtomicBoolean givenUp = new AtomicBoolean();
   private final CompletableFuture<Void> over = new CompletableFuture<>();
 
@@ -78,8 +78,10 @@ final class RankRun {
   /** Empty if the seat has failed, which the leader is then told. */
   Optional<Standing> standing() {
     try {
-      long absentMillis = Math.max(absence.millis(), wires.writingMillis());
-      return Optional.of(new Standing(seat.id(), wires.headway(), courier.waiting(), absentMillis));
+      long absentMillis = Math.max(vitals.absentMillis(), wires.writingMillis());
+      return Optional.of(
+          new Standing(
+              seat.id(), wires.headway(), courier.waiting(), absentMillis, vitals.tight()));
     } catch (Aborted e) {
       giveUp(Kind.ABORTED, String.valueOf(e.getMessage()));
       return Optional.empty();
@@ -122,7 +124,7 @@ final class RankRun {
       giveUp(Kind.FAILED, name + ": " + e.getMessage());
     } catch (OutOfMemoryError e) {
       LOG.error("{} ran out of memory", title, e);
-      giveUp(Kind.REFUSED, name + " ran out of memory; add memory or workers");
+      giveUp(Kind.REFUSED, outOfMemory());
     } catch (RuntimeException | Error e) {
       // The message stays in this site's log: it might quote an account or an amount.
       LOG.error("{} failed", title, e);
@@ -133,8 +135,16 @@ final class RankRun {
   }
 
   private void watch(StageLog stages) {
-    absence.tick(Node.monotonicMillis(), StageLog.collectingMillis());
-    stages.sampleHeap();
+    vitals.tick(stages);
+    if (vitals.exhausted()) {
+      // While the process still lives to say why.
+      giveUp(Kind.REFUSED, outOfMemory());
+      wires.close("the heap is full");
+    }
+  }
+
+  private String outOfMemory() {
+    return name + " ran out of memory; add memory or workers";
   }
 
   private void stage(StageLog stages, String stage) {

@@ -16,10 +16,10 @@ import org.crosscut.protocol.Json;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.node.Orders.Answer;
 import org.crosscut.site.node.Orders.Plan;
+import org.crosscut.site.team.Distrust;
 import org.crosscut.site.team.Lineup.Candidate;
 import org.crosscut.site.team.Pulse;
 import org.crosscut.site.team.Standing;
-import org.crosscut.site.team.Suspects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,8 +69,8 @@ final class Roll {
   private List<Member> members = List.of();
   private @Nullable Plan plan;
   private List<String> lastTeam = List.of();
-  private Suspects suspects = new Suspects();
-  private long suspectsRound;
+  private Distrust distrust = new Distrust();
+  private long distrustRound;
   private long serial;
   private long tickedMillis = Node.monotonicMillis();
   private long awakeMillis;
@@ -249,10 +249,10 @@ final class Roll {
   }
 
   /** The same for all attempts at a round. */
-  synchronized Suspects suspects(long round) {
-    if (round != suspectsRound) suspects = new Suspects();
-    suspectsRound = round;
-    return suspects;
+  synchronized Distrust distrust(long round) {
+    if (round != distrustRound) distrust = new Distrust();
+    distrustRound = round;
+    return distrust;
   }
 
   private List<Candidate> candidates(Predicate<Mate> wanted) {

@@ -26,15 +26,13 @@ final class Staffing implements Supervisor.Site {
   private final Roll roll;
   private final long round;
   private final Needs needs;
-  private final boolean firstAtVoter;
   private int ranks;
 
-  Staffing(Node node, Roll roll, long round, Needs needs, boolean firstAtVoter) {
+  Staffing(Node node, Roll roll, long round, Needs needs) {
     this.node = node;
     this.roll = roll;
     this.round = round;
     this.needs = needs;
-    this.firstAtVoter = firstAtVoter;
   }
 
   /**
@@ -47,7 +45,7 @@ final class Staffing implements Supervisor.Site {
       ranks = roll.earlierRanks(round);
       while (!calledOff.getAsBoolean()) {
         if (!roll.undecided()) {
-          Optional<List<String>> team = roll.suspects(round).choose(roll.prompt(), this::team);
+          Optional<List<String>> team = roll.distrust(round).choose(roll.prompt(), this::team);
           if (team.isPresent()) {
             ranks = team.get().size();
             return team.get();
@@ -69,17 +67,21 @@ final class Staffing implements Supervisor.Site {
   }
 
   @Override
-  public List<Supervisor.Spare> spares(int rank) {
+  public List<Supervisor.Spare> spares() {
+    boolean sparesVoters = node.lineup().sparesVoters(ranks);
     long heapBytes = Math.max(1, needs.heapBytes(ranks));
     return node.lineup().spares(roll.prompt(), needs, ranks).stream()
-        .filter(spare -> spare.member().voter() || rank > 0 || !firstAtVoter)
-        .map(spare -> new Supervisor.Spare(spare.member().name(), spare.roomBytes() / heapBytes))
+        .map(spare ->
+            new Supervisor.Spare(
+                spare.member().name(),
+                spare.roomBytes() / heapBytes,
+                spare.member().voter() && sparesVoters))
         .toList();
   }
 
   @Override
   public boolean canDoWithout(String name) {
-    return team(roll.suspects(round).trustedBut(name, roll.prompt())).isPresent();
+    return team(roll.distrust(round).trustedBut(name, roll.prompt())).isPresent();
   }
 
   @Override
@@ -88,6 +90,6 @@ final class Staffing implements Supervisor.Site {
   }
 
   private Optional<List<String>> team(List<Candidate> available) {
-    return node.lineup().team(available, needs, ranks, firstAtVoter);
+    return node.lineup().team(available, needs, ranks);
   }
 }

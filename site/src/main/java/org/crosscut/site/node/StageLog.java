@@ -1,9 +1,5 @@
 package org.crosscut.site.node;
 
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
-import java.time.Duration;
-import java.util.List;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.Effort;
 import org.crosscut.bsp.SteppedTeam;
@@ -20,8 +16,6 @@ import org.slf4j.LoggerFactory;
  */
 final class StageLog implements Progress, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StageLog.class);
-  private static final List<GarbageCollectorMXBean> COLLECTORS =
-      ManagementFactory.getGarbageCollectorMXBeans();
   private static final long MILLION = 1_000_000;
 
   private record Reading(
@@ -38,7 +32,6 @@ final class StageLog implements Progress, AutoCloseable {
   private final CourierRelay courier;
   private String stage = "start";
   private Reading began;
-  private long collections = collections();
   private long peakBytes;
   private long liveBytes;
 
@@ -49,23 +42,14 @@ final class StageLog implements Progress, AutoCloseable {
     this.began = read();
   }
 
-  /** The total of the collector's pauses in this process. */
-  static long collectingMillis() {
-    return COLLECTORS.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
-  }
-
-  /** To be called many times a second. */
-  synchronized void sampleHeap() {
-    long count = collections();
-    long usedBytes = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  synchronized void noteHeap(long usedBytes, boolean justCollected) {
     peakBytes = Math.max(peakBytes, usedBytes);
-    if (count != collections) liveBytes = Math.max(liveBytes, usedBytes);
-    collections = count;
+    if (justCollected) liveBytes = Math.max(liveBytes, usedBytes);
   }
 
   @Override
   public synchronized void stage(String name) {
-    sampleHeap();
+    noteHeap(Gauges.usedBytes(), false);
     Reading now = read();
     Effort effort = now.effort.since(began.effort);
     LOG.info(
@@ -99,15 +83,11 @@ final class StageLog implements Progress, AutoCloseable {
   private Reading read() {
     return new Reading(
         Node.monotonicMillis(),
-        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
-        collectingMillis(),
+        Gauges.cpuMillis(),
+        Gauges.collectingMillis(),
         team.effort(),
         courier.waitedNanos(),
         courier.sentBytes(),
         courier.receivedBytes());
-  }
-
-  private static long collections() {
-    return COLLECTORS.stream().mapToLong(GarbageCollectorMXBean::getCollectionCount).sum();
   }
 }

@@ -71,6 +71,11 @@ final class Host {
     return standing != null && standing.headway().hasSent(receiver.seat.rank(), wait);
   }
 
+  /** Whether its rank may need more memory than its node has. */
+  boolean tight() {
+    return standing != null && standing.tight() && ending == null;
+  }
+
   long absentMillis() {
     return standing == null || done() ? 0 : standing.absentMillis();
   }

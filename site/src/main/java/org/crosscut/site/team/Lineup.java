@@ -82,10 +82,9 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
    * @param earlierRanks the size of the round's last team, or 0. It is kept if it can be, even if a
    *     node must run several ranks, since a team of another size would send other sites other
    *     messages.
-   * @param firstAtVoter whether rank 0 must be a voter
    */
   public Optional<List<String>> team(
-      Collection<Candidate> available, Needs needs, int earlierRanks, boolean firstAtVoter) {
+      Collection<Candidate> available, Needs needs, int earlierRanks) {
     int most = Math.min(needs.mostRanks(), available.size());
     int wanted = Math.min(most, ranks(available, needs.usefulRanks()));
     IntStream larger = IntStream.rangeClosed(wanted, most);
@@ -93,10 +92,10 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
     Stream<Optional<List<String>>> fresh =
         IntStream.concat(larger, smaller)
             .mapToObj(ranks ->
-                Optional.of(order(ranks, available, needs, firstAtVoter))
+                Optional.of(order(ranks, available, needs))
                     .filter(nodes -> ranks > 0 && nodes.size() >= ranks)
                     .map(nodes -> names(nodes.stream().limit(ranks))));
-    return sameSize(earlierRanks, available, needs, firstAtVoter)
+    return sameSize(earlierRanks, available, needs)
         .or(() -> fresh.flatMap(Optional::stream).findFirst());
   }
 
@@ -110,10 +109,9 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
         .toList();
   }
 
-  private Optional<List<String>> sameSize(
-      int ranks, Collection<Candidate> available, Needs needs, boolean firstAtVoter) {
+  private Optional<List<String>> sameSize(int ranks, Collection<Candidate> available, Needs needs) {
     if (ranks == 0) return Optional.empty();
-    List<Candidate> nodes = order(ranks, available, needs, firstAtVoter);
+    List<Candidate> nodes = order(ranks, available, needs);
     long heapBytes = needs.heapBytes(ranks);
     Stream<Candidate> inTurns =
         IntStream.rangeClosed(1, ranks)
@@ -123,14 +121,11 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
   }
 
   /** The nodes that have room for a rank of a team of this size, in the order of choice. */
-  private List<Candidate> order(
-      int ranks, Collection<Candidate> available, Needs needs, boolean firstAtVoter) {
+  private List<Candidate> order(int ranks, Collection<Candidate> available, Needs needs) {
     if (ranks == 0) return List.of();
     List<Candidate> fit = withRoom(available, needs, ranks);
     List<Member> voters = voters(fit);
-    if (firstAtVoter && voters.isEmpty()) return List.of();
-    Stream<Member> first =
-        voters.stream().limit(enoughWorkers(fit, ranks) ? (firstAtVoter ? 1 : 0) : voters.size());
+    Stream<Member> first = voters.stream().limit(enoughWorkers(fit, ranks) ? 0 : voters.size());
     Stream<Member> leader =
         Stream.of(self).filter(_ -> voters.stream().noneMatch(self::sharesWith));
     Map<Member, Candidate> byMember = new HashMap<>();

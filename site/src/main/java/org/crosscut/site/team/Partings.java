@@ -20,11 +20,11 @@ final class Partings {
 
   private record Owed(Host sender, Host receiver, Headway.Wait awaited) {}
 
-  private final Suspects suspects;
+  private final Distrust distrust;
   private Map<Owed, Long> sinceMillis = Map.of();
 
-  Partings(Suspects suspects) {
-    this.suspects = suspects;
+  Partings(Distrust distrust) {
+    this.distrust = distrust;
   }
 
   /** The hosts that are to blame now. {@code hosts} is by rank. */
@@ -43,9 +43,9 @@ final class Partings {
                     .thenComparingInt(debt -> debt.sender.seat.id())
                     .thenComparingInt(debt -> debt.receiver.seat.id()))
             .toList();
-    parted.forEach(debt -> suspects.parted(debt.sender.node(), debt.receiver.node()));
+    parted.forEach(debt -> distrust.parted(debt.sender.node(), debt.receiver.node()));
     Comparator<Host> guilt =
-        Comparator.<Host>comparingInt(host -> suspects.partings(host.node()))
+        Comparator.<Host>comparingInt(host -> distrust.partings(host.node()))
             .thenComparingInt(host -> host.seat.rank());
     Map<Host, Blame> blamed = new HashMap<>();
     for (Owed debt : parted) {

@@ -9,7 +9,7 @@ public final class Pulse {
   static final long PROMPT_MILLIS = 1000;
 
   /** Trouble for this long sets a spare to work, which costs nothing if the node recovers. */
-  static final long SUSPECT_MILLIS = 1500;
+  static final long SUSPECT_MILLIS = 2500;
 
   /** A node this slow to answer is reported as down, and calls to it go elsewhere. */
   static final long DOWN_MILLIS = 3000;

@@ -7,5 +7,7 @@ import org.crosscut.net.mesh.Headway;
  *
  * @param awaitsSite whether it is waiting for a message from another site
  * @param absentMillis its {@link Absence}
+ * @param tight whether the last collection left its heap mostly full
  */
-public record Standing(int seat, Headway headway, boolean awaitsSite, long absentMillis) {}
+public record Standing(
+    int seat, Headway headway, boolean awaitsSite, long absentMillis, boolean tight) {}

@@ -29,7 +29,7 @@ public final class Supervisor {
   /** How long a node must be free of trouble for its spare to be let go. */
   static final long CALM_MILLIS = 3000;
 
-  /** Trouble for this long may give a node a second rank, if its heap has room. */
+  /** Trouble for this long may give a rank to a voter, or to a node that has one already. */
   static final long SHARE_MILLIS = 5000;
 
   /** For each rank, and one more for trouble that lasts. So any tangle of faults ends the team. */
@@ -39,8 +39,8 @@ public final class Supervisor {
   public interface Site {
     Pulse pulse(String node);
 
-    /** Prompt nodes that could run the rank, the best first. Some may have a seat already. */
-    List<Spare> spares(int rank);
+    /** Prompt nodes that could run a rank, the best first. Some may have a seat already. */
+    List<Spare> spares();
 
     /** Whether a new team could do without the node. */
     boolean canDoWithout(String node);
@@ -53,8 +53,9 @@ public final class Supervisor {
    * A node that could run a rank.
    *
    * @param room for this many ranks in all
+   * @param reserved whether it is a voter that the lineup keeps from computing
    */
-  public record Spare(String node, long room) {}
+  public record Spare(String node, long room, boolean reserved) {}
 
   private final Site site;
   private final List<List<Host>> hosts = new ArrayList<>();
@@ -65,16 +66,16 @@ public final class Supervisor {
   /** A node that was passed over gets one more seat, or two bad ones could take turns for ever. */
   private final Set<String> triedAgain = new HashSet<>();
 
-  private final Suspects suspects;
+  private final Distrust distrust;
   private final Partings partings;
   private final Deadline deadline;
   private final int[] standIns;
   private int seatsMade;
 
   /** {@code nodes} is by rank. */
-  public Supervisor(List<String> nodes, Site site, Suspects suspects, long nowMillis) {
-    this.suspects = suspects;
-    this.partings = new Partings(suspects);
+  public Supervisor(List<String> nodes, Site site, Distrust distrust, long nowMillis) {
+    this.distrust = distrust;
+    this.partings = new Partings(distrust);
     this.site = site;
     this.standIns = new int[nodes.size()];
     this.deadline = new Deadline(nowMillis);
@@ -127,6 +128,12 @@ public final class Supervisor {
     for (Host host : seated) {
       Trouble trouble = Trouble.of(host, blamed.get(host), this::worthLeaving, nowMillis);
       if (trouble != null) host.suffer(trouble, nowMillis);
+      boolean starved = host.tight() && host.loss(nowMillis) != null;
+      List<String> cost = starved ? distrust.lostWhileTight(host) : List.of();
+      if (!cost.isEmpty()) {
+        String reason = String.join(" and ", cost) + " ran out of memory; add memory or workers";
+        return Optional.of(Ending.of(Kind.REFUSED, reason));
+      }
     }
     if (seated.size() == 2) settleRace(seated.getFirst(), seated.getLast(), nowMillis);
     if (seated.size() == 2) return Optional.empty();
@@ -141,7 +148,7 @@ public final class Supervisor {
         || !trouble.lasting()) {
       return Optional.empty();
     }
-    suspects.passOver(host.node());
+    distrust.passOver(host.node());
     return Optional.of(Ending.of(Kind.ABORTED, trouble.reason()));
   }
 
@@ -157,15 +164,15 @@ public final class Supervisor {
       if (spare.ending != null && !spare.done()) unrepeatable.add(spare.seat.rank());
       dismiss(spare, spareLoss.reason());
     } else if (firstLoss != null) {
-      suspects.passOver(first.node());
+      distrust.passOver(first.node());
       dismiss(first, firstLoss.reason());
     } else if (overtaken && spare.troubledMillis < first.troubledMillis) {
-      suspects.passOver(first.node());
+      distrust.passOver(first.node());
       dismiss(first, spare.node() + " has overtaken it");
     } else if (nowMillis - first.troubledMillis >= CALM_MILLIS) {
       dismiss(spare, first.node() + " has recovered");
     } else if (spare.troubledMillis == nowMillis && spare.trouble.millis() >= Pulse.LOST_MILLIS) {
-      suspects.passOver(spare.node());
+      distrust.passOver(spare.node());
       dismiss(spare, spare.trouble.reason());
     }
   }
@@ -177,7 +184,7 @@ public final class Supervisor {
       return Optional.of(replayed() ? Ending.of(Kind.ABORTED, loss.reason()) : loss);
     }
     if (!needed(host)) return Optional.empty();
-    suspects.passOver(host.node());
+    distrust.passOver(host.node());
     // A program that fails at a second node would fail at every spare in turn.
     boolean failedAgain = host.ending != null && !host.done() && host.seat.id() >= hosts.size();
     if (failedAgain || !standIn(host, Trouble.of(loss))) {
@@ -192,7 +199,11 @@ public final class Supervisor {
     return !host.done() || all().anyMatch(other -> other.awaits(host.seat.rank()));
   }
 
-  /** An idle node is tried at once. One that has a rank would slow it, so it is tried later. */
+  /**
+   * An idle node is tried at once. A second rank would slow a node's first, and a voter has
+   * clients, so those are tried later. A voter is not given a rank that may be too large for any
+   * heap.
+   */
   private boolean standIn(Host host, Trouble trouble) {
     int rank = host.seat.rank();
     if (unrepeatable.contains(rank)
@@ -201,13 +212,15 @@ public final class Supervisor {
     }
     Map<String, Long> load =
         all().collect(Collectors.groupingBy(Host::node, Collectors.counting()));
-    long mostLoad = trouble.millis() >= SHARE_MILLIS ? Long.MAX_VALUE : 1;
+    boolean late = trouble.millis() >= SHARE_MILLIS;
+    boolean risky = host.tight() || distrust.mayExhaust(rank);
     Optional<Spare> found =
-        site.spares(rank).stream()
+        site.spares().stream()
             .filter(spare -> !triedAgain.contains(spare.node))
             .filter(spare ->
                 !spare.node.equals(host.node()) && (trouble.lasting() || !passedOver(spare)))
-            .filter(spare -> load.getOrDefault(spare.node, 0L) < Math.min(spare.room, mostLoad))
+            .filter(spare -> load.getOrDefault(spare.node, 0L) < (late ? spare.room : 1))
+            .filter(spare -> !spare.reserved || (late && !risky))
             .min(
                 Comparator.comparing(this::passedOver)
                     .thenComparingLong(spare -> load.getOrDefault(spare.node, 0L)));
@@ -221,7 +234,7 @@ public final class Supervisor {
   }
 
   private boolean passedOver(Spare spare) {
-    return suspects.isPassedOver(spare.node);
+    return distrust.isPassedOver(spare.node);
   }
 
   private void seat(int rank, String node) {
@@ -238,7 +251,7 @@ public final class Supervisor {
 
   /** A node that was taken although it had been passed over has nobody to replace it. */
   private boolean worthLeaving(String node) {
-    return !suspects.isPassedOver(node) && site.canDoWithout(node);
+    return !distrust.isPassedOver(node) && site.canDoWithout(node);
   }
 
   private boolean replayed() {

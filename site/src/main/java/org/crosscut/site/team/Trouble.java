@@ -22,7 +22,7 @@ record Trouble(String reason, long millis, boolean lasting, boolean parted) {
       return new Trouble(reason, blame.millis(), lasting, true);
     }
     long absentMillis = host.absentMillis();
-    if (absentMillis >= Pulse.SUSPECT_MILLIS) {
+    if (absentMillis >= Absence.SUSPECT_MILLIS) {
       boolean lasting = absentMillis >= Pulse.LOST_MILLIS && worthLeaving.test(node);
       return new Trouble(node + " is stopped for most of the time", absentMillis, lasting, false);
     }

@@ -5,7 +5,7 @@
  * <ul>
  *   <li>The {@link org.crosscut.site.team.Lineup} picks a team that meets a round's {@link
  *       org.crosscut.site.team.Needs}, avoiding the round's {@link
- *       org.crosscut.site.team.Suspects}. {@link org.crosscut.site.team.Shortfall} says what is
+ *       org.crosscut.site.team.Distrust}. {@link org.crosscut.site.team.Shortfall} says what is
  *       lacking.
  *   <li>A node's {@link org.crosscut.site.team.Pulse} says how it answers its leader, and its
  *       {@link org.crosscut.site.team.Absence} how much of the time it runs.

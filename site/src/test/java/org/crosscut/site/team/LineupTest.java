@@ -43,7 +43,7 @@ class LineupTest {
   }
 
   private static List<String> team(Lineup lineup, List<Candidate> available, int useful) {
-    return lineup.team(available, needs(useful, 0.1), 0, false).orElseThrow();
+    return lineup.team(available, needs(useful, 0.1), 0).orElseThrow();
   }
 
   @Test
@@ -82,8 +82,7 @@ class LineupTest {
     assertEquals(2, lineup.ranks(9));
     assertEquals(List.of("a", "e"), team(lineup, up(all), 2));
     assertEquals(List.of("d", "e"), team(lineup, up(List.of(D, E)), 2));
-    assertEquals(
-        Optional.of(List.of("a", "e", "d")), lineup.team(up(all), needs(2, 2.5), 0, false));
+    assertEquals(Optional.of(List.of("a", "e", "d")), lineup.team(up(all), needs(2, 2.5), 0));
     assertEquals(1, new Lineup(List.of(D), D, true).ranks(9));
   }
 
@@ -92,7 +91,7 @@ class LineupTest {
     List<Member> all = withWorkers(45, A, D, E);
     Lineup lineup = new Lineup(all, A, true);
     assertEquals(List.of("w0", "w1", "w2"), team(lineup, up(all), 1));
-    List<String> full = lineup.team(up(all), needs(256, 30), 0, false).orElseThrow();
+    List<String> full = lineup.team(up(all), needs(256, 30), 0).orElseThrow();
     assertEquals(IntStream.range(0, 44).mapToObj(n -> "w" + n).toList(), full);
     assertEquals(
         List.of("w44", "d", "e", "a"),
@@ -100,7 +99,6 @@ class LineupTest {
             .map(spare -> spare.member().name())
             .filter(name -> !full.contains(name))
             .toList());
-    assertEquals(Optional.of(List.of("d", "w0", "w1")), lineup.team(up(all), needs(3, 1), 0, true));
   }
 
   @Test
@@ -117,21 +115,21 @@ class LineupTest {
   void aRoundKeepsItsNumberOfRanksWhileThereIsMemoryForThem() {
     Lineup lineup = new Lineup(List.of(A, D, E), A, false);
     List<Candidate> left = up(List.of(A, E));
-    assertEquals(Optional.of(List.of("a", "e", "a")), lineup.team(left, needs(3, 1), 3, false));
-    assertEquals(Optional.of(List.of("a", "e")), lineup.team(left, needs(3, 1.8), 3, false));
+    assertEquals(Optional.of(List.of("a", "e", "a")), lineup.team(left, needs(3, 1), 3));
+    assertEquals(Optional.of(List.of("a", "e")), lineup.team(left, needs(3, 1.8), 3));
   }
 
   @Test
   void aRoundThatDoesNotFitIsToldWhatWouldBeEnough() {
     List<Member> all = withWorkers(33, A, D, E);
     Lineup lineup = new Lineup(all, A, true);
-    assertEquals(Optional.empty(), lineup.team(up(all), needs(256, 45), 0, false));
+    assertEquals(Optional.empty(), lineup.team(up(all), needs(256, 45), 0));
     assertEquals(
         "not enough memory: the round needs 12 more workers with 1000 MiB of heap,"
             + " or 1407 MiB of heap at each of 32 workers",
         Shortfall.explain(lineup, up(all), needs(256, 45), List.of()));
     List<Member> more = withWorkers(45, A, D, E);
-    assertTrue(lineup.team(up(more), needs(256, 45), 0, false).isPresent());
+    assertTrue(lineup.team(up(more), needs(256, 45), 0).isPresent());
 
     Lineup alone = new Lineup(List.of(A), A, true);
     assertEquals(

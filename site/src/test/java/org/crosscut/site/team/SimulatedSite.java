@@ -56,7 +56,9 @@ final class SimulatedSite implements Supervisor.Site {
     final Seat seat;
     final Machine machine;
     final int[] arrived = new int[ranks];
-    final Absence absence;
+    final Absence absence = new Absence();
+    long tickedMillis = now;
+    long collectedMillis;
     int sent;
     int finished;
     long workedMillis;
@@ -64,11 +66,13 @@ final class SimulatedSite implements Supervisor.Site {
     Run(Seat seat, Machine machine) {
       this.seat = seat;
       this.machine = machine;
-      this.absence = new Absence(now, machine.collectedMillis);
+      this.collectedMillis = machine.collectedMillis;
     }
 
     void tick() {
-      absence.tick(now, machine.collectedMillis);
+      absence.tick(now - tickedMillis, machine.collectedMillis - collectedMillis);
+      tickedMillis = now;
+      collectedMillis = machine.collectedMillis;
       for (Run other : running()) {
         if (other.machine.runsAt(now) && !parted.test(other.machine, machine)) {
           arrived[other.seat.rank()] = Math.max(arrived[other.seat.rank()], other.sent);
@@ -95,7 +99,7 @@ final class SimulatedSite implements Supervisor.Site {
 
     Standing standing() {
       Headway headway = new Headway(finished, Collections.nCopies(ranks, sent), awaited());
-      return new Standing(seat.id(), headway, false, absence.millis());
+      return new Standing(seat.id(), headway, false, absence.millis(), false);
     }
   }
 
@@ -111,7 +115,7 @@ final class SimulatedSite implements Supervisor.Site {
   private final Lineup lineup;
   private final Needs needs;
   private final long roomBytes;
-  private final Suspects suspects = new Suspects();
+  private final Distrust distrust = new Distrust();
   private @Nullable Supervisor supervisor;
   private int ranks;
 
@@ -142,14 +146,14 @@ final class SimulatedSite implements Supervisor.Site {
   private Optional<Ending> lead() {
     if (supervisor != null) return supervisor.step(now);
     if (now >= POLL_MILLIS + TICK) {
-      suspects.choose(prompt(), this::team).ifPresent(this::begin);
+      distrust.choose(prompt(), this::team).ifPresent(this::begin);
     }
     return Optional.empty();
   }
 
   private void begin(List<String> nodes) {
     ranks = nodes.size();
-    supervisor = new Supervisor(nodes, this, suspects, now);
+    supervisor = new Supervisor(nodes, this, distrust, now);
   }
 
   private void tick(Machine machine) {
@@ -192,7 +196,7 @@ final class SimulatedSite implements Supervisor.Site {
   }
 
   private Optional<List<String>> team(List<Candidate> available) {
-    return lineup.team(available, needs, ranks, false);
+    return lineup.team(available, needs, ranks);
   }
 
   private List<Candidate> prompt() {
@@ -208,16 +212,16 @@ final class SimulatedSite implements Supervisor.Site {
   }
 
   @Override
-  public List<Supervisor.Spare> spares(int rank) {
+  public List<Supervisor.Spare> spares() {
     return lineup.spares(prompt(), needs, ranks).stream()
         .map(node -> node.member().name())
-        .map(name -> new Supervisor.Spare(name, roomBytes / needs.heapBytes(ranks)))
+        .map(name -> new Supervisor.Spare(name, roomBytes / needs.heapBytes(ranks), false))
         .toList();
   }
 
   @Override
   public boolean canDoWithout(String node) {
-    return team(suspects.trustedBut(node, prompt())).isPresent();
+    return team(distrust.trustedBut(node, prompt())).isPresent();
   }
 
   @Override

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** Programs that go wrong, on nodes that do not. {@link TeamSimulationTest} has the opposite. */
 class SupervisorTest implements Supervisor.Site {
   private final Map<String, Pulse> pulses = new HashMap<>();
-  private final Supervisor supervisor = new Supervisor(List.of("a", "b"), this, new Suspects(), 0);
+  private final Supervisor supervisor = new Supervisor(List.of("a", "b"), this, new Distrust(), 0);
 
   @Test
   void afterAReplayTheResultCountsOnlyIfAllThatWasSentWasReceived() {
@@ -33,7 +33,7 @@ class SupervisorTest implements Supervisor.Site {
     supervisor.ended(1, refusal);
     assertEquals(Optional.of(refusal), supervisor.step(0));
 
-    Supervisor replayed = new Supervisor(List.of("a", "b"), this, new Suspects(), 0);
+    Supervisor replayed = new Supervisor(List.of("a", "b"), this, new Distrust(), 0);
     pulse("a").refused();
     replayed.step(0);
     replayed.ended(1, refusal);
@@ -46,6 +46,35 @@ class SupervisorTest implements Supervisor.Site {
     assertEquals(Optional.empty(), supervisor.step(0));
     supervisor.ended(2, Ending.of(Kind.FAILED, "c failed"));
     assertEquals(aborted("c failed"), supervisor.step(0));
+  }
+
+  @Test
+  void aRankThatExhaustsTwoWorkersRefusesTheRoundAndIsKeptFromTheVoters() {
+    supervisor.hear(tight(1), 0);
+    pulse("b").refused();
+    assertEquals(Optional.empty(), supervisor.step(0));
+    supervisor.hear(tight(2), 0);
+    pulse("c").asked(0);
+    assertEquals(Optional.empty(), supervisor.step(Supervisor.SHARE_MILLIS));
+    assertEquals(List.of(new Seat(0, 0, "a"), new Seat(2, 1, "c")), supervisor.seats());
+    pulse("c").refused();
+    assertEquals(
+        Optional.of(Ending.of(Kind.REFUSED, "b and c ran out of memory; add memory or workers")),
+        supervisor.step(Supervisor.SHARE_MILLIS + 1));
+  }
+
+  @Test
+  void aVoterStandsInOnlyForTroubleThatGoesOn() {
+    pulse("a").asked(0);
+    pulse("b").asked(0);
+    supervisor.step(Pulse.SUSPECT_MILLIS);
+    assertEquals(List.of("a", "c", "b"), supervisor.seats().stream().map(Seat::node).toList());
+    supervisor.step(Supervisor.SHARE_MILLIS);
+    assertEquals(new Seat(3, 1, "voter"), supervisor.seats().getLast());
+  }
+
+  private static Standing tight(int seat) {
+    return new Standing(seat, new Headway(7, List.of(3, 0), null), false, 0, true);
   }
 
   @Test
@@ -71,7 +100,7 @@ class SupervisorTest implements Supervisor.Site {
   }
 
   private static Standing standing(int seat, Headway.@Nullable Wait wait, boolean awaitsSite) {
-    return new Standing(seat, new Headway(0, List.of(0, 0), wait), awaitsSite, 0);
+    return new Standing(seat, new Headway(0, List.of(0, 0), wait), awaitsSite, 0, false);
   }
 
   private static Optional<Ending> aborted(String reason) {
@@ -90,8 +119,8 @@ class SupervisorTest implements Supervisor.Site {
   }
 
   @Override
-  public List<Supervisor.Spare> spares(int rank) {
-    return List.of(new Supervisor.Spare("c", 1), new Supervisor.Spare("d", 1));
+  public List<Supervisor.Spare> spares() {
+    return List.of(new Supervisor.Spare("c", 1, false), new Supervisor.Spare("voter", 1, true));
   }
 
   @Override

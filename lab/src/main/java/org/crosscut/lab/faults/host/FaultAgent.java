@@ -2,6 +2,7 @@ package org.crosscut.lab.faults.host;
 
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -23,15 +24,20 @@ import java.lang.instrument.UnmodifiableClassException;
 import java.nio.file.Path;
 import java.security.ProtectionDomain;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Java agent that passes a node's syncs, free space and time of day through {@link Hooks}. The
- * monotonic clock is left alone, as it is when an operator or a time server sets the date.
+ * A Java agent that passes a node's syncs, socket writes, stages, free space and time of day
+ * through {@link Hooks}. The monotonic clock is left alone, as it is when an operator or a time
+ * server sets the date.
  */
 public final class FaultAgent implements ClassFileTransformer {
   private static final String CHANNEL = "sun.nio.ch.FileChannelImpl";
   private static final String FILE = "java.io.File";
+  private static final String SOCKET = "sun.nio.ch.NioSocketImpl";
+  private static final String STAGES = "org.crosscut.site.node.RankRun";
   private static final List<String> CLOCK_READERS =
       List.of(
           "java.time.Instant",
@@ -54,7 +60,7 @@ public final class FaultAgent implements ClassFileTransformer {
     // A local cluster runs each node in a folder that has the node's name.
     Hooks.obey(Path.of(folder).resolve(Path.of("").toAbsolutePath().getFileName()));
     jvm.addTransformer(new FaultAgent(), true);
-    jvm.retransformClasses(Class.forName(CHANNEL), Class.forName(FILE));
+    jvm.retransformClasses(Class.forName(CHANNEL), Class.forName(FILE), Class.forName(SOCKET));
     for (String name : CLOCK_READERS) {
       jvm.retransformClasses(Class.forName(name));
     }
@@ -70,6 +76,12 @@ public final class FaultAgent implements ClassFileTransformer {
     if (name.equals(FILE)) {
       return rewrite(bytes, "getUsableSpace", FaultAgent::hookSpace);
     }
+    if (name.equals(SOCKET)) {
+      return rewrite(bytes, "implWrite", first(FaultAgent::hookWrite));
+    }
+    if (name.equals(STAGES)) {
+      return rewrite(bytes, "stage", first(FaultAgent::hookStage));
+    }
     boolean readsClock =
         CLOCK_READERS.contains(name)
             || (name.startsWith("org.crosscut.")
@@ -82,6 +94,26 @@ public final class FaultAgent implements ClassFileTransformer {
         classFiles.parse(bytes),
         ClassTransform.transformingMethodBodies(
             method -> method.methodName().stringValue().matches(methods), change));
+  }
+
+  private static CodeTransform first(Consumer<CodeBuilder> hook) {
+    return CodeTransform.ofStateful(() -> {
+      AtomicBoolean begun = new AtomicBoolean();
+      return (code, next) -> {
+        if (!begun.getAndSet(true)) hook.accept(code);
+        code.with(next);
+      };
+    });
+  }
+
+  private static void hookWrite(CodeBuilder code) {
+    code.aload(0)
+        .getfield(ClassDesc.of(SOCKET), "port", CD_int)
+        .invokestatic(HOOKS, "beforeWrite", MethodTypeDesc.of(CD_void, CD_int));
+  }
+
+  private static void hookStage(CodeBuilder code) {
+    code.aload(2).invokestatic(HOOKS, "beforeStage", MethodTypeDesc.of(CD_void, CD_String));
   }
 
   private static void hookSync(CodeBuilder code, CodeElement next) {

@@ -20,7 +20,7 @@ import java.util.concurrent.locks.LockSupport;
  * own classes, so it may use no other class of ours. Each node has a folder:
  *
  * <pre>
- * switches       clockOffsetMillis:i64 disk:i64, mapped by both the node and the test
+ * switches       clockOffsetMillis:i64 disk:i64 cutPort:i64 stage:i64 held:i64, mapped by node and test
  * FROM-TO-ID     a hard link to a file whose bytes FROM to TO a failed sync has dropped
  * </pre>
  */
@@ -28,12 +28,15 @@ public final class Hooks {
   static final String SWITCHES = "switches";
   static final int CLOCK_AT = 0;
   static final int DISK_AT = Long.BYTES;
+  static final int CUT_PORT_AT = 2 * Long.BYTES;
+  static final int STAGE_AT = 3 * Long.BYTES;
+  static final int HELD_AT = 4 * Long.BYTES;
   static final long SOUND = 0;
   static final long HUNG = 1;
   static final long FAILING = 2;
   static final long FULL = 3;
 
-  private static final int SWITCHES_BYTES = 2 * Long.BYTES;
+  private static final int SWITCHES_BYTES = 5 * Long.BYTES;
   private static final long POLL_NANOS = 10_000_000;
 
   /** How much of each file its last good sync covered. */
@@ -64,6 +67,21 @@ public final class Hooks {
 
   public static long usableSpace(long trueBytes) {
     return switches.getLong(DISK_AT) == FULL ? 0 : trueBytes;
+  }
+
+  /** Holds back, in silence, what this node writes to the port that it is cut from. */
+  public static void beforeWrite(int remotePort) {
+    while (switches.getLong(CUT_PORT_AT) == remotePort) {
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+  }
+
+  /** Holds a rank as it begins the stage that the test waits for. */
+  public static void beforeStage(String stage) {
+    while (switches.getLong(STAGE_AT) == stage.hashCode()) {
+      switches.putLong(HELD_AT, stage.hashCode());
+      LockSupport.parkNanos(POLL_NANOS);
+    }
   }
 
   /**

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,8 +17,8 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 
 /**
- * The disks and clocks of a local cluster whose nodes were started with {@link #jvmOption}. A
- * setting takes effect at once, and outlasts the node's restarts.
+ * The disks, clocks and connections of a local cluster whose nodes were started with {@link
+ * #jvmOption}. A setting takes effect at once, and outlasts the node's restarts.
  */
 public final class HostFaults {
   /** How a node's disk behaves. */
@@ -64,6 +65,21 @@ public final class HostFaults {
     set(node, Hooks.CLOCK_AT, ahead.toMillis());
   }
 
+  /** Holds back all that the node writes to connections that it opens to a port; 0 for none. */
+  public void cutFromPort(String node, int port) {
+    set(node, Hooks.CUT_PORT_AT, port);
+  }
+
+  /** Has the node's ranks wait as they begin a stage of a round, until another is named, or "". */
+  public void holdAtStage(String node, String stage) {
+    set(node, Hooks.STAGE_AT, stage.hashCode());
+    set(node, Hooks.HELD_AT, 0);
+  }
+
+  public boolean isHeldAt(String node, String stage) {
+    return switches(node).getLong(Hooks.HELD_AT) == stage.hashCode();
+  }
+
   /** Forgets a stopped node's page cache: the bytes of each sync that failed turn to zeros. */
   public void remount(String node) {
     try (DirectoryStream<Path> links = Files.newDirectoryStream(folder.resolve(node), "*-*-*")) {
@@ -83,8 +99,12 @@ public final class HostFaults {
   }
 
   private void set(String node, int at, long value) {
+    switches(node).putLong(at, value);
+  }
+
+  private ByteBuffer switches(String node) {
     try {
-      Hooks.switchesIn(folder.resolve(node)).putLong(at, value);
+      return Hooks.switchesIn(folder.resolve(node));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,6 @@
 package org.crosscut.site.team;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -11,9 +12,28 @@ import java.util.function.Function;
 import org.crosscut.site.team.Lineup.Candidate;
 
 /** What one round's teams have learnt against a site's nodes. No node is barred if it is needed. */
-public final class Suspects {
+public final class Distrust {
   private final Set<String> passedOver = new HashSet<>();
   private final Map<String, Set<String>> partedFrom = new TreeMap<>();
+  private final Map<Integer, List<Host>> tightLosses = new TreeMap<>();
+
+  /**
+   * Notes a seat that was lost with its heap mostly full, and returns the nodes that its rank has
+   * cost if that can no longer be chance: two at one point of the program, or any three.
+   */
+  List<String> lostWhileTight(Host host) {
+    List<Host> lost = tightLosses.computeIfAbsent(host.seat.rank(), _ -> new ArrayList<>());
+    if (lost.contains(host)) return List.of();
+    boolean again =
+        lost.size() >= 2 || lost.stream().anyMatch(o -> o.progress() == host.progress());
+    lost.add(host);
+    return again ? lost.stream().map(Host::node).toList() : List.of();
+  }
+
+  /** Whether the rank may need more memory than was estimated. */
+  boolean mayExhaust(int rank) {
+    return tightLosses.containsKey(rank);
+  }
 
   /** Makes the node a last choice. */
   void passOver(String node) {

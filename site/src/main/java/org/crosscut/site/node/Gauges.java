@@ -1,0 +1,43 @@
+package org.crosscut.site.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+
+/** This process's use of its cores and its heap. Each reading is cheap. */
+final class Gauges {
+  private static final List<GarbageCollectorMXBean> COLLECTORS =
+      ManagementFactory.getGarbageCollectorMXBeans();
+  private static final OperatingSystemMXBean SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
+  /** It runs only when nothing else has made room, and leaves only what is live. */
+  private static final String FULL_COLLECTOR = "G1 Old Generation";
+
+  private Gauges() {}
+
+  static long cpuMillis() {
+    return SYSTEM.getProcessCpuTime() / 1_000_000;
+  }
+
+  /** The total of the collector's pauses. */
+  static long collectingMillis() {
+    return COLLECTORS.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
+  }
+
+  static long collections() {
+    return COLLECTORS.stream().mapToLong(GarbageCollectorMXBean::getCollectionCount).sum();
+  }
+
+  static long fullCollections() {
+    return COLLECTORS.stream()
+        .filter(collector -> collector.getName().equals(FULL_COLLECTOR))
+        .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+        .sum();
+  }
+
+  static long usedBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+}
