@@ -49,13 +49,14 @@ class PrivacyTest {
           .toList();
 
   private static final Set<String> BETWEEN_BANKS =
-      Set.of("offer", "request", "sketch", "names", "ghost-classes", "label-changes");
+      Set.of("greeting", "offer", "request", "sketch", "names", "ghost-classes", "label-changes");
   private static final Set<String> TO_THE_HUB =
       Set.of(
           "row-count",
           "upload",
           "upload-part",
           "earlier-labels",
+          "earlier-page",
           "label-changes",
           "cluster-sums",
           "tally-sums");
