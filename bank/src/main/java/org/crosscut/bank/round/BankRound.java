@@ -15,6 +15,7 @@ import org.crosscut.bank.round.groups.Grouping;
 import org.crosscut.bank.round.names.AccountPages;
 import org.crosscut.bank.round.names.AlignedShare;
 import org.crosscut.bank.round.names.Alignment;
+import org.crosscut.bank.round.names.OwnNames;
 import org.crosscut.bank.round.upload.HubPost;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.bank.round.upload.Sparsifying;
@@ -26,6 +27,7 @@ import org.crosscut.bsp.Team;
 import org.crosscut.ledger.Shards;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bank's round, as each of its ranks runs it: build the share, align, sparsify, upload, refine
@@ -41,8 +43,33 @@ public final class BankRound {
   private final LastingTeam team = new LastingTeam();
   private final Kept<BuiltShare> keptShare = new Kept<>();
 
-  /** A share whose accounts are being aligned, and the greetings that each bank sent. */
-  private record Aligning(BuiltShare built, List<Greeting> heard, Aside<Alignment> alignment) {}
+  /** A share whose accounts are being aligned on another thread, which waits for the peers. */
+  private final class Aligning implements AutoCloseable {
+    private final BuiltShare built;
+    private final List<Long> cuts;
+    private final Aside<Alignment> alignment;
+    private @Nullable AlignedShare aligned;
+
+    Aligning(BuiltShare built, List<Greeting> heard, Aside<Alignment> alignment) {
+      this.built = built;
+      this.cuts = heard.stream().map(Greeting::cut).toList();
+      this.alignment = alignment;
+    }
+
+    /** Collective, the first time. */
+    AlignedShare await(Progress progress) {
+      if (aligned == null) {
+        progress.stage("align");
+        aligned = AlignedShare.of(built.share(), alignment.await());
+      }
+      return aligned;
+    }
+
+    @Override
+    public void close() {
+      alignment.close();
+    }
+  }
 
   public BankRound(RoundSpec spec, int bank) {
     this.spec = spec;
@@ -84,22 +111,20 @@ public final class BankRound {
         built, heard, new Aside<>("align", () -> Alignment.of(aligner, slices.get())));
   }
 
-  /** The peers are waited for on another thread, while the team estimates resistances. */
   private Closing upload(Aligning aligning, Courier courier, Progress progress) {
     Share share = aligning.built.share();
-    try (Aside<Alignment> alignment = aligning.alignment) {
-      progress.stage("resistances");
-      Sparsifying sparsifying = spec.hasGroups() ? null : new Sparsifying(spec, bank, share);
-      progress.stage("align");
-      AlignedShare aligned = AlignedShare.of(share, alignment.await());
-      List<Long> cuts = aligning.heard.stream().map(Greeting::cut).toList();
-      Post post = new Post(spec, bank, cuts, courier, aligned.map());
-      progress.stage("sample");
-      if (sparsifying == null) {
-        return new Closing(aligning.built, aligned.names(), post, Grouping.upload(share, post));
+    Supplier<Post> post =
+        () -> new Post(spec, bank, aligning.cuts, courier, aligning.await(progress).map());
+    try (aligning) {
+      if (spec.hasGroups()) {
+        progress.stage("resistances");
+        OwnNames names = aligning.await(progress).names();
+        progress.stage("sample");
+        return new Closing(aligning.built, names, post.get(), Grouping.upload(share, post.get()));
       }
-      sparsifying.upload(post);
-      return new Closing(aligning.built, aligned.names(), post, new HubPost(post));
+      new Sparsifying(share, post, progress).upload(spec, bank);
+      OwnNames names = aligning.await(progress).names();
+      return new Closing(aligning.built, names, post.get(), new HubPost(post.get()));
     }
   }
 }

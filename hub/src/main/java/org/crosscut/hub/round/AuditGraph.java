@@ -38,8 +38,7 @@ public final class AuditGraph {
     out.writeVarInt(spec.banks().size());
     spec.banks().forEach(out::writeString);
     layout.indexes().forEach(out::writeBytes);
-    forEachPart(
-        layout, (upload, number) -> out.writeBytes(Delivery.fetch(courier, upload, number)));
+    forEachPart(layout, (upload, number) -> out.writeBytes(upload.receive(courier, number)));
     return Envelope.seal(NAME, 1, out.toArray());
   }
 

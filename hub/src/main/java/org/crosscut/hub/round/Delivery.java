@@ -1,10 +1,16 @@
 package org.crosscut.hub.round;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.crosscut.base.Aborted;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.protocol.Courier;
@@ -28,16 +34,27 @@ final class Delivery {
   private final int rank;
   private final Courier courier;
   private final Tiling tiling;
+  private final IntUnaryOperator rosterPages;
   private final Consumer<Layout> admit;
   private final byte[][] indexes;
   private final AtomicInteger indexesMissing;
 
-  /** {@code admit} is called once, as soon as the last index has come. */
-  Delivery(RoundSpec spec, int rank, Courier courier, Tiling tiling, Consumer<Layout> admit) {
+  /**
+   * @param rosterPages from a bank's rows, how many parts come before its edges
+   * @param admit is called once, as soon as the last index has come
+   */
+  Delivery(
+      RoundSpec spec,
+      int rank,
+      Courier courier,
+      Tiling tiling,
+      IntUnaryOperator rosterPages,
+      Consumer<Layout> admit) {
     this.spec = spec;
     this.rank = rank;
     this.courier = courier;
     this.tiling = tiling;
+    this.rosterPages = rosterPages;
     this.admit = admit;
     this.indexes = new byte[spec.hub()][];
     this.indexesMissing = new AtomicInteger(spec.hub());
@@ -51,23 +68,34 @@ final class Delivery {
 
   /** Gives {@code reader} each part that this rank reads, from several threads. */
   void deliver(Consumer<Part> reader) {
-    List<Feed.Source<Part>> banks =
-        IntStream.range(0, spec.hub())
-            .<Feed.Source<Part>>mapToObj(bank -> sink -> receiveFromBank(bank, sink))
-            .toList();
-    Feed.drain(banks, parts -> Parallel.forEach(parts.size(), i -> reader.accept(parts.get(i))));
+    List<Feed.Source<Part>> sources = new ArrayList<>();
+    for (int bank : IntStream.range(0, spec.hub()).toArray()) {
+      BlockingQueue<Upload> index = new ArrayBlockingQueue<>(1);
+      // A thread of its own, as parts may wait for the hub's word, which waits for all indexes.
+      sources.add(_ -> index.add(upload(bank)));
+      sources.add(sink -> receiveFromBank(bank, index, sink));
+    }
+    Feed.drain(sources, parts -> Parallel.forEach(parts.size(), i -> reader.accept(parts.get(i))));
   }
 
-  private void receiveFromBank(int bank, Consumer<Part> sink) {
-    Upload upload = upload(bank);
-    for (int number : tiling.partsOf(rank, upload)) {
-      sink.accept(new Part(upload, number, fetch(courier, upload, number)));
+  /** Most of an upload comes long before its index, and is taken off the gateway meanwhile. */
+  private void receiveFromBank(int bank, BlockingQueue<Upload> index, Consumer<Part> sink) {
+    int[] numbers = tiling.partsOf(rank, bank, rosterPages.applyAsInt(tiling.banks().count(bank)));
+    Map<String, byte[]> ahead = Upload.receiveAhead(courier, bank, numbers);
+    Upload upload = await(index);
+    for (int number : numbers) {
+      sink.accept(new Part(upload, number, upload.receive(courier, number, ahead)));
     }
   }
 
-  /** Waits for one part. */
-  static byte[] fetch(Courier courier, Upload upload, int number) {
-    return courier.receive(upload.stamp().bank(), upload.partTopic(number));
+  /** If the index cannot be had, its own thread says why, and this one is interrupted. */
+  private static Upload await(BlockingQueue<Upload> index) {
+    try {
+      return index.take();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Aborted("interrupted", e);
+    }
   }
 
   /** From one thread for each bank at a time. */
@@ -83,6 +111,10 @@ final class Delivery {
       throw new FormatException(
           "bank %d announced %d rows, but uploaded %d"
               .formatted(bank, tiling.banks().count(bank), upload.header().vertices()));
+    }
+    if (upload.rosterPages() != rosterPages.applyAsInt(upload.header().vertices())) {
+      throw new FormatException(
+          "bank %d's roster has %d pages".formatted(bank, upload.rosterPages()));
     }
     return upload;
   }

@@ -19,6 +19,7 @@ import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.GroupNumbers;
+import org.crosscut.protocol.wire.RosterPage;
 import org.crosscut.protocol.wire.RowCount;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadFlow;
@@ -129,7 +130,7 @@ public final class HubRound {
           }
           progress.stage("merge");
         };
-    Delivery delivery = new Delivery(spec, team.rank(), courier, tiling, admit);
+    Delivery delivery = new Delivery(spec, team.rank(), courier, tiling, RosterPage::count, admit);
     Supplier<Merged> merge =
         () -> {
           keptSolution.drop();

@@ -8,7 +8,6 @@ import org.crosscut.bsp.Partition;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Topics;
-import org.crosscut.protocol.wire.Upload;
 
 /**
  * Which rank works on which rows. It follows from the banks' sizes alone, which come before any
@@ -128,17 +127,16 @@ final class Tiling {
   }
 
   /** The parts of an upload that a rank reads. Rosters' pages go round the ranks, from the last. */
-  int[] partsOf(int rank, Upload upload) {
-    int bank = upload.stamp().bank();
+  int[] partsOf(int rank, int bank, int rosterPages) {
     int ranks = vertices.ranks();
     IntStream rosters =
-        IntStream.range(0, upload.rosterPages())
+        IntStream.range(0, rosterPages)
             .filter(page ->
                 rank == ranks - 1 - (page * banks.ranks() + bank) % (ranks - firstWorker(ranks)));
     IntStream pages =
         strips(rank).stream()
             .filter(strip -> strip.bank == bank)
-            .mapToInt(strip -> upload.rosterPages() + strip.page());
+            .mapToInt(strip -> rosterPages + strip.page());
     return IntStream.concat(rosters, pages).toArray();
   }
 }

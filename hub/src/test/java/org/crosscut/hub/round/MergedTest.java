@@ -49,6 +49,8 @@ class MergedTest {
   /** So few that many pairs pay each other, and that each has a long row. */
   private static final int BUSY_ROWS = 20;
 
+  private static final int ROSTER_PAGE = EdgePage.ROWS / 2;
+
   private final SplittableRandom random = new SplittableRandom(1);
   private final EdgeList all = new EdgeList();
   private final int[] paidEdges = new int[IntStream.of(ROWS).sum()];
@@ -157,7 +159,7 @@ class MergedTest {
   @Test
   void aFailedFetchIsNotTakenForDamage() {
     IntStream.range(0, BANKS).forEach(b -> slot(b, Upload.TOPIC).complete(uploads.get(b).index()));
-    slot(0, Upload.partTopic(0, false)).completeExceptionally(new Aborted("the read failed"));
+    slot(0, Upload.partTopic(0, 0)).completeExceptionally(new Aborted("the read failed"));
     Tiling tiling = new Tiling(ROWS, 1);
     Delivery delivery = delivery(Team.SOLO, tiling, () -> {});
     assertThrows(Aborted.class, () -> Merged.of(Team.SOLO, tiling, delivery, Long.MAX_VALUE));
@@ -188,7 +190,8 @@ class MergedTest {
   }
 
   private Delivery delivery(Team team, Tiling tiling, Runnable admit) {
-    return new Delivery(SPEC, team.rank(), courier, tiling, _ -> admit.run());
+    return new Delivery(
+        SPEC, team.rank(), courier, tiling, rows -> rows / ROSTER_PAGE + 1, _ -> admit.run());
   }
 
   private CompletableFuture<byte[]> slot(int bank, String topic) {
@@ -199,8 +202,7 @@ class MergedTest {
     Sealed upload = uploads.get(bank);
     slot(bank, Upload.TOPIC).complete(upload.index());
     for (int number = 0; number < upload.parts().size(); number++) {
-      slot(bank, Upload.open(upload.index(), 1, bank).partTopic(number))
-          .complete(upload.parts().get(number));
+      slot(bank, Upload.partTopic(number, 0)).complete(upload.parts().get(number));
     }
   }
 
@@ -232,7 +234,7 @@ class MergedTest {
   /** Far shorter pages than a bank's, of which the last may be empty. */
   private static List<byte[]> inPages(Roster roster) {
     int[] rows = roster.rows();
-    int length = EdgePage.ROWS / 2;
+    int length = ROSTER_PAGE;
     return IntStream.rangeClosed(0, rows.length / length)
         .mapToObj(page ->
             RosterPage.encode(roster, rows, rows.length, page * length, (page + 1) * length))

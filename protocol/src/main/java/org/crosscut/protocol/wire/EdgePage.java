@@ -42,11 +42,7 @@ public record EdgePage(int firstRow, int[] start, int[] target, int[] step) {
   /** {@code blockStarts} is the roster's, and {@code targets} counts the bank's rows and ghosts. */
   public byte[] encode(int[] blockStarts, int targets) {
     SymbolWriter out = new SymbolWriter(2 * target.length + RowCoder.RUNS * rows());
-    long sum = 0;
-    for (int each : step) {
-      sum += each;
-    }
-    int usualStep = (int) Math.round((double) sum / Math.max(1, step.length));
+    int usualStep = StepCoder.usualStep(this);
     out.put(RowCoder.SIZES, target.length);
     out.putSigned(RowCoder.SIZES, usualStep);
     RowCoder coder = new RowCoder(this, usualStep, blockStarts[blockStarts.length - 1], targets);

@@ -1,8 +1,5 @@
 package org.crosscut.protocol.wire;
 
-import org.crosscut.base.codec.FormatException;
-import org.crosscut.base.codec.WeightCode;
-
 /**
  * Writes or reads the rows of one {@link EdgePage} in order, and holds the contexts that both
  * directions must choose alike.
@@ -10,7 +7,6 @@ import org.crosscut.base.codec.WeightCode;
 final class RowCoder {
   static final int RUNS = 3;
   private static final int PLACES_IN_BLOCK = 8;
-  private static final int EARLIER_STEPS = 4;
 
   static final int SIZES = 0;
   private static final int GAP = SIZES + 1;
@@ -20,8 +16,7 @@ final class RowCoder {
   private final int firstRow;
   private final int[] start;
   private final int[] target;
-  private final int[] step;
-  private final int usualStep;
+  private final StepCoder steps;
 
   /** Where each run's targets begin: the next row, the next block, the ghosts; then their end. */
   private final int[] bounds;
@@ -32,8 +27,7 @@ final class RowCoder {
     this.firstRow = page.firstRow();
     this.start = page.start();
     this.target = page.target();
-    this.step = page.step();
-    this.usualStep = usualStep;
+    this.steps = new StepCoder(page, usualStep, rows, STEP);
     this.bounds = new int[] {firstRow, firstRow, rows, targets};
   }
 
@@ -56,10 +50,7 @@ final class RowCoder {
       out.put(countContext(run), to - from);
       out.putAscending(gapContext(run), target, from, to, bounds[run], bounds[run + 1]);
     }
-    long sum = usualStep;
-    for (int e = start[i]; e < start[i + 1]; sum += step[e++]) {
-      out.putSigned(stepContext(e - start[i], target[e]), step[e] - mean(sum, e - start[i]));
-    }
+    steps.write(i, out);
   }
 
   void read(int i, SymbolReader in) {
@@ -70,13 +61,7 @@ final class RowCoder {
       in.getAscending(gapContext(run), target, from, to, bounds[run], bounds[run + 1]);
     }
     start[i + 1] = to;
-    long sum = usualStep;
-    for (int e = start[i]; e < to; sum += step[e++]) {
-      step[e] = in.getSigned(stepContext(e - start[i], target[e])) + mean(sum, e - start[i]);
-      if (step[e] < WeightCode.MIN_STEP || step[e] > WeightCode.MAX_STEP) {
-        throw new FormatException("no weight has step " + step[e]);
-      }
-    }
+    steps.read(i, in);
   }
 
   private static int gapContext(int run) {
@@ -87,13 +72,5 @@ final class RowCoder {
   private int countContext(int run) {
     int place = run > 0 ? 0 : (int) ((long) (bounds[1] - bounds[0]) * PLACES_IN_BLOCK / blockRows);
     return COUNT + run * PLACES_IN_BLOCK + place;
-  }
-
-  private int stepContext(int earlier, int far) {
-    return STEP + 2 * Math.min(earlier, EARLIER_STEPS) + (far < bounds[2] ? 0 : 1);
-  }
-
-  private static int mean(long sum, int earlier) {
-    return (int) Math.floorDiv(sum, earlier + 1);
   }
 }

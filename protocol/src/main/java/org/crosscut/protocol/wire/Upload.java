@@ -3,9 +3,12 @@ package org.crosscut.protocol.wire;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
@@ -15,31 +18,39 @@ import org.crosscut.protocol.Courier;
 
 /**
  * The index of one bank's sparsifier, and the only way to open its parts. The first parts are
- * {@link RosterPage}s, and the rest are the {@link EdgePage}s in order.
+ * {@link RosterPage}s, and the rest are the {@link EdgePage}s in order. Those may each travel in
+ * several {@link EdgeLayers}.
  *
  * <pre>
- * Index    = Envelope("upload", 2, Stamp contents:bytes {@link UploadHeader Errors} redrawn:bool)
+ * Index    = Envelope("upload", 3, Stamp contents:bytes {@link UploadHeader Errors} layers:varint)
  * contents = {@link UploadHeader Header} (length:varint sha256:bytes)*       one pair a part
- * Part     = Envelope("upload-part", 2, round:varint bank:varint cut:varint number:varint body:bytes)
+ * Part     = Envelope("upload-part", 2, early:bool round:varint bank:varint cut:varint
+ *                     number:varint body:bytes)
  * Stamp    = round:varint bank:varint cut:varint hash:bytes      hash = SHA-256 of contents
  * </pre>
  *
- * <p>The index has the hash of every part's body. So a part from another round, bank, cut or
- * sample, or in another place, fails on read; and yet a part can leave as soon as it is coded.
+ * <p>Each layer travels as a Part. The body of a whole page is its only layer, or else {@code
+ * layer:bytes} for each.
  *
- * <p>Stored audits may hold earlier versions. A part of version 1 has a whole Stamp before its
- * number. In an index of version 1 the errors follow the header, and nothing follows the contents.
+ * <p>The index has the hash of every whole body. So a part from another round, bank, cut or sample,
+ * or in another place, fails on read; and yet a part can leave as soon as it is coded.
+ *
+ * <p>Stored audits may hold earlier versions, whose pages have one layer. A part of version 1 has a
+ * whole Stamp before its number. An index of version 2 ends with a bool that no reader needs. In
+ * one of version 1 the errors follow the header, and nothing follows the contents.
  */
 public final class Upload {
   /** The topic of the index. */
   public static final String TOPIC = "upload";
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+  private static final int PART_VERSION = 2;
+  private static final int MOST_LAYERS = 3;
   private static final String PART = "upload-part";
 
   private final Stamp stamp;
   private final UploadHeader header;
-  private final boolean redrawn;
+  private final int layers;
   private final IntArrayList lengths = new IntArrayList();
   private final List<byte[]> hashes = new ArrayList<>();
 
@@ -59,7 +70,11 @@ public final class Upload {
     ByteReader in = new ByteReader(contents);
     this.stamp = stamp;
     this.header = UploadHeader.read(in, version == 1 ? in : rest);
-    this.redrawn = version > 1 && rest.readBoolean();
+    if (version == 2) rest.readBoolean();
+    this.layers = version < VERSION ? 1 : rest.readVarInt();
+    if (layers < 1 || layers > MOST_LAYERS) {
+      throw new FormatException("expected 1 to %d layers, found %d".formatted(MOST_LAYERS, layers));
+    }
     rest.expectEnd();
     while (rosterPages() < 1 || in.remaining() > 0) {
       lengths.add(in.readVarInt());
@@ -67,42 +82,64 @@ public final class Upload {
     }
   }
 
-  /** What the index says of one part. */
-  public static byte[] entry(byte[] body) {
+  /** What the index says of a part that has these layers. */
+  public static byte[] entry(List<byte[]> layers) {
+    byte[] body = wholeBody(layers);
     return new ByteWriter().writeVarInt(body.length).writeBytes(sha256(body)).toArray();
+  }
+
+  /** What the index says of a part that has one layer. */
+  public static byte[] entry(byte[] body) {
+    return entry(List.of(body));
+  }
+
+  /** The body that the index knows a part by. */
+  public static byte[] wholeBody(List<byte[]> layers) {
+    if (layers.size() == 1) {
+      return layers.getFirst();
+    }
+    ByteWriter body = new ByteWriter();
+    layers.forEach(body::writeBytes);
+    return body.toArray();
   }
 
   /**
    * Seals an index.
    *
    * @param entries each part's {@link #entry}, end to end
-   * @param redrawn whether another sample's pages may have gone ahead
+   * @param layers how many each page of edges has
    */
   public static byte[] index(
-      long round, int bank, UploadHeader header, byte[] entries, boolean redrawn) {
+      long round, int bank, UploadHeader header, byte[] entries, int layers) {
     ByteWriter fields = new ByteWriter();
     header.write(fields);
     byte[] contents = fields.writeRaw(entries, 0, entries.length).toArray();
     Stamp stamp = new Stamp(round, bank, header.peers().get(bank).cut(), Sha256.hexOf(contents));
     ByteWriter out = UploadHeader.writeErrors(header.errors(), stamp.write().writeBytes(contents));
-    return Envelope.seal(TOPIC, VERSION, out.writeBoolean(redrawn).toArray());
+    return Envelope.seal(TOPIC, VERSION, out.writeVarInt(layers).toArray());
   }
 
-  /** Seals a part. */
+  /** Seals a part, or a layer of it that may be the last. */
   public static byte[] part(long round, int bank, long cut, int number, byte[] body) {
-    ByteWriter head = new ByteWriter().writeVarLong(round).writeVarInt(bank).writeVarLong(cut);
-    return Envelope.seal(
-        PART, VERSION, head.writeVarInt(number).writeVarInt(body.length).toArray(), body);
+    return part(round, bank, cut, number, body, false);
   }
 
-  /** {@code redrawn} says that it is a page of a sample that replaces another. */
-  public static String partTopic(int number, boolean redrawn) {
-    return Topics.piece(redrawn ? TOPIC + "/redrawn" : TOPIC, number);
+  /** {@code early} says that it is a first layer with no weights, which another must follow. */
+  public static byte[] part(
+      long round, int bank, long cut, int number, byte[] body, boolean early) {
+    ByteWriter head = new ByteWriter().writeBoolean(early).writeVarLong(round).writeVarInt(bank);
+    head.writeVarLong(cut).writeVarInt(number).writeVarInt(body.length);
+    return Envelope.seal(PART, PART_VERSION, head.toArray(), body);
+  }
+
+  public static String partTopic(int number, int layer) {
+    String first = Topics.piece(TOPIC, number);
+    return layer == 0 ? first : Topics.piece(first, layer);
   }
 
   /** Reads an index, which must be this bank's for this round. */
   public static Upload open(byte[] index, long round, int bank) {
-    int version = Envelope.version(index) == 1 ? 1 : VERSION;
+    int version = Math.clamp(Envelope.version(index), 1, VERSION);
     ByteReader in = Envelope.read(TOPIC, version, index);
     Stamp stamp = Stamp.read(in);
     byte[] contents = in.readBytes();
@@ -112,13 +149,41 @@ public final class Upload {
     return upload;
   }
 
-  public String partTopic(int number) {
-    return partTopic(number, redrawn && number >= rosterPages());
+  /**
+   * Waits for those layers of some parts that must come, which needs no index. Returns them by
+   * topic.
+   */
+  public static Map<String, byte[]> receiveAhead(Courier courier, int bank, int[] numbers) {
+    Map<String, byte[]> ahead = new HashMap<>();
+    List<String> following = new ArrayList<>();
+    for (int number : numbers) {
+      byte[] part = courier.receive(bank, partTopic(number, 0));
+      ahead.put(partTopic(number, 0), part);
+      if (Envelope.read(PART, PART_VERSION, part).readBoolean()) {
+        following.add(partTopic(number, 1));
+      }
+    }
+    following.forEach(topic -> ahead.put(topic, courier.receive(bank, topic)));
+    return ahead;
   }
 
-  /** Waits for a part. */
+  /** Waits for all layers of a part, and returns it whole. */
   public byte[] receive(Courier courier, int number) {
-    return courier.receive(stamp.bank, partTopic(number));
+    return receive(courier, number, new HashMap<>());
+  }
+
+  /** The same, but takes what it can out of the result of {@link #receiveAhead}. */
+  public byte[] receive(Courier courier, int number, Map<String, byte[]> ahead) {
+    List<byte[]> sealed =
+        IntStream.range(0, number < rosterPages() ? 1 : layers)
+            .mapToObj(layer -> partTopic(number, layer))
+            .map(t -> ahead.containsKey(t) ? ahead.remove(t) : courier.receive(stamp.bank, t))
+            .toList();
+    if (sealed.size() == 1) {
+      return sealed.getFirst();
+    }
+    byte[] body = wholeBody(sealed.stream().map(layer -> unseal(number, layer)).toList());
+    return part(stamp.round, stamp.bank, stamp.cut, number, body);
   }
 
   public Stamp stamp() {
@@ -154,26 +219,41 @@ public final class Upload {
   /** Reads a later part, as {@link EdgePage#decode} does. */
   public EdgePage page(int number, byte[] part, IntConsumer blockStarts) {
     int targets = header.ghostStarts()[header.peers().size()];
-    return EdgePage.decode(
-        body(number, part), number - rosterPages(), header.vertices(), targets, blockStarts);
+    byte[] body = body(number, part);
+    List<byte[]> bodies = List.of(body);
+    if (layers > 1) {
+      ByteReader in = new ByteReader(body);
+      bodies = IntStream.range(0, layers).mapToObj(_ -> in.readBytes()).toList();
+      in.expectEnd();
+    }
+    return new EdgeLayers(number - rosterPages(), header.vertices(), targets)
+        .decode(bodies, blockStarts);
   }
 
   private byte[] body(int number, byte[] part) {
+    byte[] body = unseal(number, part);
+    if (!Arrays.equals(sha256(body), hashes.get(number))) {
+      throw new FormatException(
+          "expected part %d of %s, found one with another hash".formatted(number, stamp));
+    }
+    return body;
+  }
+
+  private byte[] unseal(int number, byte[] part) {
     boolean first = Envelope.version(part) == 1;
-    ByteReader in = Envelope.read(PART, first ? 1 : VERSION, part);
+    ByteReader in = Envelope.read(PART, first ? 1 : PART_VERSION, part);
+    if (!first) in.readBoolean();
     requireStamp(
         stamp,
         first
             ? Stamp.read(in)
             : new Stamp(in.readVarLong(), in.readVarInt(), in.readVarLong(), stamp.hash));
     int found = in.readVarInt();
-    byte[] body = in.readBytes();
-    if (found != number || !Arrays.equals(sha256(body), hashes.get(number))) {
+    if (found != number) {
       throw new FormatException(
-          "expected part %d of %s, found part %d with another hash"
-              .formatted(number, stamp, found));
+          "expected part %d of %s, found part %d".formatted(number, stamp, found));
     }
-    return body;
+    return in.readBytes();
   }
 
   private static void requireStamp(Stamp expected, Stamp found) {

@@ -6,7 +6,8 @@
  *   <li>{@link org.crosscut.protocol.wire.GhostClasses}: bank to bank.
  *   <li>{@link org.crosscut.protocol.wire.Upload}, with its {@link
  *       org.crosscut.protocol.wire.UploadHeader}, {@link org.crosscut.protocol.wire.RosterPage}s
- *       and {@link org.crosscut.protocol.wire.EdgePage}s: bank to hub, paced by {@link
+ *       and {@link org.crosscut.protocol.wire.EdgePage}s, in {@link
+ *       org.crosscut.protocol.wire.EdgeLayers}: bank to hub, paced by {@link
  *       org.crosscut.protocol.wire.UploadFlow}.
  *   <li>{@link org.crosscut.protocol.wire.EarlierLabels}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.Assignment} and {@link

@@ -13,6 +13,7 @@ import org.crosscut.bank.round.upload.HubPost;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.bank.round.upload.Sparsifying;
 import org.crosscut.base.Indices;
+import org.crosscut.base.Progress;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Remote;
 import org.crosscut.bsp.Team;
@@ -59,7 +60,8 @@ public final class Grouping implements HubLink {
   public static Grouping upload(Share share, Post post) {
     GroupShare grouped = GroupShare.of(share, post);
     Grouping grouping = new Grouping(post, grouped);
-    new Sparsifying(post.spec(), post.bank(), grouped.share()).upload(grouping.post);
+    new Sparsifying(grouped.share(), () -> grouping.post, Progress.NONE)
+        .upload(post.spec(), post.bank());
     return grouping;
   }
 

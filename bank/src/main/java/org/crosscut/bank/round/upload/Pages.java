@@ -11,11 +11,12 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
+import org.crosscut.protocol.wire.EdgeLayers;
 import org.crosscut.protocol.wire.EdgePage;
 
 /**
- * Turns kept edges into coded pages, over the team. Each edge travels to its page's rank as one
- * sortable number: its row within the page, its target and its weight's step.
+ * Turns kept edges into pages, over the team. Each edge travels to its page's rank as one sortable
+ * number: its row within the page, its target and its weight's step.
  */
 final class Pages {
   private static final int STEP_BITS = 16;
@@ -24,20 +25,26 @@ final class Pages {
   private Pages() {}
 
   /**
-   * This rank's range of the pages. The edges are between the share's slots, and are used up.
-   * Collective.
+   * Adds a layer to each page in this rank's range. Collective.
+   *
+   * @param edges between the share's slots, with every pair of the earlier layers; they are used up
    */
-  static List<byte[]> encode(RowMap map, Partition coders, List<EdgeList> edges) {
+  static void addLayer(
+      RowMap map, Partition coders, List<EdgeList> edges, List<List<byte[]>> layersOfPage) {
     Team team = map.team();
     Pieces seats = map.seats();
     long[][] arrived =
         Collectives.exchange(team, deal(edges, map.withHalo(map.seatOfVertex()), coders));
     int first = coders.first(team.rank());
-    return Parallel.map(
-        coders.count(team.rank()),
-        i ->
-            collect(arrived, i, first + i, seats.rows())
-                .encode(map.roster().blockStarts(), seats.total()));
+    Parallel.forEach(
+        layersOfPage.size(),
+        i -> {
+          EdgePage page = collect(arrived, i, first + i, seats.rows());
+          EdgeLayers coder = new EdgeLayers(first + i, seats.rows(), seats.total());
+          layersOfPage
+              .get(i)
+              .add(coder.encode(layersOfPage.get(i), page, map.roster().blockStarts()));
+        });
   }
 
   /** For each rank: where each of its pages begins, where the last one ends, and then the edges. */

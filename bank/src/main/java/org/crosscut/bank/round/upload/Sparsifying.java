@@ -1,11 +1,15 @@
 package org.crosscut.bank.round.upload;
 
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.List;
+import java.util.function.Supplier;
 import org.crosscut.bank.round.build.Share;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.Progress;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.graph.EdgeList;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.GhostClasses;
 import org.crosscut.spectral.sparsify.Prepared;
@@ -15,23 +19,65 @@ import org.jspecify.annotations.Nullable;
 
 /** From a share to its upload: resistances, classes, the sample and its coding. All collective. */
 public final class Sparsifying {
-  private @Nullable Prepared prepared;
+  /**
+   * Early pairs cost a second walk, a second coding and 3% more bytes. That pays in a share whose
+   * upload takes a second or more.
+   */
+  private static final long FEWEST_ENTRIES_FOR_EARLY_PAIRS = 40_000_000;
 
-  /** Estimates the resistances, which needs no peer. */
-  public Sparsifying(RoundSpec spec, int bank, Share share) {
-    long seed = Hashing.mix(spec.seed(), bank);
-    prepared =
-        Sparsifier.prepare(share.graph(), share.ghostBank(), spec.hub(), spec.epsilon(), seed);
+  private final Share share;
+  private final Supplier<Post> post;
+  private final Progress progress;
+  private @Nullable Uploading uploading;
+
+  /** {@code post} may wait for the alignment, and is first asked as late as can be. */
+  public Sparsifying(Share share, Supplier<Post> post, Progress progress) {
+    this.share = share;
+    this.post = post;
+    this.progress = progress;
   }
 
-  /** Uses the resistances up. The inner edges are drawn while the classes travel. */
-  public void upload(Post post) {
-    Uploading uploading = new Uploading(post);
-    sendClasses(post, Objects.requireNonNull(prepared).classes());
-    uploading.begin();
+  public void upload(RoundSpec spec, int bank) {
+    long entries = Collectives.sum(share.graph().team(), (long) share.graph().entries());
+    upload(spec, bank, entries >= FEWEST_ENTRIES_FOR_EARLY_PAIRS);
+  }
+
+  /** The inner edges are drawn while the classes travel. */
+  void upload(RoundSpec spec, int bank, boolean withEarlyPairs) {
+    progress.stage(withEarlyPairs ? "local resistances" : "resistances");
+    Prepared prepared =
+        Sparsifier.prepare(
+            share.graph(),
+            share.ghostBank(),
+            spec.hub(),
+            spec.epsilon(),
+            Hashing.mix(spec.seed(), bank),
+            withEarlyPairs ? this::sendEarly : null);
+    Post aligned = post.get();
+    progress.stage("sample");
+    sendClasses(aligned, prepared.classes());
+    Uploading uploads = uploading();
     Sampling sampling = prepared.begin();
-    prepared = null;
-    uploading.conclude(sampling.finish(receiveClasses(post), uploading::sendAhead));
+    uploads.conclude(sampling.finish(receiveClasses(aligned), this::sendAhead));
+  }
+
+  private void sendEarly(List<EdgeList> pairs) {
+    Uploading uploads = uploading();
+    progress.stage("early pairs");
+    uploads.sendEarly(pairs);
+    progress.stage("resistances");
+  }
+
+  private void sendAhead(List<EdgeList> unmeasured) {
+    uploading().sendAhead(unmeasured);
+    progress.stage("measure");
+  }
+
+  private Uploading uploading() {
+    if (uploading == null) {
+      uploading = new Uploading(post.get());
+    }
+    return uploading;
   }
 
   /** Tells each peer the classes of the accounts that it pays. */

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.crosscut.bank.round.build.Workers;
+import java.util.stream.Stream;
 import org.crosscut.bank.round.names.CodedRoster;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Parallel;
@@ -20,62 +20,76 @@ import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadFlow;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.sparsify.Sample;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Codes and sends a sample. Each rank sends the parts that it has coded, and keeps only their
- * hashes for the index. The roster leaves at once. A sample that is likely to pass is coded before
- * it is measured, and travels meanwhile; the hub trusts none of it until the index follows.
+ * Codes and sends a sample as it grows. Each rank sends the parts that it has coded. The roster
+ * leaves at once. Early pairs, a sample that has yet to be measured, and its repair are each one
+ * more layer on the pages. The hub trusts none of it until the index follows.
  */
 final class Uploading {
   private final Post post;
   private final Team team;
   private final CodedRoster roster;
-  private @Nullable Parts ahead;
+  private final Partition coders;
 
-  /**
-   * Some consecutive parts.
-   *
-   * @param unsent this rank's, numbered from {@code first}
-   * @param entries at rank 0, all ranks' entries for the index
-   * @param bytes of all ranks
-   */
-  private record Parts(int first, List<byte[]> unsent, byte[] entries, long bytes) {}
+  /** Of this rank's pages. */
+  private final List<List<byte[]>> layersOfPage;
 
-  private final Parts ofRoster;
+  private int layers;
+  private int layersSent;
+  private boolean hasEarlyPairs;
+  private boolean hasWeights;
 
-  /** Collective. */
+  /** Sends what no sample changes. */
   Uploading(Post post) {
     this.post = post;
     this.team = post.map().team();
     this.roster = post.map().roster();
-    this.ofRoster = parts(roster.firstPage(), roster.pages());
+    this.coders = Partition.even(EdgePage.count(rows()), team.size());
+    this.layersOfPage =
+        Stream.<List<byte[]>>generate(ArrayList::new).limit(coders.count(team.rank())).toList();
+    post.tellHub(RowCount.TOPIC, () -> RowCount.encode(rows()));
+    for (int i = 0; i < roster.pages().size(); i++) {
+      send(roster.firstPage() + i, 0, roster.pages().get(i));
+    }
   }
 
-  /** Sends what no sample changes. */
-  void begin() {
-    post.tellHub(RowCount.TOPIC, () -> RowCount.encode(rows()));
-    send(ofRoster, false);
+  /** The pairs all weigh one, whose step is zero. Collective. */
+  void sendEarly(List<EdgeList> pairs) {
+    hasEarlyPairs = true;
+    sendUnmeasured(pairs);
   }
 
   /** Collective. */
   void sendAhead(List<EdgeList> unmeasured) {
-    ahead = encode(unmeasured);
-    if (UploadFlow.mayGoUnmeasured(post.spec(), rows(), ofRoster.bytes + ahead.bytes)) {
-      send(ahead, false);
+    hasWeights = true;
+    sendUnmeasured(unmeasured);
+  }
+
+  private void sendUnmeasured(List<EdgeList> edges) {
+    addLayer(edges);
+    if (UploadFlow.mayGoUnmeasured(post.spec(), rows(), bytes())) {
+      sendLayers();
     }
   }
 
   /** Sends the index of the sample that passed, and all that has not gone ahead. Collective. */
   void conclude(Sample sample) {
-    boolean redrawn = ahead != null && sample.repairs() > 0;
-    Parts pages = ahead == null || redrawn ? encode(sample.kept()) : ahead;
-    byte[] entries = Packed.join(ofRoster.entries, pages.entries);
+    if (!hasWeights || sample.repairs() > 0) {
+      addLayer(sample.kept());
+    }
+    byte[] entries =
+        Packed.join(entries(roster.pages().stream().map(List::of).toList()), entries(layersOfPage));
     post.tellHub(
         Upload.TOPIC,
-        () -> Upload.index(post.spec().round(), post.bank(), header(sample), entries, redrawn));
-    UploadFlow.awaitLeave(post.spec(), post.courier(), rows(), ofRoster.bytes + pages.bytes);
-    send(pages, redrawn);
+        () -> Upload.index(post.spec().round(), post.bank(), header(sample), entries, layers));
+    UploadFlow.awaitLeave(post.spec(), post.courier(), rows(), bytes());
+    sendLayers();
+  }
+
+  private void addLayer(List<EdgeList> edges) {
+    Pages.addLayer(post.map(), coders, edges, layersOfPage);
+    layers++;
   }
 
   private UploadHeader header(Sample sample) {
@@ -97,29 +111,33 @@ final class Uploading {
     return new UploadHeader(rows(), peers, errors);
   }
 
-  private Parts encode(List<EdgeList> edges) {
-    Partition coders = Workers.deal(EdgePage.count(rows()), team);
-    return parts(
-        roster.count() + coders.first(team.rank()), Pages.encode(post.map(), coders, edges));
+  /** At rank 0, what the index says of all ranks' parts. Collective. */
+  private byte[] entries(List<List<byte[]>> parts) {
+    List<byte[]> entries = Parallel.map(parts.size(), i -> Upload.entry(parts.get(i)));
+    return Packed.join(Collectives.gather(team, Packed.join(entries.toArray(byte[][]::new))));
   }
 
-  private Parts parts(int first, List<byte[]> bodies) {
-    List<byte[]> entries = Parallel.map(bodies.size(), i -> Upload.entry(bodies.get(i)));
-    return new Parts(
-        first,
-        new ArrayList<>(bodies),
-        Packed.join(Collectives.gather(team, Packed.join(entries.toArray(byte[][]::new)))),
-        Collectives.sum(team, bodies.stream().mapToLong(body -> body.length).sum()));
+  /** Of the whole upload so far. Collective. */
+  private long bytes() {
+    Stream<byte[]> bodies =
+        Stream.concat(roster.pages().stream(), layersOfPage.stream().map(Upload::wholeBody));
+    return Collectives.sum(team, bodies.mapToLong(body -> body.length).sum());
   }
 
-  private void send(Parts parts, boolean redrawn) {
-    RoundSpec spec = post.spec();
-    int number = parts.first;
-    for (byte[] body : parts.unsent) {
-      byte[] part = Upload.part(spec.round(), post.bank(), post.cut(), number, body);
-      post.courier().send(spec.hub(), Upload.partTopic(number++, redrawn), part);
+  private void sendLayers() {
+    int first = roster.count() + coders.first(team.rank());
+    for (; layersSent < layers; layersSent++) {
+      for (int i = 0; i < layersOfPage.size(); i++) {
+        send(first + i, layersSent, layersOfPage.get(i).get(layersSent));
+      }
     }
-    parts.unsent.clear();
+  }
+
+  private void send(int number, int layer, byte[] body) {
+    RoundSpec spec = post.spec();
+    boolean early = hasEarlyPairs && layer == 0 && number >= roster.count();
+    byte[] part = Upload.part(spec.round(), post.bank(), post.cut(), number, body, early);
+    post.courier().send(spec.hub(), Upload.partTopic(number, layer), part);
   }
 
   private int rows() {

@@ -3,7 +3,7 @@
  * org.crosscut.bank.round.upload.Post}, from the rank that codes it.
  *
  * <p>{@code Sparsifying} swaps classes with the peers and samples the share. {@code Pages} codes
- * the sample, and {@code Uploading} sends it. From then on the hub is reached by a {@code HubLink},
- * which is a {@code HubPost} unless the accounts are in groups.
+ * the sample in layers as it grows, and {@code Uploading} sends them. From then on the hub is
+ * reached by a {@code HubLink}, which is a {@code HubPost} unless the accounts are in groups.
  */
 package org.crosscut.bank.round.upload;

@@ -4,7 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,12 +18,14 @@ import org.crosscut.bank.round.names.RowOrder;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Method;
 import org.crosscut.base.Weighting;
+import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadFlow;
 import org.crosscut.protocol.wire.UploadHeader;
@@ -56,44 +60,81 @@ class UploadingTest {
     List<EdgeList> edges = edgeTo(1);
     uploading.sendAhead(edges);
     assertEquals(Set.of("row-count", "upload/0", "upload/1"), unread.keySet());
-    uploading.conclude(new Sample(() -> edges, 0.25, 0, 0));
-    assertHubReadsEdgeTo(1);
+    uploading.conclude(sample(edges, 0));
+    assertArrayEquals(new int[] {1}, hubReads().target());
     assertEquals(Set.of("row-count"), unread.keySet());
   }
 
   @Test
-  void aRepairedSampleReplacesTheOneThatWentAhead() {
-    uploading.sendAhead(edgeTo(1));
-    uploading.conclude(new Sample(() -> edgeTo(2), 0.25, 0, 1));
-    assertHubReadsEdgeTo(2);
-    assertEquals(Set.of("row-count", "upload/1"), unread.keySet());
+  void earlyPairsAndARepairEachAddALayerAndNoPairIsSentTwice() {
+    int plain = bytesOfPage(() -> uploading.conclude(sample(randomEdges(0.01, 0), 0)));
+    EdgePage expected = hubReads();
+
+    unread.clear();
+    Uploading layered = uploading();
+    List<EdgeList> early = randomEdges(0.007, 0);
+    Arrays.fill(early.getFirst().weight(), 1);
+    int first = bytesOfPage(() -> layered.sendEarly(early));
+    int second = bytesOfPage(() -> layered.sendAhead(randomEdges(0.00995, 3)));
+    int third = bytesOfPage(() -> layered.conclude(sample(randomEdges(0.01, 0), 1)));
+    EdgePage page = hubReads();
+    assertEquals(Set.of("row-count"), unread.keySet());
+    assertArrayEquals(expected.start(), page.start());
+    assertArrayEquals(expected.target(), page.target());
+    assertArrayEquals(expected.step(), page.step());
+    String sizes = List.of(plain, first, second, third).toString();
+    assertTrue(first > plain / 3 && first + second < 1.2 * plain && third < plain / 12, sizes);
+  }
+
+  @Test
+  void aLayerOfAnotherSampleIsRefused() {
+    uploading.sendEarly(edgeTo(1));
+    byte[] foreign = unread.get("upload/1");
+    unread.clear();
+    Uploading other = uploading();
+    other.sendEarly(edgeTo(2));
+    other.conclude(sample(edgeTo(2), 0));
+    unread.put("upload/1", foreign);
+    assertThrows(FormatException.class, this::hubReads);
   }
 
   @Test
   void nothingGoesAheadUnlessTheBoundCouldSpareIt() {
-    List<EdgeList> edges = randomEdges(0.03);
+    List<EdgeList> edges = randomEdges(0.03, 0);
     uploading.sendAhead(edges);
     assertEquals(Set.of("row-count", "upload/0"), unread.keySet());
-    uploading.conclude(new Sample(() -> edges, 0.25, 0, 0));
+    uploading.conclude(sample(edges, 0));
     assertEquals(Set.of("row-count", "upload/0", "upload/1", "upload"), unread.keySet());
   }
 
   @Test
   void aLargeUploadSendsNoEdgeUntilTheHubAgrees() {
-    assertThrows(
-        Aborted.class, () -> uploading.conclude(new Sample(() -> randomEdges(0.5), 0.25, 0, 0)));
+    assertThrows(Aborted.class, () -> uploading.conclude(sample(randomEdges(0.5, 0), 0)));
     assertEquals(Set.of("row-count", "upload/0", "upload"), unread.keySet());
     UploadFlow.admit(spec(), courier, Upload.open(courier.receive(0, Upload.TOPIC), 1, 0));
-    uploading.conclude(new Sample(() -> randomEdges(0.5), 0.25, 0, 0));
+    unread.keySet().removeAll(Set.of("row-count", "upload/0"));
+    uploading().conclude(sample(randomEdges(0.5, 0), 0));
     assertEquals(Set.of("row-count", "upload/0", "upload/1", "upload"), unread.keySet());
   }
 
-  private void assertHubReadsEdgeTo(int row) {
+  private int bytesOfPage(Runnable sending) {
+    Set<String> before = Set.copyOf(unread.keySet());
+    sending.run();
+    return unread.entrySet().stream()
+        .filter(sent -> sent.getKey().startsWith("upload/1") && !before.contains(sent.getKey()))
+        .mapToInt(sent -> sent.getValue().length)
+        .sum();
+  }
+
+  private EdgePage hubReads() {
     Upload upload = Upload.open(courier.receive(0, Upload.TOPIC), 1, 0);
     assertEquals(0.25, upload.header().errors().get(UploadHeader.MEASURED));
-    upload.roster(0, courier.receive(0, upload.partTopic(0)));
-    byte[] page = courier.receive(0, upload.partTopic(1));
-    assertArrayEquals(new int[] {row}, upload.page(1, page, _ -> {}).target());
+    upload.roster(0, upload.receive(courier, 0));
+    return upload.page(1, upload.receive(courier, 1), _ -> {});
+  }
+
+  private static Sample sample(List<EdgeList> edges, int repairs) {
+    return new Sample(() -> edges, 0.25, 0, repairs);
   }
 
   private static List<EdgeList> edgeTo(int row) {
@@ -102,12 +143,14 @@ class UploadingTest {
     return List.of(edges);
   }
 
-  private static List<EdgeList> randomEdges(double density) {
+  /** A higher density only adds edges. So many of the first rows have other weights. */
+  private static List<EdgeList> randomEdges(double density, int heavierRows) {
     SplittableRandom random = new SplittableRandom(1);
     EdgeList edges = new EdgeList();
     for (int from = 0; from < ROWS; from++) {
       for (int to = from + 1; to < ROWS; to++) {
-        if (random.nextDouble() < density) edges.add(from, to, 1 << random.nextInt(30));
+        float weight = (1 << random.nextInt(30)) * (from < heavierRows ? 2f : 1f);
+        if (random.nextDouble() < density) edges.add(from, to, weight);
       }
     }
     return List.of(edges);
@@ -121,8 +164,6 @@ class UploadingTest {
     Graph share = Graph.build(Team.SOLO, Partition.even(ROWS, 1), List.of());
     RowOrder order = RowOrder.of(Team.SOLO, 1, new int[ROWS], new int[1][0]);
     RowMap map = new RowMap(share, order, new Pieces(Team.SOLO, ROWS, new int[1]), order.rows());
-    Uploading begun = new Uploading(new Post(spec(), 0, List.of(1L), courier, map));
-    begun.begin();
-    return begun;
+    return new Uploading(new Post(spec(), 0, List.of(1L), courier, map));
   }
 }
