@@ -77,7 +77,7 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
         tenure.id(),
         config.policy().keptClusterings(),
         tenure,
-        new OutcomeSupply(files, tenure),
+        new HubErrands(files, tenure),
         InstantSource.system(),
         nowMillis);
   }

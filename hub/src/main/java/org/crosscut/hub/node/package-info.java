@@ -1,6 +1,6 @@
 /**
  * A node of the hub. {@link org.crosscut.hub.node.HubNode} puts it together; {@link
  * org.crosscut.hub.node.RoundDesk} takes requests for rounds, from HTTP and from the schedule.
- * {@code OutcomeSupply} serves a bank that missed an outcome.
+ * {@code HubErrands} counts a round's vertices, and serves a bank that missed an outcome.
  */
 package org.crosscut.hub.node;

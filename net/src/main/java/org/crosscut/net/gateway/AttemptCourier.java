@@ -75,9 +75,6 @@ public final class AttemptCourier implements Courier {
         .map(cause -> String.valueOf(Spool.failure(cause).getMessage()));
   }
 
-  /** Has no effect, since delivery goes on however an attempt ends. */
-  public void finish() {}
-
   /** Ends this attempt's calls, now and later, with {@link Aborted}. */
   public void abort(String reason) {
     abortReason.compareAndSet(null, reason);

@@ -1,5 +1,12 @@
 package org.crosscut.net.gateway;
 
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.crosscut.base.Periodic;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -21,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * it is {@linkplain #setActive active}. No method waits for the network.
  */
 public final class Gateway implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
   private static final int MAX_QUEUED_EVENTS = 4096;
 
   /** Hears another site's leader. */
@@ -29,11 +37,12 @@ public final class Gateway implements AutoCloseable {
   }
 
   private final Map<Integer, Peer> peers = new TreeMap<>();
+  private final Allowance allowance = new Allowance();
   private final Meter meter;
   private final Capture capture;
   private final Connector connector;
   private final ExecutorService dispatcher;
-  private final ScheduledExecutorService clock;
+  private final List<Periodic> clocks;
   private volatile SignalListener signalListener = (_, _) -> {};
 
   private boolean active;
@@ -68,15 +77,17 @@ public final class Gateway implements AutoCloseable {
       int from = site;
       Mail mail =
           new Mail(
-              config.spool(),
+              config.spool(), allowance,
               (attempt, topic, body) -> capture.message(false, from, attempt, topic, body));
       peers.put(site, new Peer(site, mail, new Dispatch(), capture));
     }
     connector = new Connector(config, credentials, meter, this::peer);
-    clock = Executors.newSingleThreadScheduledExecutor(threads);
-    clock.scheduleWithFixedDelay(
-        () -> peers.values().forEach(Peer::tick), 0, Peer.TICK_MILLIS, TimeUnit.MILLISECONDS);
-    clock.scheduleWithFixedDelay(meter::tidy, 1, 1, TimeUnit.SECONDS);
+    Runnable tick = () -> peers.values().forEach(Peer::tick);
+    Consumer<Throwable> note = e -> LOG.error("a tick of the gateway failed", e);
+    clocks =
+        List.of(
+            new Periodic("gateway-tick", Duration.ofMillis(Peer.TICK_MILLIS), tick, note),
+            new Periodic("gateway-meter", Duration.ofSeconds(1), meter::tidy, note));
   }
 
   /** Where this gateway listens. */
@@ -91,6 +102,11 @@ public final class Gateway implements AutoCloseable {
   /** The bytes of messages that have yet to leave. */
   public long unsentBytes() {
     return peers.values().stream().mapToLong(peer -> peer.mail().unsentBytes()).sum();
+  }
+
+  /** Lets so many more bytes of messages leave, in place of any earlier number. At first all may. */
+  public void allow(long bytes) {
+    if (allowance.set(bytes)) peers.values().forEach(peer -> peer.mail().wakeLanes());
   }
 
   /**
@@ -169,7 +185,7 @@ public final class Gateway implements AutoCloseable {
     if (courier != null) courier.abort("the node is shutting down");
     active = false;
     connector.admit(false, false);
-    clock.shutdownNow();
+    clocks.forEach(Periodic::close);
     connector.close();
     peers.values().forEach(Peer::close);
     dispatcher.shutdownNow();

@@ -18,13 +18,4 @@ public record GatewayConfig(
     List<List<InetSocketAddress>> gateways,
     @Nullable InetSocketAddress link,
     Path spool,
-    @Nullable Path capture) {
-  /** With the system's temporary folder for messages. */
-  public GatewayConfig(
-      InetSocketAddress bind,
-      List<List<InetSocketAddress>> gateways,
-      @Nullable InetSocketAddress link,
-      @Nullable Path capture) {
-    this(bind, gateways, link, Path.of(System.getProperty("java.io.tmpdir")), capture);
-  }
-}
+    @Nullable Path capture) {}

@@ -32,6 +32,7 @@ final class Mail {
   private static final Holding NOTHING_HELD = new Holding(0, List.of());
 
   private final Path folder;
+  private final Allowance allowance;
   private final Inbox.Witness witness;
   private @Nullable Inbox inbox;
   private @Nullable Outbox outbox;
@@ -53,7 +54,8 @@ final class Mail {
     AFTER_LOSS
   }
 
-  Mail(Path folder, Inbox.Witness witness) {
+  Mail(Path folder, Allowance allowance, Inbox.Witness witness) {
+    this.allowance = allowance;
     this.folder = folder;
     this.witness = witness;
   }
@@ -210,9 +212,10 @@ final class Mail {
     Outbox open;
     Outbox.Planned next;
     synchronized (this) {
-      open = due(session);
-      if (open == null) return null;
-      next = open.next();
+      open = outbox;
+      next = due(session);
+      if (open == null || next == null || !allowance.take(next.length())) return null;
+      open.advance();
     }
     try {
       return new Chunk(
@@ -223,8 +226,9 @@ final class Mail {
     }
   }
 
-  private @Nullable Outbox due(Object session) {
-    return session.equals(route) && outbox != null && outbox.hasNext() ? outbox : null;
+  private Outbox.@Nullable Planned due(Object session) {
+    Outbox.Planned next = session.equals(route) && outbox != null ? outbox.peek() : null;
+    return next != null && allowance.covers(next.length()) ? next : null;
   }
 
   synchronized void wakeLanes() {

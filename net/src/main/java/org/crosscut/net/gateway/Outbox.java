@@ -100,10 +100,13 @@ final class Outbox {
     return true;
   }
 
+  /** What will leave unless the round ends, which is nothing while the receiver has not asked. */
   long unsentBytes() {
+    if (unasked) return 0;
     long queued =
         Stream.concat(brief.stream(), bulk.stream())
             .map(Label::body)
+            .distinct()
             .filter(body -> !there.contains(body))
             .mapToLong(Fingerprint::length)
             .sum();
@@ -111,14 +114,15 @@ final class Outbox {
     return queued + planned + (begun == null ? 0 : begun.length() - begunBytes);
   }
 
-  boolean hasNext() {
-    return !unasked
-        && (next < stream.size() || begun != null || !brief.isEmpty() || !bulk.isEmpty());
+  /** The chunk to send next, if any. */
+  @Nullable Planned peek() {
+    if (unasked) return null;
+    if (next == stream.size()) planNext();
+    return next < stream.size() ? stream.get(next) : null;
   }
 
-  Planned next() {
-    if (next == stream.size()) planNext();
-    return stream.get(next++);
+  void advance() {
+    next++;
   }
 
   /** Goes back to the first chunk that the receiver lacks, or else begins a new stream. */
@@ -160,7 +164,7 @@ final class Outbox {
       Fingerprint body = begun;
       begunBytes += plan(new Packet.Continuation(), body, begunBytes);
       if (begunBytes == body.length()) begun = null;
-    } else {
+    } else if (!bulk.isEmpty()) {
       open(bulk.remove());
     }
   }

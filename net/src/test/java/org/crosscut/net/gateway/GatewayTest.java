@@ -212,6 +212,23 @@ class GatewayTest {
   }
 
   @Test
+  void messagesWaitForTheirAllowanceAndSignalsDoNot() throws Exception {
+    try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1)) {
+      Gateway bank = sites.leader(0);
+      BlockingQueue<byte[]> heard = signalsAt(sites.leader(1));
+      bank.allow(10 * Outbox.CHUNK_BYTES + 1);
+      open(bank, 1, 1).send(1, "upload", UPLOAD);
+      long held = UPLOAD.length - 10 * Outbox.CHUNK_BYTES;
+      await("ten chunks leave", () -> bank.unsentBytes() == held);
+      bank.signal(1, new byte[0]);
+      heard.take();
+      assertEquals(held, bank.unsentBytes());
+      bank.allow(held);
+      assertArrayEquals(UPLOAD, open(sites.leader(1), 1, 1).receive(0, "upload"));
+    }
+  }
+
+  @Test
   void aDiskThatFailsEndsOneAttemptAndTheNextGetsEverything() throws IOException {
     try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1)) {
       Files.createFile(sites.spool(1, 0));

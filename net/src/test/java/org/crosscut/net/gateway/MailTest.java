@@ -182,7 +182,7 @@ class MailTest {
   }
 
   private Mail mail() {
-    return new Mail(folder, (_, _, _) -> {});
+    return new Mail(folder, new Allowance(), (_, _, _) -> {});
   }
 
   private Mail opened(AttemptId attempt, long term) {

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(BankEvent.Joined.class),
   @JsonSubTypes.Type(BankEvent.Prepared.class),
   @JsonSubTypes.Type(BankEvent.Served.class),
-  @JsonSubTypes.Type(BankEvent.Closed.class)
+  @JsonSubTypes.Type(BankEvent.Closed.class),
+  @JsonSubTypes.Type(BankEvent.Missed.class),
+  @JsonSubTypes.Type(BankEvent.LossAccepted.class)
 })
 public sealed interface BankEvent {
   /** Claims an attempt for a tenure. A round's first is its marker: its position is the cut. */
@@ -35,4 +37,10 @@ public sealed interface BankEvent {
    * published}.
    */
   record Closed(long round, AttemptId published) implements BankEvent {}
+
+  /** This round was published with a cut that this log lacks: the log is an old copy, or new. */
+  record Missed(long round) implements BankEvent {}
+
+  /** An operator lets rounds go on from a log that missed this round. */
+  record LossAccepted(long round) implements BankEvent {}
 }

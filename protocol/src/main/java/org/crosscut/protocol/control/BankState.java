@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import java.util.Optional;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -16,11 +18,13 @@ import org.jspecify.annotations.Nullable;
  * prepared         → closed    Served, for the prepared attempt
  * joined, prepared → closed    Closed, for this round, unless what is prepared was published
  * any              → the same  Served, which appends times and bytes to the newest clustering
+ * any              → the same  Missed, for a round after the newest joined; then LossAccepted
  * </pre>
  *
  * @param attempt the newest that was joined
  * @param tenure the one that may compute it
  * @param open whether its round's cut is still pinned
+ * @param loss if the log has ever been found to lack a published cut
  */
 public record BankState(
     long version,
@@ -28,9 +32,30 @@ public record BankState(
     long tenure,
     boolean open,
     Participant.@Nullable Result prepared,
-    List<Clustering> clusterings)
+    List<Clustering> clusterings,
+    @Nullable Loss loss)
     implements SiteState {
-  public static final BankState EMPTY = new BankState(0, AttemptId.NONE, 0, false, null, List.of());
+  public static final BankState EMPTY = new BankState(0, AttemptId.NONE, 0, false, null, List.of(), null);
+
+  /** The log lacked this round's cut, and so may lack transfers that were acknowledged. */
+  public record Loss(long round, boolean accepted) {
+    /** For the bank's status, and as the reason for refusing a round. */
+    public String detail() {
+      return ("its data is older than clustering %d, so it may lack transfers that were acknowledged."
+              + " Load them again, then run 'crosscut accept-loss'")
+          .formatted(round);
+    }
+  }
+
+  /** The loss that keeps this bank from taking part in rounds, if any. */
+  public Optional<Loss> unacceptedLoss() {
+    return Optional.ofNullable(loss).filter(found -> !found.accepted);
+  }
+
+  /** Whether it is news that this log lacks the cut of a round that was published. */
+  boolean missed(long round) {
+    return round > attempt.round() && (loss == null || loss.round < round);
+  }
 
   @Override
   public long newestRoundOver() {
@@ -56,12 +81,15 @@ public record BankState(
     return switch (event) {
       case BankEvent.Joined e
           when e.attempt().isAfter(attempt) && open == (e.attempt().round() == attempt.round()) ->
-          new BankState(version + 1, e.attempt(), e.tenure(), true, null, clusterings);
+          new BankState(version + 1, e.attempt(), e.tenure(), true, null, clusterings, loss);
       case BankEvent.Prepared e when open && prepared == null && e.attempt().equals(attempt) ->
-          new BankState(version + 1, attempt, tenure, true, e.result(), clusterings);
+          new BankState(version + 1, attempt, tenure, true, e.result(), clusterings, loss);
       case BankEvent.Served e -> served(e, bank);
       case BankEvent.Closed e when open && e.round() == attempt.round() && !owes(e.published()) ->
           closed(clusterings);
+      case BankEvent.Missed e when missed(e.round()) -> with(new Loss(e.round(), false));
+      case BankEvent.LossAccepted e when new Loss(e.round(), false).equals(loss) ->
+          with(new Loss(e.round(), true));
       default -> this;
     };
   }
@@ -85,13 +113,17 @@ public record BankState(
         Clustering complete =
             new Clustering(e.manifest().withCut(bank, known.manifest().cutOf(bank)), known.files());
         List<Clustering> kept = complete.appendedTo(clusterings, e.kept());
-        return new BankState(version + 1, attempt, tenure, open, prepared, kept);
+        return new BankState(version + 1, attempt, tenure, open, prepared, kept, loss);
       }
     }
     return this;
   }
 
   private BankState closed(List<Clustering> kept) {
-    return new BankState(version + 1, attempt, tenure, false, null, kept);
+    return new BankState(version + 1, attempt, tenure, false, null, kept, loss);
+  }
+
+  private BankState with(Loss found) {
+    return new BankState(version + 1, attempt, tenure, open, prepared, clusterings, found);
   }
 }

@@ -1,5 +1,9 @@
 package org.crosscut.protocol.control;
 
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.Map;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -22,7 +26,7 @@ final class Banks {
   }
 
   void hear(int bank, Report report, long nowMillis) {
-    hearing.heard(bank, nowMillis);
+    hearing.heard(bank, report.deafMillis(), nowMillis);
     Report known = newest.get(bank);
     if (known == null
         || known.tenure() != report.tenure()
@@ -60,11 +64,58 @@ final class Banks {
         : OptionalLong.of(cut.stream().mapToLong(Report::accounts).sum());
   }
 
-  /** The banks that the hub, or a bank that the hub hears, cannot hear. */
-  List<Integer> unreachable(long nowMillis) {
+  /** For each bank in the round, the bytes that it has sent or queued. */
+  Map<Integer, Long> wantedBytes(long round) {
+    Map<Integer, Long> wanted = new TreeMap<>();
+    newest.forEach((bank, report) -> {
+      if (report.attempt().round() == round) wanted.put(bank, report.wantedBytes());
+    });
+    return wanted;
+  }
+
+  boolean allHeard() {
+    return newest.size() == count;
+  }
+
+  /** Whether the bank serves this round's clustering, or a later one. */
+  boolean serves(int bank, long round) {
+    return report(bank).filter(report -> report.served().round() >= round).isPresent();
+  }
+
+  /** The newest round that some bank serves. */
+  long newestServed() {
+    return newest.values().stream().mapToLong(report -> report.served().round()).max().orElse(0);
+  }
+
+  /** What the hub must log if banks know more than it does, because its data was lost. */
+  Optional<HubEvent> aheadOf(HubState state, Instant now) {
+    List<Report> ahead = newest.values().stream().filter(r -> isAhead(r, state)).toList();
+    long version = ahead.stream().mapToLong(Report::hubVersion).max().orElse(0);
+    return ahead.stream()
+        .map(Report::attempt)
+        .max(Comparator.naturalOrder())
+        .map(attempt -> new HubEvent.CaughtUp(state.version(), version, attempt, now));
+  }
+
+  private static boolean isAhead(Report report, HubState state) {
+    boolean closedIt =
+        report.standing().phase() == Standing.Phase.CLOSED
+            && report.attempt().round() == state.attempt().round();
+    return report.hubVersion() > state.version()
+        || report.attempt().isAfter(state.attempt())
+        || (closedIt && state.open().isPresent());
+  }
+
+  /**
+   * The banks that the hub, or a bank that the hub hears, cannot hear. One that is ahead of the hub
+   * is as good as deaf to it.
+   */
+  List<Integer> unreachable(HubState state, long nowMillis) {
     return IntStream.range(0, count)
-        .filter(
-            bank -> hearing.unreachable(bank, nowMillis) || silenceAtPeers(bank, nowMillis) >= 0)
+        .filter(bank ->
+            hearing.unreachable(bank, nowMillis)
+                || silenceAtPeers(bank, nowMillis) >= 0
+                || report(bank).filter(report -> isAhead(report, state)).isPresent())
         .boxed()
         .toList();
   }
@@ -74,7 +125,7 @@ final class Banks {
    * one whose data is arriving, since that data may be what keeps its heartbeats from passing.
    */
   List<Integer> out(long nowMillis) {
-    return IntStream.range(0, count)
+    return IntStream.range(0, hearing.hasListened(nowMillis) ? count : 0)
         .filter(bank ->
             Math.max(hearing.silentMillis(bank, nowMillis), silenceAtPeers(bank, nowMillis))
                 > Timing.OUTAGE_MILLIS)

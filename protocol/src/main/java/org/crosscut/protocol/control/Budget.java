@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import java.util.OptionalLong;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -11,7 +13,8 @@ import org.crosscut.protocol.RoundSpec;
 
 /**
  * The hub's account of a round's bytes. A commit cannot be taken back, so it must leave room for
- * the bytes that follow it.
+ * the bytes that follow it. Nor can bytes be taken back, so each site sends only what it is allowed,
+ * and a round whose queued messages do not fit is refused before they leave.
  */
 record Budget(List<String> banks, Tally tally) {
   /** For manifests, reports and heartbeats, if a silent bank is waited for as long as it may be. */
@@ -26,6 +29,21 @@ record Budget(List<String> banks, Tally tally) {
   /** News of a round takes this long at most to cross a working link, so counts begin so early. */
   private static final long HEAD_START_MILLIS = 250;
 
+  /**
+   * How the room that is left is dealt out.
+   *
+   * @param wanted by site, the bytes that it has sent or queued
+   * @param spare what each may send beyond that
+   * @param excess why the round cannot be published, if so
+   */
+  record Shares(long bound, Map<Integer, Long> wanted, long spare, Optional<String> excess) {
+    static final Shares NONE = new Shares(0, Map.of(), 0, Optional.empty());
+
+    long allowance(int site) {
+      return spare < 0 ? 0 : wanted.getOrDefault(site, 0L) + spare;
+    }
+  }
+
   /** How long ago the count of the current round began. None reaches back into the last round. */
   static long ageMillis(HubState state, HubState.Current round, Instant now) {
     Instant began = round.requestedAt().minusMillis(HEAD_START_MILLIS);
@@ -37,9 +55,40 @@ record Budget(List<String> banks, Tally tally) {
 
   /** Why the round cannot be published, if so, with {@code dueBytes} yet to be sent. */
   Optional<String> excess(RoundSpec spec, long vertices, long dueBytes) {
-    long reserve = COMMIT_BYTES_A_BANK * banks.size();
-    long needed = tally.traffic().total() + dueBytes + reserve;
-    long bound = spec.boundBytes(vertices);
+    long needed = tally.traffic().total() + dueBytes + COMMIT_BYTES_A_BANK * banks.size();
+    return excess(needed, spec.boundBytes(vertices));
+  }
+
+  /** Until the vertices have an upper bound, only the bound's fixed part is dealt out. */
+  Shares share(RoundSpec spec, Map<Integer, Long> wanted) {
+    Traffic traffic = tally.traffic();
+    long needed = (COMMIT_BYTES_A_BANK + ELECTION_BYTES_A_BANK) * banks.size();
+    for (int site = 0; site <= banks.size(); site++) {
+      needed += Math.max(traffic.sentBy(site), wanted.getOrDefault(site, 0L));
+    }
+    Long vertices = tally.mostVertices(spec.round());
+    long bound = spec.boundBytes(vertices == null ? 0 : vertices);
+    long spare = Math.floorDiv(bound - needed, banks.size() + 1);
+    return new Shares(
+        bound, wanted, spare, vertices != null ? excess(needed, bound) : Optional.empty());
+  }
+
+  long sentBy(int site) {
+    return tally.traffic().sentBy(site);
+  }
+
+  /** Whether a round is committed, and has no room for another election or fetch. */
+  boolean isSpent(HubState state) {
+    HubState.Current round = state.current();
+    if (round == null || state.open().isPresent()) {
+      return false;
+    }
+    long used = Math.max(tally.traffic().total(), round.traffic().total());
+    long kept = (COMMIT_BYTES_A_BANK + ELECTION_BYTES_A_BANK / 2) * banks.size();
+    return used + kept >= state.clusterings().getLast().manifest().bytes().bound();
+  }
+
+  private static Optional<String> excess(long needed, long bound) {
     return needed < bound
         ? Optional.empty()
         : Optional.of("the round needs %d bytes, and the bound is %d".formatted(needed, bound));

@@ -1,5 +1,10 @@
 package org.crosscut.protocol.control;
 
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import org.crosscut.protocol.RoundSpec;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -7,6 +12,46 @@ import org.crosscut.protocol.Manifest;
 
 /** A committed clustering as one site holds it. */
 public record Clustering(Manifest manifest, Stored files) {
+  /** The hub's, as it is about to be committed. */
+  static Clustering of(
+      HubState.Current round,
+      AttemptId attempt,
+      Coordinator.Result result,
+      Map<String, Manifest.Cut> cuts,
+      Manifest.Bytes bytes,
+      Instant now) {
+    RoundSpec spec = round.spec();
+    Manifest manifest =
+        new Manifest(
+            spec.round(),
+            spec.k(),
+            spec.epsilon(),
+            spec.seed(),
+            spec.method().toString(),
+            spec.groupSize(),
+            spec.weights().toString(),
+            result.vertices(),
+            false,
+            cuts,
+            result.errors(),
+            attempt.number(),
+            bytes,
+            seconds(round.requestedAt(), now, result.stageSeconds()),
+            round.requestedAt(),
+            null);
+    return new Clustering(manifest, result.files());
+  }
+
+  /** Its manifest, with the figures of a round that ends now. */
+  Manifest finishedWith(Manifest.Bytes bytes, Instant now) {
+    return manifest.finished(
+        bytes, seconds(manifest.requestedAt(), now, manifest.seconds().stages()), now);
+  }
+
+  private static Manifest.Seconds seconds(Instant from, Instant to, Map<String, Double> stages) {
+    return new Manifest.Seconds(Duration.between(from, to).toMillis() / 1000.0, stages);
+  }
+
   public AttemptId attempt() {
     return new AttemptId(manifest.id(), manifest.attempts());
   }

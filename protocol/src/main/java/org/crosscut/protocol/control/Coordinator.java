@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import java.util.stream.Collectors;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -37,12 +39,13 @@ public final class Coordinator implements Decider<HubState> {
       long outcomeBytes,
       Stored files) {}
 
-  /** The hub's stored outcomes. */
-  public interface Outcomes {
-    /**
-     * Answers a bank with a {@link Signal.Piece} of one, if it can be read. This does not block.
-     */
+  /** The effects that only the hub has. No method blocks. */
+  public interface Errands {
+    /** Answers a bank with a {@link Signal.Piece} of a stored outcome, if it can be read. */
     void supply(int bank, Signal.Fetch asked);
+
+    /** Tells the tally the round's vertices, once the attempt just begun has heard of them. */
+    void countVertices(RoundSpec spec);
   }
 
   private final List<String> names;
@@ -51,11 +54,11 @@ public final class Coordinator implements Decider<HubState> {
   private final long tenure;
   private final int keptClusterings;
   private final Effects<HubEvent, Result> effects;
-  private final Outcomes outcomes;
+  private final Errands errands;
   private final InstantSource clock;
   private final Banks banks;
   private final Budget budget;
-  private final List<Pacer> directives;
+  private final Directives directives;
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Map<Integer, Signal.Fetch> fetches = new TreeMap<>();
   private long seenVersion = -1;
@@ -68,7 +71,7 @@ public final class Coordinator implements Decider<HubState> {
       long tenure,
       int keptClusterings,
       Effects<HubEvent, Result> effects,
-      Outcomes outcomes,
+      Errands errands,
       InstantSource clock,
       long nowMillis) {
     this.names = names;
@@ -77,12 +80,11 @@ public final class Coordinator implements Decider<HubState> {
     this.tenure = tenure;
     this.keptClusterings = keptClusterings;
     this.effects = effects;
-    this.outcomes = outcomes;
+    this.errands = errands;
     this.clock = clock;
     this.banks = new Banks(names.size(), effects::millisSinceData, nowMillis);
     this.budget = new Budget(names, effects.tally());
-    this.directives =
-        Stream.generate(() -> new Pacer(Timing.HEARTBEAT_MILLIS)).limit(names.size()).toList();
+    this.directives = new Directives(names.size(), banks, effects);
   }
 
   @Override
@@ -98,20 +100,31 @@ public final class Coordinator implements Decider<HubState> {
   @Override
   public void step(HubState state, long nowMillis) {
     Current round = state.current();
-    if (round != null) {
-      follow(state, round, nowMillis);
-      Optional<HubEvent> event =
-          state.open().isPresent() ? advance(state, round, nowMillis) : finish(state, nowMillis);
-      if (event.isPresent() && proposals.due(state.version(), nowMillis)) {
-        effects.propose(event.get());
-      }
-    }
+    Optional<HubEvent> event;
+    Budget.Shares shares = Budget.Shares.NONE;
     if (round == null) {
       // Not at the commit: the outcome may still be on its way.
       effects.stop();
+      event = banks.aheadOf(state, clock.instant());
+    } else if (state.open().isPresent()) {
+      follow(state, round, nowMillis);
+      Budget.Shares open = budget.share(round.spec(), wanted(round.spec().round()));
+      effects.allow(open.allowance(hub) - budget.sentBy(hub));
+      event = banks.aheadOf(state, clock.instant()).or(() -> advance(state, round, open, nowMillis));
+      shares = open;
+    } else {
+      follow(state, round, nowMillis);
+      effects.allow(Long.MAX_VALUE);
+      event = finish(state, nowMillis);
     }
-    direct(state, nowMillis);
-    state.latest().ifPresent(this::supply);
+    if (event.isPresent() && proposals.due(state.version(), nowMillis)) {
+      effects.propose(event.get());
+    }
+    Tally.Count count = round == null ? null : count(state, round, Traffic.NONE);
+    directives.send(state, health(state, nowMillis), count, shares, nowMillis);
+    if (!budget.isSpent(state)) {
+      state.latest().ifPresent(this::supply);
+    }
     fetches.clear();
   }
 
@@ -119,9 +132,15 @@ public final class Coordinator implements Decider<HubState> {
   private void supply(Clustering latest) {
     fetches.forEach((bank, fetch) -> {
       if (fetch.outcome().equals(latest.outcome())) {
-        outcomes.supply(bank, fetch);
+        errands.supply(bank, fetch);
       }
     });
+  }
+
+  /** A committed round that has no room for more handshakes ends without them, in silence. */
+  @Override
+  public boolean admitsBanks(HubState state) {
+    return !budget.isSpent(state);
   }
 
   @Override
@@ -136,7 +155,7 @@ public final class Coordinator implements Decider<HubState> {
 
   @Override
   public Health health(HubState state, long nowMillis) {
-    List<Integer> unreachable = banks.unreachable(nowMillis);
+    List<Integer> unreachable = banks.unreachable(state, nowMillis);
     boolean stale = state.refusedSincePublication() || !unreachable.isEmpty();
     return new Health(stale, unreachable, stage(state));
   }
@@ -154,7 +173,9 @@ public final class Coordinator implements Decider<HubState> {
   }
 
   private void follow(HubState state, Current round, long nowMillis) {
+    long id = round.spec().round();
     effects.tally().learn(count(state, round, round.traffic()), nowMillis);
+    banks.accounts(id).ifPresent(accounts -> effects.tally().limitVertices(id, accounts));
     if (state.version() != seenVersion) {
       seenVersion = state.version();
       versionSeenMillis = nowMillis;
@@ -163,11 +184,20 @@ public final class Coordinator implements Decider<HubState> {
   }
 
   private Tally.Count count(HubState state, Current round, Traffic traffic) {
-    return new Tally.Count(
-        round.spec().round(), Budget.ageMillis(state, round, clock.instant()), traffic);
+    long ageMillis = Budget.ageMillis(state, round, clock.instant());
+    long id = round.spec().round();
+    return new Tally.Count(id, ageMillis, traffic, effects.tally().mostVertices(id));
   }
 
-  private Optional<HubEvent> advance(HubState state, Current round, long nowMillis) {
+  /** By site: the bytes that it has sent or queued. */
+  private Map<Integer, Long> wanted(long round) {
+    Map<Integer, Long> wanted = banks.wantedBytes(round);
+    wanted.put(hub, budget.sentBy(hub) + effects.unsentBytes());
+    return wanted;
+  }
+
+  private Optional<HubEvent> advance(
+      HubState state, Current round, Budget.Shares shares, long nowMillis) {
     AttemptId own = state.attemptAt(hub);
     Map<Integer, Report> joined = banks.in(state::attemptAt);
     Work<Result> work = effects.work(own);
@@ -179,43 +209,45 @@ public final class Coordinator implements Decider<HubState> {
             ? Standing.of(work, work instanceof Work.Done, effects.basis(own))
             : Standing.ORPHANED);
     Survey survey = new Survey(siteNames, state.attempts(), standings);
-    Optional<String> refusal = refusal(round.spec(), survey, nowMillis);
+    Optional<String> refusal =
+        blame(banks.out(nowMillis), "cannot reach %s")
+            .or(survey::refusal)
+            .or(shares::excess)
+            .or(() -> laggards(survey, nowMillis));
     if (refusal.isPresent()) {
       return refuse(own, refusal.get());
     }
-    if (work instanceof Work.Done<Result>(Result result)
-        && survey.prepared()
-        && survey.coherent()) {
+    if (work instanceof Work.Done<Result>(Result result) && survey.prepared() && survey.coherent()) {
       return publish(state.attempt(), round, result, joined);
     }
-    Optional<Setback> setback = survey.setback().or(() -> unconfirmed(survey, nowMillis));
+    Optional<Setback> setback = survey.setback().or(() -> unconfirmed(state, survey, nowMillis));
     if (setback.isPresent()) {
       return retry(state.attempt(), setback.get(), nowMillis);
     }
-    if (work instanceof Work.Idle) {
-      int since = state.attempts().since();
-      banks.accounts(own.round()).ifPresent(n -> effects.start(round.spec(), own, since, n));
+    OptionalLong accounts = banks.accounts(own.round());
+    if (work instanceof Work.Idle && accounts.isPresent()) {
+      effects.start(round.spec(), own, state.attempts().since(), accounts.getAsLong());
+      errands.countVertices(round.spec());
     }
     return Optional.empty();
   }
 
-  private Optional<String> refusal(RoundSpec spec, Survey survey, long nowMillis) {
-    List<Integer> out = banks.out(nowMillis);
-    if (!out.isEmpty()) {
-      return Optional.of(
-          "cannot reach " + String.join(", ", out.stream().map(names::get).toList()));
-    }
-    // The banks' accounts are at least the vertices, so this stops only a round that is doomed.
-    OptionalLong accounts = banks.accounts(spec.round());
-    return survey
-        .refusal()
-        .or(() ->
-            accounts.isEmpty() ? Optional.empty() : budget.excess(spec, accounts.getAsLong(), 0));
+  private Optional<String> blame(List<Integer> culprits, String reason) {
+    return Optional.of(culprits.stream().map(names::get).collect(Collectors.joining(", ")))
+        .filter(list -> !list.isEmpty())
+        .map(reason::formatted);
+  }
+
+  /** Banks that answer but do not join, as when a disk is full. */
+  private Optional<String> laggards(Survey survey, long nowMillis) {
+    return nowMillis - versionSeenMillis <= Timing.STORING_MILLIS
+        ? Optional.empty()
+        : blame(survey.absent(), "%s could not log the round, or store the one before; see its status");
   }
 
   /** A site that began again has ended without sending something that another had taken before. */
-  private Optional<Setback> unconfirmed(Survey survey, long nowMillis) {
-    if (!survey.prepared() || !banks.unreachable(nowMillis).isEmpty()) {
+  private Optional<Setback> unconfirmed(HubState state, Survey survey, long nowMillis) {
+    if (!survey.prepared() || !banks.unreachable(state, nowMillis).isEmpty()) {
       unpreparedMillis = nowMillis;
     }
     return nowMillis - unpreparedMillis < Timing.CONFIRMATION_MILLIS
@@ -223,13 +255,13 @@ public final class Coordinator implements Decider<HubState> {
         : Optional.of(new Setback(List.of(), "a message that was used has not been sent again"));
   }
 
+  /** It waits to hear every bank, since one may know of later attempts than a restored log does. */
   private Optional<HubEvent> retry(AttemptId newest, Setback setback, long nowMillis) {
     if (newest.number() >= MOST_ATTEMPTS) {
-      return refuse(
-          newest, MOST_ATTEMPTS + " attempts failed, the last because " + setback.cause());
+      return refuse(newest, MOST_ATTEMPTS + " attempts failed, the last because " + setback.cause());
     }
     List<Integer> alone = setback.alone().isEmpty() ? null : setback.alone();
-    return nowMillis - versionSeenMillis < Timing.ATTEMPT_GAP_MILLIS
+    return nowMillis - versionSeenMillis < Timing.ATTEMPT_GAP_MILLIS || !banks.allHeard()
         ? Optional.empty()
         : Optional.of(
             new HubEvent.Retried(
@@ -257,25 +289,8 @@ public final class Coordinator implements Decider<HubState> {
     if (over.isPresent()) {
       return refuse(attempt, over.get());
     }
-    Manifest manifest =
-        new Manifest(
-            spec.round(),
-            spec.k(),
-            spec.epsilon(),
-            spec.seed(),
-            spec.method().toString(),
-            spec.groupSize(),
-            spec.weights().toString(),
-            result.vertices(),
-            false,
-            cuts,
-            result.errors(),
-            attempt.number(),
-            budget.bytes(spec.boundBytes(result.vertices())),
-            seconds(round.requestedAt(), clock.instant(), result.stageSeconds()),
-            round.requestedAt(),
-            null);
-    Clustering clustering = new Clustering(manifest, result.files());
+    Manifest.Bytes bytes = budget.bytes(spec.boundBytes(result.vertices()));
+    Clustering clustering = Clustering.of(round, attempt, result, cuts, bytes, clock.instant());
     return Optional.of(
         new HubEvent.Published(clustering, keptClusterings, effects.tally().traffic()));
   }
@@ -287,64 +302,15 @@ public final class Coordinator implements Decider<HubState> {
   private Optional<HubEvent> finish(HubState state, long nowMillis) {
     List<Integer> out = banks.out(nowMillis);
     boolean served =
-        IntStream.range(0, names.size())
-            .allMatch(bank -> out.contains(bank) || serves(bank, state.attempt()));
-    boolean overdue = nowMillis - versionSeenMillis > Timing.SERVING_MILLIS;
-    if (!(served || overdue) || effects.sharedVersion() < state.version()) {
+        IntStream.range(0, hub)
+            .allMatch(bank -> out.contains(bank) || banks.serves(bank, state.attempt().round()));
+    long patience = budget.isSpent(state) ? Timing.MARKED_MILLIS : Timing.STORING_MILLIS;
+    if (!(served || nowMillis - versionSeenMillis > patience)
+        || effects.sharedVersion() < state.version()) {
       return Optional.empty();
     }
-    Manifest manifest = state.clusterings().getLast().manifest();
-    Instant now = clock.instant();
-    Manifest.Seconds seconds = seconds(manifest.requestedAt(), now, manifest.seconds().stages());
-    return Optional.of(
-        new HubEvent.Finished(
-            manifest.finished(budget.bytes(manifest.bytes().bound()), seconds, now)));
-  }
-
-  private boolean serves(int bank, AttemptId committed) {
-    return banks.report(bank).filter(report -> report.served().equals(committed)).isPresent();
-  }
-
-  private static Manifest.Seconds seconds(Instant from, Instant to, Map<String, Double> stages) {
-    return new Manifest.Seconds(Duration.between(from, to).toMillis() / 1000.0, stages);
-  }
-
-  private void direct(HubState state, long nowMillis) {
-    Health health = health(state, nowMillis);
-    Current round = state.current();
-    Object gist = List.of(state.version(), health.unreachable());
-    for (int bank = 0; bank < names.size(); bank++) {
-      if (directives.get(bank).due(gist, nowMillis)) {
-        effects.signal(
-            bank,
-            new Directive(
-                state.version(),
-                state.attemptAt(bank),
-                state.attempts().since(),
-                state.open().map(Current::spec).orElse(null),
-                round == null ? null : count(state, round, Traffic.NONE),
-                state.publishedAt(bank),
-                commitFor(bank, state),
-                health.stale(),
-                health.unreachable()));
-      }
-    }
-  }
-
-  private Directive.@Nullable Commit commitFor(int bank, HubState state) {
-    Optional<Report> report = banks.report(bank);
-    if (report.isEmpty()) {
-      return null;
-    }
-    Report has = report.get();
-    return state
-        .latest()
-        .filter(c -> !c.attempt().equals(has.served()) || c.finished() != has.servedFinished())
-        .map(c ->
-            new Directive.Commit(
-                c.manifest(),
-                c.outcome(),
-                effects.work(state.publishedAt(hub)) instanceof Work.Done))
-        .orElse(null);
+    Clustering committed = state.clusterings().getLast();
+    Manifest.Bytes bytes = budget.bytes(committed.manifest().bytes().bound());
+    return Optional.of(new HubEvent.Finished(committed.finishedWith(bytes, clock.instant())));
   }
 }

@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param since the number of the oldest attempt at that round whose messages are not void
  * @param running that attempt's round, unless it has ended
  * @param count asks for the bytes of a round that is open or being published; it lists none
+ * @param allowance how many bytes the bank may have sent in that round before its data must wait
  * @param published the bank's attempt that went into the newest clustering
+ * @param lastCut the newest round known to be published, for which every bank has logged a cut
  * @param commit of that clustering, unless the bank is known to have it
+ * @param deafMillis for how long the hub has had nothing from the bank
  */
 public record Directive(
     long version,
@@ -22,10 +25,13 @@ public record Directive(
     int since,
     @Nullable RoundSpec running,
     Tally.@Nullable Count count,
+    long allowance,
     AttemptId published,
+    long lastCut,
     @Nullable Commit commit,
     boolean stale,
-    List<Integer> unreachable)
+    List<Integer> unreachable,
+    long deafMillis)
     implements Signal {
 
   /**

@@ -121,14 +121,17 @@ public final class DryRun {
     }
 
     @Override
+    public void allow(long bytes) {}
+
+    @Override
     public long unsentBytes() {
       return 0;
     }
   }
 
-  private final class Hub extends Site<HubState, HubEvent, Coordinator.Result> {
+  private final class Hub extends Site<HubState, HubEvent, Coordinator.Result> implements Coordinator.Errands {
     private final Coordinator coordinator =
-        new Coordinator(BANKS, TENURE, 1, this, (_, _) -> {}, InstantSource.system(), 0);
+        new Coordinator(BANKS, TENURE, 1, this, this, InstantSource.system(), 0);
 
     Hub() {
       super(
@@ -148,6 +151,12 @@ public final class DryRun {
     Decider<HubState> decider() {
       return coordinator;
     }
+
+    @Override
+    public void supply(int bank, Signal.Fetch asked) {}
+
+    @Override
+    public void countVertices(RoundSpec spec) {}
   }
 
   private final class Bank extends Site<BankState, BankEvent, Participant.Result>

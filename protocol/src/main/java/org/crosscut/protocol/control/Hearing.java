@@ -6,19 +6,36 @@ import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
-/** When each site was last heard in this tenure. One not yet heard counts as unreachable. */
+/**
+ * When each site was last heard in this tenure, and whether it hears this one. One not yet heard
+ * counts as unreachable.
+ */
 final class Hearing {
+  /** A site that hears well may still have had nothing for a heartbeat or two. */
+  private static final long USUAL_DEAFNESS_MILLIS = 2 * Timing.HEARTBEAT_MILLIS;
+
+  private final long beganMillis;
   private final long[] lastMillis;
+  private final long[] unheardMillis;
   private final boolean[] heard;
 
   Hearing(int sites, long nowMillis) {
+    beganMillis = nowMillis;
     lastMillis = new long[sites];
+    unheardMillis = new long[sites];
     heard = new boolean[sites];
     Arrays.fill(lastMillis, nowMillis);
   }
 
-  void heard(int site, long nowMillis) {
+  /**
+   * Notes a signal. A link that stalls one way is closed by its deaf end some seconds later, and the
+   * other end's count must not begin only then.
+   *
+   * @param deafMillis for how long the site says that it has had nothing from this one
+   */
+  void heard(int site, long deafMillis, long nowMillis) {
     lastMillis[site] = nowMillis;
+    unheardMillis[site] = Math.max(0, deafMillis - USUAL_DEAFNESS_MILLIS);
     heard[site] = true;
   }
 
@@ -30,17 +47,25 @@ final class Hearing {
   /** Of signals and of data, from each of the sites. */
   Silence silence(IntStream sites, IntToLongFunction millisSinceData, long nowMillis) {
     Map<Integer, Long> millis = new TreeMap<>();
-    sites.forEach(site ->
-        millis.put(
-            site, Math.min(silentMillis(site, nowMillis), millisSinceData.applyAsLong(site))));
+    sites.forEach(site -> millis.put(site, silence(site, millisSinceData, nowMillis)));
     return new Silence(millis);
   }
 
+  long silence(int site, IntToLongFunction millisSinceData, long nowMillis) {
+    return Math.min(nowMillis - lastMillis[site], millisSinceData.applyAsLong(site));
+  }
+
+  /** Since signals last passed both ways. */
   long silentMillis(int site, long nowMillis) {
-    return nowMillis - lastMillis[site];
+    return nowMillis - lastMillis[site] + unheardMillis[site];
   }
 
   boolean unreachable(int site, long nowMillis) {
     return !heard[site] || silentMillis(site, nowMillis) > Timing.UNREACHABLE_MILLIS;
+  }
+
+  /** Whether a site that works has had time to connect to this leader. */
+  boolean hasListened(long nowMillis) {
+    return nowMillis - beganMillis >= Timing.LISTENING_MILLIS;
   }
 }

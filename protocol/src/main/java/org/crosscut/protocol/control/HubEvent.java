@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(HubEvent.Retried.class),
   @JsonSubTypes.Type(HubEvent.Published.class),
   @JsonSubTypes.Type(HubEvent.Finished.class),
-  @JsonSubTypes.Type(HubEvent.Refused.class)
+  @JsonSubTypes.Type(HubEvent.Refused.class),
+  @JsonSubTypes.Type(HubEvent.CaughtUp.class)
 })
 public sealed interface HubEvent {
   /** Opens a round, and claims its first attempt for a tenure. */
@@ -44,4 +45,13 @@ public sealed interface HubEvent {
 
   /** Ends a round without a clustering. */
   record Refused(long round, String reason, Instant at) implements HubEvent {}
+
+  /**
+   * Goes on from what the banks know, after the hub's data was lost or restored.
+   *
+   * @param from the version that was found to be behind, since a deposed leader's always is
+   * @param version the newest that a bank has heard
+   * @param attempt the newest that a bank has joined
+   */
+  record CaughtUp(long from, long version, AttemptId attempt, Instant at) implements HubEvent {}
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * open      → committed  Published, with the newest attempt's number
  * open      → none       Refused
  * committed → none       Finished
+ * none, open → none      CaughtUp, from this version; rounds that the hub forgot count as refused
  * </pre>
  *
  * @param attempt the newest attempt at any round
@@ -43,6 +44,10 @@ public record HubState(
           List.of(),
           List.of(),
           Attempts.together(0));
+  /** The reason given for a round that only the banks remember. */
+  public static final String FORGOTTEN =
+      "the hub's data was lost or restored, and it has no record of how this round ended";
+
   private static final int ENDED_ROUNDS_KEPT = 1000;
 
   /** Checkpoints from when sites only ever began together do not list their attempts. */
@@ -97,6 +102,9 @@ public record HubState(
   /** The state after the event: this very object if the event is ignored. */
   public HubState apply(HubEvent event) {
     Current round = current;
+    if (event instanceof HubEvent.CaughtUp e) {
+      return e.from() == version && (round == null || open().isPresent()) ? caughtUp(e) : this;
+    }
     if (round == null) {
       return event instanceof HubEvent.Requested e ? requested(e) : this;
     }
@@ -135,6 +143,18 @@ public record HubState(
     return new HubState(version + 1, attempt, attempts, committed, ended, kept, attempts);
   }
 
+  private HubState caughtUp(HubEvent.CaughtUp e) {
+    HubState idle = current == null ? this : end(current, e.at(), FORGOTTEN, clusterings);
+    AttemptId newest = e.attempt().isAfter(attempt) ? e.attempt() : attempt;
+    List<Ended> history =
+        newest.round() == attempt.round()
+            ? idle.ended
+            : idle.endedWith(new Ended(newest.round(), e.at(), "unknown", e.at(), FORGOTTEN));
+    long beyond = Math.max(version, e.version()) + 1;
+    Attempts all = Attempts.together(newest.number());
+    return new HubState(beyond, newest, all, null, history, clusterings, publishedBy);
+  }
+
   private HubState finished(Current round, HubEvent.Finished e) {
     Clustering complete = new Clustering(e.manifest(), clusterings.getLast().files());
     Instant at = Optional.ofNullable(e.manifest().finishedAt()).orElseThrow();
@@ -151,10 +171,12 @@ public record HubState(
 
   private HubState end(Current round, Instant at, @Nullable String refusal, List<Clustering> kept) {
     Ended last = new Ended(attempt.round(), round.requestedAt, round.requestedBy, at, refusal);
-    List<Ended> history =
-        Stream.concat(ended.stream(), Stream.of(last))
-            .skip(Math.max(0, ended.size() + 1 - ENDED_ROUNDS_KEPT))
-            .toList();
-    return new HubState(version + 1, attempt, attempts, null, history, kept, publishedBy);
+    return new HubState(version + 1, attempt, attempts, null, endedWith(last), kept, publishedBy);
+  }
+
+  private List<Ended> endedWith(Ended last) {
+    return Stream.concat(ended.stream(), Stream.of(last))
+        .skip(Math.max(0, ended.size() + 1 - ENDED_ROUNDS_KEPT))
+        .toList();
   }
 }

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A bank leader's side of the round: it brings the bank into line with the newest directive. */
 public final class Participant implements Decider<BankState> {
-  private static final long NEWSWORTHY_BYTES = 4096;
 
   /** What a bank's computation yields. The cut's amount is exact. */
   public record Result(Manifest.Cut cut, Stored files) {}
@@ -50,15 +49,12 @@ public final class Participant implements Decider<BankState> {
   private final LongUnaryOperator accountsAtCut;
   private final Hearing hearing;
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
-  private final Pacer reports = new Pacer(Timing.HEARTBEAT_MILLIS);
+  private final Reports reports;
   private final Pacer pings = new Pacer(Timing.HEARTBEAT_MILLIS);
   private final Download download = new Download();
   private @Nullable Directive directive;
   private @Nullable Currency currency;
-  private long sequence;
-  private long reportedVersion = -1;
-  private Traffic reportedTraffic = Traffic.NONE;
-  private BankState shared = BankState.EMPTY;
+  private long loggedMillis;
 
   /** {@code accountsAtCut} gives the number of accounts known at an open round's cut. */
   public Participant(
@@ -78,6 +74,7 @@ public final class Participant implements Decider<BankState> {
     this.outcomes = outcomes;
     this.accountsAtCut = accountsAtCut;
     this.hearing = new Hearing(banks + 1, nowMillis);
+    this.reports = new Reports(bank, hub, tenure, effects, hearing, accountsAtCut);
   }
 
   /** Has the pings between banks carry their currencies. */
@@ -89,7 +86,7 @@ public final class Participant implements Decider<BankState> {
   @Override
   public void hear(int site, Signal message, long nowMillis) {
     if (site != hub) {
-      hearing.heard(site, nowMillis);
+      hearing.heard(site, 0, nowMillis);
       if (currency != null && message instanceof Signal.Ping(String code) && code != null) {
         currency.heard(site, code);
       }
@@ -97,7 +94,7 @@ public final class Participant implements Decider<BankState> {
       download.accept(piece).ifPresent(outcomes::store);
     } else if (message instanceof Directive heard
         && (directive == null || heard.version() >= directive.version())) {
-      hearing.heard(site, nowMillis);
+      hearing.heard(site, heard.deafMillis(), nowMillis);
       directive = heard;
       effects.tally().learn(heard.count(), nowMillis);
     }
@@ -106,16 +103,17 @@ public final class Participant implements Decider<BankState> {
   @Override
   public void step(BankState state, long nowMillis) {
     if (directive != null) {
+      effects.allow(directive.allowance() - effects.tally().traffic().sentBy(bank));
       compute(state, directive, nowMillis);
       Optional<BankEvent> event = nextEvent(state, directive);
       if (event.isPresent() && proposals.due(event.get(), nowMillis)) {
         effects.propose(event.get());
       }
+      if (event.filter(BankEvent.Prepared.class::isInstance).isEmpty()) {
+        loggedMillis = nowMillis;
+      }
     }
-    if (effects.sharedVersion() >= state.version()) {
-      shared = state;
-    }
-    report(state, nowMillis);
+    reports.send(state, standing(state, nowMillis), directive, nowMillis);
     Signal.Ping ping = new Signal.Ping(currency == null ? null : currency.own());
     if (pings.due(ping, nowMillis)) {
       for (int peer = 0; peer < hub; peer++) {
@@ -139,8 +137,7 @@ public final class Participant implements Decider<BankState> {
 
   @Override
   public Silence silence(long nowMillis) {
-    IntStream peers = IntStream.range(0, hub).filter(peer -> peer != bank);
-    return hearing.silence(peers, effects::millisSinceData, nowMillis);
+    return reports.silenceOfPeers(nowMillis);
   }
 
   @Override
@@ -150,16 +147,18 @@ public final class Participant implements Decider<BankState> {
 
   @Override
   public Health health(BankState state, long nowMillis) {
-    TreeSet<Integer> unreachable = new TreeSet<>(silentBanks(nowMillis).keySet());
+    TreeSet<Integer> unreachable = new TreeSet<>(reports.silentBanks(nowMillis).keySet());
     boolean behind = true;
+    String stage = "";
     if (directive == null || hearing.unreachable(hub, nowMillis)) {
       unreachable.add(hub);
     } else {
       unreachable.addAll(directive.unreachable());
       unreachable.remove(bank);
       behind = directive.stale() || directive.published().round() > state.latestAttempt().round();
+      // A bank that is cut off cannot know that its round is still running.
+      stage = effects.work(state.attempt()) instanceof Work.Running<?>(String s) ? s : "";
     }
-    String stage = effects.work(state.attempt()) instanceof Work.Running<?>(String s) ? s : "";
     return new Health(behind || !unreachable.isEmpty(), List.copyOf(unreachable), stage);
   }
 
@@ -173,6 +172,7 @@ public final class Participant implements Decider<BankState> {
     } else if (state.tenure() == tenure
         && state.attempt().equals(wanted.attempt())
         && state.prepared() == null
+        && state.unacceptedLoss().isEmpty()
         && effects.work(state.attempt()) instanceof Work.Idle) {
       effects.start(spec, state.attempt(), wanted.since(), accountsAtCut.applyAsLong(spec.round()));
       outcomes.expect();
@@ -196,6 +196,9 @@ public final class Participant implements Decider<BankState> {
       return commit
           .filter(c -> outcomes.custody(c.outcome()) == Custody.STORED)
           .map(c -> served(c, wanted));
+    }
+    if (state.missed(wanted.lastCut())) {
+      return Optional.of(new BankEvent.Missed(wanted.lastCut()));
     }
     long round = state.attempt().round();
     long newest = wanted.attempt().round();
@@ -222,65 +225,19 @@ public final class Participant implements Decider<BankState> {
         commit.manifest(), keptClusterings, commit.outcome(), wanted.published());
   }
 
-  private Standing standing(BankState state) {
+  private Standing standing(BankState state, long nowMillis) {
     if (!state.open()) {
       return Standing.CLOSED;
     }
+    if (state.unacceptedLoss().isPresent()) {
+      return Standing.refused(state.unacceptedLoss().get().detail());
+    }
     AttemptId attempt = state.attempt();
+    if (effects.work(attempt) instanceof Work.Done && nowMillis - loggedMillis > Timing.STORING_MILLIS) {
+      return Standing.refused("it cannot write to its log; see its status");
+    }
     return state.tenure() == tenure
         ? Standing.of(effects.work(attempt), state.prepared() != null, effects.basis(attempt))
         : Standing.ORPHANED;
-  }
-
-  private void report(BankState state, long nowMillis) {
-    Standing standing = standing(state);
-    Map<Integer, Long> silent = silentBanks(nowMillis);
-    // A new leader has heard nobody yet, which is no news about them.
-    silent.values().removeIf(millis -> millis <= Timing.UNREACHABLE_MILLIS);
-    // The hub is about to close its count, so a new leader's handshakes cannot wait.
-    long lateBytes = state.open() ? 0 : effects.tally().traffic().total();
-    Object gist =
-        List.of(
-            state.version(),
-            shared.version(),
-            standing.gist(),
-            silent.keySet(),
-            lateBytes / NEWSWORTHY_BYTES);
-    if (!reports.due(gist, nowMillis)) {
-      return;
-    }
-    long round = state.attempt().round();
-    effects.signal(
-        hub,
-        new Report(
-            tenure,
-            ++sequence,
-            state.attempt(),
-            standing,
-            state.open() ? accountsAtCut.applyAsLong(round) : 0,
-            state.prepared() == null ? null : state.prepared().cut().rounded(),
-            shared.latestAttempt(),
-            shared.latest().map(Clustering::finished).orElse(false),
-            silent,
-            countToTell(state, nowMillis)));
-  }
-
-  /** A report may be lost, so each one that the hub may commit on tells everything. */
-  private Tally.@Nullable Count countToTell(BankState state, long nowMillis) {
-    Tally.Count count = effects.tally().count(nowMillis);
-    if (count == null) {
-      return null;
-    }
-    boolean whole = state.prepared() != null || state.version() != reportedVersion;
-    Traffic told = whole ? count.traffic() : count.traffic().changedSince(reportedTraffic);
-    reportedVersion = state.version();
-    reportedTraffic = count.traffic();
-    return new Tally.Count(count.round(), count.ageMillis(), told);
-  }
-
-  private Map<Integer, Long> silentBanks(long nowMillis) {
-    Map<Integer, Long> silent = new TreeMap<>(silence(nowMillis).millisBySite());
-    silent.keySet().removeIf(peer -> !hearing.unreachable(peer, nowMillis));
-    return silent;
   }
 }

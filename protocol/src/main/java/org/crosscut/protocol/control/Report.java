@@ -8,17 +8,22 @@ import org.jspecify.annotations.Nullable;
  * What a bank has.
  *
  * @param sequence orders the reports of one tenure
+ * @param hubVersion of the newest directive that the tenure has heard
  * @param attempt the newest that the bank has joined
  * @param accounts how many accounts, its own and its payees, the bank knows at the cut
  * @param cut once prepared; its amount is rounded
  * @param served the attempt that made the newest clustering that all its live voters serve
  * @param servedFinished whether that clustering's times and bytes have been appended
  * @param silentMillis for each bank that it cannot hear, for how long
+ * @param deafMillis for how long it has had nothing from the hub
+ * @param wantedBytes what it has sent in the round, and what it has queued
+ * @param held whether that is more than its allowance
  * @param count of the round's bytes; between steps of the round, only the sessions that have grown
  */
 public record Report(
     long tenure,
     long sequence,
+    long hubVersion,
     AttemptId attempt,
     Standing standing,
     long accounts,
@@ -26,5 +31,8 @@ public record Report(
     AttemptId served,
     boolean servedFinished,
     Map<Integer, Long> silentMillis,
+    long deafMillis,
+    long wantedBytes,
+    boolean held,
     Tally.@Nullable Count count)
     implements Signal {}

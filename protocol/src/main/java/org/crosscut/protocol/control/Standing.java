@@ -24,6 +24,11 @@ public record Standing(Phase phase, String detail, Basis basis) {
     CLOSED
   }
 
+  /** It read no message, so there is no doubt of the reason. */
+  static Standing refused(String reason) {
+    return new Standing(Phase.REFUSED, reason, Basis.NONE);
+  }
+
   static Standing of(Work<?> work, boolean prepared, Basis basis) {
     return switch (work) {
       case Work.Lost<?>(String cause) -> new Standing(Phase.LOST, cause, basis);

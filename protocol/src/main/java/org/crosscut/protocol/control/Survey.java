@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import java.util.stream.IntStream;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -16,6 +18,11 @@ import org.crosscut.protocol.control.Standing.Phase;
 record Survey(List<String> names, Attempts attempts, SortedMap<Integer, Standing> standings) {
   /** Sites that must begin again: those listed, by themselves, or else all together. */
   record Setback(List<Integer> alone, String cause) {}
+
+  /** The sites that have yet to join their attempts. */
+  List<Integer> absent() {
+    return IntStream.range(0, names.size()).filter(site -> !standings.containsKey(site)).boxed().toList();
+  }
 
   /** Whether every site has stored its result. */
   boolean prepared() {

@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import java.util.OptionalLong;
+
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -12,14 +14,16 @@ public final class Tally {
    * What one voter tells another.
    *
    * @param ageMillis how long ago the count began, so that no two clocks need to agree
+   * @param mostVertices the least upper bound on the round's vertices that is known, if any is
    */
-  public record Count(long round, long ageMillis, Traffic traffic) {}
+  public record Count(long round, long ageMillis, Traffic traffic, @Nullable Long mostVertices) {}
 
   private final LongFunction<Traffic> meter;
   private long round;
   private long over;
   private long beganMillis;
   private Traffic known = Traffic.NONE;
+  private @Nullable Long mostVertices;
 
   /** {@code meter} gives the bytes through this voter's own gateway since a moment. */
   public Tally(LongFunction<Traffic> meter) {
@@ -34,10 +38,23 @@ public final class Tally {
       round = heard.round;
       beganMillis = Long.MAX_VALUE;
       known = Traffic.NONE;
+      mostVertices = null;
     }
     // A message that was held up makes the round look younger than it is.
     beganMillis = Math.min(beganMillis, nowMillis - heard.ageMillis);
     known = known.with(heard.traffic);
+    if (heard.mostVertices != null) limitVertices(round, heard.mostVertices);
+  }
+
+  /** Notes that the round has at most so many vertices, which set the bound on its bytes. */
+  public synchronized void limitVertices(long ofRound, long vertices) {
+    if (ofRound == round && (mostVertices == null || vertices < mostVertices)) {
+      mostVertices = vertices;
+    }
+  }
+
+  synchronized @Nullable Long mostVertices(long ofRound) {
+    return ofRound == round ? mostVertices : null;
   }
 
   /** Stops counting for this round and those before it. */
@@ -47,7 +64,7 @@ public final class Tally {
 
   /** Null between rounds. */
   public synchronized @Nullable Count count(long nowMillis) {
-    return round <= over ? null : new Count(round, nowMillis - beganMillis, traffic());
+    return round <= over ? null : new Count(round, nowMillis - beganMillis, traffic(), mostVertices);
   }
 
   synchronized Traffic traffic() {

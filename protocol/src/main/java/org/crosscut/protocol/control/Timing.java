@@ -23,8 +23,14 @@ public final class Timing {
   /** How long sites that are all prepared wait for the last messages that would confirm them. */
   static final long CONFIRMATION_MILLIS = 10_000;
 
-  /** How long after the commit a bank that can be heard may take to serve the clustering. */
-  static final long SERVING_MILLIS = 30_000;
+  /** How long a bank that can be heard may take to log a step, or to store an outcome. */
+  static final long STORING_MILLIS = 30_000;
+
+  /** By then a bank has either heard of a commit, or marked its reads stale for not hearing. */
+  static final long MARKED_MILLIS = UNREACHABLE_MILLIS + 3 * HEARTBEAT_MILLIS;
+
+  /** How long a new leader listens before it gives up on a site, whatever it was told of it. */
+  static final long LISTENING_MILLIS = 2000;
 
   private Timing() {}
 }

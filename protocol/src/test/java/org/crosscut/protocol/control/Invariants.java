@@ -32,6 +32,11 @@ final class Invariants {
 
   private final List<Delivery> deliveries = new ArrayList<>();
   private long countedRound;
+  private long endedRound;
+  private long restoredAfter;
+
+  /** All that any hub has committed. */
+  private final Set<Clustering> committed = new HashSet<>();
 
   private record Message(int from, int to, String topic, String data) {}
 
@@ -60,6 +65,13 @@ final class Invariants {
     if (before != null && before == attempt.round() && !world.teamsVary) {
       assertTrue(failures.merge(site, -1, Integer::sum) >= 0, "AFailureStaysInItsSite");
     }
+  }
+
+  /** The site's own record is no measure of the past any more. */
+  void restored(int site) {
+    failed(site);
+    newestServed.remove(site);
+    restoredAfter = countedRound;
   }
 
   void failed(int site) {
@@ -97,9 +109,10 @@ final class Invariants {
   }
 
   void elected(int site, boolean admitsBanks) {
-    boolean committed = world.hub.state.current() != null && world.hub.state.open().isEmpty();
+    HubState hub = world.hub.state;
+    boolean publishing = hub.current() != null && hub.open().isEmpty() && hub.attempt().round() > restoredAfter;
     assertFalse(
-        committed && site != world.hub.site && admitsBanks, "NoHandshakesWithBanksAfterTheCommit");
+        publishing && site != world.hub.site && admitsBanks, "NoHandshakesWithBanksAfterTheCommit");
   }
 
   void leaderLost(int site) {
@@ -139,9 +152,21 @@ final class Invariants {
     assertTrue(
         ended.isEmpty() || !SimulatedHub.MIXED.equals(ended.getLast().refusal()),
         "RefusalsAreTrue");
+    if (!ended.isEmpty() && ended.getLast().round() > endedRound) {
+      endedRound = ended.getLast().round();
+      withinBound(endedRound);
+    }
+  }
+
+  /** Published or refused. */
+  private void withinBound(long round) {
+    long sent = deliveries.stream().filter(each -> each.round == round).count();
+    long bound = SimulatedHub.spec(round, world.names).boundBytes(world.vertices);
+    assertTrue(sent * Simulation.DATA_BYTES <= bound, "EveryRoundWithinBound");
   }
 
   private void published(Clustering clustering) {
+    committed.add(clustering);
     saved(clustering.manifest());
     oneSnapshot(clustering);
     if (clustering.manifest().id() > countedRound) {
@@ -174,7 +199,6 @@ final class Invariants {
 
   /** A bank serves only what the hub committed, and holds whatever the hub has committed. */
   private void neverPartial(SimulatedBank bank) {
-    List<Clustering> committed = world.hub.state.clusterings();
     for (Clustering served : bank.state.clusterings()) {
       assertTrue(
           committed.stream()
@@ -185,8 +209,8 @@ final class Invariants {
           "NeverPartial");
       assertTrue(served.files().names().allMatch(bank.stored::contains), "ServedFilesAreStored");
     }
-    if (!committed.isEmpty()) {
-      String labels = SimulatedBank.labelsFor(committed.getLast().outcome());
+    if (world.hub.state.latestAttempt().round() > restoredAfter) {
+      String labels = SimulatedBank.labelsFor(world.hub.state.clusterings().getLast().outcome());
       assertTrue(bank.state.files().contains(labels), "CommittedLabelsAreHeld");
     }
     long newest = bank.state.latestAttempt().round();

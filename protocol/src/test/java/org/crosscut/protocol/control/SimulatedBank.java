@@ -14,6 +14,7 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
   static final BigDecimal AMOUNT = new BigDecimal("1234567.89");
 
   final Map<Long, Long> cuts = new HashMap<>();
+  boolean logIsStuck;
   long position;
   long acknowledged;
 
@@ -33,6 +34,7 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
 
   @Override
   void commit(BankEvent event) {
+    if (logIsStuck) return;
     BankState before = state;
     state = before.apply(event, world.names.get(site));
     position++;
@@ -51,7 +53,7 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
     private final Map<String, Custody> outcomes = new HashMap<>();
     private final Participant participant =
         new Participant(
-            site, world.names.size(), tenure, 3, this, this, _ -> world.vertices, time.now());
+            site, world.names.size(), tenure, 3, this, this, _ -> world.accounts, time.now());
 
     @Override
     Decider<BankState> decider() {
@@ -63,6 +65,7 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
       int hub = world.names.size();
       if (isAt("begun")) {
         work = new Work.Running<>("classified");
+        send(hub, ROW_COUNT, "");
         for (int peer = 0; peer < hub; peer++) {
           if (peer != site) send(peer, "classes", "c" + team / 2);
         }

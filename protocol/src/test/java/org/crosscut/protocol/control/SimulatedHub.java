@@ -54,7 +54,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     return new HubLeader();
   }
 
-  private final class HubLeader extends Leader implements Coordinator.Outcomes {
+  private final class HubLeader extends Leader implements Coordinator.Errands {
     private String merged = "";
     private final Coordinator coordinator =
         new Coordinator(
@@ -73,7 +73,8 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
 
     @Override
     void compute() {
-      if (isAt("begun")) {
+      if (isAt("begun") && receiveFromBanks(ROW_COUNT).isPresent()) {
+        tally().limitVertices(computing.round(), world.vertices);
         receiveFromBanks("upload")
             .ifPresent(uploads -> {
               work = new Work.Running<>("labelled");
@@ -93,6 +94,9 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
       piecesSupplied++;
       signal(bank, new Signal.Piece(asked, file.length, bytes));
     }
+
+    @Override
+    public void countVertices(RoundSpec spec) {}
 
     private void sendToAll(String topic, String data) {
       for (int bank = 0; bank < site; bank++) {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * and repeat what is proposed, and leaders that crash, or run on for a while after being deposed.
  */
 abstract class SimulatedSite<S extends SiteState, E, R> {
+  static final String ROW_COUNT = "row-count";
+
   final Simulation world;
   final Scheduler time;
   final int site;
@@ -25,7 +27,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
   /** The files that are on a majority of its disks. Each is its own name. */
   final Set<String> stored = new HashSet<>();
 
-  private final Tally standby = new Tally(_ -> Traffic.NONE);
+  private Tally standby = new Tally(_ -> Traffic.NONE);
   private Silence silence = Silence.NONE;
   private long silenceAtMillis;
   S state;
@@ -67,6 +69,16 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     }
   }
 
+  /** Every node stops, and the site comes back with this state. */
+  void restore(S backup) {
+    leaders.clear();
+    world.invariants.restored(site);
+    state = backup;
+    standby = new Tally(_ -> Traffic.NONE);
+    silence = Silence.NONE;
+    elect();
+  }
+
   /**
    * Its other voters hear the leader's count now and then, and the next leader has it from them.
    */
@@ -106,6 +118,9 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     private final Set<String> bodies = new HashSet<>();
     private final Map<Integer, Long> dataMillis = new HashMap<>();
     private final List<Letter> outbox = new ArrayList<>();
+    private final List<Letter> queued = new ArrayList<>();
+    private final Map<Integer, SimulatedSite<?, ?, ?>.Leader> routes = new HashMap<>();
+    private long allowedBytes;
     private int since;
 
     /** Stands for all that makes one attempt's messages differ from another's, as a team's size. */
@@ -150,36 +165,66 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
       deliver(letter);
     }
 
-    /** Like a gateway, tries until the message arrives, is void, or its sender is gone. */
     private void deliver(Letter letter) {
+      queued.add(letter);
+      carry(letter);
+    }
+
+    /** Like a gateway, tries until the message arrives, is void, or either end has gone. */
+    private void carry(Letter letter) {
       time.after(
           time.between(100, 1200),
           () -> {
-            AttemptId attempt = letter.attempt;
-            if (!leaders.contains(this)
-                || attempt.round() != computing.round()
-                || attempt.number() < since) {
-              return;
-            }
             SimulatedSite<?, ?, ?>.Leader receiver = world.site(letter.to).leader();
-            if (receiver == null || !world.linked(site, letter.to)) {
-              deliver(letter);
-              return;
+            if (!leaders.contains(this) || !isWanted(letter)) {
+              queued.remove(letter);
+            } else if (receiver == null
+                || !world.linked(site, letter.to)
+                || cost(letter) > Math.max(0, allowedBytes)) {
+              carry(letter);
+            } else {
+              queued.remove(letter);
+              arrive(letter, receiver);
             }
-            boolean toOrFromHub = site == world.hub.site || letter.to == world.hub.site;
-            if (receiver.bodies.add(attempt.round() + letter.topic + site + letter.data)
-                && toOrFromHub) {
-              charge(receiver, letter.to);
-              world.invariants.delivered(attempt.round(), site, letter.to, deposed);
-            }
-            receiver
-                .letters(attempt.round(), site)
-                .file(attempt.number(), letter.topic, letter.data);
           });
+    }
+
+    private boolean isWanted(Letter letter) {
+      SimulatedSite<?, ?, ?>.Leader receiver = world.site(letter.to).leader();
+      return letter.attempt.round() == computing.round()
+          && letter.attempt.number() >= since
+          && (receiver == null || receiver.equals(routes.getOrDefault(letter.to, receiver)));
+    }
+
+    /** Only what passes between a bank and the hub is counted, and no body twice. */
+    private long cost(Letter letter) {
+      SimulatedSite<?, ?, ?>.Leader receiver = world.site(letter.to).leader();
+      boolean counted =
+          (site == world.hub.site || letter.to == world.hub.site) && !letter.topic.equals(ROW_COUNT);
+      return counted && receiver != null && !receiver.bodies.contains(body(letter))
+          ? Simulation.DATA_BYTES
+          : 0;
+    }
+
+    private String body(Letter letter) {
+      return letter.attempt.round() + letter.topic + site + letter.data;
+    }
+
+    private void arrive(Letter letter, SimulatedSite<?, ?, ?>.Leader receiver) {
+      AttemptId attempt = letter.attempt;
+      if (cost(letter) > 0) {
+        allowedBytes -= Simulation.DATA_BYTES;
+        charge(receiver, letter.to);
+        world.invariants.delivered(attempt.round(), site, letter.to, deposed);
+      }
+      routes.put(letter.to, receiver);
+      receiver.bodies.add(body(letter));
+      receiver.letters(attempt.round(), site).file(attempt.number(), letter.topic, letter.data);
     }
 
     /** Sends the present attempt's messages again, to a new leader that asks for them. */
     void resend(int to, long round) {
+      routes.remove(to);
       outbox.stream()
           .filter(letter ->
               letter.to == to && round == computing.round() && letter.attempt.equals(computing))
@@ -226,7 +271,10 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     @Override
     public void start(RoundSpec spec, AttemptId attempt, int oldestGood, long accounts) {
       boolean first = computing.round() != attempt.round();
-      if (first) outbox.clear();
+      if (first) {
+        outbox.clear();
+        routes.clear();
+      }
       computing = attempt;
       since = oldestGood;
       team = world.teamsVary && time.chance(0.4) ? time.between(0, 3) : team;
@@ -281,8 +329,15 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     }
 
     @Override
+    public void allow(long bytes) {
+      allowedBytes = bytes;
+    }
+
+    @Override
     public long unsentBytes() {
-      return 0;
+      Map<String, Long> costs = new HashMap<>();
+      queued.stream().filter(this::isWanted).forEach(l -> costs.put(l.to + body(l), cost(l)));
+      return costs.values().stream().mapToLong(Long::longValue).sum();
     }
 
     /** Counts a message to another leader, at both ends. */

@@ -1,5 +1,8 @@
 package org.crosscut.protocol.control;
 
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +19,9 @@ final class Simulation {
   final List<String> names;
   final long vertices;
 
+  /** What each bank knows, which overstates the vertices. */
+  final long accounts;
+
   /** Whether a site that begins again may send other messages than before. */
   final boolean teamsVary;
 
@@ -29,6 +35,9 @@ final class Simulation {
   /** A site whose signals are all lost, or -1. */
   int muted = -1;
 
+  /** A site that gets no signals, or -1. */
+  int deaf = -1;
+
   long tenures;
   private final List<SimulatedSite<?, ?, ?>> all = new ArrayList<>();
   private boolean stormy = true;
@@ -38,6 +47,7 @@ final class Simulation {
     names = IntStream.range(0, time.between(1, 4)).mapToObj(i -> "bank" + i).toList();
     // On the smaller graph, a few retries use up the byte bound.
     vertices = time.chance(0.3) ? 100 : 1_000_000;
+    accounts = vertices + 3000;
     teamsVary = time.chance(0.5);
     cutSince = new long[sites()];
     Arrays.fill(cutSince, -1);
@@ -45,6 +55,18 @@ final class Simulation {
     hub = new SimulatedHub(this);
     all.addAll(banks);
     all.add(hub);
+  }
+
+  /** The first of those that are as wanted, calm and connected. */
+  static Simulation calm(Predicate<Simulation> wanted) {
+    Simulation world =
+        LongStream.iterate(0, seed -> seed + 1)
+            .mapToObj(Simulation::new)
+            .filter(wanted)
+            .findFirst()
+            .orElseThrow();
+    world.runCalmly();
+    return world;
   }
 
   int sites() {
@@ -127,7 +149,7 @@ final class Simulation {
 
   void signal(int from, int to, Signal message) {
     invariants.sent(message);
-    for (int copies = linked(from, to) && from != muted ? copies() : 0; copies > 0; copies--) {
+    for (int copies = linked(from, to) && from != muted && to != deaf ? copies() : 0; copies > 0; copies--) {
       time.after(
           delayMillis(125),
           () -> {

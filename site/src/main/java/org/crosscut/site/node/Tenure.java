@@ -105,7 +105,6 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   public void stop() {
     if (job != null) {
       job.callOff("the round is over");
-      voter.gateway().release(job.attempt().round());
       job = null;
     }
   }
@@ -138,6 +137,11 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   @Override
   public long millisSinceData(int site) {
     return voter.gateway().millisSinceData(site);
+  }
+
+  @Override
+  public void allow(long bytes) {
+    voter.gateway().allow(bytes);
   }
 
   @Override

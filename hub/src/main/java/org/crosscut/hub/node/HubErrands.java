@@ -1,0 +1,61 @@
+package org.crosscut.hub.node;
+
+import java.util.stream.IntStream;
+import org.crosscut.base.Aborted;
+import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.wire.GroupNumbers;
+import org.crosscut.protocol.wire.RowCount;
+import org.crosscut.site.node.Tenure;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import org.crosscut.base.Unavailable;
+import org.crosscut.net.socket.Threads;
+import org.crosscut.net.store.FileStore;
+import org.crosscut.protocol.control.Coordinator;
+import org.crosscut.protocol.control.Effects;
+import org.crosscut.protocol.control.Signal;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the hub's leader does for its coordinator, on other threads. */
+record HubErrands(FileStore files, Tenure<?, ?, ?> tenure) implements Coordinator.Errands {
+  private static final Logger LOG = LoggerFactory.getLogger(HubErrands.class);
+
+  /** Signals wait behind a piece, and at 2 Mbps this much holds them up for about a second. */
+  private static final int PIECE_BYTES = 192 << 10;
+
+  @Override
+  public void supply(int bank, Signal.Fetch asked) {
+    Threads.POOL.execute(() -> {
+      try (RandomAccessFile file = new RandomAccessFile(files.get(asked.outcome()).toFile(), "r")) {
+        byte[] bytes = new byte[Math.clamp(file.length() - asked.offset(), 0, PIECE_BYTES)];
+        file.seek(asked.offset());
+        file.readFully(bytes);
+        tenure.signal(bank, new Signal.Piece(asked, Math.toIntExact(file.length()), bytes));
+      } catch (IOException | Unavailable e) {
+        LOG.warn("cannot send the outcome to site {}: {}", bank, e.getMessage());
+      }
+    });
+  }
+
+  @Override
+  public void countVertices(RoundSpec spec) {
+    Courier courier = tenure.courier();
+    Threads.POOL.execute(() -> {
+      try {
+        long vertices = IntStream.range(0, spec.hub()).mapToLong(bank -> vertices(spec, courier, bank)).sum();
+        tenure.tally().limitVertices(spec.round(), vertices);
+      } catch (Aborted e) {
+        LOG.debug("the attempt ended before all banks had counted: {}", e.getMessage());
+      }
+    });
+  }
+
+  private static long vertices(RoundSpec spec, Courier courier, int bank) {
+    return spec.hasGroups()
+        ? IntStream.of(GroupNumbers.decode(courier.receive(bank, GroupNumbers.SIZES_TOPIC))).asLongStream().sum()
+        : RowCount.decode(courier.receive(bank, RowCount.TOPIC));
+  }
+}

@@ -1,0 +1,114 @@
+package org.crosscut.protocol.control;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the hub what a bank has: at once if that is news, and otherwise as a heartbeat. */
+final class Reports {
+  private static final long NEWSWORTHY_BYTES = 4096;
+
+  private final int bank;
+  private final int hub;
+  private final long tenure;
+  private final Effects<?, ?> effects;
+  private final Hearing hearing;
+  private final LongUnaryOperator accountsAtCut;
+  private final Pacer pacer = new Pacer(Timing.HEARTBEAT_MILLIS);
+  private long sequence;
+  private long reportedVersion = -1;
+  private Traffic reportedTraffic = Traffic.NONE;
+
+  /** The newest state that each of the bank's voters serves, or knows itself to lack. */
+  private BankState shared = BankState.EMPTY;
+
+  Reports(
+      int bank,
+      int hub,
+      long tenure,
+      Effects<?, ?> effects,
+      Hearing hearing,
+      LongUnaryOperator accountsAtCut) {
+    this.bank = bank;
+    this.hub = hub;
+    this.tenure = tenure;
+    this.effects = effects;
+    this.hearing = hearing;
+    this.accountsAtCut = accountsAtCut;
+  }
+
+  void send(BankState state, Standing standing, @Nullable Directive heard, long nowMillis) {
+    if (effects.sharedVersion() >= state.version()) {
+      shared = state;
+    }
+    Map<Integer, Long> silent = silentBanks(nowMillis);
+    // A new leader has heard nobody yet, which is no news about them, nor a reason to give up.
+    silent.values().removeIf(millis -> millis <= Timing.UNREACHABLE_MILLIS);
+    if (!hearing.hasListened(nowMillis)) {
+      silent.replaceAll((_, millis) -> Math.min(millis, Timing.OUTAGE_MILLIS));
+    }
+    Traffic traffic = effects.tally().traffic();
+    long unsentBytes = effects.unsentBytes();
+    long wantedBytes = traffic.sentBy(bank) + unsentBytes;
+    boolean held = unsentBytes > 0 && heard != null && wantedBytes > heard.allowance();
+    // The hub is about to close its count, so a new leader's handshakes cannot wait.
+    long lateBytes = state.open() ? 0 : traffic.total();
+    Object gist =
+        List.of(
+            state.version(),
+            shared.version(),
+            standing.gist(),
+            silent.keySet(),
+            hearing.unreachable(hub, nowMillis),
+            held ? unsentBytes : 0,
+            lateBytes / NEWSWORTHY_BYTES);
+    if (!pacer.due(gist, nowMillis)) {
+      return;
+    }
+    effects.signal(
+        hub,
+        new Report(
+            tenure,
+            ++sequence,
+            heard == null ? 0 : heard.version(),
+            state.attempt(),
+            standing,
+            state.open() ? accountsAtCut.applyAsLong(state.attempt().round()) : 0,
+            state.prepared() == null ? null : state.prepared().cut().rounded(),
+            shared.latestAttempt(),
+            shared.latest().map(Clustering::finished).orElse(false),
+            silent,
+            hearing.silence(hub, effects::millisSinceData, nowMillis),
+            wantedBytes,
+            held,
+            countToTell(state, nowMillis)));
+  }
+
+  Silence silenceOfPeers(long nowMillis) {
+    IntStream peers = IntStream.range(0, hub).filter(peer -> peer != bank);
+    return hearing.silence(peers, effects::millisSinceData, nowMillis);
+  }
+
+  /** For each other bank that is unreachable, for how long nothing has come from it. */
+  Map<Integer, Long> silentBanks(long nowMillis) {
+    Map<Integer, Long> silent = new TreeMap<>(silenceOfPeers(nowMillis).millisBySite());
+    silent.keySet().removeIf(peer -> !hearing.unreachable(peer, nowMillis));
+    return silent;
+  }
+
+  /** A report may be lost, so each one that the hub may commit on tells everything. */
+  private Tally.@Nullable Count countToTell(BankState state, long nowMillis) {
+    Tally.Count count = effects.tally().count(nowMillis);
+    if (count == null) {
+      return null;
+    }
+    boolean whole = state.prepared() != null || state.version() != reportedVersion;
+    Traffic told = whole ? count.traffic() : count.traffic().changedSince(reportedTraffic);
+    reportedVersion = state.version();
+    reportedTraffic = count.traffic();
+    return new Tally.Count(count.round(), count.ageMillis(), told, count.mostVertices());
+  }
+}

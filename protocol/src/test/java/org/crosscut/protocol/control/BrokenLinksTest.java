@@ -1,0 +1,83 @@
+package org.crosscut.protocol.control;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+class BrokenLinksTest {
+  private final Simulation world = Simulation.calm(each -> each.banks.size() == 3);
+
+  /** The deaf end closes the session after five seconds, and only then does the other hear nothing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStallInOneDirectionMarksBothEndsStaleInTime(boolean towardsTheHub) {
+    world.hub.request();
+    world.time.runFor(10_000);
+    if (towardsTheHub) {
+      world.muted = 0;
+    } else {
+      world.deaf = 0;
+    }
+    world.time.runFor(5_000);
+    world.muted = 0;
+    world.deaf = 0;
+    world.time.runFor(4_000);
+    assertTrue(world.hub.stale() && world.site(0).stale());
+  }
+
+  @Test
+  void aNewLeaderListensBeforeItGivesUpOnABankThatHasJustHealed() {
+    world.hub.request();
+    world.time.runFor(300);
+    world.cutSince[0] = world.time.now();
+    world.time.runFor(11_000);
+    world.cutSince[0] = -1;
+    world.hub.loseLeader(0, 2_500);
+    world.time.runFor(30_000);
+    assertNull(world.hub.state.ended().getLast().refusal());
+  }
+
+  @Test
+  void aBankThatIsCutOffDoesNotShowARefusedRoundAsRunning() {
+    SimulatedBank bank = world.banks.getFirst();
+    world.hub.request();
+    while (stageAt(bank).isEmpty()) world.time.runFor(1);
+    world.cutSince[0] = world.time.now();
+    world.time.runFor(15_000);
+    assertEquals("cannot reach bank0", world.hub.state.ended().getLast().refusal());
+    assertEquals("", stageAt(bank));
+  }
+
+  /** Each of the hub's new leaders pays for its handshakes if it admits the banks, and then dies. */
+  @Test
+  void noNumberOfElectionsAfterTheCommitPassesTheBound() {
+    Simulation small = Simulation.calm(each -> each.vertices == 100);
+    small.hub.request();
+    while (small.hub.state.latest().isEmpty()) small.time.runFor(1);
+    small.banks.getFirst().logIsStuck = true;
+    for (int election = 1; election <= 20; election++) {
+      small.hub.loseLeader(0, 300);
+      small.time.runFor(301);
+      var leader = small.hub.leaders.getLast();
+      if (leader.decider().admitsBanks(small.hub.state)) {
+        var flow = new Traffic.Flow(-election, 0, small.hub.site, 0, 12_000L * small.banks.size());
+        leader.tally().learn(new Tally.Count(1, 0, new Traffic(List.of(flow)), null), small.time.now());
+      }
+      small.time.runFor(1_000);
+    }
+    small.time.runFor(10_000);
+    Clustering published = small.hub.state.latest().orElseThrow();
+    assertTrue(published.finished());
+    assertTrue(published.manifest().bytes().total() < published.manifest().bytes().bound());
+  }
+
+  private String stageAt(SimulatedBank bank) {
+    return bank.leaders.getLast().decider().health(bank.state, world.time.now()).stage();
+  }
+}

@@ -1,0 +1,65 @@
+package org.crosscut.protocol.control;
+
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+/** Troubles that leave every site answering. Each ends its round, and names its cause. */
+class NeverStuckTest {
+  private final Simulation world = Simulation.calm(each -> each.banks.size() == 3);
+  private final SimulatedBank bank = world.banks.getFirst();
+
+  @BeforeEach
+  void request() {
+    world.hub.request();
+  }
+
+  @Test
+  void aBankThatCannotLogItsCut() {
+    bank.logIsStuck = true;
+    assertRefused("bank0 could not log the round");
+  }
+
+  @Test
+  void aBankThatCannotLogItsLabels() {
+    runUntil(() -> bank.state.open());
+    bank.logIsStuck = true;
+    assertRefused("bank0: it cannot write to its log");
+  }
+
+  @Test
+  void aBankThatCannotServeACommittedRoundHoldsUpNeitherItNorTheNextForGood() {
+    runUntil(() -> bank.state.prepared() != null);
+    bank.logIsStuck = true;
+    world.time.runFor(40_000);
+    assertNull(world.hub.state.ended().getLast().refusal());
+    assertTrue(bank.stale());
+    world.hub.request();
+    assertRefused("bank0 could not log the round, or store the one before");
+  }
+
+  @Test
+  void aFailureThatRecurs() {
+    world.time.every(20, () -> bank.leaders.forEach(leader -> leader.loseWorker()));
+    assertRefused("64 attempts failed, the last because bank0: a worker died");
+  }
+
+  @Test
+  void aLinkThatCarriesSignalsOneWayOnly() {
+    world.deaf = 0;
+    assertRefused("cannot reach bank0");
+  }
+
+  private void runUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) world.time.runFor(1);
+  }
+
+  private void assertRefused(String reason) {
+    world.time.runFor(40_000);
+    assertNull(world.hub.state.current());
+    String given = String.valueOf(world.hub.state.ended().getLast().refusal());
+    assertTrue(given.startsWith(reason), given);
+  }
+}

@@ -1,0 +1,94 @@
+package org.crosscut.protocol.control;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+/** A whole site comes back with an old copy of its log, or with none. */
+class RestoredDataTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void aHubThatLostEverythingGoesOnFromWhatTheBanksKnow(long seed) {
+    Simulation world = afterRounds(seed, 2);
+    world.hub.restore(HubState.EMPTY);
+    world.time.runFor(5_000);
+    assertTrue(world.hub.stale() && world.banks.getFirst().stale());
+    assertEquals(HubState.FORGOTTEN, world.hub.state.ended().getLast().refusal());
+    assertPublishes(world, 3);
+  }
+
+  /** The backup and the loss each fall at any moment of a round, and banks may change leaders. */
+  @Test
+  void soDoesAHubRestoredFromAnyMoment() {
+    for (long seed = 0; seed < 200; seed++) {
+      Simulation world = afterRounds(seed, 1);
+      world.hub.request();
+      world.time.runFor(world.time.between(0, 5000));
+      HubState backup = world.hub.state;
+      for (int more = world.time.between(0, 2); more > 0; more--) {
+        world.hub.request();
+        world.time.runFor(world.time.between(0, 6000));
+      }
+      long newest = world.banks.stream().mapToLong(b -> b.state.attempt().round()).max().orElse(0);
+      if (world.time.chance(0.5)) world.banks.forEach(bank -> bank.loseLeader(0, 500));
+      world.hub.restore(backup);
+      world.time.runFor(40_000);
+      assertNull(world.hub.state.current(), "seed " + seed);
+      assertTrue(world.hub.state.attempt().round() >= newest, "seed " + seed);
+      assertPublishes(world, world.hub.state.attempt().round() + 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBankFromBeforeThePublishedCutIsRefusedUntilItsLossIsAccepted(boolean hubIsLostToo) {
+    Simulation world = Simulation.calm(each -> each.banks.size() == 3);
+    assertPublishes(world, 1);
+    SimulatedBank bank = world.banks.getFirst();
+    BankState backup = bank.state;
+    assertPublishes(world, 2);
+    bank.restore(backup);
+    if (hubIsLostToo) world.hub.restore(HubState.EMPTY);
+    world.time.runFor(5_000);
+    BankState.Loss loss = bank.state.unacceptedLoss().orElseThrow();
+    assertEquals(2, loss.round());
+
+    for (int night = 0; night < 2; night++) {
+      world.hub.request();
+      world.time.runFor(3_000);
+      assertEquals("bank0: " + loss.detail(), world.hub.state.ended().getLast().refusal());
+      assertTrue(bank.stale());
+    }
+    bank.commit(new BankEvent.LossAccepted(2));
+    assertPublishes(world, 5);
+  }
+
+  @Test
+  void aBackupThatHasThePublishedCutHasLostNothingThatWasPublished() {
+    Simulation world = afterRounds(2, 1);
+    SimulatedBank bank = world.banks.getFirst();
+    world.hub.request();
+    while (!bank.state.open()) world.time.runFor(1);
+    BankState backup = bank.state;
+    world.time.runFor(10_000);
+    bank.restore(backup);
+    world.time.runFor(5_000);
+    assertPublishes(world, 3);
+  }
+
+  private static Simulation afterRounds(long seed, int rounds) {
+    Simulation world = new Simulation(seed);
+    world.runCalmly();
+    for (int round = 1; round <= rounds; round++) assertPublishes(world, round);
+    return world;
+  }
+
+  private static void assertPublishes(Simulation world, long round) {
+    world.hub.request();
+    world.time.runFor(10_000);
+    world.invariants.afterCalm(round);
+  }
+}
