@@ -45,9 +45,9 @@ record Description(JsonNode document) {
     /** A request that succeeds on the published cluster, except that a round's has no k. */
     Request example() {
       if (method.equals("POST")) {
-        return path.equals("/v1/rounds")
-            ? Request.postJson(path, Map.of())
-            : Published.batch("example", "bank0,self,bank0,self,1");
+        return path.equals("/v1/transfers")
+            ? Published.batch("example", "bank0,self,bank0,self,1")
+            : Request.postJson(path.replace("{id}", "1"), Map.of());
       }
       String filled =
           path.replaceAll("\\{(id|rank|cluster)}", "1")

@@ -46,7 +46,12 @@ class OpenApiTest {
   void everyCallAnswersAsDescribedWhereItIsServedAndNowhereElse() {
     for (String site : SITES) {
       for (Description.Operation call : cluster.description().operations()) {
-        int usual = call.route().equals("POST /v1/rounds") ? 400 : 200;
+        int usual =
+            switch (call.route()) {
+              case "POST /v1/rounds" -> 400;
+              case "POST /v1/rounds/{id}/cancel", "POST /v1/accept-loss" -> 409;
+              default -> 200;
+            };
         cluster.at(site).expect(call.servedAt(site) ? usual : 404, call.example());
       }
     }

@@ -44,7 +44,8 @@ public final class BankNode {
       // Release 0.2 kept a round's ids here, and may have been stopped during one.
       Disk.deleteTree(node.path("spill"));
       SharedCurrency currency = new SharedCurrency(ledger);
-      var voter = Voter.start(node, worker, new BankRole(config, ledger, currency));
+      BankRole role = new BankRole(config, ledger, currency);
+      var voter = Voter.start(node, worker, role);
       node.repeat("tidy", TIDY_EVERY, () -> tidy(voter));
       Opened<String, LabelTable> tables = new Opened<>(name -> BankRole.open(voter, name));
       VoterService service =
@@ -69,6 +70,7 @@ public final class BankNode {
       TransferRoutes.add(api, intake);
       new AccountRoutes(voter, servedClusterings, tables).add(api);
       ReconciliationRoutes.add(api, voter, ledger);
+      LossRoutes.add(api, voter, role);
       api.start();
     }
     return node;

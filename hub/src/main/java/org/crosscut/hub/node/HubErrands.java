@@ -1,21 +1,19 @@
 package org.crosscut.hub.node;
 
-import java.util.stream.IntStream;
-import org.crosscut.base.Aborted;
-import org.crosscut.protocol.Courier;
-import org.crosscut.protocol.RoundSpec;
-import org.crosscut.protocol.wire.GroupNumbers;
-import org.crosscut.protocol.wire.RowCount;
-import org.crosscut.site.node.Tenure;
-
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.util.stream.IntStream;
+import org.crosscut.base.Aborted;
 import org.crosscut.base.Unavailable;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.store.FileStore;
+import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Coordinator;
-import org.crosscut.protocol.control.Effects;
 import org.crosscut.protocol.control.Signal;
+import org.crosscut.protocol.wire.GroupNumbers;
+import org.crosscut.protocol.wire.RowCount;
+import org.crosscut.site.node.Tenure;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +43,8 @@ record HubErrands(FileStore files, Tenure<?, ?, ?> tenure) implements Coordinato
     Courier courier = tenure.courier();
     Threads.POOL.execute(() -> {
       try {
-        long vertices = IntStream.range(0, spec.hub()).mapToLong(bank -> vertices(spec, courier, bank)).sum();
+        long vertices =
+            IntStream.range(0, spec.hub()).mapToLong(bank -> vertices(spec, courier, bank)).sum();
         tenure.tally().limitVertices(spec.round(), vertices);
       } catch (Aborted e) {
         LOG.debug("the attempt ended before all banks had counted: {}", e.getMessage());
@@ -55,7 +54,9 @@ record HubErrands(FileStore files, Tenure<?, ?, ?> tenure) implements Coordinato
 
   private static long vertices(RoundSpec spec, Courier courier, int bank) {
     return spec.hasGroups()
-        ? IntStream.of(GroupNumbers.decode(courier.receive(bank, GroupNumbers.SIZES_TOPIC))).asLongStream().sum()
+        ? IntStream.of(GroupNumbers.decode(courier.receive(bank, GroupNumbers.SIZES_TOPIC)))
+            .asLongStream()
+            .sum()
         : RowCount.decode(courier.receive(bank, RowCount.TOPIC));
   }
 }

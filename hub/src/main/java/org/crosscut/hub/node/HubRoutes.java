@@ -31,7 +31,12 @@ final class HubRoutes {
   static void add(Api api, ServedClusterings servedClusterings, RoundDesk desk) {
     api.post("/v1/rounds", Api.ADMIN, Action.REQUEST_ROUND, request -> open(desk, request));
     api.get("/v1/rounds", Api.ANALYSIS_OR_ADMIN, request -> list(desk, request));
-    api.get("/v1/rounds/{id}", Api.ANALYSIS_OR_ADMIN, request -> standing(desk, request));
+    api.get(
+        "/v1/rounds/{id}",
+        Api.ANALYSIS_OR_ADMIN,
+        request -> Api.json(request, standing(desk, request)));
+    api.post(
+        "/v1/rounds/{id}/cancel", Api.ADMIN, Action.CANCEL_ROUND, request -> cancel(desk, request));
     api.get(
         ServedClusterings.PATH + "/audit/sparsifier",
         Api.ADMIN,
@@ -65,14 +70,19 @@ final class HubRoutes {
     Api.json(request, new Page(all.size(), paging.rows(all.size(), all::get)));
   }
 
-  private static void standing(RoundDesk desk, Context request) {
+  private static RoundDesk.Standing standing(RoundDesk desk, Context request) {
     String id = request.pathParam("id");
-    Api.json(
-        request,
-        desk.rounds().stream()
-            .filter(round -> Long.toString(round.id()).equals(id))
-            .findFirst()
-            .orElseThrow(() -> new ApiError(404, "the hub remembers no round " + id)));
+    return desk.rounds().stream()
+        .filter(round -> Long.toString(round.id()).equals(id))
+        .findFirst()
+        .orElseThrow(() -> new ApiError(404, "the hub remembers no round " + id));
+  }
+
+  private static void cancel(RoundDesk desk, Context request) {
+    long id = standing(desk, request).id();
+    Call.of(request).aboutRound(id);
+    desk.cancel(id, Call.of(request).caller().name());
+    Api.json(request, Map.of("id", id));
   }
 
   private static void sparsifier(ServedClusterings servedClusterings, Context request) {

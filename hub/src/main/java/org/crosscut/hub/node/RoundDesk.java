@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteReader;
@@ -21,9 +22,17 @@ import org.crosscut.site.node.RoundState;
 import org.crosscut.site.node.Voter;
 import org.jspecify.annotations.Nullable;
 
-/** Opens rounds and says how they stand. Any voter may be asked; only the leader opens one. */
+/**
+ * Opens and cancels rounds, and says how they stand. Any voter may be asked; only the leader opens
+ * one.
+ */
 final class RoundDesk {
   private static final String OPEN = "hub.open";
+
+  /** A site that has just healed or elected a leader needs a moment to be heard again. */
+  private static final Duration RECONNECTING = Duration.ofSeconds(3);
+
+  private static final Duration LOOK = Duration.ofMillis(50);
   private static final Duration OPEN_LIMIT = Duration.ofSeconds(8);
 
   /** The reply to {@code GET /v1/rounds/{id}}. A round is published once every bank serves it. */
@@ -84,6 +93,10 @@ final class RoundDesk {
 
   private Answer answer(Ask ask) {
     Instant at = Instant.now();
+    long deadlineNanos = System.nanoTime() + RECONNECTING.toNanos();
+    while (awaitsBanks() && System.nanoTime() < deadlineNanos) {
+      LockSupport.parkNanos(LOOK.toNanos());
+    }
     HubState state = voter.state();
     RoundSpec spec;
     try {
@@ -106,10 +119,30 @@ final class RoundDesk {
     return log(new HubEvent.Requested(spec, at, ask.by, tenure.get().id()));
   }
 
+  private boolean awaitsBanks() {
+    return voter.state().current() == null
+        && voter.bulletin().filter(told -> !told.health().unreachable().isEmpty()).isPresent();
+  }
+
+  /** Refuses the round, unless it has ended or is committed. Any voter's log takes the entry. */
+  void cancel(long round, String by) {
+    HubEvent event = new HubEvent.Refused(round, "cancelled by " + by, Instant.now());
+    try {
+      if (!takesEffect(event)) {
+        throw new ApiError(409, "round " + round + " has ended, or is being published");
+      }
+    } catch (CompletionException e) {
+      throw new Unavailable("the hub could not log the cancellation; it may yet take effect");
+    }
+  }
+
+  private boolean takesEffect(HubEvent event) {
+    return new ByteReader(voter.log().appendControl(RoundState.encode(event)).join()).readBoolean();
+  }
+
   private Answer log(HubEvent.Requested event) {
     try {
-      byte[] reply = voter.log().appendControl(RoundState.encode(event)).join();
-      return new ByteReader(reply).readBoolean()
+      return takesEffect(event)
           ? new Answer(event.spec().round(), 202, "")
           : new Answer(0, 409, "round " + event.spec().round() + " is running");
     } catch (CompletionException e) {

@@ -1,27 +1,24 @@
 package org.crosscut.net.gateway;
 
-import java.time.Duration;
-import java.util.List;
-import java.util.function.Consumer;
-import org.crosscut.base.Periodic;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.Periodic;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.protocol.control.AttemptId;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A voter's end of the links between sites. It connects, speaks and listens for its site only while
@@ -77,7 +74,8 @@ public final class Gateway implements AutoCloseable {
       int from = site;
       Mail mail =
           new Mail(
-              config.spool(), allowance,
+              config.spool(),
+              allowance,
               (attempt, topic, body) -> capture.message(false, from, attempt, topic, body));
       peers.put(site, new Peer(site, mail, new Dispatch(), capture));
     }
@@ -104,7 +102,9 @@ public final class Gateway implements AutoCloseable {
     return peers.values().stream().mapToLong(peer -> peer.mail().unsentBytes()).sum();
   }
 
-  /** Lets so many more bytes of messages leave, in place of any earlier number. At first all may. */
+  /**
+   * Lets so many more bytes of messages leave, in place of any earlier number. At first all may.
+   */
   public void allow(long bytes) {
     if (allowance.set(bytes)) peers.values().forEach(peer -> peer.mail().wakeLanes());
   }

@@ -218,7 +218,7 @@ class GatewayTest {
       BlockingQueue<byte[]> heard = signalsAt(sites.leader(1));
       bank.allow(10 * Outbox.CHUNK_BYTES + 1);
       open(bank, 1, 1).send(1, "upload", UPLOAD);
-      long held = UPLOAD.length - 10 * Outbox.CHUNK_BYTES;
+      long held = UPLOAD.length - 10L * Outbox.CHUNK_BYTES;
       await("ten chunks leave", () -> bank.unsentBytes() == held);
       bank.signal(1, new byte[0]);
       heard.take();

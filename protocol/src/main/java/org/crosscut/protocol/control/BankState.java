@@ -1,10 +1,9 @@
 package org.crosscut.protocol.control;
 
-import java.util.Optional;
-
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,8 @@ public record BankState(
     List<Clustering> clusterings,
     @Nullable Loss loss)
     implements SiteState {
-  public static final BankState EMPTY = new BankState(0, AttemptId.NONE, 0, false, null, List.of(), null);
+  public static final BankState EMPTY =
+      new BankState(0, AttemptId.NONE, 0, false, null, List.of(), null);
 
   /** The log lacked this round's cut, and so may lack transfers that were acknowledged. */
   public record Loss(long round, boolean accepted) {

@@ -2,9 +2,8 @@ package org.crosscut.protocol.control;
 
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.Map;
-
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -77,9 +76,9 @@ final class Banks {
     return newest.size() == count;
   }
 
-  /** Whether the bank serves this round's clustering, or a later one. */
+  /** Whether the bank serves this round's clustering. */
   boolean serves(int bank, long round) {
-    return report(bank).filter(report -> report.served().round() >= round).isPresent();
+    return report(bank).filter(report -> report.served().round() == round).isPresent();
   }
 
   /** The newest round that some bank serves. */

@@ -1,7 +1,5 @@
 package org.crosscut.protocol.control;
 
-import java.util.OptionalLong;
-
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -13,8 +11,8 @@ import org.crosscut.protocol.RoundSpec;
 
 /**
  * The hub's account of a round's bytes. A commit cannot be taken back, so it must leave room for
- * the bytes that follow it. Nor can bytes be taken back, so each site sends only what it is allowed,
- * and a round whose queued messages do not fit is refused before they leave.
+ * the bytes that follow it. Nor can bytes be taken back, so each site sends only what it is
+ * allowed, and a round whose queued messages do not fit is refused before they leave.
  */
 record Budget(List<String> banks, Tally tally) {
   /** For manifests, reports and heartbeats, if a silent bank is waited for as long as it may be. */

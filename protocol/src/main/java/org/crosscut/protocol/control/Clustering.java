@@ -2,13 +2,12 @@ package org.crosscut.protocol.control;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Map;
-import org.crosscut.protocol.RoundSpec;
-
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.protocol.RoundSpec;
 
 /** A committed clustering as one site holds it. */
 public record Clustering(Manifest manifest, Stored files) {

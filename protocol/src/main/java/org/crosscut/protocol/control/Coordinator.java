@@ -1,9 +1,5 @@
 package org.crosscut.protocol.control;
 
-import java.util.stream.Collectors;
-
-import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,13 +9,13 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.HubState.Current;
 import org.crosscut.protocol.control.Survey.Setback;
-import org.jspecify.annotations.Nullable;
 
 /** The hub leader's side of the round: it decides when to try again, publish or refuse. */
 public final class Coordinator implements Decider<HubState> {
@@ -100,19 +96,17 @@ public final class Coordinator implements Decider<HubState> {
   @Override
   public void step(HubState state, long nowMillis) {
     Current round = state.current();
-    Optional<HubEvent> event;
+    Optional<HubEvent> event = banks.aheadOf(state, clock.instant());
     Budget.Shares shares = Budget.Shares.NONE;
     if (round == null) {
       // Not at the commit: the outcome may still be on its way.
       effects.stop();
-      event = banks.aheadOf(state, clock.instant());
-    } else if (state.open().isPresent()) {
+    } else if (event.isEmpty() && state.open().isPresent()) {
       follow(state, round, nowMillis);
-      Budget.Shares open = budget.share(round.spec(), wanted(round.spec().round()));
-      effects.allow(open.allowance(hub) - budget.sentBy(hub));
-      event = banks.aheadOf(state, clock.instant()).or(() -> advance(state, round, open, nowMillis));
-      shares = open;
-    } else {
+      shares = budget.share(round.spec(), wanted(round.spec().round()));
+      effects.allow(shares.allowance(hub) - budget.sentBy(hub));
+      event = advance(state, round, shares, nowMillis);
+    } else if (event.isEmpty()) {
       follow(state, round, nowMillis);
       effects.allow(Long.MAX_VALUE);
       event = finish(state, nowMillis);
@@ -217,7 +211,9 @@ public final class Coordinator implements Decider<HubState> {
     if (refusal.isPresent()) {
       return refuse(own, refusal.get());
     }
-    if (work instanceof Work.Done<Result>(Result result) && survey.prepared() && survey.coherent()) {
+    if (work instanceof Work.Done<Result>(Result result)
+        && survey.prepared()
+        && survey.coherent()) {
       return publish(state.attempt(), round, result, joined);
     }
     Optional<Setback> setback = survey.setback().or(() -> unconfirmed(state, survey, nowMillis));
@@ -242,7 +238,8 @@ public final class Coordinator implements Decider<HubState> {
   private Optional<String> laggards(Survey survey, long nowMillis) {
     return nowMillis - versionSeenMillis <= Timing.STORING_MILLIS
         ? Optional.empty()
-        : blame(survey.absent(), "%s could not log the round, or store the one before; see its status");
+        : blame(
+            survey.absent(), "%s could not log the round, or store the one before; see its status");
   }
 
   /** A site that began again has ended without sending something that another had taken before. */
@@ -258,7 +255,8 @@ public final class Coordinator implements Decider<HubState> {
   /** It waits to hear every bank, since one may know of later attempts than a restored log does. */
   private Optional<HubEvent> retry(AttemptId newest, Setback setback, long nowMillis) {
     if (newest.number() >= MOST_ATTEMPTS) {
-      return refuse(newest, MOST_ATTEMPTS + " attempts failed, the last because " + setback.cause());
+      return refuse(
+          newest, MOST_ATTEMPTS + " attempts failed, the last because " + setback.cause());
     }
     List<Integer> alone = setback.alone().isEmpty() ? null : setback.alone();
     return nowMillis - versionSeenMillis < Timing.ATTEMPT_GAP_MILLIS || !banks.allHeard()

@@ -5,7 +5,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Tells each bank what the hub wants of it: at once if that is news, and otherwise as a heartbeat. */
+/**
+ * Tells each bank what the hub wants of it: at once if that is news, and otherwise as a heartbeat.
+ */
 final class Directives {
   private final Banks banks;
   private final Effects<HubEvent, ?> effects;

@@ -129,7 +129,8 @@ public final class DryRun {
     }
   }
 
-  private final class Hub extends Site<HubState, HubEvent, Coordinator.Result> implements Coordinator.Errands {
+  private final class Hub extends Site<HubState, HubEvent, Coordinator.Result>
+      implements Coordinator.Errands {
     private final Coordinator coordinator =
         new Coordinator(BANKS, TENURE, 1, this, this, InstantSource.system(), 0);
 

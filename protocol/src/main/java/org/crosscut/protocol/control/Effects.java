@@ -42,7 +42,9 @@ public interface Effects<E, R> {
   /** How long ago a round's data last came from the site; {@link Long#MAX_VALUE} if never. */
   long millisSinceData(int site);
 
-  /** Lets so many more bytes of the computation's messages leave, in place of any earlier number. */
+  /**
+   * Lets so many more bytes of the computation's messages leave, in place of any earlier number.
+   */
   void allow(long bytes);
 
   /** The bytes that the computation has queued for other sites, and that have yet to leave. */

@@ -28,8 +28,8 @@ final class Hearing {
   }
 
   /**
-   * Notes a signal. A link that stalls one way is closed by its deaf end some seconds later, and the
-   * other end's count must not begin only then.
+   * Notes a signal. A link that stalls one way is closed by its deaf end some seconds later, and
+   * the other end's count must not begin only then.
    *
    * @param deafMillis for how long the site says that it has had nothing from this one
    */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * open      → committed  Published, with the newest attempt's number
  * open      → none       Refused
  * committed → none       Finished
- * none, open → none      CaughtUp, from this version; rounds that the hub forgot count as refused
+ * any       → none       CaughtUp, from this version; a round that it forgot counts as refused
  * </pre>
  *
  * @param attempt the newest attempt at any round
@@ -44,6 +44,7 @@ public record HubState(
           List.of(),
           List.of(),
           Attempts.together(0));
+
   /** The reason given for a round that only the banks remember. */
   public static final String FORGOTTEN =
       "the hub's data was lost or restored, and it has no record of how this round ended";
@@ -103,7 +104,7 @@ public record HubState(
   public HubState apply(HubEvent event) {
     Current round = current;
     if (event instanceof HubEvent.CaughtUp e) {
-      return e.from() == version && (round == null || open().isPresent()) ? caughtUp(e) : this;
+      return e.from() == version ? caughtUp(e) : this;
     }
     if (round == null) {
       return event instanceof HubEvent.Requested e ? requested(e) : this;
@@ -144,7 +145,8 @@ public record HubState(
   }
 
   private HubState caughtUp(HubEvent.CaughtUp e) {
-    HubState idle = current == null ? this : end(current, e.at(), FORGOTTEN, clusterings);
+    String refusal = open().isPresent() ? FORGOTTEN : null;
+    HubState idle = current == null ? this : end(current, e.at(), refusal, clusterings);
     AttemptId newest = e.attempt().isAfter(attempt) ? e.attempt() : attempt;
     List<Ended> history =
         newest.round() == attempt.round()

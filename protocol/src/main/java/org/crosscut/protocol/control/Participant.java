@@ -1,12 +1,9 @@
 package org.crosscut.protocol.control;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
@@ -233,7 +230,8 @@ public final class Participant implements Decider<BankState> {
       return Standing.refused(state.unacceptedLoss().get().detail());
     }
     AttemptId attempt = state.attempt();
-    if (effects.work(attempt) instanceof Work.Done && nowMillis - loggedMillis > Timing.STORING_MILLIS) {
+    if (effects.work(attempt) instanceof Work.Done
+        && nowMillis - loggedMillis > Timing.STORING_MILLIS) {
       return Standing.refused("it cannot write to its log; see its status");
     }
     return state.tenure() == tenure

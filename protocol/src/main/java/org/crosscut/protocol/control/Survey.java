@@ -1,12 +1,11 @@
 package org.crosscut.protocol.control;
 
-import java.util.stream.IntStream;
-
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.crosscut.protocol.control.Standing.Phase;
 
 /**
@@ -21,7 +20,10 @@ record Survey(List<String> names, Attempts attempts, SortedMap<Integer, Standing
 
   /** The sites that have yet to join their attempts. */
   List<Integer> absent() {
-    return IntStream.range(0, names.size()).filter(site -> !standings.containsKey(site)).boxed().toList();
+    return IntStream.range(0, names.size())
+        .filter(site -> !standings.containsKey(site))
+        .boxed()
+        .toList();
   }
 
   /** Whether every site has stored its result. */

@@ -1,7 +1,5 @@
 package org.crosscut.protocol.control;
 
-import java.util.OptionalLong;
-
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +62,9 @@ public final class Tally {
 
   /** Null between rounds. */
   public synchronized @Nullable Count count(long nowMillis) {
-    return round <= over ? null : new Count(round, nowMillis - beganMillis, traffic(), mostVertices);
+    return round <= over
+        ? null
+        : new Count(round, nowMillis - beganMillis, traffic(), mostVertices);
   }
 
   synchronized Traffic traffic() {

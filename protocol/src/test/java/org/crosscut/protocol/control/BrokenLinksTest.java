@@ -1,19 +1,20 @@
 package org.crosscut.protocol.control;
 
-import java.util.List;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class BrokenLinksTest {
   private final Simulation world = Simulation.calm(each -> each.banks.size() == 3);
 
-  /** The deaf end closes the session after five seconds, and only then does the other hear nothing. */
+  /**
+   * The deaf end closes the session after five seconds, and only then does the other hear nothing.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aStallInOneDirectionMarksBothEndsStaleInTime(boolean towardsTheHub) {
@@ -54,7 +55,9 @@ class BrokenLinksTest {
     assertEquals("", stageAt(bank));
   }
 
-  /** Each of the hub's new leaders pays for its handshakes if it admits the banks, and then dies. */
+  /**
+   * Each of the hub's new leaders pays for its handshakes if it admits the banks, and then dies.
+   */
   @Test
   void noNumberOfElectionsAfterTheCommitPassesTheBound() {
     Simulation small = Simulation.calm(each -> each.vertices == 100);
@@ -67,7 +70,9 @@ class BrokenLinksTest {
       var leader = small.hub.leaders.getLast();
       if (leader.decider().admitsBanks(small.hub.state)) {
         var flow = new Traffic.Flow(-election, 0, small.hub.site, 0, 12_000L * small.banks.size());
-        leader.tally().learn(new Tally.Count(1, 0, new Traffic(List.of(flow)), null), small.time.now());
+        leader
+            .tally()
+            .learn(new Tally.Count(1, 0, new Traffic(List.of(flow)), null), small.time.now());
       }
       small.time.runFor(1_000);
     }

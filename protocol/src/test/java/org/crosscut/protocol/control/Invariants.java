@@ -71,6 +71,7 @@ final class Invariants {
   void restored(int site) {
     failed(site);
     newestServed.remove(site);
+    deliveries.forEach(delivery -> delivery.forgotten.add(site));
     restoredAfter = countedRound;
   }
 
@@ -110,7 +111,8 @@ final class Invariants {
 
   void elected(int site, boolean admitsBanks) {
     HubState hub = world.hub.state;
-    boolean publishing = hub.current() != null && hub.open().isEmpty() && hub.attempt().round() > restoredAfter;
+    boolean publishing =
+        hub.current() != null && hub.open().isEmpty() && hub.attempt().round() > restoredAfter;
     assertFalse(
         publishing && site != world.hub.site && admitsBanks, "NoHandshakesWithBanksAfterTheCommit");
   }

@@ -200,7 +200,8 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     private long cost(Letter letter) {
       SimulatedSite<?, ?, ?>.Leader receiver = world.site(letter.to).leader();
       boolean counted =
-          (site == world.hub.site || letter.to == world.hub.site) && !letter.topic.equals(ROW_COUNT);
+          (site == world.hub.site || letter.to == world.hub.site)
+              && !letter.topic.equals(ROW_COUNT);
       return counted && receiver != null && !receiver.bodies.contains(body(letter))
           ? Simulation.DATA_BYTES
           : 0;

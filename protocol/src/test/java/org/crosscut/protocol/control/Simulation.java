@@ -1,12 +1,11 @@
 package org.crosscut.protocol.control;
 
-import java.util.function.Predicate;
-import java.util.stream.LongStream;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Banks and a hub on a network that loses, delays, repeats and reorders, under random faults. */
 final class Simulation {
@@ -149,7 +148,9 @@ final class Simulation {
 
   void signal(int from, int to, Signal message) {
     invariants.sent(message);
-    for (int copies = linked(from, to) && from != muted && to != deaf ? copies() : 0; copies > 0; copies--) {
+    for (int copies = linked(from, to) && from != muted && to != deaf ? copies() : 0;
+        copies > 0;
+        copies--) {
       time.after(
           delayMillis(125),
           () -> {

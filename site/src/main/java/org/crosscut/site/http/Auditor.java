@@ -20,6 +20,10 @@ import org.slf4j.LoggerFactory;
  * so that they cannot push anybody else's lines out.
  */
 public final class Auditor {
+  /** These have taken effect by then, and a full disk is just when the log needs reading. */
+  private static final Set<Action> ANSWERED_UNRECORDED =
+      Set.of(Action.REQUEST_ROUND, Action.CANCEL_ROUND, Action.ACCEPT_LOSS, Action.READ_AUDIT_LOG);
+
   private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
   private static final String MAIN = "main";
   private static final String ANONYMOUS = "anonymous";
@@ -67,8 +71,7 @@ public final class Auditor {
     if (action == null || write(call.entry(action, status, null))) {
       return;
     }
-    // A round has begun by now, and a full disk is just when the log needs reading.
-    if (action != Action.REQUEST_ROUND && action != Action.READ_AUDIT_LOG) {
+    if (!ANSWERED_UNRECORDED.contains(action)) {
       throw unrecorded();
     }
   }
