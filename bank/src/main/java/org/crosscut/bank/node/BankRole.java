@@ -39,9 +39,6 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   /** Until there is a cut to count: as in payments of which few repeat. */
   private static final int PAIRS_AN_ACCOUNT = 7;
 
-  /** Beside the share: an id as long as a UUID, and its places in the lists. */
-  private static final int HEAP_BYTES_A_NAME = 60;
-
   private final NodeConfig config;
   private final Ledger ledger;
   private final SharedCurrency currency;
@@ -129,9 +126,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     return new Needs(
         Math.toIntExact(Math.ceilDiv(accounts, ACCOUNTS_A_WORKER)),
         Snapshot.SHARDS,
-        ranks ->
-            ShareMemory.workerBytes(Math.min(accounts, 2 * pairs), pairs, ranks)
-                + HEAP_BYTES_A_NAME * accounts / ranks);
+        ranks -> ShareMemory.workerBytes(accounts, pairs, ranks));
   }
 
   private long pairs(long accounts) {
@@ -159,7 +154,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
                 rank.courier(),
                 Json.read(rank.brief(), Brief.class),
                 voters,
-                rank.progress())
+                rank.progress(),
+                rank.roomBytes())
             .map(BankResult::encode)
             .orElse(new byte[0]);
   }

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>What a rank sends follows from the cut, the team's size and what it receives. So a round can
  * be run again, and a later run here keeps only the share. It waits until the last run has left. A
- * {@code Refusal} is thrown on every rank.
+ * {@code Refusal} on any rank ends the round.
  */
 public final class BankRound {
   private final RoundSpec spec;
@@ -76,15 +76,25 @@ public final class BankRound {
     this.bank = bank;
   }
 
-  /** Collective. The result is present at rank 0. */
+  /**
+   * Collective. The result is present at rank 0.
+   *
+   * @param roomBytes the heap that this rank may use
+   */
   public synchronized Optional<BankResult> run(
-      Team thisTeam, Courier courier, Brief brief, Voters voters, Progress progress) {
+      Team thisTeam,
+      Courier courier,
+      Brief brief,
+      Voters voters,
+      Progress progress,
+      long roomBytes) {
     team.renew(thisTeam);
-    Closing closing = upload(build(courier, brief, voters, progress), courier, progress);
+    Closing closing = upload(build(courier, brief, voters, progress, roomBytes), courier, progress);
     return closing.run(brief.earlier(), voters, progress);
   }
 
-  private Aligning build(Courier courier, Brief brief, Voters voters, Progress progress) {
+  private Aligning build(
+      Courier courier, Brief brief, Voters voters, Progress progress, long roomBytes) {
     progress.stage("build");
     List<Greeting> sent = brief.greetings();
     IntStream.range(0, spec.hub())
@@ -102,7 +112,8 @@ public final class BankRound {
                     spec.hub(),
                     places,
                     shard -> Shards.decode(voters.shard(shard), spec.weights()),
-                    () -> pages.hashes(sent.get(bank).order().hasher())));
+                    () -> pages.hashes(sent.get(bank).order().hasher()),
+                    roomBytes));
     progress.stage("names");
     List<Greeting> heard = Greeting.receiveAll(courier, bank, sent);
     Supplier<List<Slice>> slices = pages.toSlices(heard, built.payments().payer(), voters::mirrors);

@@ -151,7 +151,13 @@ public final class InProcessRound {
             secret,
             earlier == null ? null : new Brief.Earlier("", earlier.round()));
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
-    node.run(team, courier, brief, new LocalVoters(snapshot, earlier, stored), stages)
+    node.run(
+            team,
+            courier,
+            brief,
+            new LocalVoters(snapshot, earlier, stored),
+            stages,
+            Long.MAX_VALUE)
         .ifPresent(result -> results.put(bank, files(result)));
   }
 

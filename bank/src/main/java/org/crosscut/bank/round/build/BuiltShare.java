@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.crosscut.bank.rings.Payments;
+import org.crosscut.base.Refusal;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
@@ -14,17 +15,40 @@ import org.crosscut.graph.Graph;
  * @param payments the directed pairs that this rank read
  */
 public record BuiltShare(Share share, Payments payments) {
-  /** Collective. So is {@code hashes}, which gives the {@link AccountHashes} by owned place. */
+  /**
+   * Collective. So is {@code hashes}, which gives the {@link AccountHashes} by owned place.
+   *
+   * @param roomBytes the heap that this rank may use for the whole round
+   * @throws Refusal on each rank that would need more, before it does
+   */
   public static BuiltShare of(
-      Team team, int banks, Places places, IntFunction<EdgeList> shards, Supplier<long[]> hashes) {
-    PayerRows.Unlinked read = PayerRows.read(team, places, shards);
-    long[] badge = hashes.get();
+      Team team,
+      int banks,
+      Places places,
+      IntFunction<EdgeList> shards,
+      Supplier<long[]> hashes,
+      long roomBytes) {
+    Numbered numbered = number(team, banks, places, PayerRows.read(team, places, shards), hashes);
+    Payments payments = numbered.payments;
+    long beside = ShareMemory.besideShare(payments.payer().length, payments.payee().length);
+    Balance balance = Balance.of(team, numbered.runs, payments);
+    ShareMemory.require(team, beside + balance.bytes()[team.rank()], roomBytes);
+    Graph graph = Graph.build(team, balance.partition(), List.of(payments.edges()));
+    long real = ShareMemory.bytes(graph.owned(), graph.slots() - graph.owned(), graph.entries());
+    ShareMemory.require(team, beside + real, roomBytes);
+    return new BuiltShare(new Share(graph, numbered.runs), payments);
+  }
+
+  /** All that outlives the numbering. Its halo and labels are let go before the rows are sorted. */
+  private record Numbered(Runs runs, Payments payments) {}
+
+  private static Numbered number(
+      Team team, int banks, Places places, PayerRows.Unlinked read, Supplier<long[]> hashes) {
+    long[] hash = hashes.get();
     PayerRows payers = read.link(team, places);
     int[] degree = payers.degrees();
-    int[] neighbourhood = Neighbourhoods.find(payers, badge, degree);
-    Numbering numbering = Numbering.of(team, banks, badge, degree, neighbourhood);
-    Payments payments = payers.renumberInPlace(numbering.vertex());
-    Graph graph = Graph.build(team, numbering.balance(team, degree), List.of(payments.edges()));
-    return new BuiltShare(new Share(graph, numbering.runs()), payments);
+    int[] neighbourhood = Neighbourhoods.find(payers, hash, degree);
+    Numbering numbering = Numbering.of(team, banks, hash, degree, neighbourhood);
+    return new Numbered(numbering.runs(), payers.renumberInPlace(numbering.vertex()));
   }
 }

@@ -18,14 +18,6 @@ import org.crosscut.bsp.Team;
 record Numbering(int[] vertex, Runs runs) {
   private static final int GRAIN = 1 << 15;
 
-  /** In edges: a vertex has its vectors, and is sent to the ranks that read it. */
-  static final int COST_OF_VERTEX = 4;
-
-  /** The edges of block 0 mostly end on other ranks. */
-  private static final int COST_IN_REST = 2;
-
-  private static final int BINS_A_RANK = 256;
-
   /** The arrays are by place. Collective. */
   static Numbering of(Team team, int banks, long[] badge, int[] degree, int[] neighbourhood) {
     Blocks blocks = new Blocks(team, sizes(badge, degree, neighbourhood));
@@ -68,33 +60,5 @@ record Numbering(int[] vertex, Runs runs) {
     int[] starts = Arrays.stream(Collectives.sum(team, sizes)).mapToInt(Math::toIntExact).toArray();
     Counts.toStartsInPlace(starts);
     return starts;
-  }
-
-  /** Ranges of vertices of about equal cost. {@code degree} is by place. Collective. */
-  Partition balance(Team team, int[] degree) {
-    int vertices = runs.vertices();
-    if (team.size() == 1) {
-      return Partition.even(vertices, 1);
-    }
-    int binWidth = vertices / (BINS_A_RANK * team.size()) + 1;
-    long[] costHere = new long[Math.ceilDiv(vertices, binWidth)];
-    for (int place = 0; place < vertex.length; place++) {
-      if (vertex[place] >= 0) {
-        int factor = vertex[place] < runs.first(1) ? COST_IN_REST : 1;
-        costHere[vertex[place] / binWidth] += ((long) degree[place] + COST_OF_VERTEX) * factor;
-      }
-    }
-    long[] cost = Collectives.sum(team, costHere);
-    long total = Arrays.stream(cost).sum();
-    int spared = Workers.first(team);
-    int[] starts = new int[team.size() + 1];
-    long work = 0;
-    for (int rank = 1, bin = 0; rank <= team.size(); rank++) {
-      while (work < total * (rank - spared) / (team.size() - spared)) {
-        work += cost[bin++];
-      }
-      starts[rank] = (int) Math.min(vertices, (long) bin * binWidth);
-    }
-    return new Partition(starts);
   }
 }

@@ -33,7 +33,7 @@ final class RunSort {
     this.order = order;
     this.run = run;
     this.runs = runs;
-    this.sorters = Workers.deal(runs.total(), team);
+    this.sorters = Partition.even(runs.total(), team.size());
     this.vertex = new int[run.length];
     this.sorter = new char[run.length];
   }

@@ -1,24 +1,30 @@
 package org.crosscut.bank.round.build;
 
+import org.crosscut.base.Refusal;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Team;
+
 /**
  * The heap that a bank's worker needs for a round: the live bytes at its peak, which is while the
- * sample is measured.
+ * sample is measured. One formula sizes a team beforehand, balances the share, and checks it once
+ * it is built.
  */
 public final class ShareMemory {
-  private static final double BYTES_A_VERTEX = 240;
-  private static final double BYTES_A_HALO_VERTEX = 80;
-  private static final double BYTES_AN_ENTRY = 15;
+  private static final double BYTES_A_VERTEX = 185;
+  private static final double BYTES_A_HALO_VERTEX = 60;
+  private static final double BYTES_AN_ENTRY = 14.5;
 
-  /** For the pairs with their directions, as they were read. */
-  private static final double BYTES_A_PAIR_READ = 10;
+  /** For the pairs with their directions, as they were read, and for the coded pages. */
+  private static final double BYTES_A_PAIR_READ = 11;
+
+  /** For an id as long as a UUID, and its places in the lists. */
+  private static final double BYTES_A_NAME = 60;
 
   /** Before the blocks are known, this part of the entries is expected to name a halo vertex. */
-  private static final double HALO_AN_ENTRY = 0.17;
+  private static final double HALO_AN_ENTRY = 0.15;
 
   /** How much more the fullest rank has than the mean one. */
-  private static final double IMBALANCE = 1.15;
-
-  private static final int MOST_RANKS = 256;
+  private static final double IMBALANCE = 1.1;
 
   private ShareMemory() {}
 
@@ -29,23 +35,41 @@ public final class ShareMemory {
    */
   public static long workerBytes(long names, long pairs, int ranks) {
     double entries = 2.0 * pairs / ranks;
-    double owned = (double) names / ranks;
-    double halo = Math.min(HALO_AN_ENTRY * entries, names - owned);
-    double mean = bytes(owned, halo, entries) + BYTES_A_PAIR_READ * pairs / ranks;
+    double vertices = Math.min(names, 2.0 * pairs);
+    double halo = Math.min(HALO_AN_ENTRY * entries, vertices - vertices / ranks);
+    long mean =
+        bytes(vertices / ranks, halo, entries)
+            + besideShare((double) names / ranks, (double) pairs / ranks);
     return (long) (mean * (ranks == 1 ? 1 : IMBALANCE));
   }
 
-  /** The fewest ranks that need at most so many bytes each, or zero if no team is large enough. */
-  public static int ranksFor(long names, long pairs, long bytes) {
-    for (int ranks = 1; ranks <= MOST_RANKS; ranks++) {
-      if (workerBytes(names, pairs, ranks) <= bytes) {
-        return ranks;
-      }
-    }
-    return 0;
+  /** For a rank's part of the share and of its sparsifier. */
+  static long bytes(double owned, double halo, double entries) {
+    return (long) (BYTES_A_VERTEX * owned + BYTES_A_HALO_VERTEX * halo + BYTES_AN_ENTRY * entries);
   }
 
-  private static double bytes(double owned, double halo, double entries) {
-    return BYTES_A_VERTEX * owned + BYTES_A_HALO_VERTEX * halo + BYTES_AN_ENTRY * entries;
+  /** For what a rank has read. */
+  static long besideShare(double names, double pairs) {
+    return (long) (BYTES_A_NAME * names + BYTES_A_PAIR_READ * pairs);
+  }
+
+  /**
+   * Collective. No message depends on the room, which a spare that replays this rank may not share.
+   *
+   * @throws Refusal on the ranks that need more than their room
+   */
+  static void require(Team team, long bytes, long roomBytes) {
+    long most = Collectives.max(team, bytes);
+    if (bytes > roomBytes) {
+      // A halo shrinks more slowly than its rank does, so a tenth is added.
+      double enough = IMBALANCE * team.size() * most / Math.max(1, roomBytes);
+      throw new Refusal(
+          ("not enough memory: this bank's graph needs about %d more workers like the present"
+                  + " ones, or %d MiB of free heap at each of %d")
+              .formatted(
+                  (long) Math.ceil(enough) - team.size(),
+                  Math.ceilDiv(most, 1 << 20),
+                  team.size()));
+    }
   }
 }

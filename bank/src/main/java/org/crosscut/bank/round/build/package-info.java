@@ -1,11 +1,17 @@
 /**
  * Builds a bank's share from its cut. {@link org.crosscut.bank.round.build.BuiltShare} makes the
- * {@link org.crosscut.bank.round.build.Share}. The {@link org.crosscut.bank.round.build.Workers}
- * read {@code PayerRows} and get {@link org.crosscut.bank.round.build.AccountHashes}, both by
- * {@code Places}. They find {@code Neighbourhoods} by {@code Ballots} and by merging {@code
- * Fragments}, name the large ones {@code Blocks}, and agree a {@code Numbering} whose {@link
- * org.crosscut.bank.round.build.Runs} keep each together with its ghosts. {@code RunSort} puts each
- * run in {@code DegreeOrder}. {@link org.crosscut.bank.round.build.ShareMemory} says what a worker
- * needs.
+ * {@link org.crosscut.bank.round.build.Share}.
+ *
+ * <ol>
+ *   <li>The ranks read {@code PayerRows} and get {@link
+ *       org.crosscut.bank.round.build.AccountHashes}, both by {@link
+ *       org.crosscut.bank.round.build.Places}.
+ *   <li>They find {@code Neighbourhoods}, by {@code Ballots} and by merging {@code Fragments}, and
+ *       name the large ones {@code Blocks}.
+ *   <li>They agree a {@code Numbering} whose {@link org.crosscut.bank.round.build.Runs} keep each
+ *       block together with its ghosts. {@code RunSort} puts each run in {@code DegreeOrder}.
+ *   <li>{@code Balance} deals the vertices by {@link org.crosscut.bank.round.build.ShareMemory},
+ *       which also refuses a share that does not fit.
+ * </ol>
  */
 package org.crosscut.bank.round.build;

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Partition;
@@ -38,25 +37,6 @@ class NumberingTest {
         assertEquals(v, vertex[expected.get(v)], ranks + " ranks");
       }
       assertEquals(expected.size(), Arrays.stream(vertex).filter(v -> v != -1).count());
-    }
-  }
-
-  @Test
-  void aLargeTeamSparesRankZeroAndSharesBlocksEvenly() {
-    Partition places = Partition.even(PLACES, 41);
-    Partition share =
-        LocalTeams.run(41, team -> number(team, places).balance(team, mine(degree, team, places)))
-            .getFirst();
-    assertEquals(0, share.count(0));
-    assertEquals(plainOrder().size(), share.total());
-    List<Integer> order = plainOrder();
-    IntUnaryOperator cost =
-        rank ->
-            order.subList(share.first(rank), share.first(rank + 1)).stream()
-                .mapToInt(p -> degree[p] + Numbering.COST_OF_VERTEX)
-                .sum();
-    for (int rank = 3; rank <= 40; rank++) {
-      assertEquals(cost.applyAsInt(2), cost.applyAsInt(rank), cost.applyAsInt(2) / 10.0);
     }
   }
 
