@@ -3,14 +3,11 @@ package org.crosscut.base;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.BiFunction;
-import java.util.stream.IntStream;
 
 /**
  * Sorts by hash in linear time. Hashes are spread evenly, so each one says about where it belongs:
  * one pass deals them into buckets that fit the cache, another into cells that hold one or two, and
- * an insertion sort has little left to do. It holds eight bytes an item, in no large array.
+ * an insertion sort has little left to do.
  */
 public final class HashOrder {
   private static final int KEYS_A_BUCKET = 1 << 12;
@@ -27,8 +24,7 @@ public final class HashOrder {
 
   private final int[] sizes;
 
-  /** Makes room for this many items. */
-  public HashOrder(int count) {
+  private HashOrder(int count) {
     sizes = new int[Math.min(count / KEYS_A_BUCKET + 1, MOST_BUCKETS)];
     int mean = count / sizes.length;
     keys = new long[sizes.length][mean + 4 * (int) Math.sqrt(mean) + 1];
@@ -47,46 +43,25 @@ public final class HashOrder {
                 : Long.compareUnsigned(hashes[a], hashes[b]);
     int[] starts = order.sizes.clone();
     int[] sorted = new int[Counts.toStartsInPlace(starts)];
-    order.drain(
-        exactly,
-        (bucket, items) -> {
-          System.arraycopy(items, 0, sorted, starts[bucket], items.length);
-          return bucket;
+    Parallel.forRange(
+        starts.length,
+        BUCKETS_A_TASK,
+        (from, to) -> {
+          for (int bucket = from; bucket < to; bucket++) {
+            int[] items = items(order.takeSorted(bucket), exactly);
+            System.arraycopy(items, 0, sorted, starts[bucket], items.length);
+          }
         });
     return sorted;
   }
 
-  /** The buckets divide the hashes evenly. Their number follows from the count alone. */
-  public int buckets() {
-    return sizes.length;
-  }
-
-  public void add(long hash, int item) {
+  private void add(long hash, int item) {
     int bucket = (int) Math.unsignedMultiplyHigh(hash, sizes.length);
     if (sizes[bucket] == keys[bucket].length) {
       keys[bucket] = Arrays.copyOf(keys[bucket], 2 * sizes[bucket]);
     }
     keys[bucket][sizes[bucket]++] =
         ((hash * sizes.length) >>> 1 & FRACTION_MASK) | Integer.toUnsignedLong(item);
-  }
-
-  /**
-   * Sorts and frees each bucket, on several threads, and returns what {@code use} makes of each
-   * one's number and items.
-   *
-   * @param exactly orders items by their unsigned hashes first; it is asked only of close ones
-   */
-  public <T> List<T> drain(IntComparator exactly, BiFunction<Integer, int[], T> use) {
-    return Parallel.mapRanges(
-            sizes.length,
-            BUCKETS_A_TASK,
-            (from, to) ->
-                IntStream.range(from, to)
-                    .mapToObj(bucket -> use.apply(bucket, items(takeSorted(bucket), exactly)))
-                    .toList())
-        .stream()
-        .flatMap(List::stream)
-        .toList();
   }
 
   private long[] takeSorted(int bucket) {

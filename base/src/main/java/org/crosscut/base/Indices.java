@@ -3,8 +3,6 @@ package org.crosscut.base;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Scans of all vertices, on all cores. A stream would take 5 ns for each, on one. */
 public final class Indices {
@@ -34,16 +32,6 @@ public final class Indices {
       }
     }
     return Arrays.copyOf(found, size);
-  }
-
-  /** The numbers below {@code count}, in slices that are made as they are asked for. */
-  public static Stream<int[]> slices(int count, int length) {
-    return IntStream.range(0, Math.ceilDiv(count, length))
-        .mapToObj(slice -> {
-          int[] numbers = new int[Math.min(length, count - slice * length)];
-          Arrays.setAll(numbers, i -> slice * length + i);
-          return numbers;
-        });
   }
 
   /** Exact up to 2^53. */

@@ -7,8 +7,7 @@
  * works beside its caller.
  *
  * <p>{@link org.crosscut.base.HashOrder} and {@link org.crosscut.base.Counts} sort in linear time,
- * and {@link org.crosscut.base.Hashing} draws random numbers. A {@link org.crosscut.base.Depot} and
- * its {@link org.crosscut.base.Column} hold lists that need not stay in memory.
+ * and {@link org.crosscut.base.Hashing} draws random numbers.
  *
  * <p>{@code Method} and {@code Weighting} say what a computation is asked, and {@code Progress} how
  * far it is. {@code Refusal}, {@code Aborted} and {@code Unavailable} are how work fails. {@code

@@ -216,24 +216,6 @@ public final class Collectives {
     return team.size() == 1 ? values : Packed.doubles(broadcast(team, Packed.of(values)));
   }
 
-  /** This rank's range of rank 0's values. The other ranks' values are ignored. */
-  public static int[] scatter(Team team, Partition partition, int[] values) {
-    return team.size() == 1
-        ? values
-        : scatter(team, partition, (from, to) -> Arrays.copyOfRange(values, from, to));
-  }
-
-  /** The same, of values that rank 0 makes a range at a time. */
-  public static int[] scatter(Team team, Partition partition, Parallel.RangeMap<int[]> values) {
-    if (team.rank() > 0) {
-      return Narrow.ints(team.receive(0));
-    }
-    for (int rank = 1; rank < team.size(); rank++) {
-      team.send(rank, Narrow.of(values.run(partition.first(rank), partition.first(rank + 1))));
-    }
-    return values.run(0, partition.count(0));
-  }
-
   public static int[][] exchange(Team team, int[][] toEachRank) {
     return exchange(team, toEachRank, Narrow::of, Narrow::ints);
   }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -59,12 +60,17 @@ class CollectivesTest {
   }
 
   @Test
-  void gatherUndoesScatter() {
+  void gatherJoinsTheRanksRanges() {
     int[] all = IntStream.range(5, 16).toArray();
     Partition partition = new Partition(new int[] {0, 0, 4, 4, 11});
     int[] again =
         LocalTeams.run(
-                4, team -> Collectives.gather(team, Collectives.scatter(team, partition, all)))
+                4,
+                team ->
+                    Collectives.gather(
+                        team,
+                        Arrays.copyOfRange(
+                            all, partition.first(team.rank()), partition.first(team.rank() + 1))))
             .getFirst();
     assertArrayEquals(all, again);
     assertEquals(1, partition.owner(0));

@@ -17,11 +17,12 @@
  * {@code Spellings} joins new rows to IBANs that were stored in another spelling.
  *
  * <p><b>In a round.</b> A {@link org.crosscut.ledger.Snapshot} is the ledger at one cut: {@link
- * org.crosscut.ledger.Accounts}, and {@link org.crosscut.ledger.Shards} that any worker can turn
- * into edges under a {@link org.crosscut.base.Weighting}. The result is kept as a {@link
- * org.crosscut.ledger.LabelTable}, whose writer sorts names into {@code Buckets} and reads the last
- * table beside them with a {@code BucketCursor}, one {@code Bucket} at a time. Names come in
- * batches from a {@code NameSource}, which also sorts them by a {@code Hasher}.
+ * org.crosscut.ledger.Accounts}, which a worker reads by {@link org.crosscut.ledger.NamePage}, and
+ * {@link org.crosscut.ledger.Shards} that it can turn into edges under a {@link
+ * org.crosscut.base.Weighting}. Workers keep lists of {@code Names}, and sort them by a {@code
+ * Hasher}. The result is a {@link org.crosscut.ledger.LabelTable}: a {@code LabelIndex}, and the
+ * files of each {@code LabelPart}. A part reads an {@code Excerpt} of the last table with a {@code
+ * BucketCursor}, one {@code Bucket} at a time.
  *
  * <p>{@link org.crosscut.ledger.LocalLedger} joins intake and ledger with no log between them.
  */

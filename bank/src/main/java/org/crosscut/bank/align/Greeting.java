@@ -30,16 +30,12 @@ public record Greeting(long cut, int slices, OrderKey order, byte[] pairKey) {
   private static final String FORMAT = "greeting";
   private static final int KEY_BYTES = 32;
 
-  /**
-   * A bank's greetings for one round, by receiver.
-   *
-   * @param names about how many names its share and its mirrors have
-   */
-  public static List<Greeting> toEachBank(RoundSpec spec, long cut, long names, byte[] secret) {
+  /** A bank's greetings for one round, by receiver. */
+  public static List<Greeting> toEachBank(RoundSpec spec, long cut, int slices, byte[] secret) {
     OrderKey order = OrderKey.ofPseudonyms(secret, spec.round());
     return IntStream.range(0, spec.hub())
         .mapToObj(peer -> OrderKey.derive(secret, "ghosts at " + peer, spec.round()).bytes())
-        .map(pairKey -> new Greeting(cut, Slice.count(names), order, pairKey))
+        .map(pairKey -> new Greeting(cut, slices, order, pairKey))
         .toList();
   }
 

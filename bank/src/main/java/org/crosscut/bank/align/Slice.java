@@ -24,11 +24,19 @@ public record Slice(int bank, int number, Names names, long[] hash, int[] vertex
   /** No team is larger. */
   static final int MOST = 256;
 
-  /** A slice costs each peer about 300 bytes, and this many names fit the cache. */
-  private static final int NAMES = 1 << 16;
+  /** A slice costs each pair of banks about 300 bytes, and this many names fit the cache. */
+  private static final int VERTICES = 1 << 16;
 
-  static int count(long names) {
-    return Math.clamp(Math.ceilDiv(names, NAMES), 1, MOST);
+  /** So many names fit any worker. */
+  private static final int NAMES = 1 << 21;
+
+  /**
+   * How many slices a bank needs. The bound on traffic follows the vertices, which may be far fewer
+   * than the names, since a dictionary outlasts transfers that expire or are reversed.
+   */
+  public static int count(int names, long vertices) {
+    return Math.clamp(
+        Math.max(Math.ceilDiv(vertices, VERTICES), Math.ceilDiv(names, NAMES)), 1, MOST);
   }
 
   /** Writes a record. */

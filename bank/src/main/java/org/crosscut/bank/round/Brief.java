@@ -2,7 +2,7 @@ package org.crosscut.bank.round;
 
 import java.util.List;
 import org.crosscut.bank.align.Greeting;
-import org.crosscut.ledger.PeerTotals;
+import org.crosscut.bank.align.Slice;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +22,11 @@ public record Brief(long cut, int accounts, List<Greeting> greetings, @Nullable 
   public static Brief of(
       RoundSpec spec, Snapshot snapshot, byte[] secret, @Nullable Earlier earlier) {
     int accounts = snapshot.accounts().size();
-    // The dictionary never shrinks, so after transfers have expired it overstates the graph.
-    long ends =
-        2 * snapshot.transfers()
-            + snapshot.totals().stream().mapToLong(PeerTotals::mirroredRows).sum();
+    int slices = Slice.count(accounts, Math.min(accounts, 2 * snapshot.pairs()));
     return new Brief(
         snapshot.position(),
         accounts,
-        Greeting.toEachBank(spec, snapshot.position(), Math.min(accounts, ends), secret),
+        Greeting.toEachBank(spec, snapshot.position(), slices, secret),
         earlier);
   }
 }

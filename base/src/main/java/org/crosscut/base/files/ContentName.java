@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.regex.Pattern;
 import org.crosscut.base.codec.Sha256;
 
@@ -15,14 +14,7 @@ public final class ContentName {
   private ContentName() {}
 
   public static String of(byte[] content) {
-    return of(List.of(content));
-  }
-
-  /** The content is the pieces, end to end. */
-  public static String of(List<byte[]> pieces) {
-    Sha256 digest = new Sha256();
-    for (byte[] piece : pieces) digest.add(piece);
-    return digest.hex();
+    return Sha256.hexOf(content);
   }
 
   public static String of(Path file) throws IOException {

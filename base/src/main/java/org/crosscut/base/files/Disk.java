@@ -48,14 +48,9 @@ public final class Disk {
 
   /** Replaces a file's content, durably and all or nothing. */
   public static void write(Path file, byte[] content) throws IOException {
-    write(file, List.of(content));
-  }
-
-  /** The same, with content that is the pieces, end to end. */
-  public static void write(Path file, List<byte[]> pieces) throws IOException {
     Path draft = draftOf(file);
     try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(draft), BUFFER_BYTES)) {
-      for (byte[] piece : pieces) out.write(piece);
+      out.write(content);
       out.flush();
       // While it is open, the system cannot forget an error from writing it in the background.
       publish(draft, file);

@@ -200,11 +200,8 @@ class AlignmentTest {
               List<End> ends = fill(ledger, world, bank);
               Snapshot snapshot = ledger.cut();
               List<Greeting> sent =
-                  Greeting.toEachBank(spec, 1, 1, new byte[] {(byte) bank}).stream()
-                      .map(g ->
-                          new Greeting(
-                              1, 1 + (slices - 1) * (1 + 2 * bank), g.order(), g.pairKey()))
-                      .toList();
+                  Greeting.toEachBank(
+                      spec, 1, 1 + (slices - 1) * (1 + 2 * bank), new byte[] {(byte) bank});
               Courier courier = board.courier(bank);
               IntStream.range(0, BANKS.size())
                   .filter(peer -> peer != bank)
