@@ -69,3 +69,11 @@ see what leaves a site on test data.
 
 The alert was right, but a counter's series appeared with its first refusal. A burst within one scrape was a series
 that began at 200, in which Prometheus sees no increase. Nodes now list those statuses at zero from the start.
+
+## The runbook's steps, tried
+
+With a bank of three voters and a hub of one, each run by `crosscut node`: a follower's folder was saved, more was
+loaded and published, and all three disks were then erased. With the backup on one voter and an overrule, the next
+round was refused as older than the last clustering. Loading both files again added only the lost one, and after
+`accept-loss` the round had all its accounts. A hub started on an empty disk was healthy after 37 s and published the
+next round number.
