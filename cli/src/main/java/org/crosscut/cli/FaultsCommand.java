@@ -10,13 +10,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
-import org.crosscut.cluster.LocalCluster.Lifetime;
 import org.crosscut.lab.faults.FaultRun;
 import org.crosscut.lab.faults.check.Checker;
 import org.crosscut.lab.faults.check.Findings;
@@ -27,6 +27,8 @@ import org.crosscut.lab.faults.history.Plan;
 import org.crosscut.lab.faults.nemesis.Schedule;
 import org.crosscut.lab.faults.nemesis.StageSweep;
 import org.crosscut.lab.faults.nemesis.Sweep;
+import org.crosscut.lab.faults.nemesis.Testbed;
+import org.crosscut.site.NodeConfig;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -44,8 +46,6 @@ import picocli.CommandLine.Option;
       "  crosscut faults --check run/"
     })
 final class FaultsCommand extends Action {
-  private static final int VOTERS = 3;
-
   /** Where the faults come from. By default, from a seeded schedule. */
   static final class Source {
     @Option(
@@ -96,8 +96,15 @@ final class FaultsCommand extends Action {
   @Option(
       names = "--banks",
       paramLabel = "N",
-      description = "Each has three nodes, as has the hub.")
+      description = "Each has three voters, as has the hub.")
   private int banks = 9;
+
+  @Option(
+      names = "--staffed",
+      paramLabel = "N",
+      description =
+          "Sites that also have four workers: the hub, then the first banks. None with --sweep or --stages.")
+  private int staffed = 2;
 
   @Option(
       names = "--rate",
@@ -154,23 +161,22 @@ final class FaultsCommand extends Action {
     }
     List<String> names = IntStream.range(0, banks).mapToObj(bank -> "bank" + bank).toList();
     FaultRun run = new FaultRun(plan(chosen, names), folder, terminal);
-    try (LocalCluster cluster = LocalCluster.at(folder.resolve("cluster"), Lifetime.OWNED)) {
-      cluster.up(
-          ClusterSpec.of(names, VOTERS)
-              .withAudit(true)
-              .withWan(ClusterSpec.DEFAULT_WAN_MBPS)
-              .forSmallGraphs()
-              .withHalfApart(chosen),
-          terminal);
-      List<String> sites = List.copyOf(cluster.client().file().sites().keySet());
+    try (Testbed bed = Testbed.at(folder)) {
+      LocalCluster cluster = bed.cluster();
+      cluster.up(Testbed.spec(names, chosen).withWan(ClusterSpec.DEFAULT_WAN_MBPS), terminal);
       if (source.sweep) {
-        return run.record(cluster, new Sweep(cluster, chosen, count)::run);
+        return run.record(bed, new Sweep(cluster, chosen, count)::run);
       }
       if (source.stages) {
-        return run.record(cluster, new StageSweep(cluster, chosen, count)::run);
+        return run.record(bed, new StageSweep(cluster, chosen, count)::run);
       }
-      Schedule bursts = Schedule.draw(chosen, count, kinds, sites);
-      return run.record(cluster, (source.steady ? bursts.steady() : bursts)::run);
+      bed.staff(
+          Stream.concat(Stream.of(NodeConfig.HUB), names.stream())
+              .limit(Math.max(0, staffed))
+              .toList(),
+          terminal);
+      Schedule bursts = Schedule.draw(chosen, count, kinds, bed.sites(), bed.staffed());
+      return run.record(bed, (source.steady ? bursts.steady() : bursts)::run);
     }
   }
 

@@ -12,6 +12,7 @@ import org.crosscut.lab.faults.history.History;
 import org.crosscut.lab.faults.history.HistoryWriter;
 import org.crosscut.lab.faults.history.Plan;
 import org.crosscut.lab.faults.nemesis.Nemesis;
+import org.crosscut.lab.faults.nemesis.Testbed;
 
 /** Records a history into {@code folder}, while something goes wrong with a cluster. */
 public record FaultRun(Plan plan, Path folder, Reporter reporter) {
@@ -29,10 +30,11 @@ public record FaultRun(Plan plan, Path folder, Reporter reporter) {
   }
 
   /** Uses a local cluster while {@code blows} has a nemesis strike it. */
-  public History record(LocalCluster cluster, Consumer<Nemesis> blows) throws IOException {
+  public History record(Testbed bed, Consumer<Nemesis> blows) throws IOException {
+    LocalCluster cluster = bed.cluster();
     return record(
         cluster.client(),
         Wire.to(cluster.client()),
-        history -> blows.accept(new Nemesis(cluster, history, reporter)));
+        history -> blows.accept(new Nemesis(bed, history, reporter)));
   }
 }

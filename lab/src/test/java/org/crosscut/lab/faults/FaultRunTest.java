@@ -11,9 +11,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosscut.client.Reporter;
-import org.crosscut.cluster.ClusterSpec;
-import org.crosscut.cluster.LocalCluster;
-import org.crosscut.cluster.LocalCluster.Lifetime;
 import org.crosscut.lab.faults.check.Checker;
 import org.crosscut.lab.faults.check.Findings;
 import org.crosscut.lab.faults.check.Promise;
@@ -21,39 +18,37 @@ import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
 import org.crosscut.lab.faults.history.Plan;
 import org.crosscut.lab.faults.nemesis.Schedule;
+import org.crosscut.lab.faults.nemesis.Testbed;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The short run: each kind of fault once, on nine real nodes. */
+/** The short run: each kind of fault once, but for the slowest, on 13 real nodes. */
 class FaultRunTest {
   private static final long SEED = 1;
+
+  /** Each holds up all rounds for 20 s or more, so they are left to {@code crosscut faults}. */
+  private static final EnumSet<Fault.Kind> SLOW =
+      EnumSet.of(
+          Fault.Kind.STALL_IN, Fault.Kind.STALL_OUT, Fault.Kind.LOST_HUB, Fault.Kind.FAILING_DISKS);
 
   @Test
   void everyPromiseHoldsThroughEveryKindOfFault(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
     Plan plan = new Plan(SEED, List.of("north", "south"), 2000, 6, 1000, 1);
-    Schedule schedule =
-        Schedule.draw(
-            SEED,
-            Fault.Kind.values().length,
-            EnumSet.allOf(Fault.Kind.class),
-            List.of("north", "south", "hub"));
+    Set<Fault.Kind> kinds = EnumSet.complementOf(SLOW);
     History history;
-    try (LocalCluster cluster =
-        LocalCluster.at(folder.resolve("cluster"), Lifetime.OWNED, "-XX:TieredStopAtLevel=1")) {
-      cluster.up(
-          ClusterSpec.of(plan.banks(), 3).withAudit(true).forSmallGraphs().withHalfApart(0),
-          Reporter.SILENT);
-      history = new FaultRun(plan, folder, Reporter.SILENT).record(cluster, schedule::run);
+    try (Testbed bed = Testbed.at(folder, "-XX:TieredStopAtLevel=1")) {
+      bed.cluster().up(Testbed.spec(plan.banks(), 0), Reporter.SILENT);
+      bed.staff(List.of("north"), Reporter.SILENT);
+      Schedule schedule = Schedule.draw(SEED, kinds.size(), kinds, bed.sites(), bed.staffed());
+      history = new FaultRun(plan, folder, Reporter.SILENT).record(bed, schedule::run);
     }
     Findings findings = Checker.check(history, Reporter.SILENT);
     String report = String.join("\n", findings.lines()) + "\nThe evidence is in " + folder;
     assertEquals(Set.of(), findings.broken().keySet(), report);
     assertTrue(
         Stream.of(Promise.values()).allMatch(promise -> findings.tested(promise) > 0), report);
-    assertEquals(
-        Set.of(Fault.Kind.values()),
-        history.faults().stream().map(Fault::kind).collect(Collectors.toSet()));
+    assertEquals(kinds, history.faults().stream().map(Fault::kind).collect(Collectors.toSet()));
   }
 }

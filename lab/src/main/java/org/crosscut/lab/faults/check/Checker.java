@@ -23,6 +23,8 @@ public final class Checker {
     new ServingCheck(history, rounds, findings).run();
     new MeterCheck(history, rounds, findings).run();
     new RecoveryCheck(history, receipts, rounds, findings).run();
+    new StuckCheck(history, rounds, findings).run();
+    new ContainmentCheck(history, rounds, findings).run();
     return findings;
   }
 }

@@ -8,6 +8,8 @@ public enum Promise {
   SPARSIFIER("Sparsifier"),
   QUALITY("Quality"),
   STALE_NEVER_PARTIAL("Stale, never partial"),
+  NEVER_STUCK("Never stuck"),
+  CONTAINED("A failure stays in its site"),
   TRAFFIC("Traffic"),
   ROUNDS_SURVIVE("Rounds survive"),
   RECOVERY("Recovery");

@@ -32,7 +32,8 @@ record ReadCheck(History history, Workload workload, Rounds rounds, Findings fin
       Optional<Rounds.Round> round = rounds.find(group.getKey()).filter(Rounds.Round::published);
       findings.expect(
           Promise.STALE_NEVER_PARTIAL,
-          round.isPresent(),
+          round.isPresent()
+              || rounds.find(group.getKey()).filter(Rounds.Round::forgotten).isPresent(),
           "an unpublished clustering was served: %s",
           group.getValue().getFirst());
       Manifest manifest = round.map(Rounds.Round::manifest).orElse(null);

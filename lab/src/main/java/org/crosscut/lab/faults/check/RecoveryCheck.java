@@ -11,8 +11,7 @@ import org.crosscut.site.NodeConfig;
 
 /** Checks that faults cost only time: sites come back, and rounds go on. */
 record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings findings) {
-  /** How long after a site's recovery the others may still take to find it. */
-  private static final long RECONNECT_MILLIS = 3000;
+  private static final long EXPORT_MILLIS = 60_000;
 
   void run() {
     for (Fault fault : history.faults()) {
@@ -44,7 +43,7 @@ record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings
       if (round.published()) {
         findings.expect(
             Promise.RECOVERY,
-            round.manifest() != null,
+            round.manifest() != null || lostWithHub(round),
             "clustering %d could not be exported",
             round.id());
       }
@@ -73,7 +72,8 @@ record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings
     blamed.add(NodeConfig.HUB);
     findings.expect(
         Promise.ROUNDS_SURVIVE,
-        between(ask.sentMillis(), ask.answeredMillis()).stream()
+        history.faultsNear(ask.sentMillis(), ask.answeredMillis()).stream()
+            .filter(fault -> fault.kind().hindersVoters() || fault.kind().hitsLink())
             .anyMatch(fault -> blamed.contains(fault.site())),
         "a round was turned away with no fault at the hub or a site that it names: %s",
         ask);
@@ -82,18 +82,21 @@ record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings
   /** Only an outage may cost a round, or the bytes of retrying after several faults. */
   private boolean mayRefuse(Rounds.Round round) {
     List<Fault> faults = during(round);
-    return faults.stream()
-            .anyMatch(fault -> fault.kind().silencesSite() && fault.kind() != Fault.Kind.SHORT_CUT)
+    if (round.forgotten()) {
+      return faults.stream().anyMatch(fault -> fault.kind() == Fault.Kind.LOST_HUB);
+    }
+    return faults.stream().anyMatch(fault -> fault.kind().stopsRounds())
         || (faults.size() > 1 && round.last().reason().contains("the bound"));
   }
 
   private List<Fault> during(Rounds.Round round) {
-    return between(round.askedMillis(), round.endedMillis());
+    return history.faultsNear(round.askedMillis(), round.endedMillis());
   }
 
-  private List<Fault> between(long fromMillis, long untilMillis) {
-    return history.faults().stream()
-        .filter(fault -> fault.overlaps(fromMillis - RECONNECT_MILLIS, untilMillis))
-        .toList();
+  /** An export may wait behind others, or for a site that is down. */
+  private boolean lostWithHub(Rounds.Round round) {
+    long endedMillis = round.endedMillis();
+    return history.had(
+        Fault.Kind.LOST_HUB, NodeConfig.HUB, endedMillis, endedMillis + EXPORT_MILLIS);
   }
 }

@@ -12,8 +12,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosscut.client.Folders;
 import org.crosscut.lab.faults.history.Call;
+import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.site.NodeConfig;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -51,6 +53,11 @@ final class Rounds {
       return last().state.equals("refused");
     }
 
+    /** Whether a new hub knows of it only from the banks, which may have served it. */
+    boolean forgotten() {
+      return refused() && last().reason.contains("data was lost");
+    }
+
     /** No earlier than it ended. */
     long endedMillis() {
       return last().running() ? Long.MAX_VALUE : last().call.answeredMillis();
@@ -66,20 +73,31 @@ final class Rounds {
             .filter(Call::succeeded)
             .collect(Collectors.groupingBy(Call::subject, TreeMap::new, Collectors.toList()));
     List<Call> asks = history.calls(Call.Kind.ASK_ROUND).toList();
-    polls.forEach((id, calls) -> {
+    polls.forEach((id, all) -> {
       // Only one client asks, and only once the round before is over.
       long since = byId.isEmpty() ? 0 : byId.lastEntry().getValue().endedMillis();
-      List<Call> own = asks.stream().filter(ask -> ask.sentMillis() >= since).toList();
+      // A new hub gives a number out again if no bank had heard of it.
       Optional<Call> accepted =
-          own.stream()
+          asks.stream()
+              .filter(ask -> ask.sentMillis() >= since)
               .filter(ask -> ask.succeeded() && history.json(ask).path("id").asInt() == id)
-              .findFirst();
+              .filter(ask -> ask.answeredMillis() <= all.getLast().sentMillis())
+              .reduce((earlier, later) ->
+                  history.had(
+                          Fault.Kind.LOST_HUB,
+                          NodeConfig.HUB,
+                          earlier.sentMillis(),
+                          later.sentMillis())
+                      ? later
+                      : earlier);
+      long askedMillis = accepted.map(Call::sentMillis).orElse(since);
+      List<Call> calls = all.stream().filter(poll -> poll.sentMillis() >= askedMillis).toList();
       Path file = History.export(history.folder(), id).resolve("clustering.json");
       byId.put(
           (long) id,
           new Round(
               id,
-              accepted.map(Call::sentMillis).orElse(since),
+              askedMillis,
               accepted.orElse(calls.getFirst()).answeredMillis(),
               calls.stream().map(call -> sighting(call, history.json(call))).toList(),
               Files.exists(file) ? Folders.readJson(file, Manifest.class) : null));

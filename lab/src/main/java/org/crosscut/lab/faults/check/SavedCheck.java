@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.crosscut.lab.faults.history.Call;
+import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
 import org.crosscut.lab.faults.history.Workload;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Holds acknowledgments against each other, and against the cuts. */
@@ -28,6 +30,7 @@ record SavedCheck(
       for (Rounds.Round round : rounds.all()) {
         if (round.manifest() != null) {
           checkCut(round, bank, round.manifest().cutOf(bank).position());
+          checkWindow(round, bank, round.manifest().cutOf(bank).windowStart());
         }
       }
     }
@@ -78,6 +81,21 @@ record SavedCheck(
           "a batch sent later got no later position than %s",
           receipt.acknowledgment());
     }
+  }
+
+  /**
+   * No run lasts as long as a window, so only a round under a wrong clock may leave anything out.
+   */
+  private void checkWindow(Rounds.Round round, String bank, @Nullable Long start) {
+    findings.expect(
+        Promise.SAVED,
+        start == null
+            || receipts.at(bank).stream().noneMatch(receipt -> receipt.position() < start)
+            || history.had(Fault.Kind.CLOCK_JUMP, bank, round.askedMillis(), round.endedMillis()),
+        "round %d left out all that %s saved before %d, although its clock was right",
+        round.id(),
+        bank,
+        start);
   }
 
   private void checkCut(Rounds.Round round, String bank, long cut) {

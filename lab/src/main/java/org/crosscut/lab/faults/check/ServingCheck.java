@@ -7,7 +7,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.crosscut.lab.faults.history.Call;
+import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
+import org.crosscut.site.NodeConfig;
 
 /**
  * Checks that reads are answered, and from the right clustering. Without this, a cluster could keep
@@ -16,9 +18,6 @@ import org.crosscut.lab.faults.history.History;
 record ServingCheck(History history, Rounds rounds, Findings findings) {
   /** A client gives up on one read much sooner, which a busy machine can cause. */
   private static final long SILENCE_MILLIS = 10_000;
-
-  /** A client that gives up this late had no processor itself, and proves nothing of the node. */
-  private static final long STALLED_MILLIS = Call.TIMEOUT.toMillis() + 500;
 
   void run() {
     List<Rounds.Round> published = rounds.all().stream().filter(Rounds.Round::published).toList();
@@ -53,6 +52,8 @@ record ServingCheck(History history, Rounds rounds, Findings findings) {
   private void checkServed(List<Call> reads, Set<String> voters) {
     for (Call read : reads) {
       if (read.status() != Call.NO_REPLY
+          && !cannotAudit(read)
+          && !hubHasNone(read)
           && !voters.stream()
               .allMatch(voter -> isStruck(voter, read.sentMillis(), read.answeredMillis()))) {
         findings.expect(
@@ -68,7 +69,7 @@ record ServingCheck(History history, Rounds rounds, Findings findings) {
     long silentSinceMillis = Long.MAX_VALUE;
     for (Call read : reads) {
       if (read.status() != Call.NO_REPLY
-          || read.answeredMillis() - read.sentMillis() > STALLED_MILLIS
+          || read.stalled()
           || isStruck(read.node(), read.sentMillis(), read.answeredMillis())) {
         silentSinceMillis = Long.MAX_VALUE;
         continue;
@@ -123,14 +124,42 @@ record ServingCheck(History history, Rounds rounds, Findings findings) {
           Promise.STALE_NEVER_PARTIAL,
           read.succeeded()
               ? read.clustering() == read.subject()
-              : read.sentMillis() <= servedMillis,
+              : read.sentMillis() <= servedMillis || lostAtHub(read, servedMillis),
           "a published clustering was denied, or another was served in its place: %s",
           read);
     }
   }
 
+  /** A voter that cannot write its audit log gives out no account data. */
+  private boolean cannotAudit(Call read) {
+    return (read.kind() == Call.Kind.READ_LABELS || read.kind() == Call.Kind.READ_ACCOUNT)
+        && history.faults().stream()
+            .filter(fault -> fault.kind().hitsRunningDisk() && fault.hinders(read.node()))
+            .anyMatch(fault -> fault.overlaps(read.sentMillis(), read.answeredMillis()));
+  }
+
+  /** A new hub has no clustering until it has published one. */
+  private boolean hubHasNone(Call read) {
+    return read.status() == 404
+        && lostAtHub(
+            read,
+            rounds.all().stream()
+                .filter(round -> round.published() && round.endedMillis() < read.sentMillis())
+                .mapToLong(Rounds.Round::askedMillis)
+                .max()
+                .orElse(0));
+  }
+
+  private boolean lostAtHub(Call read, long sinceMillis) {
+    return read.site().equals(NodeConfig.HUB)
+        && history.faults().stream()
+            .filter(fault -> fault.kind() == Fault.Kind.LOST_HUB)
+            .anyMatch(fault ->
+                sinceMillis <= fault.beganMillis() && fault.beganMillis() <= read.answeredMillis());
+  }
+
   private boolean isStruck(String node, long fromMillis, long untilMillis) {
     return history.faults().stream()
-        .anyMatch(fault -> fault.nodes().contains(node) && fault.overlaps(fromMillis, untilMillis));
+        .anyMatch(fault -> fault.hinders(node) && fault.overlaps(fromMillis, untilMillis));
   }
 }

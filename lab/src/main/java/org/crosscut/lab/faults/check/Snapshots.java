@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.TransferInput;
@@ -20,6 +21,7 @@ final class Snapshots {
   private final List<String> banks;
   private final Long2LongOpenHashMap centsByPair = new Long2LongOpenHashMap();
   private final int[] replayed;
+  private final int[] expired;
   private final long[] transfers;
   private final long[] cents;
 
@@ -28,18 +30,21 @@ final class Snapshots {
     this.receipts = receipts;
     banks = workload.plan().banks();
     replayed = new int[banks.size()];
+    expired = new int[banks.size()];
     transfers = new long[banks.size()];
     cents = new long[banks.size()];
   }
 
   /**
-   * The graph at the manifest's cuts, which must not lie before the last one's.
+   * The graph at the manifest's cuts, from the start of their windows.
    *
    * @param file receives the pairs' sums, as input for the same reader that {@code verify} uses
    */
   WholeGraph at(Manifest manifest, Path file) throws IOException {
     for (int bank = 0; bank < banks.size(); bank++) {
-      advance(bank, manifest.cutOf(banks.get(bank)).position());
+      Manifest.Cut cut = manifest.cutOf(banks.get(bank));
+      move(replayed, bank, cut.position(), 1);
+      move(expired, bank, Objects.requireNonNullElse(cut.windowStart(), 0L) - 1, -1);
     }
     Files.write(
         file,
@@ -63,16 +68,24 @@ final class Snapshots {
     return new WholeGraph(summed.graph(), summed.vertices(), owned);
   }
 
-  private void advance(int bank, long cut) {
+  /** Moves one end of a bank's span either way, to just after that position. */
+  private void move(int[] end, int bank, long position, int sign) {
     List<Receipts.Receipt> log = receipts.at(banks.get(bank));
-    while (replayed[bank] < log.size() && log.get(replayed[bank]).position() <= cut) {
-      workload.owned(
-          log.get(replayed[bank]++).batch(),
-          (payer, payee, amount) -> {
-            centsByPair.addTo((long) payer << Integer.SIZE | payee, amount);
-            transfers[bank]++;
-            cents[bank] += amount;
-          });
+    while (end[bank] < log.size() && log.get(end[bank]).position() <= position) {
+      add(bank, log.get(end[bank]++).batch(), sign);
     }
+    while (end[bank] > 0 && log.get(end[bank] - 1).position() > position) {
+      add(bank, log.get(--end[bank]).batch(), -sign);
+    }
+  }
+
+  private void add(int bank, int batch, int sign) {
+    workload.owned(
+        batch,
+        (payer, payee, amount) -> {
+          centsByPair.addTo((long) payer << Integer.SIZE | payee, sign * amount);
+          transfers[bank] += sign;
+          cents[bank] += sign * amount;
+        });
   }
 }

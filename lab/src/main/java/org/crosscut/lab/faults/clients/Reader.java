@@ -15,6 +15,7 @@ import org.crosscut.lab.faults.history.Workload;
  */
 record Reader(Caller caller, Workload workload, int bank, RoundDriver rounds) {
   private static final Duration PAUSE = Duration.ofMillis(300);
+  private static final Duration STATUS_PAUSE = Duration.ofMillis(500);
   private static final String LATEST = "/v1/clusterings/latest";
 
   void readWhile(BooleanSupplier running) {
@@ -37,6 +38,14 @@ record Reader(Caller caller, Workload workload, int bank, RoundDriver rounds) {
         readNumbered(rounds.recent(draw));
       }
       Tasks.sleep(PAUSE);
+    }
+  }
+
+  /** Asks for the node's status as a monitor would, on a thread of its own. */
+  static void watchWhile(Caller caller, BooleanSupplier running) {
+    while (running.getAsBoolean()) {
+      caller.call(Call.Kind.STATUS, 0, Request.get("/v1/status"));
+      Tasks.sleep(STATUS_PAUSE);
     }
   }
 

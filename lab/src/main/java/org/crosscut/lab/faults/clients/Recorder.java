@@ -52,7 +52,7 @@ public final class Recorder implements AutoCloseable {
     workload = new Workload(plan);
     random = new SplittableRandom(plan.seed());
     feeds = plan.banks().stream().map(_ -> new Feed(workload)).toList();
-    rounds = new RoundDriver(cluster, plan, history.folder(), reporter);
+    rounds = new RoundDriver(cluster, plan, history, reporter);
   }
 
   /** Starts the clients, and returns once a first clustering is published. */
@@ -66,6 +66,8 @@ public final class Recorder implements AutoCloseable {
         Reader reader = new Reader(caller(site, List.of(node)), workload, bank, rounds);
         readers.add(reader);
         background.add(threads.submit(() -> reader.readWhile(() -> running)));
+        Caller monitor = caller(site, List.of(node));
+        background.add(threads.submit(() -> Reader.watchWhile(monitor, () -> running)));
       }
       for (int sender = 0; bank >= 0 && sender < SENDERS_A_BANK; sender++) {
         Caller caller = caller(site, nodes);

@@ -1,6 +1,5 @@
 package org.crosscut.lab.faults.clients;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -16,9 +15,9 @@ import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
-import org.crosscut.cluster.Link;
 import org.crosscut.lab.faults.history.Call;
 import org.crosscut.lab.faults.history.History;
+import org.crosscut.lab.faults.history.HistoryWriter;
 import org.crosscut.lab.faults.history.Plan;
 
 /** An operator who asks for one round after another, and exports each that is published. */
@@ -31,7 +30,8 @@ final class RoundDriver {
 
   private final ClusterClient cluster;
   private final Plan plan;
-  private final Path folder;
+  private final HistoryWriter history;
+  private final LinkCount link;
   private final Reporter reporter;
   private final Queue<Integer> unexported = new ConcurrentLinkedQueue<>();
   private volatile boolean closing;
@@ -39,10 +39,11 @@ final class RoundDriver {
   private volatile boolean asking = true;
   private final List<Integer> published = new CopyOnWriteArrayList<>();
 
-  RoundDriver(ClusterClient cluster, Plan plan, Path folder, Reporter reporter) {
+  RoundDriver(ClusterClient cluster, Plan plan, HistoryWriter history, Reporter reporter) {
     this.cluster = cluster;
     this.plan = plan;
-    this.folder = folder;
+    this.history = history;
+    link = new LinkCount(cluster, history);
     this.reporter = reporter;
   }
 
@@ -65,27 +66,37 @@ final class RoundDriver {
     abandoned = true;
   }
 
-  /** Follows rounds by number, since one may begin although its request got no reply. */
+  /**
+   * Follows rounds by number, since one may begin although its request got no reply. A number is
+   * passed over only if the hub denies it after having given out a later one.
+   */
   void drive(Caller hub) {
     int round = 1;
     long last = Long.MAX_VALUE;
+    long accepted = 0;
     int newest = 0;
     while (!abandoned && newest < last) {
+      long sentMillis = history.nowMillis();
       Reply reply =
           hub.call(Call.Kind.POLL_ROUND, round, Request.get("/v1/rounds/" + round)).orElse(null);
       String state = reply == null ? "" : reply.json().path("state").asString("unknown");
-      if (state.equals("unknown") && unexported.size() <= MOST_UNEXPORTED) {
+      if (state.equals("unknown") && accepted > round) {
+        round++;
+      } else if (state.equals("unknown") && unexported.size() <= MOST_UNEXPORTED) {
         boolean isLast = closing;
         long id = ask(hub, round);
+        accepted = id == Long.MAX_VALUE ? accepted : id;
         last = isLast ? Math.min(last, id) : last;
-      } else if (state.equals("published")) {
+      } else if (reply != null && state.equals("published")) {
+        link.ended(round, reply.json());
         newest = round++;
         published.add(newest);
         unexported.add(newest);
         Tasks.sleep(GAP);
-      } else if (state.equals("refused")) {
-        round++;
+      } else if (reply != null && state.equals("refused")) {
+        link.ended(round++, reply.json());
       } else {
+        if (state.equals("running")) link.running(round, sentMillis);
         Tasks.sleep(POLL);
       }
     }
@@ -115,16 +126,26 @@ final class RoundDriver {
       try {
         Export.write(
             cluster,
-            Link::observedBytes,
+            link::observed,
             id,
-            History.export(folder, id),
+            History.export(history.folder(), id),
             Set.of(Export.Extra.AUDIT),
             Reporter.SILENT);
         unexported.remove();
       } catch (Failure e) {
         reporter.note("Clustering %d is not yet exported: %s".formatted(id, e.getMessage()));
+        if (isForgotten(id)) unexported.remove();
         Tasks.sleep(GAP);
       }
+    }
+  }
+
+  /** A hub that has lost its data will never have it. The checker asks whether this one had. */
+  private boolean isForgotten(int id) {
+    try {
+      return cluster.hub().send(Request.get("/v1/clusterings/" + id)).status() == 404;
+    } catch (Failure silent) {
+      return false;
     }
   }
 }

@@ -41,7 +41,10 @@ public record Call(
     READ_LABELS,
     READ_ACCOUNT,
     /** The manifest of a round that the hub has called published. */
-    READ_NUMBERED
+    READ_NUMBERED,
+    STATUS,
+    /** The link process's count for a round, between the call's two times. */
+    COUNT_BYTES
   }
 
   public boolean reads() {
@@ -54,6 +57,11 @@ public record Call(
 
   public boolean succeeded() {
     return status / 100 == 2;
+  }
+
+  /** A client that gives up this late had no processor itself, and proves nothing of the node. */
+  public boolean stalled() {
+    return status == NO_REPLY && answeredMillis - sentMillis > TIMEOUT.toMillis() + 500;
   }
 
   /** Whether the node said nothing about the request itself, so that it is worth repeating. */

@@ -26,7 +26,7 @@ public record Fault(
   /** Kills are by SIGKILL, and pauses by SIGSTOP. */
   public enum Kind {
     KILL_LEADER,
-    /** A follower is also one of a round's workers. */
+    /** At a site without workers, a follower computes. */
     KILL_FOLLOWER,
     PAUSE_LEADER,
     PAUSE_FOLLOWER,
@@ -36,12 +36,69 @@ public record Fault(
     KILL_MAJORITY,
     KILL_SITE,
     SHORT_CUT,
-    LONG_CUT;
+    LONG_CUT,
+    HUNG_DISK,
+    FAILING_DISK,
+    /** Those of all the site's voters. */
+    FAILING_DISKS,
+    FULL_DISK,
+    /** Of the leader, or of all the site's voters. */
+    CLOCK_JUMP,
+    /** Nothing from the hub reaches the bank. */
+    STALL_IN,
+    /** Nothing from the bank reaches the hub. */
+    STALL_OUT,
+    /** All the hub's nodes start again with empty disks. */
+    LOST_HUB,
+    KILL_WORKER,
+    PAUSE_WORKER,
+    /** Of a worker, for a few seconds. */
+    BRIEF_PAUSE,
+    /** Two workers lose each other, and both still reach their leader. */
+    PART_WORKERS;
 
     /** Whether other sites cannot reach the site meanwhile. */
     public boolean silencesSite() {
-      return this == KILL_MAJORITY || this == KILL_SITE || this == SHORT_CUT || this == LONG_CUT;
+      return this == KILL_MAJORITY || this == KILL_SITE || this == LOST_HUB || hitsLink();
     }
+
+    /** Whether the site cannot write to its log meanwhile. */
+    public boolean takesQuorum() {
+      return this == FAILING_DISKS || (silencesSite() && !hitsLink());
+    }
+
+    /** Whether it may cost a round. */
+    public boolean stopsRounds() {
+      return takesQuorum() || (hitsLink() && this != SHORT_CUT);
+    }
+
+    public boolean hitsLink() {
+      return this == SHORT_CUT || this == LONG_CUT || this == STALL_IN || this == STALL_OUT;
+    }
+
+    public boolean hitsWorkers() {
+      return this == KILL_WORKER
+          || this == PAUSE_WORKER
+          || this == BRIEF_PAUSE
+          || this == PART_WORKERS;
+    }
+
+    /** Whether its victims run on, with a bad disk. */
+    public boolean hitsRunningDisk() {
+      return this == HUNG_DISK
+          || this == FAILING_DISK
+          || this == FAILING_DISKS
+          || this == FULL_DISK;
+    }
+
+    /** Whether it keeps some voter from its work. A wrong clock must not. */
+    public boolean hindersVoters() {
+      return !hitsLink() && !hitsWorkers() && this != CLOCK_JUMP;
+    }
+  }
+
+  public boolean hinders(String voter) {
+    return kind.hindersVoters() && nodes.contains(voter);
   }
 
   public boolean overlaps(long fromMillis, long untilMillis) {

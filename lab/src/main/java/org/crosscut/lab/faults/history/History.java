@@ -5,9 +5,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.crosscut.client.Folders;
 import org.crosscut.protocol.Json;
+import org.crosscut.site.http.NodeStatus;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -16,7 +18,8 @@ import tools.jackson.databind.JsonNode;
  * <pre>
  * plan.json          the {@link Plan}
  * calls.jsonl        a {@link Call} a line, in the order that they ended
- * faults.jsonl       a {@link Fault} a line; whoever causes faults on real hosts may add theirs
+ * faults.jsonl       a {@link Fault} a line
+ * faults.txt         more of them, as {@link NotedFaults} by whoever struck real hosts
  * replies/NAME       each distinct long reply, once; a call holds "@NAME"
  * clusterings/ID/    the export of each published round, with its sparsifier
  * </pre>
@@ -28,12 +31,24 @@ public record History(Path folder, Plan plan, List<Call> calls, List<Fault> faul
   static final String REPLIES = "replies";
   static final String STORED = "@";
 
+  /** How long after a site's recovery the others may still take to find it. */
+  private static final long RECONNECT_MILLIS = 3000;
+
   public static History read(Path folder) throws IOException {
-    return new History(
-        folder,
-        Folders.readJson(folder.resolve(PLAN), Plan.class),
-        lines(folder.resolve(CALLS), Call.class),
-        lines(folder.resolve(FAULTS), Fault.class));
+    History logged =
+        new History(
+            folder,
+            Folders.readJson(folder.resolve(PLAN), Plan.class),
+            lines(folder.resolve(CALLS), Call.class),
+            lines(folder.resolve(FAULTS), Fault.class));
+    List<Fault> faults =
+        Stream.concat(logged.faults.stream(), new NotedFaults(logged).read().stream()).toList();
+    return new History(folder, logged.plan, logged.calls, faults);
+  }
+
+  /** Nodes are named SITE-NUMBER. */
+  public static String siteOf(String node) {
+    return node.replaceFirst("-\\d+$", "");
   }
 
   public static Path export(Path folder, long clustering) {
@@ -42,6 +57,26 @@ public record History(Path folder, Plan plan, List<Call> calls, List<Fault> faul
 
   public Stream<Call> calls(Call.Kind kind) {
     return calls.stream().filter(call -> call.kind() == kind);
+  }
+
+  /** The faults that were in force at some time in this span, or had only just healed. */
+  public List<Fault> faultsNear(long fromMillis, long untilMillis) {
+    return faults.stream()
+        .filter(fault -> fault.overlaps(fromMillis - RECONNECT_MILLIS, untilMillis))
+        .toList();
+  }
+
+  /** Whether such a fault at the site is among {@link #faultsNear} that span. */
+  public boolean had(Fault.Kind kind, String site, long fromMillis, long untilMillis) {
+    return faultsNear(fromMillis, untilMillis).stream()
+        .anyMatch(fault -> fault.kind() == kind && fault.site().equals(site));
+  }
+
+  /** The answer to a {@link Call.Kind#STATUS}, if it got one. */
+  public Optional<NodeStatus> status(Call call) {
+    return call.succeeded()
+        ? Optional.of(Json.MAPPER.readValue(text(call), NodeStatus.class))
+        : Optional.empty();
   }
 
   public String text(Call call) {

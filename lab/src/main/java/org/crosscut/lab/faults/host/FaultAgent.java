@@ -1,5 +1,6 @@
 package org.crosscut.lab.faults.host;
 
+import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_int;
@@ -30,14 +31,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A Java agent that passes a node's syncs, socket writes, stages, free space and time of day
- * through {@link Hooks}. The monotonic clock is left alone, as it is when an operator or a time
- * server sets the date.
+ * through {@link Hooks}, and likewise the link process's deliveries. The monotonic clock is left
+ * alone, as it is when an operator or a time server sets the date.
  */
 public final class FaultAgent implements ClassFileTransformer {
   private static final String CHANNEL = "sun.nio.ch.FileChannelImpl";
   private static final String FILE = "java.io.File";
   private static final String SOCKET = "sun.nio.ch.NioSocketImpl";
   private static final String STAGES = "org.crosscut.site.node.RankRun";
+  private static final String LINK = "org.crosscut.net.link.Link";
+  private static final String PUMP = "org.crosscut.net.link.Pump";
   private static final List<String> CLOCK_READERS =
       List.of(
           "java.time.Instant",
@@ -82,6 +85,12 @@ public final class FaultAgent implements ClassFileTransformer {
     if (name.equals(STAGES)) {
       return rewrite(bytes, "stage", first(FaultAgent::hookStage));
     }
+    if (name.equals(LINK)) {
+      return rewrite(bytes, "<init>", FaultAgent::hookNewLink);
+    }
+    if (name.equals(PUMP)) {
+      return rewrite(bytes, "deliverAll", FaultAgent::hookDelivery);
+    }
     boolean readsClock =
         CLOCK_READERS.contains(name)
             || (name.startsWith("org.crosscut.")
@@ -114,6 +123,26 @@ public final class FaultAgent implements ClassFileTransformer {
 
   private static void hookStage(CodeBuilder code) {
     code.aload(2).invokestatic(HOOKS, "beforeStage", MethodTypeDesc.of(CD_void, CD_String));
+  }
+
+  private static void hookNewLink(CodeBuilder code, CodeElement next) {
+    if (next instanceof ReturnInstruction) {
+      code.aload(0)
+          .iload(1)
+          .iload(2)
+          .invokestatic(
+              HOOKS, "afterNewLink", MethodTypeDesc.of(CD_void, CD_Object, CD_int, CD_int));
+    }
+    code.with(next);
+  }
+
+  private static void hookDelivery(CodeBuilder code, CodeElement next) {
+    code.with(next);
+    if (calls(next, "awaitWhole")) {
+      code.aload(0)
+          .getfield(ClassDesc.of(PUMP), "link", ClassDesc.of(LINK))
+          .invokestatic(HOOKS, "beforeDelivery", MethodTypeDesc.of(CD_void, CD_Object));
+    }
   }
 
   private static void hookSync(CodeBuilder code, CodeElement next) {

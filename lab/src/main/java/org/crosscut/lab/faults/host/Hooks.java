@@ -20,7 +20,8 @@ import java.util.concurrent.locks.LockSupport;
  * own classes, so it may use no other class of ours. Each node has a folder:
  *
  * <pre>
- * switches       clockOffsetMillis:i64 disk:i64 cutPort:i64 stage:i64 held:i64, mapped by node and test
+ * switches       clockOffsetMillis:i64 disk:i64 cutPort:i64 stage:i64 held:i64 stalls:u8{65 * 65},
+ *                mapped by node and test. Only the link process has stalls: by sender, then receiver.
  * FROM-TO-ID     a hard link to a file whose bytes FROM to TO a failed sync has dropped
  * </pre>
  */
@@ -36,11 +37,16 @@ public final class Hooks {
   static final long FAILING = 2;
   static final long FULL = 3;
 
-  private static final int SWITCHES_BYTES = 5 * Long.BYTES;
+  private static final int STALLS_AT = 5 * Long.BYTES;
+  private static final int MOST_SITES = 65;
+  private static final int SWITCHES_BYTES = STALLS_AT + MOST_SITES * MOST_SITES;
   private static final long POLL_NANOS = 10_000_000;
 
   /** How much of each file its last good sync covered. */
   private static final Map<String, Long> DURABLE_BYTES = new ConcurrentHashMap<>();
+
+  /** In the link process: where each direction between two sites has its switch. */
+  private static final Map<Object, Integer> STALL_AT_BY_LINK = new ConcurrentHashMap<>();
 
   private static volatile ByteBuffer switches = ByteBuffer.allocate(SWITCHES_BYTES);
   private static volatile Path folder = Path.of("");
@@ -72,6 +78,21 @@ public final class Hooks {
   /** Holds back, in silence, what this node writes to the port that it is cut from. */
   public static void beforeWrite(int remotePort) {
     while (switches.getLong(CUT_PORT_AT) == remotePort) {
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+  }
+
+  static int stallAt(int from, int to) {
+    return STALLS_AT + from * MOST_SITES + to;
+  }
+
+  public static void afterNewLink(Object link, int from, int to) {
+    STALL_AT_BY_LINK.put(link, stallAt(from, to));
+  }
+
+  /** Holds bytes in the link process, as a cut does, but in one direction. */
+  public static void beforeDelivery(Object link) {
+    while (switches.get(STALL_AT_BY_LINK.getOrDefault(link, STALLS_AT)) != 0) {
       LockSupport.parkNanos(POLL_NANOS);
     }
   }

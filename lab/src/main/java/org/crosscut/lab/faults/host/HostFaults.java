@@ -15,6 +15,7 @@ import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
+import org.crosscut.cluster.Link;
 
 /**
  * The disks, clocks and connections of a local cluster whose nodes were started with {@link
@@ -68,6 +69,13 @@ public final class HostFaults {
   /** Holds back all that the node writes to connections that it opens to a port; 0 for none. */
   public void cutFromPort(String node, int port) {
     set(node, Hooks.CUT_PORT_AT, port);
+  }
+
+  /**
+   * Holds back, or lets go, all that one site sends to another. Sites are numbered, the hub last.
+   */
+  public void setStalled(int from, int to, boolean stalled) {
+    switches(Link.NAME).put(Hooks.stallAt(from, to), (byte) (stalled ? 1 : 0));
   }
 
   /** Has the node's ranks wait as they begin a stage of a round, until another is named, or "". */

@@ -11,7 +11,10 @@ import org.crosscut.lab.faults.history.Fault;
  * @param seed picks among the nodes and files that fit
  */
 public record Blow(Fault.Kind kind, String site, Duration length, long seed) {
-  /** Short cuts end before a round may be refused, and long ones after it must be. */
+  /**
+   * Short cuts end before a round may be refused, and long ones after it must be. A hung disk
+   * outlasts the time in which its leader must give way.
+   */
   static Blow draw(Fault.Kind kind, String site, SplittableRandom random) {
     int millis =
         switch (kind) {
@@ -21,11 +24,16 @@ public record Blow(Fault.Kind kind, String site, Duration length, long seed) {
               OLD_DISK,
               DAMAGED_DISK,
               KILL_MAJORITY,
-              KILL_SITE ->
+              KILL_SITE,
+              LOST_HUB ->
               random.nextInt(4000);
           case PAUSE_LEADER, PAUSE_FOLLOWER -> random.nextInt(500, 12_000);
           case SHORT_CUT -> random.nextInt(1000, 5000);
-          case LONG_CUT -> random.nextInt(18_000, 22_000);
+          case LONG_CUT, STALL_IN, STALL_OUT -> random.nextInt(18_000, 22_000);
+          case HUNG_DISK, FAILING_DISKS -> random.nextInt(12_000, 15_000);
+          case FAILING_DISK, FULL_DISK, CLOCK_JUMP, PAUSE_WORKER, PART_WORKERS ->
+              random.nextInt(4000, 13_000);
+          case KILL_WORKER, BRIEF_PAUSE -> random.nextInt(1000, 4000);
         };
     return new Blow(kind, site, Duration.ofMillis(millis), random.nextLong());
   }

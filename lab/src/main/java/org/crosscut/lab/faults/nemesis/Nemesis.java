@@ -1,16 +1,16 @@
 package org.crosscut.lab.faults.nemesis;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.crosscut.client.Failure;
-import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Reply;
@@ -19,14 +19,19 @@ import org.crosscut.client.http.SiteClient;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.HistoryWriter;
+import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.NodeStatus;
 
 /** Causes faults in a local cluster, and logs them. Different sites may be struck at once. */
-public record Nemesis(LocalCluster cluster, HistoryWriter history, Reporter reporter) {
+public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
   private static final Duration RECOVERY_PATIENCE = Duration.ofMinutes(2);
 
-  /** How long a node runs on after its disk was copied. */
+  /** How long a node runs on after its disk was copied, or has stopped failing. */
   private static final Duration AGEING = Duration.ofSeconds(3);
+
+  private interface Chore {
+    void run(String node) throws IOException;
+  }
 
   /** Returns whether the site recovered with no more help than having its nodes started. */
   public boolean strike(Blow blow) {
@@ -35,110 +40,101 @@ public record Nemesis(LocalCluster cluster, HistoryWriter history, Reporter repo
 
   /** Keeps the fault in force while {@code meanwhile} runs. */
   boolean strike(Blow blow, Runnable meanwhile) {
-    SplittableRandom random = new SplittableRandom(blow.seed());
-    return strike(blow, leader -> victims(blow, leader.node(), random), random, meanwhile);
+    Aim aim = new Aim(bed, blow, new SplittableRandom(blow.seed()));
+    return strike(blow, aim::victims, aim, meanwhile);
   }
 
-  /** Strikes the nodes that {@code aim} names, given their leader. It may wait for its moment. */
-  boolean strike(Blow blow, Function<NodeStatus, List<String>> aim, Runnable meanwhile) {
-    return strike(blow, aim, new SplittableRandom(blow.seed()), meanwhile);
+  /**
+   * Strikes the nodes that {@code choice} names, given their leader. It may wait for its moment.
+   */
+  boolean strike(Blow blow, Function<NodeStatus, List<String>> choice, Runnable meanwhile) {
+    return strike(blow, choice, new Aim(bed, blow, new SplittableRandom(blow.seed())), meanwhile);
   }
 
   private boolean strike(
-      Blow blow,
-      Function<NodeStatus, List<String>> aim,
-      SplittableRandom random,
-      Runnable meanwhile) {
+      Blow blow, Function<NodeStatus, List<String>> choice, Aim aim, Runnable meanwhile) {
     long began = history.nowMillis();
     long undone = began;
+    long healed;
     List<String> nodes = List.of();
     String stage = null;
     String problem = null;
     try {
       NodeStatus leader = awaitWhole(blow.site());
-      nodes = aim.apply(leader);
+      nodes = choice.apply(leader);
+      Harm harm = new Harm(bed, blow, nodes);
       if (blow.kind() == Fault.Kind.OLD_DISK) {
-        backUp(blow.site(), nodes.getFirst());
+        restart(blow.site(), nodes, node -> Disks.copy(cluster().data(node), harm.backup()));
+        Tasks.sleep(AGEING);
       }
       stage = stage(leader);
       began = history.nowMillis();
-      cause(blow, nodes, random);
+      harm.cause(aim.random(), reporter);
+      aim.release();
       meanwhile.run();
       undone = history.nowMillis();
-      undo(blow, nodes);
+      harm.undo();
       awaitWhole(blow.site());
+      if (blow.kind() == Fault.Kind.LOST_HUB) {
+        awaitBanks();
+      }
+      healed = history.nowMillis();
+      if (blow.kind() == Fault.Kind.FAILING_DISK || blow.kind() == Fault.Kind.FAILING_DISKS) {
+        // Only now are the bytes of the failed syncs gone, which shows whether any were trusted.
+        Tasks.sleep(AGEING);
+        restart(blow.site(), nodes, bed.hosts()::remount);
+      }
     } catch (Failure | IOException e) {
+      aim.release();
+      healed = history.nowMillis();
       problem = e.getMessage();
     }
-    Fault fault =
-        new Fault(
-            blow.kind(), blow.site(), nodes, began, undone, history.nowMillis(), stage, problem);
+    Fault fault = new Fault(blow.kind(), blow.site(), nodes, began, undone, healed, stage, problem);
     history.add(fault);
     reporter.note(problem == null ? fault.toString() : fault + ": " + problem);
     return problem == null;
   }
 
-  private List<String> victims(Blow blow, String leader, SplittableRandom random) {
-    List<String> all = new ArrayList<>(cluster.client().site(blow.site()).nodes());
-    Collections.shuffle(all, random);
-    return switch (blow.kind()) {
-      case KILL_LEADER, PAUSE_LEADER -> List.of(leader);
-      case KILL_FOLLOWER, PAUSE_FOLLOWER ->
-          all.stream().filter(node -> !node.equals(leader)).limit(1).toList();
-      case EMPTY_DISK, OLD_DISK, DAMAGED_DISK -> all.subList(0, 1);
-      case KILL_MAJORITY -> all.subList(0, all.size() / 2 + 1);
-      case KILL_SITE -> all;
-      case SHORT_CUT, LONG_CUT -> List.of();
-    };
-  }
-
-  private void cause(Blow blow, List<String> nodes, SplittableRandom random) throws IOException {
-    switch (blow.kind()) {
-      case SHORT_CUT, LONG_CUT -> cluster.link().cut(blow.site());
-      case PAUSE_LEADER, PAUSE_FOLLOWER -> nodes.forEach(cluster::pause);
-      default -> cluster.kill(nodes.toArray(String[]::new));
-    }
-    for (String node : nodes) {
-      switch (blow.kind()) {
-        case EMPTY_DISK -> Folders.delete(cluster.data(node));
-        case OLD_DISK -> Disks.restore(cluster.data(node), backup(node));
-        case DAMAGED_DISK -> reporter.note("Damaged " + Disks.damage(cluster.data(node), random));
-        default -> {}
-      }
-    }
-  }
-
-  private void undo(Blow blow, List<String> nodes) {
-    switch (blow.kind()) {
-      case SHORT_CUT, LONG_CUT -> cluster.link().heal(blow.site());
-      case PAUSE_LEADER, PAUSE_FOLLOWER -> nodes.forEach(cluster::resume);
-      default -> nodes.forEach(cluster::launch);
-    }
-  }
-
-  /** Taking the copy is a fault of its own, and is logged as one. */
-  private void backUp(String site, String node) throws IOException {
+  /** Stops voters for work on their disks. That is a fault of its own, and is logged as one. */
+  private void restart(String site, List<String> nodes, Chore chore) throws IOException {
+    boolean leads = nodes.contains(awaitWhole(site).node());
     Fault.Kind kind =
-        awaitWhole(site).node().equals(node) ? Fault.Kind.KILL_LEADER : Fault.Kind.KILL_FOLLOWER;
+        nodes.size() > 1
+            ? Fault.Kind.KILL_SITE
+            : leads ? Fault.Kind.KILL_LEADER : Fault.Kind.KILL_FOLLOWER;
     long began = history.nowMillis();
-    cluster.kill(node);
-    Disks.copy(cluster.data(node), backup(node));
+    cluster().kill(nodes.toArray(String[]::new));
+    for (String node : nodes) {
+      chore.run(node);
+    }
     long undone = history.nowMillis();
-    cluster.launch(node);
+    nodes.forEach(cluster()::launch);
     awaitWhole(site);
-    history.add(
-        new Fault(kind, site, List.of(node), began, undone, history.nowMillis(), null, null));
-    Tasks.sleep(AGEING);
+    history.add(new Fault(kind, site, nodes, began, undone, history.nowMillis(), null, null));
   }
 
-  private Path backup(String node) {
-    return cluster.data(node).resolveSibling("backup");
+  /** Waits until a new hub has heard each bank, though another fault may take one away again. */
+  private void awaitBanks() {
+    Set<String> unheard = new TreeSet<>(cluster().client().banks());
+    BooleanSupplier allHeard =
+        () -> {
+          NodeStatus hub = awaitWhole(NodeConfig.HUB);
+          unheard.retainAll(hub.unreachable());
+          return unheard.isEmpty();
+        };
+    if (!Tasks.await(RECOVERY_PATIENCE, allHeard)) {
+      throw new Failure("the new hub never heard " + unheard);
+    }
+  }
+
+  private LocalCluster cluster() {
+    return bed.cluster();
   }
 
   private String stage(NodeStatus leader) {
     try {
       Reply status =
-          cluster.client().site(leader.site()).ask(leader.node(), Request.get("/v1/status"));
+          cluster().client().site(leader.site()).ask(leader.node(), Request.get("/v1/status"));
       return status.json().path("stage").asString("");
     } catch (IOException e) {
       return "";
@@ -147,22 +143,23 @@ public record Nemesis(LocalCluster cluster, HistoryWriter history, Reporter repo
 
   /** Waits until every voter of the site is ready, and returns its leader's status. */
   private NodeStatus awaitWhole(String name) {
-    SiteClient site = cluster.client().site(name);
+    SiteClient site = cluster().client().site(name);
     long deadline = System.nanoTime() + RECOVERY_PATIENCE.toNanos();
     while (true) {
       List<NodeStatus> ready =
           site.nodes().stream()
               .flatMap(node -> site.status(node).stream())
-              .filter(NodeStatus::ready)
+              .filter(status -> status.ready() && status.troubles().isEmpty())
               .toList();
       Optional<NodeStatus> leader =
           ready.stream().filter(status -> status.leads() && status.down().isEmpty()).findFirst();
       if (ready.size() == site.nodes().size() && leader.isPresent()) {
         return leader.get();
       }
-      for (String node : site.nodes()) {
-        if (!cluster.isRunning(node)) {
-          throw new Failure(node + " ended by itself; see " + cluster.log(node));
+      for (String node :
+          Stream.concat(site.nodes().stream(), bed.workers(name).stream()).toList()) {
+        if (!cluster().isRunning(node)) {
+          throw new Failure(node + " ended by itself; see " + cluster().log(node));
         }
       }
       if (System.nanoTime() - deadline > 0) {

@@ -13,8 +13,11 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
+import org.crosscut.client.Failure;
 import org.crosscut.client.Tasks;
 import org.crosscut.lab.faults.history.Fault;
+import org.crosscut.site.NodeConfig;
 
 /**
  * Bursts of blows that follow from a seed. A burst falls on one round, which then gets time to end:
@@ -23,7 +26,7 @@ import org.crosscut.lab.faults.history.Fault;
  * others before it counts again.
  */
 public record Schedule(List<List<Step>> bursts) {
-  /** In every 50 blows. Each outage of a whole site holds up all rounds, so those are few. */
+  /** In every 76 blows. Each outage of a whole site holds up all rounds, so those are few. */
   private static final Map<Fault.Kind, Integer> SHARES =
       new EnumMap<>(
           Map.ofEntries(
@@ -37,7 +40,19 @@ public record Schedule(List<List<Step>> bursts) {
               Map.entry(Fault.Kind.KILL_MAJORITY, 1),
               Map.entry(Fault.Kind.KILL_SITE, 2),
               Map.entry(Fault.Kind.SHORT_CUT, 3),
-              Map.entry(Fault.Kind.LONG_CUT, 1)));
+              Map.entry(Fault.Kind.LONG_CUT, 1),
+              Map.entry(Fault.Kind.HUNG_DISK, 3),
+              Map.entry(Fault.Kind.FAILING_DISK, 2),
+              Map.entry(Fault.Kind.FAILING_DISKS, 1),
+              Map.entry(Fault.Kind.FULL_DISK, 1),
+              Map.entry(Fault.Kind.CLOCK_JUMP, 3),
+              Map.entry(Fault.Kind.STALL_IN, 1),
+              Map.entry(Fault.Kind.STALL_OUT, 1),
+              Map.entry(Fault.Kind.LOST_HUB, 1),
+              Map.entry(Fault.Kind.KILL_WORKER, 5),
+              Map.entry(Fault.Kind.PAUSE_WORKER, 2),
+              Map.entry(Fault.Kind.BRIEF_PAUSE, 3),
+              Map.entry(Fault.Kind.PART_WORKERS, 3)));
 
   private static final int MOST_BLOWS_A_BURST = 6;
   private static final int LONGEST_GAP_MILLIS = 2000;
@@ -48,10 +63,20 @@ public record Schedule(List<List<Step>> bursts) {
   /** A blow, and the pause before it. It falls later if its site has yet to recover. */
   public record Step(Duration gap, Blow blow) {}
 
-  /** The first blows are one of each kind, and the rest come by their shares. */
-  public static Schedule draw(long seed, int count, Set<Fault.Kind> kinds, List<String> sites) {
+  /**
+   * The first blows are one of each kind, and the rest come by their shares. Sites take turns, as
+   * far as the kinds fit them.
+   *
+   * @param staffed the sites that have workers
+   */
+  public static Schedule draw(
+      long seed, int count, Set<Fault.Kind> kinds, List<String> sites, List<String> staffed) {
     Map<Fault.Kind, Integer> shares = new EnumMap<>(SHARES);
     shares.keySet().retainAll(kinds);
+    shares.keySet().removeIf(kind -> kind.hitsWorkers() && staffed.isEmpty());
+    if (shares.isEmpty()) {
+      throw new Failure("those faults need a site with workers.");
+    }
     SplittableRandom random = new SplittableRandom(seed);
     List<Fault.Kind> deck = new ArrayList<>(shares.keySet());
     Collections.shuffle(deck, random);
@@ -64,12 +89,16 @@ public record Schedule(List<List<Step>> bursts) {
     List<Step> steps = new ArrayList<>();
     List<String> turns = new ArrayList<>();
     for (Fault.Kind kind : deck.subList(0, count)) {
-      if (turns.isEmpty()) {
-        turns.addAll(sites);
-        Collections.shuffle(turns, random);
+      Predicate<String> fits = site -> fits(kind, site, staffed);
+      if (turns.stream().noneMatch(fits)) {
+        List<String> more = new ArrayList<>(sites);
+        Collections.shuffle(more, random);
+        turns.addAll(more);
       }
+      String site = turns.stream().filter(fits).findFirst().orElseThrow();
+      turns.remove(site);
       Duration gap = Duration.ofMillis(random.nextInt(LONGEST_GAP_MILLIS));
-      steps.add(new Step(gap, Blow.draw(kind, turns.removeLast(), random)));
+      steps.add(new Step(gap, Blow.draw(kind, site, random)));
     }
     List<List<Step>> bursts = new ArrayList<>();
     for (int first = 0; first < count; first += bursts.getLast().size()) {
@@ -77,6 +106,14 @@ public record Schedule(List<List<Step>> bursts) {
           steps.subList(first, Math.min(count, first + 1 + random.nextInt(MOST_BLOWS_A_BURST))));
     }
     return new Schedule(bursts);
+  }
+
+  private static boolean fits(Fault.Kind kind, String site, List<String> staffed) {
+    return switch (kind) {
+      case LOST_HUB -> site.equals(NodeConfig.HUB);
+      case STALL_IN, STALL_OUT -> !site.equals(NodeConfig.HUB);
+      default -> !kind.hitsWorkers() || staffed.contains(site);
+    };
   }
 
   /** The same blows, one every two seconds on average, whatever the rounds do. */
@@ -91,7 +128,7 @@ public record Schedule(List<List<Step>> bursts) {
 
   /** A site that fails to recover is spared the rest of its blows. */
   public void run(Nemesis nemesis) {
-    RoundWatch rounds = new RoundWatch(nemesis.cluster().client().hub());
+    RoundWatch rounds = new RoundWatch(nemesis.bed().cluster().client().hub());
     Map<String, CompletableFuture<Boolean>> recovered = new HashMap<>();
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       for (List<Step> burst : bursts) {

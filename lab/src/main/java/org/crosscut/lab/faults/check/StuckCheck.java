@@ -1,0 +1,155 @@
+package org.crosscut.lab.faults.check;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.crosscut.lab.faults.history.Call;
+import org.crosscut.lab.faults.history.Fault;
+import org.crosscut.lab.faults.history.History;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.http.NodeStatus;
+
+/**
+ * Checks that rounds end, that ingest goes on wherever a site has a quorum, and that a status says
+ * so where they cannot. As in {@link StaleCheck}, only calls sent after a deadline count against
+ * it.
+ */
+record StuckCheck(History history, Rounds rounds, Findings findings) {
+  /** For a bad leader to give way, and for a status to show a trouble. */
+  private static final long NOTICE_MILLIS = 10_000;
+
+  /** A round has hung if it outlasts both of these with no fault beginning or ending. */
+  private static final long HANG_MILLIS = 60_000;
+
+  private static final int HANG_TIMES_USUAL = 10;
+
+  void run() {
+    double[] seconds =
+        rounds.manifests().stream().mapToDouble(each -> each.seconds().total()).sorted().toArray();
+    double usualSeconds = seconds.length == 0 ? 0 : seconds[seconds.length / 2];
+    long limitMillis = Math.max(HANG_MILLIS, (long) (HANG_TIMES_USUAL * 1000 * usualSeconds));
+    rounds.all().forEach(round -> checkEnds(round, limitMillis));
+    if (history.faults().isEmpty()) {
+      return;
+    }
+    rounds.all().stream().filter(Rounds.Round::refused).forEach(this::checkCause);
+    history.plan().banks().forEach(this::checkIngest);
+    for (Fault fault : history.faults()) {
+      history
+          .calls(Call.Kind.STATUS)
+          .filter(call ->
+              call.sentMillis() >= fault.beganMillis() + NOTICE_MILLIS
+                  && call.answeredMillis() < fault.undoneMillis())
+          .forEach(
+              call -> history.status(call).ifPresent(status -> checkStatus(fault, call, status)));
+    }
+  }
+
+  private void checkEnds(Rounds.Round round, long limitMillis) {
+    Optional<Call> overdue =
+        round.sightings().stream()
+            .filter(Rounds.Sighting::running)
+            .map(Rounds.Sighting::call)
+            .filter(poll ->
+                poll.sentMillis() - Math.max(round.begunMillis(), lastChange(poll.sentMillis()))
+                    > limitMillis)
+            .findFirst();
+    findings.expect(
+        Promise.NEVER_STUCK,
+        overdue.isEmpty() && !round.last().running(),
+        "round %d hung: it never ended, or ran for %d s with no new fault: %s",
+        round.id(),
+        limitMillis / 1000,
+        overdue.orElse(round.last().call()));
+  }
+
+  private long lastChange(long beforeMillis) {
+    return history.faults().stream()
+        .flatMapToLong(fault -> LongStream.of(fault.beganMillis(), fault.undoneMillis()))
+        .filter(millis -> millis <= beforeMillis)
+        .max()
+        .orElse(0);
+  }
+
+  /** A refusal that blames banks must name one that was out, unless the hub was. */
+  private void checkCause(Rounds.Round round) {
+    String reason = round.last().reason();
+    Set<String> named = Set.copyOf(List.of(reason.split("[ ,;:]+")));
+    if (history.plan().banks().stream().anyMatch(named::contains)) {
+      findings.expect(
+          Promise.NEVER_STUCK,
+          history.faultsNear(round.askedMillis(), round.endedMillis()).stream()
+              .filter(fault -> fault.kind().stopsRounds())
+              .anyMatch(
+                  fault -> named.contains(fault.site()) || fault.site().equals(NodeConfig.HUB)),
+          "round %d was refused for a false cause: %s",
+          round.id(),
+          reason);
+    }
+  }
+
+  /** From a batch that fails, a bank has 10 s until it saves any, unless it has no quorum. */
+  private void checkIngest(String bank) {
+    List<Fault> faults =
+        history.faults().stream().filter(fault -> fault.site().equals(bank)).toList();
+    long failingSinceMillis = Long.MAX_VALUE;
+    long savedMillis = 0;
+    boolean reported = false;
+    for (Call call : history.calls(Call.Kind.TRANSFERS).toList()) {
+      if (!call.site().equals(bank) || call.stalled()) {
+        continue;
+      }
+      if (call.succeeded()) {
+        if (failingSinceMillis != Long.MAX_VALUE && !reported) {
+          findings.expect(Promise.NEVER_STUCK, true, "ingest went on");
+        }
+        failingSinceMillis = Long.MAX_VALUE;
+        savedMillis = call.answeredMillis();
+        reported = false;
+        continue;
+      }
+      List<Fault> now =
+          faults.stream()
+              .filter(fault -> fault.overlaps(call.sentMillis(), call.answeredMillis()))
+              .toList();
+      if (now.stream().anyMatch(fault -> fault.kind().takesQuorum())) {
+        failingSinceMillis = Long.MAX_VALUE;
+      } else if (now.stream().noneMatch(fault -> fault.hinders(call.node()))) {
+        failingSinceMillis = Math.min(failingSinceMillis, Math.max(savedMillis, call.sentMillis()));
+        if (!reported && call.sentMillis() - failingSinceMillis > NOTICE_MILLIS) {
+          reported = true;
+          findings.expect(
+              Promise.NEVER_STUCK,
+              false,
+              "a quorum saved nothing for 10 s, with %s: %s",
+              now,
+              call);
+        }
+      }
+    }
+  }
+
+  private void checkStatus(Fault fault, Call call, NodeStatus status) {
+    boolean badDisk = fault.kind().hitsRunningDisk();
+    if (badDisk && fault.nodes().contains(call.node())) {
+      findings.expect(
+          Promise.NEVER_STUCK,
+          !status.troubles().isEmpty(),
+          "no trouble is shown 10 s into %s: %s",
+          fault,
+          status);
+    } else if (badDisk && call.site().equals(fault.site())) {
+      findings.expect(
+          Promise.NEVER_STUCK,
+          status.leader() == null || !fault.nodes().contains(status.leader()),
+          "a leader has not given way 10 s into %s: %s",
+          fault,
+          status);
+    } else if (fault.kind().silencesSite()
+        && (call.site().equals(fault.site()) || call.site().equals(NodeConfig.HUB))) {
+      findings.expect(
+          Promise.NEVER_STUCK, !status.healthy(), "called healthy 10 s into %s: %s", fault, status);
+    }
+  }
+}

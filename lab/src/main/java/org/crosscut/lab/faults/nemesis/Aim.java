@@ -1,0 +1,74 @@
+package org.crosscut.lab.faults.nemesis;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.crosscut.client.Tasks;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.http.NodeStatus;
+
+/** Picks a blow's victims. */
+record Aim(Testbed bed, Blow blow, SplittableRandom random) {
+  /** No round may be running, and then a worker is struck at rest. */
+  private static final Duration WAIT_FOR_STAGE = Duration.ofSeconds(10);
+
+  private static final List<String> BANK_STAGES =
+      List.of(
+          "build",
+          "names",
+          "resistances",
+          "sample",
+          "label table",
+          "solve at hub",
+          "refine",
+          "score at hub");
+  private static final List<String> HUB_STAGES =
+      List.of("sparsify", "merge", "labels", "refine at banks", "score");
+
+  List<String> victims(NodeStatus leader) {
+    List<String> voters = shuffled(bed.voters(blow.site()));
+    return switch (blow.kind()) {
+      case KILL_LEADER, PAUSE_LEADER -> List.of(leader.node());
+      case KILL_FOLLOWER, PAUSE_FOLLOWER ->
+          voters.stream().filter(node -> !node.equals(leader.node())).limit(1).toList();
+      case EMPTY_DISK, OLD_DISK, DAMAGED_DISK -> voters.subList(0, 1);
+      case HUNG_DISK, FAILING_DISK, FULL_DISK ->
+          List.of(random.nextBoolean() ? leader.node() : voters.getFirst());
+      case CLOCK_JUMP -> random.nextBoolean() ? voters : List.of(leader.node());
+      case KILL_MAJORITY -> voters.subList(0, voters.size() / 2 + 1);
+      case KILL_SITE, FAILING_DISKS -> voters;
+      case LOST_HUB -> Stream.concat(voters.stream(), bed.workers(blow.site()).stream()).toList();
+      case KILL_WORKER, PAUSE_WORKER, BRIEF_PAUSE -> computing(1);
+      case PART_WORKERS -> computing(2);
+      case SHORT_CUT, LONG_CUT, STALL_IN, STALL_OUT -> List.of();
+    };
+  }
+
+  /** Lets the site's workers go on. */
+  void release() {
+    bed.workers(blow.site()).forEach(worker -> bed.hosts().holdAtStage(worker, ""));
+  }
+
+  /** Workers that have just begun some stage. They wait there until {@link #release}. */
+  private List<String> computing(int count) {
+    List<String> stages = blow.site().equals(NodeConfig.HUB) ? HUB_STAGES : BANK_STAGES;
+    String stage = stages.get(random.nextInt(stages.size()));
+    List<String> workers = shuffled(bed.workers(blow.site()));
+    workers.forEach(worker -> bed.hosts().holdAtStage(worker, stage));
+    Tasks.await(WAIT_FOR_STAGE, () -> heldAt(stage, workers).count() >= count);
+    return Stream.concat(heldAt(stage, workers), workers.stream()).distinct().limit(count).toList();
+  }
+
+  private Stream<String> heldAt(String stage, List<String> workers) {
+    return workers.stream().filter(worker -> bed.hosts().isHeldAt(worker, stage));
+  }
+
+  private List<String> shuffled(List<String> nodes) {
+    List<String> all = new ArrayList<>(nodes);
+    Collections.shuffle(all, random);
+    return all;
+  }
+}

@@ -1,0 +1,66 @@
+package org.crosscut.lab.faults.nemesis;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.crosscut.base.Weighting;
+import org.crosscut.client.Reporter;
+import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.cluster.LocalCluster;
+import org.crosscut.cluster.LocalCluster.Lifetime;
+import org.crosscut.lab.faults.host.HostFaults;
+import org.crosscut.site.NodeConfig;
+
+/** A local cluster whose disks, clocks and connections can be made to fail. */
+public record Testbed(LocalCluster cluster, HostFaults hosts) implements AutoCloseable {
+  /** Three ranks and a spare. */
+  public static final int WORKERS = 4;
+
+  private static final int VOTERS = 3;
+
+  /** With a window, a wrong clock has something to destroy. */
+  private static final NodeConfig.Policy POLICY =
+      new NodeConfig.Policy(7, Weighting.AMOUNT, "P30D", null);
+
+  public static Testbed at(Path folder, String... jvmOptions) {
+    HostFaults hosts = new HostFaults(folder.resolve("hosts"));
+    String[] options =
+        Stream.concat(Stream.of(jvmOptions), Stream.of(hosts.jvmOption())).toArray(String[]::new);
+    return new Testbed(LocalCluster.at(folder.resolve("cluster"), Lifetime.OWNED, options), hosts);
+  }
+
+  /** Sites of three voters, to which {@link #staff} may add workers. */
+  public static ClusterSpec spec(List<String> banks, long seed) {
+    ClusterSpec.Size size = new ClusterSpec.Size(VOTERS, 0);
+    return new ClusterSpec(banks, size, size, 0, true, false, POLICY, true, Set.of())
+        .withHalfApart(seed);
+  }
+
+  /** Gives these sites workers, so that their voters no longer compute. */
+  public void staff(List<String> sites, Reporter reporter) {
+    sites.forEach(site -> cluster.addWorkers(site, WORKERS, reporter));
+  }
+
+  public List<String> sites() {
+    return List.copyOf(cluster.client().file().sites().keySet());
+  }
+
+  /** The sites that have workers. */
+  public List<String> staffed() {
+    return sites().stream().filter(site -> !workers(site).isEmpty()).toList();
+  }
+
+  List<String> voters(String site) {
+    return cluster.client().site(site).nodes();
+  }
+
+  List<String> workers(String site) {
+    return cluster.client().file().site(site).workers().stream().map(node -> node.name()).toList();
+  }
+
+  @Override
+  public void close() {
+    cluster.close();
+  }
+}

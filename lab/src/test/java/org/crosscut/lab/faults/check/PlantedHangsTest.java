@@ -1,0 +1,226 @@
+package org.crosscut.lab.faults.check;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
+import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.lab.faults.FaultRun;
+import org.crosscut.lab.faults.history.Call;
+import org.crosscut.lab.faults.history.Fault;
+import org.crosscut.lab.faults.history.Fault.Kind;
+import org.crosscut.lab.faults.history.History;
+import org.crosscut.lab.faults.history.HistoryWriter;
+import org.crosscut.lab.faults.history.Plan;
+import org.crosscut.lab.faults.nemesis.Testbed;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Proves that the rules on hangs, and on what a failure may cost, can fail. A real hang takes over
+ * a minute, so all but one are planted in histories that are written here. Times are in seconds.
+ */
+class PlantedHangsTest {
+  private static final Plan PLAN = new Plan(3, List.of("north", "south"), 2000, 6, 4000, 1);
+  private static final String RUNNING = "{\"state\":\"running\"}";
+  private static final String PUBLISHED = "{\"state\":\"published\"}";
+
+  @TempDir Path folder;
+  private HistoryWriter writer;
+
+  @BeforeEach
+  void begin() throws IOException {
+    writer = new HistoryWriter(folder, PLAN);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "crosscut.allFaults", matches = "true")
+  void aRankThatHangsInARealClusterIsCaught(@TempDir Path real) throws IOException {
+    History history;
+    try (Testbed bed = Testbed.at(real)) {
+      bed.cluster()
+          .up(ClusterSpec.of(PLAN.banks(), 1).withAudit(true).forSmallGraphs(), Reporter.SILENT);
+      history =
+          new FaultRun(PLAN, real, Reporter.SILENT)
+              .record(
+                  bed,
+                  _ -> {
+                    bed.hosts().holdAtStage("south-1", "sample");
+                    Tasks.sleep(Duration.ofSeconds(75));
+                    bed.hosts().holdAtStage("south-1", "");
+                  });
+    }
+    Map<Promise, List<String>> broken = Checker.check(history, Reporter.SILENT).broken();
+    assertEquals(List.of(Promise.NEVER_STUCK), List.copyOf(broken.keySet()), broken::toString);
+  }
+
+  @Test
+  void aRoundThatNeverEndsIsCaught() throws IOException {
+    poll(0, RUNNING);
+    assertCaught("round 1 hung");
+  }
+
+  @Test
+  void aRoundThatHangsForAMinuteIsCaughtUnlessFaultsKeptComing() throws IOException {
+    poll(0, RUNNING);
+    poll(61, RUNNING);
+    poll(62, PUBLISHED);
+    assertCaught("round 1 hung");
+    fault(Kind.KILL_LEADER, "north", 30, 31, "north-1");
+    assertClean();
+  }
+
+  @Test
+  void aRoundThatWaitsForAPausedWorkerIsCaught() throws IOException {
+    fault(Kind.PAUSE_WORKER, "north", 1, 100, "north-4");
+    poll(0, RUNNING);
+    poll(99, RUNNING);
+    poll(101, PUBLISHED);
+    assertCaught("round 1 hung");
+  }
+
+  @Test
+  void aRefusalThatBlamesTheWrongBankIsCaught() throws IOException {
+    poll(0, RUNNING);
+    poll(14, "{\"state\":\"refused\",\"reason\":\"cannot reach south\"}");
+    fault(Kind.LONG_CUT, "north", 1, 20);
+    assertCaught("false cause");
+    fault(Kind.STALL_IN, "south", 1, 20);
+    assertClean();
+  }
+
+  @Test
+  void ingestThatStopsForAHungDiskIsCaughtUnlessTheQuorumIsGone() throws IOException {
+    fault(Kind.HUNG_DISK, "north", 0, 14, "north-1");
+    call(Call.Kind.TRANSFERS, "north-2", 0, 503, "");
+    call(Call.Kind.TRANSFERS, "north-2", 10, 503, "");
+    assertClean();
+    call(Call.Kind.TRANSFERS, "north-3", 11, 503, "");
+    assertCaught("saved nothing");
+    fault(Kind.KILL_MAJORITY, "north", 9, 12, "north-1", "north-2");
+    assertClean();
+  }
+
+  @Test
+  void aHungLeaderThatStaysOrLooksHealthyIsCaught() throws IOException {
+    fault(Kind.HUNG_DISK, "hub", 0, 14, "hub-1");
+    healthy("hub-1", 9);
+    healthy("hub-2", 9);
+    assertClean();
+    healthy("hub-1", 10);
+    healthy("hub-2", 10);
+    assertCaught("no trouble is shown");
+    assertCaught("has not given way");
+  }
+
+  @Test
+  void aStalledLinkThatLooksHealthyIsCaught() throws IOException {
+    fault(Kind.STALL_IN, "north", 0, 20);
+    healthy("hub-1", 11);
+    assertCaught("called healthy");
+  }
+
+  @Test
+  void workThatIsRepeatedForAnotherSitesFailureIsCaught() throws IOException {
+    poll(0, RUNNING);
+    poll(5, PUBLISHED);
+    fault(Kind.KILL_LEADER, "north", 1, 2, "north-1");
+    begunTwice("north-2");
+    assertClean();
+    begunTwice("south-4");
+    assertCaught("south began round 1 2 times");
+    fault(Kind.BRIEF_PAUSE, "south", 1, 3, "south-4");
+    assertCaught("south began round 1 2 times");
+  }
+
+  @Test
+  void aRefusedRoundThatPassesTheBoundIsCaught() throws IOException {
+    call(Call.Kind.COUNT_BYTES, "link", 0, 200, Integer.toString(256 << 10));
+    assertClean();
+    call(Call.Kind.COUNT_BYTES, "link", 0, 200, Integer.toString((256 << 10) + 1));
+    assertCaught("its bound is");
+  }
+
+  @Test
+  void aNotedFaultLastsUntilAllItsVotersAreReady() throws IOException {
+    healthy("north-1", 0);
+    healthy("north-2", 0);
+    healthy("north-1", 5);
+    healthy("north-2", 7);
+    healthy("north-1", 8);
+    Files.writeString(folder.resolve("faults.txt"), "# noted\nKILL_SITE north 1 2.5\n");
+    assertEquals(
+        List.of(
+            new Fault(
+                Kind.KILL_SITE,
+                "north",
+                List.of("north-1", "north-2"),
+                1000,
+                2500,
+                8000,
+                null,
+                null)),
+        History.read(folder).faults());
+    Files.writeString(folder.resolve("faults.txt"), "KILL_SITE north 1000 2500\n");
+    assertThrows(Failure.class, () -> History.read(folder));
+  }
+
+  private void begunTwice(String node) throws IOException {
+    Files.writeString(
+        folder.resolve(node + ".log"),
+        "attempt 1.1 runs on [%s]\nattempt 1.2 runs on [%s]\n".formatted(node, node));
+  }
+
+  private void poll(int second, String reply) {
+    call(Call.Kind.POLL_ROUND, "hub-1", second, 200, reply);
+  }
+
+  private void healthy(String node, int second) {
+    String status =
+        "{\"ready\":true,\"stale\":false,\"node\":\"%s\",\"leader\":\"%s-1\",\"unreachable\":[],\"down\":[]}";
+    call(Call.Kind.STATUS, node, second, 200, status.formatted(node, History.siteOf(node)));
+  }
+
+  private void call(Call.Kind kind, String node, int second, int status, String reply) {
+    long millis = 1000L * second;
+    writer.add(
+        new Call(
+            kind, History.siteOf(node), node, 1, millis, millis, status, 0, false, null, reply));
+  }
+
+  private void fault(Kind kind, String site, int began, int undone, String... nodes) {
+    long endMillis = 1000L * undone;
+    writer.add(
+        new Fault(kind, site, List.of(nodes), 1000L * began, endMillis, endMillis, null, null));
+  }
+
+  private Map<Promise, List<String>> broken() throws IOException {
+    History history = History.read(folder);
+    Rounds rounds = new Rounds(history);
+    Findings findings = new Findings();
+    new StuckCheck(history, rounds, findings).run();
+    new ContainmentCheck(history, rounds, findings).run();
+    new MeterCheck(history, rounds, findings).run();
+    return findings.broken();
+  }
+
+  private void assertClean() throws IOException {
+    assertEquals(Map.of(), broken());
+  }
+
+  private void assertCaught(String clue) throws IOException {
+    String evidence = broken().toString();
+    assertTrue(evidence.contains(clue), evidence);
+  }
+}
