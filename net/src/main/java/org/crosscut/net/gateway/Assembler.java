@@ -21,19 +21,20 @@ final class Assembler {
   /** Ten seconds of a full link, behind one lane that has stalled. */
   static final int MOST_EARLY_CHUNKS = 4096;
 
-  /** A message, and where its body is in the spool. */
-  record Message(Label label, long offset) {}
+  /** A message that is being written, and where its body is in the spool. */
+  private record Message(Label label, long offset) {}
 
   private final Spool spool;
-  private final Consumer<Message> sink;
+  private final Consumer<Label> sink;
   private final Map<Integer, Chunk> early = new HashMap<>();
   private final Map<Fingerprint, Long> offsets = new ConcurrentHashMap<>();
+  private final Map<Fingerprint, String> porters = new ConcurrentHashMap<>();
   private volatile Position lacks = Position.NONE;
   private @Nullable Message open;
   private int filled;
 
   /** {@code sink} gets each whole message, in the order sent. */
-  Assembler(Spool spool, Consumer<Message> sink) {
+  Assembler(Spool spool, Consumer<Label> sink) {
     this.spool = spool;
     this.sink = sink;
   }
@@ -46,6 +47,17 @@ final class Assembler {
   /** The bodies that are whole. Nor does this wait. */
   Set<Fingerprint> bodies() {
     return offsets.keySet();
+  }
+
+  /** The body, if it is whole on this node. */
+  byte @Nullable [] read(Fingerprint body) throws IOException {
+    Long offset = offsets.get(body);
+    return offset == null ? null : spool.read(offset, body.length());
+  }
+
+  /** The porter that was given the body, unless it is here. */
+  @Nullable String porterOf(Fingerprint body) {
+    return offsets.containsKey(body) ? null : porters.get(body);
   }
 
   /**
@@ -82,9 +94,12 @@ final class Assembler {
   private void place(Chunk chunk) throws IOException {
     switch (chunk.part()) {
       case Packet.Repeat(Label label) -> {
-        Long offset = offsets.get(label.body());
-        if (offset == null) throw nonsense("names a body that is not here");
-        sink.accept(new Message(label, offset));
+        if (!offsets.containsKey(label.body())) throw nonsense("names a body that is not here");
+        sink.accept(label);
+      }
+      case Packet.Placed(Label label, String porter) -> {
+        porters.put(label.body(), porter);
+        sink.accept(label);
       }
       case Packet.Opening(Label label) -> {
         Message message = new Message(label, spool.reserve(label.body().length()));
@@ -109,7 +124,7 @@ final class Assembler {
     spool.write(message.offset + from, bytes);
     if (from + bytes.length < body.length()) return false;
     offsets.putIfAbsent(body, message.offset);
-    sink.accept(message);
+    sink.accept(message.label);
     return true;
   }
 

@@ -46,10 +46,32 @@ public final class AttemptCourier implements Courier {
     }
   }
 
+  /** A body that went to a porter has to cross the link again for this. */
   @Override
   public byte[] receive(int site, String topic) {
+    Peer sender = peer.apply(site);
+    return await(
+        site,
+        inbox ->
+            inbox.receive(attempt.number(), topic, body -> sender.askFor(attempt.round(), body)));
+  }
+
+  /** Waits for the message, and says which porter has its body, unless this node has. */
+  public Optional<Ticket> locate(int site, String topic) {
+    Packet.Fingerprint body = await(site, inbox -> inbox.take(attempt.number(), topic));
+    return Optional.ofNullable(peer.apply(site).mail().inbox(attempt.round()))
+        .map(inbox -> inbox.assembler().porterOf(body))
+        .map(porter -> Ticket.of(porter, attempt.round(), site, body));
+  }
+
+  private interface Reading<T> {
+    @Nullable T from(Inbox inbox) throws IOException, InterruptedException;
+  }
+
+  private <T> T await(int site, Reading<T> reading) {
     try {
-      byte[] body = peer.apply(site).mail().receive(attempt, topic);
+      Inbox inbox = peer.apply(site).mail().inbox(attempt.round());
+      T body = inbox == null ? null : reading.from(inbox);
       if (body == null) throw aborted();
       return body;
     } catch (IOException e) {

@@ -10,6 +10,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.crosscut.base.codec.FormatException;
@@ -24,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens the sessions between leaders. The lower-numbered site dials.
+ * Opens the sessions between leaders. The lower-numbered site dials, but for a {@link Porter}.
  *
  * <p>A leader calls every voter of such a site. One that does not lead leaves the call ringing, its
  * TLS greeting unanswered, and takes it up the moment that it does. So a voter that restarts costs
@@ -39,7 +41,7 @@ final class Connector implements AutoCloseable {
    * Linux lets one connection have 4 MB in flight by default, and 200 Mbps at 250 ms needs 6.25.
    * Only links to the hub carry enough to fill that, and the link process has its own window.
    */
-  private static final int BULK_LANES_TO_HUB = 3;
+  static final int BULK_LANES_TO_HUB = 3;
 
   private final GatewayConfig config;
   private final Credentials credentials;
@@ -60,15 +62,23 @@ final class Connector implements AutoCloseable {
     listener = new Listener(config.bind());
     listener.start(Threads.POOL, this::accept);
     for (int site = credentials.site() + 1; site < credentials.siteCount(); site++) {
-      for (int voter = 0; voter < config.gateways().get(site).size(); voter++) {
-        LinkRequest.Dial route = new LinkRequest.Dial(credentials.site(), site, voter);
-        diallers.add(Threads.POOL.submit(() -> keepConnected(route)));
-      }
+      routesTo(site)
+          .forEach(route -> diallers.add(Threads.POOL.submit(() -> keepConnected(route))));
     }
   }
 
   InetSocketAddress address() {
     return listener.address();
+  }
+
+  /** From this site to each voter of each bank. */
+  List<LinkRequest.Dial> routesToBanks() {
+    return IntStream.range(0, hub()).boxed().flatMap(this::routesTo).toList();
+  }
+
+  private Stream<LinkRequest.Dial> routesTo(int site) {
+    return IntStream.range(0, config.gateways().get(site).size())
+        .mapToObj(voter -> new LinkRequest.Dial(credentials.site(), site, voter));
   }
 
   /** Says with whom new sessions may open. */
@@ -93,16 +103,20 @@ final class Connector implements AutoCloseable {
     Connection connection =
         credentials.answer(socket, credentials.consortiumContext(), Packet.PROTOCOL);
     int site = credentials.siteOf(connection.peer());
-    if (site >= credentials.site()) throw new ProtocolException("site " + site + " may not dial");
-
     if (!(Packet.readFrom(connection) instanceof Packet.Hello hello)) {
       throw new ProtocolException("site " + site + " did not say which session it opens");
     }
+    boolean porter = hello.lane() == Packet.PORTER_LANE && site == hub();
+    if (site == credentials.site() || (site > credentials.site() && !porter)) {
+      throw new ProtocolException("site " + site + " may not dial");
+    }
     meter.watch(socket, site, hello.session());
-    peers
-        .apply(site)
-        .attach(Credentials.nodeOf(connection.peer()), hello.session())
-        .run(hello.lane(), connection);
+    String node = Credentials.nodeOf(connection.peer());
+    if (porter) {
+      peers.apply(site).servePorter(node, connection);
+    } else {
+      peers.apply(site).attach(node, hello.session()).run(hello.lane(), connection);
+    }
   }
 
   /** Returns whether to answer, which is when banks are admitted and the caller is still there. */
@@ -154,7 +168,7 @@ final class Connector implements AutoCloseable {
   private boolean runLane(LinkRequest.Dial route, Session session, Packet.Hello hello) {
     try (RawSocket socket = new RawSocket()) {
       session.onClose(socket::close);
-      Connection connection = dial(route, socket, session);
+      Connection connection = dial(route, socket, session.id());
       hello.writeTo(connection);
       peers
           .apply(route.to())
@@ -180,14 +194,14 @@ final class Connector implements AutoCloseable {
         || (failure instanceof SSLException && !(failure.getCause() instanceof IOException));
   }
 
-  private Connection dial(LinkRequest.Dial route, RawSocket socket, Session session)
-      throws IOException {
+  /** Returns once the voter answers, which it does when it leads. */
+  Connection dial(LinkRequest.Dial route, RawSocket socket, long session) throws IOException {
     if (config.link() == null) {
       socket.dial(config.gateways().get(route.to()).get(route.voter()));
     } else {
       route.open(socket, config.link());
     }
-    meter.watch(socket, route.to(), session.id());
+    meter.watch(socket, route.to(), session);
     Connection connection =
         Connection.patientClient(socket, credentials.consortiumContext(), Packet.PROTOCOL);
     int answered = credentials.siteOf(connection.peer());

@@ -2,6 +2,7 @@ package org.crosscut.net.gateway;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ public final class Gateway implements AutoCloseable {
 
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private final Allowance allowance = new Allowance();
+  private final Path folder;
   private final Meter meter;
   private final Capture capture;
   private final Connector connector;
@@ -48,6 +50,7 @@ public final class Gateway implements AutoCloseable {
   private AttemptId newest = AttemptId.NONE;
   private long roundsOver;
   private @Nullable AttemptCourier courier;
+  private volatile @Nullable Porter porter;
 
   /** Starts to listen and to dial. The credentials say which site this is. */
   public Gateway(GatewayConfig config, Credentials credentials) throws IOException {
@@ -68,6 +71,7 @@ public final class Gateway implements AutoCloseable {
             threads,
             new ThreadPoolExecutor.DiscardOldestPolicy());
     meter = new Meter(credentials.site(), sites, () -> System.nanoTime() / 1_000_000);
+    folder = config.spool();
     capture = new Capture(config.capture());
     for (int site = 0; site < sites; site++) {
       if (site == credentials.site()) continue;
@@ -141,6 +145,11 @@ public final class Gateway implements AutoCloseable {
     return peer(site).reachable();
   }
 
+  /** How many lanes to the site's porters are ready for parcels. */
+  public int porterLanes(int site) {
+    return peer(site).porterLanes();
+  }
+
   /** Sends up to 1 MiB to the site's leader, ahead of any bulk data. It may be lost. */
   public void signal(int site, byte[] body) {
     if (body.length > Packet.MAX_BODY_BYTES) {
@@ -172,10 +181,46 @@ public final class Gateway implements AutoCloseable {
     return courier;
   }
 
+  /**
+   * At a follower of the hub: says of which round's uploads it should take a share, or 0 for none.
+   * Saying the same again costs nothing.
+   */
+  public synchronized void carry(long round) {
+    Porter known = porter;
+    if (round > roundsOver && (known == null || known.round() < round)) {
+      if (known != null) known.discard();
+      known = new Porter(round, folder, connector, capture);
+      porter = known;
+    }
+    if (known != null) known.take(known.round() == round);
+  }
+
+  /**
+   * A body that this node has carried.
+   *
+   * @throws Aborted if it cannot be had here
+   */
+  public byte[] fetch(Ticket ticket) {
+    Porter known = porter;
+    if (known == null || known.round() != ticket.round()) {
+      throw new Aborted("this node has carried nothing in round " + ticket.round());
+    }
+    try {
+      return known.fetch(ticket.site(), ticket.body());
+    } catch (IOException e) {
+      throw new Aborted(String.valueOf(e.getMessage()), e);
+    }
+  }
+
   /** Ends this round and all earlier ones, and erases their messages. Repeats cost nothing. */
   public synchronized void release(long round) {
     if (round <= roundsOver) return;
     roundsOver = round;
+    Porter known = porter;
+    if (known != null && known.round() <= round) {
+      known.discard();
+      porter = null;
+    }
     if (courier != null && newest.round() <= round) courier.abort("the round is over");
     peers.values().forEach(peer -> peer.mail().release(round));
   }
@@ -183,6 +228,7 @@ public final class Gateway implements AutoCloseable {
   @Override
   public synchronized void close() {
     if (courier != null) courier.abort("the node is shutting down");
+    release(Long.MAX_VALUE);
     active = false;
     connector.admit(false, false);
     clocks.forEach(Periodic::close);

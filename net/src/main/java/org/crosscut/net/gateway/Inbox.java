@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.crosscut.net.gateway.Packet.Chunk;
 import org.crosscut.net.gateway.Packet.Fingerprint;
 import org.crosscut.net.gateway.Packet.Label;
@@ -19,21 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inbox {
   private static final int NO_READER = 0;
+  private static final long ASK_AGAIN_MILLIS = 1000;
 
-  /** Equal for equal content, wherever it lies. */
-  private record Body(Fingerprint content, long offset) {
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof Body body && content.equals(body.content);
-    }
-
-    @Override
-    public int hashCode() {
-      return content.hashCode();
-    }
-  }
-
-  /** Sees each message as it arrives, and may ask for its bytes. */
+  /** Sees each message that arrives at this node, and may ask for its bytes. */
   interface Witness {
     void saw(AttemptId attempt, String topic, Capture.Content body);
   }
@@ -42,7 +32,7 @@ final class Inbox {
   private final Spool spool;
   private final Witness witness;
   private final Assembler assembler;
-  private final Letters<Body> letters = new Letters<>();
+  private final Letters<Fingerprint> letters = new Letters<>();
 
   /** By topic, so that a message wakes only the ranks that wait for it. */
   private final Map<String, CountDownLatch> awaited = new HashMap<>();
@@ -109,30 +99,46 @@ final class Inbox {
    *
    * @throws IOException if the disk has failed
    */
-  byte @Nullable [] receive(int attempt, String topic) throws IOException, InterruptedException {
+  @Nullable Fingerprint take(int attempt, String topic) throws IOException, InterruptedException {
     while (true) {
-      Body body;
-      CountDownLatch news = null;
+      CountDownLatch news;
       synchronized (this) {
         if (reader != attempt) return null;
         IOException failed = failure;
         if (failed != null) throw failed;
-        body = letters.take(topic);
-        if (body == null) news = awaited.computeIfAbsent(topic, _ -> new CountDownLatch(1));
+        Fingerprint body = letters.take(topic);
+        if (body != null) return body;
+        news = newsOf(topic);
       }
-      if (body != null) return spool.read(body.offset, body.content.length());
-      Objects.requireNonNull(news).await();
+      news.await();
     }
   }
 
-  private void file(Assembler.Message message) {
-    Label label = message.label();
-    witness.saw(
-        new AttemptId(round, label.attempt()),
-        label.topic(),
-        () -> spool.read(message.offset(), label.body().length()));
+  /** The same, with the body. One that went to a porter is asked for, until it comes here. */
+  byte @Nullable [] receive(int attempt, String topic, Consumer<Fingerprint> ask)
+      throws IOException, InterruptedException {
+    for (Fingerprint body; (body = take(attempt, topic)) != null; ) {
+      CountDownLatch news = newsOf(topic);
+      byte[] bytes = assembler.read(body);
+      if (bytes != null) return bytes;
+      ask.accept(body);
+      var _ = news.await(ASK_AGAIN_MILLIS, TimeUnit.MILLISECONDS);
+    }
+    return null;
+  }
+
+  private synchronized CountDownLatch newsOf(String topic) {
+    return awaited.computeIfAbsent(topic, _ -> new CountDownLatch(1));
+  }
+
+  private void file(Label label) {
+    if (assembler.porterOf(label.body()) == null) {
+      AttemptId attempt = new AttemptId(round, label.attempt());
+      witness.saw(
+          attempt, label.topic(), () -> Objects.requireNonNull(assembler.read(label.body())));
+    }
     synchronized (this) {
-      letters.file(label.attempt(), label.topic(), new Body(label.body(), message.offset()));
+      letters.file(label.attempt(), label.topic(), label.body());
       CountDownLatch news = awaited.remove(label.topic());
       if (news != null) news.countDown();
     }

@@ -3,6 +3,7 @@ package org.crosscut.net.gateway;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
@@ -11,6 +12,8 @@ import org.crosscut.base.Aborted;
 import org.crosscut.net.gateway.Packet.Chunk;
 import org.crosscut.net.gateway.Packet.Fingerprint;
 import org.crosscut.net.gateway.Packet.Holding;
+import org.crosscut.net.gateway.Packet.Label;
+import org.crosscut.net.gateway.Packet.Parcel;
 import org.crosscut.net.gateway.Packet.Position;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.control.AttemptId;
@@ -37,6 +40,7 @@ final class Mail {
   private @Nullable Inbox inbox;
   private @Nullable Outbox outbox;
   private @Nullable IOException outboxFailure;
+  private Detours detours = new Detours(0);
   private long roundsOver;
   private int streamsUsed;
   private Holding heldThere = NOTHING_HELD;
@@ -66,7 +70,11 @@ final class Mail {
     boolean dropped = open != null && open.begin(attempt.number(), since);
     boolean first = outbox == null;
     if (outbox == null) {
-      outbox = new Outbox(new Position(attempt.round(), term, ++streamsUsed, 0), new Spool(folder));
+      outbox =
+          new Outbox(
+              new Position(attempt.round(), term, ++streamsUsed, 0),
+              new Spool(folder),
+              detoursIn(attempt.round()));
       outboxFailure = null;
       learn(heldThere);
     }
@@ -116,14 +124,9 @@ final class Mail {
     }
   }
 
-  /** Waits for a message, and returns null if the attempt ends first. */
-  byte @Nullable [] receive(AttemptId attempt, String topic)
-      throws IOException, InterruptedException {
-    Inbox open;
-    synchronized (this) {
-      open = inbox != null && inbox.round() == attempt.round() ? inbox : null;
-    }
-    return open == null ? null : open.receive(attempt.number(), topic);
+  /** The round's inbox, unless the round is over. */
+  synchronized @Nullable Inbox inbox(long round) {
+    return inbox != null && inbox.round() == round ? inbox : null;
   }
 
   /** What the open attempt has made of the site's messages. Their loss contradicts it. */
@@ -229,6 +232,65 @@ final class Mail {
   private Outbox.@Nullable Planned due(Object session) {
     Outbox.Planned next = session.equals(route) && outbox != null ? outbox.peek() : null;
     return next != null && allowance.covers(next.length()) ? next : null;
+  }
+
+  /** Waits for a message that this porter should take. */
+  Parcel nextParcel(long round, String porter) throws InterruptedException {
+    while (true) {
+      Outbox open;
+      Label label;
+      long offset;
+      synchronized (this) {
+        open = outboxIn(round);
+        label = open != null && route != null && detours.trusts(porter) ? open.peekParcel() : null;
+        if (open == null || label == null || !allowance.take(label.body().length())) {
+          wait();
+          continue;
+        }
+        open.remove(label);
+        offset = Objects.requireNonNull(open.offsetOf(label.body()));
+      }
+      try {
+        return new Parcel(round, label, open.spool().read(offset, label.body().length()));
+      } catch (IOException e) {
+        fail(open, e);
+      }
+    }
+  }
+
+  synchronized void heldAt(String porter, Holding holding) {
+    holding.bodies().forEach(body -> detoursIn(holding.round()).place(body, porter));
+  }
+
+  synchronized void placed(long round, Label label, String porter) {
+    detoursIn(round).place(label.body(), porter);
+    giveBack(round, List.of(label));
+  }
+
+  synchronized void giveBack(long round, List<Label> labels) {
+    Outbox open = outboxIn(round);
+    if (open != null) labels.forEach(open::putBack);
+    notifyAll();
+  }
+
+  synchronized void noteStall(long round, String porter) {
+    detoursIn(round).noteStall(porter);
+  }
+
+  synchronized void lose(long round, Fingerprint body) {
+    Outbox open = outboxIn(round);
+    if (detoursIn(round).lose(body) && open != null) open.resend(body);
+    notifyAll();
+  }
+
+  /** What is noted for a round that is over is dropped. */
+  private Detours detoursIn(long round) {
+    if (detours.round() < round) detours = new Detours(round);
+    return detours.round() == round ? detours : new Detours(round);
+  }
+
+  private @Nullable Outbox outboxIn(long round) {
+    return outbox != null && outbox.start().round() == round ? outbox : null;
   }
 
   synchronized void wakeLanes() {

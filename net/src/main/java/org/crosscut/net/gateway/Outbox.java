@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +30,14 @@ import org.jspecify.annotations.Nullable;
 final class Outbox {
   static final int CHUNK_BYTES = 64 << 10;
 
+  /** With less than this queued, a porter's acknowledgment would take longer than the rest does. */
+  static final int LEAST_BACKLOG_BYTES = 6 << 20;
+
   /** A chunk, whose bytes are still in the spool. */
   record Planned(Position position, Packet.Part part, long offset, int length) {}
 
   private final Spool spool;
+  private final Detours detours;
   private final Map<Fingerprint, Long> offsets = new HashMap<>();
   private final Map<String, Label> byTopic = new LinkedHashMap<>();
   private final Deque<Label> brief = new ArrayDeque<>();
@@ -52,7 +57,8 @@ final class Outbox {
 
   private int begunBytes;
 
-  Outbox(Position start, Spool spool) {
+  Outbox(Position start, Spool spool, Detours detours) {
+    this.detours = detours;
     this.start = start;
     this.spool = spool;
   }
@@ -107,7 +113,7 @@ final class Outbox {
         Stream.concat(brief.stream(), bulk.stream())
             .map(Label::body)
             .distinct()
-            .filter(body -> !there.contains(body))
+            .filter(this::isUnsent)
             .mapToLong(Fingerprint::length)
             .sum();
     long planned = stream.subList(next, stream.size()).stream().mapToLong(Planned::length).sum();
@@ -148,8 +154,50 @@ final class Outbox {
     unasked = false;
   }
 
+  /**
+   * The next message for a porter, if there is a backlog. It leaves the queue by {@link #remove}.
+   */
+  @Nullable Label peekParcel() {
+    Label first = null;
+    long backlog = 0;
+    for (Iterator<Label> queued = bulk.iterator(); !unasked && queued.hasNext(); ) {
+      Label label = queued.next();
+      if (!isUnsent(label.body())) continue;
+      if (first == null && detours.mayTake(label.body())) first = label;
+      backlog += label.body().length();
+      if (first != null && backlog > LEAST_BACKLOG_BYTES) return first;
+    }
+    return null;
+  }
+
+  void remove(Label label) {
+    bulk.remove(label);
+  }
+
+  /** Takes back a message that went to a porter. If that has it, only its label is left to send. */
+  void putBack(Label label) {
+    if (offsets.containsKey(label.body())) brief.add(label);
+  }
+
+  /** Sends a body again, ahead of the other long ones, because the receiver waits for it. */
+  void resend(Fingerprint body) {
+    byTopic.values().stream().filter(label -> label.body().equals(body)).forEach(bulk::addFirst);
+  }
+
+  private boolean isUnsent(Fingerprint body) {
+    return !there.contains(body) && !isAtPorter(body);
+  }
+
+  private boolean isAtPorter(Fingerprint body) {
+    return detours.porterOf(body) != null;
+  }
+
   private void queue(Label label) {
-    (label.body().length() <= CHUNK_BYTES ? brief : bulk).add(label);
+    (isLong(label) ? bulk : brief).add(label);
+  }
+
+  private static boolean isLong(Label label) {
+    return label.body().length() > CHUNK_BYTES;
   }
 
   private void dropQueued(int before) {
@@ -158,6 +206,10 @@ final class Outbox {
   }
 
   private void planNext() {
+    // A long message is among the brief ones only for as long as a porter has its body.
+    while (!brief.isEmpty() && isLong(brief.element()) && !isAtPorter(brief.element().body())) {
+      bulk.addFirst(brief.remove());
+    }
     if (!brief.isEmpty()) {
       open(brief.remove());
     } else if (begun != null) {
@@ -171,7 +223,10 @@ final class Outbox {
 
   private void open(Label label) {
     Fingerprint body = label.body();
-    if (!there.add(body)) {
+    String porter = detours.porterOf(body);
+    if (porter != null) {
+      plan(new Packet.Placed(label, porter), body, body.length());
+    } else if (!there.add(body)) {
       plan(new Packet.Repeat(label), body, body.length());
     } else if (plan(new Packet.Opening(label), body, 0) < body.length()) {
       begun = body;

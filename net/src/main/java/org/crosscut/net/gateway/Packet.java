@@ -12,19 +12,22 @@ import org.crosscut.base.codec.Sha256;
 import org.crosscut.net.socket.Connection;
 
 /**
- * A frame between two sites, version 4. The fields below are the frame's head. Signals and chunks
- * have a body too, and a {@code Holding} has its fingerprints there.
+ * A frame between two sites, version 4. The fields below are the frame's head. Signals, chunks and
+ * parcels have a body too, and a {@code Holding} has its fingerprints there.
  *
  * <pre>
- * Packet = Hello | State | Signal | Holding | Chunk
+ * Packet = Hello | State | Signal | Holding | Chunk | Parcel | Lost
  * Hello   = 0:u8 session:u64 lane:varint               first on each lane, from the dialler
  * State   = 1:u8 active:u8 term:varint probe:u8 Position
  * Signal  = 2:u8 number:varint
  * Holding = 3:u8 round:varint
  * Chunk   = 4:u8 Position Part
+ * Parcel  = 5:u8 round:varint Label                    a whole message, to a porter
+ * Lost    = 6:u8 round:varint Fingerprint
  * Part    = 0:u8 Label                                 a message, and its first bytes
  *         | 1:u8                                       the next bytes of the unfinished message
  *         | 2:u8 Label                                 a message whose body the receiver holds
+ *         | 3:u8 Label porter:string                   a message whose body a porter holds
  *
  * Position    = round:varint term:varint stream:varint sequence:varint
  * Label       = attempt:varint topic:string Fingerprint
@@ -33,11 +36,17 @@ import org.crosscut.net.socket.Connection;
  *
  * <p>Lane 0 of a session carries all but chunks, so that nothing waits behind bulk data. Chunks
  * take any other lane and are put back in sequence by the receiver. Signals may come by those lanes
- * too.
+ * too. A {@link Porter}'s lanes belong to no session. They carry parcels one way, and the other way
+ * a {@code Holding} at first and one for each parcel.
  */
 sealed interface Packet {
   String PROTOCOL = "crosscut-gateway/4";
   int MAX_BODY_BYTES = 1 << 20;
+
+  int MAX_PARCEL_BYTES = 8 << 20;
+
+  /** The lane that a porter names. */
+  int PORTER_LANE = 127;
 
   /** As many fingerprints as fit in a body. */
   int MOST_HELD_BODIES = MAX_BODY_BYTES / 21;
@@ -96,6 +105,12 @@ sealed interface Packet {
     }
   }
 
+  /** A message that goes round the hub's leader. */
+  record Parcel(long round, Label label, byte[] bytes) implements Packet {}
+
+  /** A body that cannot be had from its porter, and is wanted by the leader itself. */
+  record Lost(long round, Fingerprint body) implements Packet {}
+
   /** What a chunk's bytes are. */
   sealed interface Part {}
 
@@ -108,6 +123,9 @@ sealed interface Packet {
   /** A whole message, named but not sent. */
   record Repeat(Label label) implements Part {}
 
+  /** A whole message, whose body the named node has acknowledged. */
+  record Placed(Label label, String porter) implements Part {}
+
   default void writeTo(Connection connection) throws IOException {
     connection.write(head(), payload());
   }
@@ -116,12 +134,13 @@ sealed interface Packet {
     return switch (this) {
       case Signal signal -> signal.body();
       case Chunk chunk -> chunk.bytes();
+      case Parcel parcel -> parcel.bytes();
       case Holding holding -> {
         ByteWriter out = new ByteWriter();
         holding.bodies().forEach(body -> write(out, body));
         yield out.toArray();
       }
-      case Hello _, State _ -> new byte[0];
+      case Hello _, State _, Lost _ -> new byte[0];
     };
   }
 
@@ -135,12 +154,18 @@ sealed interface Packet {
       }
       case Signal signal -> out.writeByte(2).writeVarLong(signal.number());
       case Holding holding -> out.writeByte(3).writeVarLong(holding.round());
+      case Parcel parcel -> write(out.writeByte(5).writeVarLong(parcel.round()), parcel.label());
+      case Lost lost -> write(out.writeByte(6).writeVarLong(lost.round()), lost.body());
       case Chunk chunk -> {
         write(out.writeByte(4), chunk.position());
         switch (chunk.part()) {
           case Opening part -> write(out.writeByte(0), part.label());
           case Continuation _ -> out.writeByte(1);
           case Repeat part -> write(out.writeByte(2), part.label());
+          case Placed part -> {
+            write(out.writeByte(3), part.label());
+            out.writeString(part.porter());
+          }
         }
       }
     }
@@ -148,7 +173,7 @@ sealed interface Packet {
   }
 
   static Packet readFrom(Connection connection) throws IOException {
-    Connection.Frame frame = connection.read(MAX_BODY_BYTES);
+    Connection.Frame frame = connection.read(MAX_PARCEL_BYTES);
     return decode(frame.head(), frame.body());
   }
 
@@ -162,7 +187,9 @@ sealed interface Packet {
           case 2 -> new Signal(in.readVarLong(), body);
           case 3 -> new Holding(in.readVarLong(), fingerprints(new ByteReader(body)));
           case 4 -> new Chunk(position(in), part(in), body);
-          default -> throw new FormatException("expected a packet kind below 5, found " + kind);
+          case 5 -> new Parcel(in.readVarLong(), label(in), body);
+          case 6 -> new Lost(in.readVarLong(), fingerprint(in));
+          default -> throw new FormatException("expected a packet kind below 7, found " + kind);
         };
     in.expectEnd();
     return packet;
@@ -195,7 +222,8 @@ sealed interface Packet {
       case 0 -> new Opening(label(in));
       case 1 -> new Continuation();
       case 2 -> new Repeat(label(in));
-      default -> throw new FormatException("expected a part kind below 3, found " + kind);
+      case 3 -> new Placed(label(in), in.readString());
+      default -> throw new FormatException("expected a part kind below 4, found " + kind);
     };
   }
 

@@ -1,12 +1,15 @@
 package org.crosscut.net.gateway;
 
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.crosscut.net.gateway.Packet.State;
+import org.crosscut.net.socket.Connection;
 import org.crosscut.protocol.control.AttemptId;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +47,7 @@ final class Peer {
   private final Capture capture;
   private final Map<Session, Voter> voters = new HashMap<>();
   private final Set<Session> calls = new HashSet<>();
+  private final Set<PorterLane> porters = ConcurrentHashMap.newKeySet();
   private byte @Nullable [] unsentSignal;
   private boolean active;
   private long ownTerm;
@@ -116,6 +120,7 @@ final class Peer {
     ownTerm = term;
     unsentSignal = null;
     mail.dropOutbox();
+    porters.forEach(PorterLane::close);
     if (!active) List.copyOf(calls).forEach(this::forget);
     for (Session session : voters.keySet()) {
       session.resetSilence();
@@ -140,6 +145,26 @@ final class Peer {
     }
   }
 
+  /** Sends long messages by this lane too, until it ends. */
+  void servePorter(String node, Connection connection) throws IOException {
+    PorterLane lane = new PorterLane(node, connection, mail);
+    porters.add(lane);
+    try {
+      lane.run();
+    } finally {
+      porters.remove(lane);
+    }
+  }
+
+  int porterLanes() {
+    return (int) porters.stream().filter(PorterLane::ready).count();
+  }
+
+  /** Asks the site to send a body to this node, since its porter has failed. It may not hear. */
+  synchronized void askFor(long round, Packet.Fingerprint body) {
+    if (leader != null) send(leader, new Packet.Lost(round, body));
+  }
+
   void received(Session from, Packet packet) {
     if (packet instanceof Packet.Chunk chunk) {
       // A chunk may overtake its leader's claim on another lane, so its own term decides.
@@ -156,6 +181,7 @@ final class Peer {
    */
   synchronized void tick() {
     if (!active) return;
+    porters.forEach(PorterLane::tick);
     for (Session session : leader != null ? List.of(leader) : List.copyOf(voters.keySet())) {
       int silence = session.tick();
       if (silence == PROBE_AFTER_TICKS) sendState(session, true);
@@ -177,7 +203,6 @@ final class Peer {
   synchronized void close() {
     List.copyOf(calls).forEach(this::forget);
     List.copyOf(voters.keySet()).forEach(this::forget);
-    mail.release(Long.MAX_VALUE);
   }
 
   private void announceHeldBodies() {
@@ -194,6 +219,8 @@ final class Peer {
       receivedState(from, state);
     } else if (from == leader && packet instanceof Packet.Holding holding) {
       mail.learn(holding);
+    } else if (from == leader && packet instanceof Packet.Lost lost) {
+      mail.lose(lost.round(), lost.body());
     } else if (from == leader && active && packet instanceof Packet.Signal signal) {
       if (from.isNews(signal)) events.signal(site, signal.body());
     }

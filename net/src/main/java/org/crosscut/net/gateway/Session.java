@@ -62,9 +62,12 @@ final class Session {
     return newestHeard.getAndAccumulate(signal.number(), Math::max) < signal.number();
   }
 
-  /** Queues a packet for the control lane. Behind a stalled peer, signals are dropped. */
+  /**
+   * Queues a packet for the control lane. Behind a stalled peer, what will be repeated is dropped.
+   */
   void enqueue(Packet packet) {
     if (packet instanceof Packet.Signal && control.size() >= MAX_QUEUED_SIGNALS) return;
+    if (packet instanceof Packet.Lost && control.size() >= MAX_QUEUED_SIGNALS / 2) return;
     if (!control.offer(packet)) close();
   }
 

@@ -25,6 +25,7 @@ import org.crosscut.net.gateway.Packet.Fingerprint;
 import org.crosscut.net.gateway.Packet.Label;
 import org.crosscut.net.gateway.Packet.Position;
 import org.crosscut.protocol.control.AttemptId;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,7 +59,7 @@ class MailTest {
       }
       deliverBadly(sender, receiver, random);
       for (int i = 0; i < bodies.size(); i++) {
-        assertArrayEquals(bodies.get(i), receiver.receive(attempt, "part" + i), "seed " + seed);
+        assertArrayEquals(bodies.get(i), receive(receiver, attempt, "part" + i), "seed " + seed);
       }
       sender.release(seed);
     }
@@ -74,7 +75,7 @@ class MailTest {
       receiver.accept(deposed.get(i));
       receiver.accept(elected.get(i));
     }
-    assertArrayEquals(other, receiver.receive(FIRST, "upload"));
+    assertArrayEquals(other, receive(receiver, FIRST, "upload"));
   }
 
   @Test
@@ -83,8 +84,8 @@ class MailTest {
     chunks(SECOND, 3, BODY).forEach(receiver::accept);
     receiver.open(SECOND, 2, 1);
     chunks(FIRST, 4, new byte[1]).forEach(receiver::accept);
-    assertNull(receiver.receive(FIRST, "upload"));
-    assertArrayEquals(BODY, receiver.receive(SECOND, "upload"));
+    assertNull(receive(receiver, FIRST, "upload"));
+    assertArrayEquals(BODY, receive(receiver, SECOND, "upload"));
   }
 
   @Test
@@ -141,7 +142,7 @@ class MailTest {
     try (Stream<Path> files = Files.list(folder)) {
       assertEquals(List.of(), files.toList());
     }
-    assertArrayEquals(BODY, receiver.receive(FIRST, "upload"));
+    assertArrayEquals(BODY, receive(receiver, FIRST, "upload"));
   }
 
   @Test
@@ -155,6 +156,9 @@ class MailTest {
             new Packet.Signal(300, none),
             new Packet.Holding(7, List.of(LABEL.body(), LABEL.body())),
             new Chunk(position, new Packet.Opening(LABEL), none),
+            new Packet.Parcel(7, LABEL, none),
+            new Packet.Lost(7, LABEL.body()),
+            new Chunk(position, new Packet.Placed(LABEL, "hub-2"), none),
             new Chunk(position, new Packet.Continuation(), none),
             new Chunk(position, new Packet.Repeat(LABEL), none))) {
       byte[] head = packet.head();
@@ -179,6 +183,12 @@ class MailTest {
       sender.reroute(SESSION, receiver.lacks());
       sender.learn(receiver.holding().orElseThrow());
     }
+  }
+
+  private static byte @Nullable [] receive(Mail mail, AttemptId attempt, String topic)
+      throws IOException, InterruptedException {
+    return Objects.requireNonNull(mail.inbox(attempt.round()))
+        .receive(attempt.number(), topic, _ -> {});
   }
 
   private Mail mail() {

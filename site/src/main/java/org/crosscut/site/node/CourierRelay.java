@@ -2,13 +2,17 @@ package org.crosscut.site.node;
 
 import static org.crosscut.site.node.TeamCalls.NOTHING;
 
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.crosscut.base.Aborted;
+import org.crosscut.net.gateway.AttemptCourier;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.Json;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +21,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * site.relay-send      site, space, topic    the body; replies once the gateway has it
- * site.relay-receive   site, space, topic    replies with the body, once it comes
+ * site.relay-collect   site, space, topic    once it comes, the body; nothing if a porter has it
+ * site.relay-locate    site, space, topic    the porter's ticket as JSON, or nothing
+ * site.relay-receive   site, space, topic    the body, wherever it went first
  * </pre>
  */
 final class CourierRelay implements Courier {
   private static final String SEND = "site.relay-send";
+  private static final String COLLECT = "site.relay-collect";
+  private static final String LOCATE = "site.relay-locate";
   private static final String RECEIVE = "site.relay-receive";
 
   /** Enough to hide the round trips. Each holds a connection, and a body in the gateway's heap. */
@@ -29,6 +37,7 @@ final class CourierRelay implements Courier {
 
   private final TeamCalls calls;
   private final String gateway;
+  private final Porters porters;
   private final Consumer<String> onFailure;
   private final Semaphore sends = new Semaphore(SENDS_AT_ONCE);
   private final AtomicInteger receiving = new AtomicInteger();
@@ -38,14 +47,15 @@ final class CourierRelay implements Courier {
   private volatile @Nullable Throwable failure;
 
   /** {@code onFailure} hears at once why a send failed, since its caller has gone on. */
-  CourierRelay(TeamCalls calls, String gateway, Consumer<String> onFailure) {
+  CourierRelay(TeamCalls calls, String gateway, Porters porters, Consumer<String> onFailure) {
+    this.porters = porters;
     this.calls = calls;
     this.gateway = gateway;
     this.onFailure = onFailure;
   }
 
   /** The gateway's end. */
-  static void serve(Rpc rpc, String team, Courier courier) {
+  static void serve(Rpc rpc, String team, AttemptCourier courier) {
     TeamCalls.serve(
         rpc,
         team,
@@ -55,13 +65,29 @@ final class CourierRelay implements Courier {
           courier.send(Integer.parseInt(siteAndTopic[0]), siteAndTopic[1], body);
           return NOTHING;
         });
+    serveReading(rpc, team, RECEIVE, courier::receive);
+    serveReading(
+        rpc,
+        team,
+        COLLECT,
+        (site, topic) ->
+            courier.locate(site, topic).isEmpty() ? courier.receive(site, topic) : NOTHING);
+    serveReading(
+        rpc,
+        team,
+        LOCATE,
+        (site, topic) -> courier.locate(site, topic).map(Json::write).orElse(NOTHING));
+  }
+
+  private static void serveReading(
+      Rpc rpc, String team, String method, BiFunction<Integer, String, byte[]> reading) {
     TeamCalls.serve(
         rpc,
         team,
-        RECEIVE,
+        method,
         (arguments, _) -> {
           String[] siteAndTopic = arguments.split(" ", 2);
-          return courier.receive(Integer.parseInt(siteAndTopic[0]), siteAndTopic[1]);
+          return reading.apply(Integer.parseInt(siteAndTopic[0]), siteAndTopic[1]);
         });
   }
 
@@ -84,13 +110,22 @@ final class CourierRelay implements Courier {
     long startNanos = System.nanoTime();
     receiving.incrementAndGet();
     try {
-      byte[] body = calls.call(gateway, RECEIVE, site + " " + topic, NOTHING);
+      byte[] body = collect(site + " " + topic);
       receivedBytes.add(body.length);
       return body;
     } finally {
       receiving.decrementAndGet();
       waitedNanos.add(System.nanoTime() - startNanos);
     }
+  }
+
+  private byte[] collect(String siteAndTopic) {
+    byte[] body = calls.call(gateway, COLLECT, siteAndTopic, NOTHING);
+    if (body.length > 0) return body;
+    return Optional.of(calls.call(gateway, LOCATE, siteAndTopic, NOTHING))
+        .filter(ticket -> ticket.length > 0)
+        .flatMap(porters::fetch)
+        .orElseGet(() -> calls.call(gateway, RECEIVE, siteAndTopic, NOTHING));
   }
 
   /** Waits until the gateway has all that was sent. */

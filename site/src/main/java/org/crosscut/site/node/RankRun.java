@@ -63,7 +63,8 @@ final class RankRun {
     wires = node.mesh().join(plan.team(), plan.ranks(), seat);
     team = new SteppedTeam(wires);
     calls = new TeamCalls(node.rpc(), plan.team());
-    courier = new CourierRelay(calls, leader, reason -> giveUp(Kind.ABORTED, reason));
+    courier =
+        new CourierRelay(calls, leader, new Porters(node), reason -> giveUp(Kind.ABORTED, reason));
   }
 
   RankRun start(Runnable preparation, Computation computation) {

@@ -23,6 +23,7 @@ import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.DryRun;
+import org.crosscut.protocol.control.HubState;
 import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.control.Silence;
 import org.crosscut.protocol.control.SiteState;
@@ -86,6 +87,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     Voter<S, E, R> voter = node.own(new Voter<>(node, role));
     role.rounds().onChange(voter::onChange);
     voter.gateway.onSignal(voter::receive);
+    Porters.serve(node.rpc(), voter.gateway);
     node.rpc()
         .handle(Bulletin.METHOD, (_, body) -> voter.follow(Json.read(body, Bulletin.Sent.class)));
     worker.serveBeside(new VoterDuties(voter));
@@ -299,6 +301,8 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     S state = state();
     tally.end(state.newestRoundOver());
     gateway.release(state.newestRoundOver());
+    boolean porter = leader == null && state instanceof HubState && inTouch();
+    gateway.carry(porter ? Porters.roundToCarry(tally.count(nowMillis)) : 0);
     if (leader != null) {
       gateway.admitBanks(leader.decider.admitsBanks(state));
       gateway.setActive(true, leader.tenure.term());

@@ -1,0 +1,129 @@
+package org.crosscut.net.gateway;
+
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.crosscut.net.gateway.Packet.Fingerprint;
+import org.crosscut.net.gateway.Packet.Holding;
+import org.crosscut.net.gateway.Packet.Label;
+import org.crosscut.net.gateway.Packet.Parcel;
+import org.crosscut.net.socket.Connection;
+import org.crosscut.net.socket.Threads;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A bank's end of one connection from a {@link Porter}. It takes long messages from the outbox as
+ * fast as the porter acknowledges them, and gives back those that it could not deliver.
+ */
+final class PorterLane {
+  private static final Logger LOG = LoggerFactory.getLogger(PorterLane.class);
+
+  /** With six lanes, more than 200 Mbps has in flight at 250 ms. */
+  private static final int WINDOW_BYTES = 3 << 19;
+
+  private static final int STALL_TICKS = 5_000 / Peer.TICK_MILLIS;
+
+  private final String porter;
+  private final Connection connection;
+  private final Mail mail;
+  private final Deque<Label> unacknowledged = new ArrayDeque<>();
+  private int silentTicks;
+  private boolean closed;
+  private volatile boolean ready;
+
+  PorterLane(String porter, Connection connection, Mail mail) {
+    this.porter = porter;
+    this.connection = connection;
+    this.mail = mail;
+  }
+
+  /** Reads and writes until the connection ends. */
+  void run() throws IOException {
+    Holding first = read();
+    long round = first.round();
+    mail.heldAt(porter, first);
+    ready = true;
+    Future<?> writer = Threads.POOL.submit(() -> writeAll(round));
+    try {
+      while (true) {
+        List<Fingerprint> stored = read().bodies();
+        mail.placed(round, acknowledged(stored), porter);
+      }
+    } finally {
+      writer.cancel(true);
+      giveUp(round);
+    }
+  }
+
+  boolean ready() {
+    return ready;
+  }
+
+  synchronized void tick() {
+    silentTicks = unacknowledged.isEmpty() ? 0 : silentTicks + 1;
+    if (silentTicks >= STALL_TICKS) close();
+  }
+
+  void close() {
+    connection.close();
+  }
+
+  private Holding read() throws IOException {
+    if (Packet.readFrom(connection) instanceof Holding holding) return holding;
+    throw new ProtocolException(porter + " sent something other than what it holds");
+  }
+
+  private synchronized Label acknowledged(List<Fingerprint> stored) throws ProtocolException {
+    Label oldest = unacknowledged.peek();
+    if (oldest == null || !stored.equals(List.of(oldest.body()))) {
+      throw new ProtocolException(porter + " acknowledged a body out of turn");
+    }
+    silentTicks = 0;
+    notifyAll();
+    return unacknowledged.remove();
+  }
+
+  private void giveUp(long round) {
+    List<Label> undelivered;
+    boolean stalled;
+    synchronized (this) {
+      closed = true;
+      undelivered = List.copyOf(unacknowledged);
+      stalled = silentTicks >= STALL_TICKS;
+    }
+    if (stalled) mail.noteStall(round, porter);
+    mail.giveBack(round, undelivered);
+  }
+
+  private void writeAll(long round) {
+    try {
+      while (true) {
+        awaitRoom();
+        Parcel parcel = mail.nextParcel(round, porter);
+        if (!entrust(parcel.label())) {
+          mail.giveBack(round, List.of(parcel.label()));
+          return;
+        }
+        parcel.writeTo(connection);
+      }
+    } catch (IOException | InterruptedException e) {
+      LOG.debug("a lane to {} ended: {}", porter, e.toString());
+    } finally {
+      close();
+    }
+  }
+
+  private synchronized void awaitRoom() throws InterruptedException {
+    while (unacknowledged.stream().mapToInt(label -> label.body().length()).sum() >= WINDOW_BYTES) {
+      wait();
+    }
+  }
+
+  private synchronized boolean entrust(Label label) {
+    return !closed && unacknowledged.add(label);
+  }
+}
