@@ -1,0 +1,189 @@
+package org.crosscut.lab.guarantees;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.http.RoundRequest;
+import org.crosscut.client.http.SiteClient;
+import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.cluster.LocalCluster;
+import org.crosscut.lab.faults.host.HostFaults;
+import org.crosscut.lab.generate.Dataset;
+import org.crosscut.protocol.Manifest;
+import org.crosscut.site.NodeConfig;
+import org.crosscut.site.http.NodeStatus;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Rounds on workers that do not vote, which join two banks and the hub while these run. In each
+ * round a worker at every site is killed, paused or parted from another, as it begins some stage.
+ *
+ * <p>Each stage meets one kind of fault, or all three with {@code -Dcrosscut.allFaults=true}.
+ */
+class WorkersTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final int RANKS = 3;
+  private static final List<String> SITES = List.of("bank0", "bank1", "hub");
+
+  /** A round's stage for each site. */
+  private static final List<List<String>> STAGES =
+      List.of(
+          List.of("build", "sample", "regions"),
+          List.of("names", "label table", "labels"),
+          List.of("resistances", "solve at hub", "refine at banks"),
+          List.of("align", "refine", "score"),
+          List.of("sample", "score at hub", "sparsify"));
+
+  enum Fault {
+    KILLED,
+    PAUSED,
+    PARTED
+  }
+
+  /** {@code other} is the node that it is parted from. */
+  private record Blow(String site, String stage, Fault fault, String victim, String other) {}
+
+  private static HostFaults hosts;
+  private static Scene scene;
+  private static LocalCluster cluster;
+  private static Manifest clean;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) {
+    hosts = new HostFaults(folder);
+    Dataset dataset = Scene.payments(3000, 2);
+    scene = new Scene(ClusterSpec.of(dataset.bankNames(), 1), hosts.jvmOption());
+    cluster = scene.cluster();
+    scene.ingest(dataset, 0);
+    SITES.forEach(site -> cluster.addWorkers(site, RANKS + 1, Reporter.SILENT));
+    clean = scene.round();
+  }
+
+  @AfterAll
+  static void close() {
+    scene.close();
+  }
+
+  static Stream<List<Integer>> turns() {
+    int shifts = Boolean.getBoolean("crosscut.allFaults") ? Fault.values().length : 1;
+    return IntStream.range(0, shifts * STAGES.size())
+        .mapToObj(turn -> List.of(turn % STAGES.size(), turn / STAGES.size()));
+  }
+
+  @Test
+  void onlyWorkersComputeAndEachLogsItsStages() {
+    for (String site : SITES) {
+      assertEquals(RANKS, leaderOf(site).team().size());
+      assertFalse(leaderOf(site).team().contains(leaderOf(site).node()));
+      assertTrue(log(worker(site, 1)).contains("rank=1/3 stage="));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("turns")
+  void aRankInTroubleIsRunAgainByASpareAndNoSiteStartsAgain(List<Integer> turn) {
+    int row = turn.getFirst();
+    List<Blow> blows =
+        IntStream.range(0, SITES.size()).mapToObj(at -> blow(row, at, turn.getLast())).toList();
+    List<Integer> logged = SITES.stream().map(site -> leadersLog(site).length()).toList();
+    blows.forEach(blow -> hosts.holdAtStage(blow.victim, blow.stage));
+    long round = scene.client().startRound(RoundRequest.of(Scene.K));
+    Manifest published;
+    try {
+      Tasks.map(blows, WorkersTest::strike);
+      published = scene.client().awaitRound(round, Reporter.SILENT);
+    } finally {
+      Tasks.map(blows, WorkersTest::heal);
+    }
+    for (int at = 0; at < SITES.size(); at++) {
+      String story = leadersLog(SITES.get(at)).substring(logged.get(at));
+      assertFalse(story.contains("ended:"), blows.get(at) + story);
+      assertTrue(story.contains("again, since"), blows.get(at) + story);
+    }
+    assertEquals(1, published.attempts());
+    assertEquals(clean.vertices(), published.vertices());
+    assertEquals(clean.cuts().get("bank0").amount(), published.cuts().get("bank0").amount());
+    assertTrue(
+        Tasks.await(
+            PATIENCE, () -> SITES.stream().allMatch(site -> leaderOf(site).down().isEmpty())));
+  }
+
+  private static Blow blow(int row, int place, int shift) {
+    String site = SITES.get(place);
+    Fault fault = Fault.values()[(row + place + shift) % Fault.values().length];
+    int rank = (row + 2 * place + 2 * shift) % RANKS;
+    if (STAGES.get(row).get(place).startsWith("score")) {
+      // Rank 0 ends a round alone, so there is nobody to part it from.
+      rank = 0;
+      fault = fault == Fault.PARTED ? Fault.KILLED : fault;
+    }
+    // Rank 0 takes part in every reduction, so every stage has a message between these two.
+    String other = worker(site, rank == 0 ? 1 : 0);
+    return new Blow(site, STAGES.get(row).get(place), fault, worker(site, rank), other);
+  }
+
+  private static Blow strike(Blow blow) {
+    assertTrue(Tasks.await(PATIENCE, () -> hosts.isHeldAt(blow.victim, blow.stage)), "" + blow);
+    switch (blow.fault) {
+      case KILLED -> cluster.kill(blow.victim);
+      case PAUSED -> cluster.pause(blow.victim);
+      case PARTED -> {
+        hosts.cutFromPort(blow.victim, rpcPort(blow.other));
+        hosts.cutFromPort(blow.other, rpcPort(blow.victim));
+      }
+    }
+    hosts.holdAtStage(blow.victim, "");
+    if (blow.fault == Fault.KILLED) cluster.launch(blow.victim);
+    return blow;
+  }
+
+  private static Blow heal(Blow blow) {
+    hosts.holdAtStage(blow.victim, "");
+    hosts.cutFromPort(blow.victim, 0);
+    hosts.cutFromPort(blow.other, 0);
+    if (blow.fault == Fault.PAUSED) cluster.resume(blow.victim);
+    return blow;
+  }
+
+  /** Workers take ranks in the order of their names. */
+  private static String worker(String site, int rank) {
+    return site + "-" + (rank + 2);
+  }
+
+  private static int rpcPort(String node) {
+    return NodeConfig.read(cluster.folder().config(node)).self().rpcPort();
+  }
+
+  private static NodeStatus leaderOf(String site) {
+    SiteClient client = scene.client().site(site);
+    return client.findLeader().flatMap(client::status).orElseThrow();
+  }
+
+  private static String leadersLog(String site) {
+    return log(site + "-1");
+  }
+
+  private static String log(String node) {
+    try {
+      return Files.readString(cluster.log(node));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
