@@ -34,4 +34,13 @@ public final class Periodic implements AutoCloseable {
     closed.countDown();
     thread.interrupt();
   }
+
+  /** Waits, after {@link #close}, until the last run has ended or the caller is interrupted. */
+  public void awaitEnd() {
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
 }

@@ -3,27 +3,27 @@ package org.crosscut.lab.bench;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.crosscut.base.Periodic;
+import org.crosscut.net.socket.Threads;
 
 /** The most memory that some processes held together, sampled from Linux's {@code /proc}. */
 final class MemoryWatch implements AutoCloseable {
   private static final long SAMPLE_MILLIS = 50;
 
-  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private final Periodic timer;
   private final AtomicLong peakKibibytes = new AtomicLong();
 
   MemoryWatch(List<ProcessHandle> processes) {
-    timer.scheduleAtFixedRate(
-        () ->
-            peakKibibytes.accumulateAndGet(
-                processes.stream().mapToLong(MemoryWatch::residentKibibytes).sum(), Math::max),
-        0,
-        SAMPLE_MILLIS,
-        TimeUnit.MILLISECONDS);
+    timer =
+        Threads.repeat(
+            "memory-watch",
+            Duration.ofMillis(SAMPLE_MILLIS),
+            () ->
+                peakKibibytes.accumulateAndGet(
+                    processes.stream().mapToLong(MemoryWatch::residentKibibytes).sum(), Math::max));
   }
 
   /** Zero on a system without {@code /proc}. */
@@ -44,6 +44,6 @@ final class MemoryWatch implements AutoCloseable {
 
   @Override
   public void close() {
-    timer.shutdownNow();
+    timer.close();
   }
 }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -118,10 +119,14 @@ class WorkersTest {
     }
     assertEquals(1, published.attempts());
     assertEquals(clean.vertices(), published.vertices());
-    assertEquals(clean.cuts().get("bank0").amount(), published.cuts().get("bank0").amount());
+    assertEquals(amounts(clean), amounts(published));
     assertTrue(
         Tasks.await(
             PATIENCE, () -> SITES.stream().allMatch(site -> leaderOf(site).down().isEmpty())));
+  }
+
+  private static List<BigDecimal> amounts(Manifest manifest) {
+    return manifest.cuts().values().stream().map(Manifest.Cut::amount).toList();
   }
 
   private static Blow blow(int row, int place, int shift) {

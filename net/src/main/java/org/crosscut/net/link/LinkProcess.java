@@ -12,15 +12,17 @@ import java.net.ProtocolException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.crosscut.base.Periodic;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.Disk;
 import org.crosscut.net.socket.Listener;
 import org.crosscut.net.socket.RawSocket;
+import org.crosscut.net.socket.Threads;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,8 +40,7 @@ public final class LinkProcess implements AutoCloseable {
   private final Timeline timeline;
   private final Listener listener;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-  private final ScheduledExecutorService saver =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
+  private final Periodic saver;
 
   private LinkProcess(LinkConfig config) throws IOException {
     this.config = config;
@@ -53,13 +54,12 @@ public final class LinkProcess implements AutoCloseable {
     }
     timeline = load(config.timelineFile());
     listener = new Listener(new InetSocketAddress(InetAddress.getLoopbackAddress(), config.port()));
+    saver = Threads.repeat("timeline", Duration.ofSeconds(SAVE_EVERY_SECONDS), this::save);
   }
 
   public static LinkProcess start(LinkConfig config) throws IOException {
     LinkProcess process = new LinkProcess(config);
     process.listener.start(process.threads, process::serve);
-    process.saver.scheduleWithFixedDelay(
-        process::save, SAVE_EVERY_SECONDS, SAVE_EVERY_SECONDS, TimeUnit.SECONDS);
     return process;
   }
 
@@ -70,6 +70,7 @@ public final class LinkProcess implements AutoCloseable {
   @Override
   public void close() {
     saver.close();
+    saver.awaitEnd();
     listener.close();
     threads.shutdownNow();
     save();

@@ -117,14 +117,18 @@ public final class Channel {
   }
 
   private void readReplies(Connection opened) throws IOException {
-    while (true) {
-      Connection.Frame frame = opened.read(RpcHead.MAX_BODY_BYTES);
-      RpcHead head = RpcHead.decode(frame.head());
-      if (head.kind() == RpcHead.Kind.REPLY) {
-        reply.complete(frame.body());
-      } else {
-        reply.completeExceptionally(new RpcException(new String(frame.body(), UTF_8), head.name()));
-      }
+    while (true) deliver(opened.read(RpcHead.MAX_BODY_BYTES));
+  }
+
+  /** Keeps nothing of the reply, which may be large, while the channel lies in the pool. */
+  private void deliver(Connection.Frame frame) throws IOException {
+    RpcHead head = RpcHead.decode(frame.head());
+    CompletableFuture<byte[]> awaited = reply;
+    reply = new CompletableFuture<>();
+    if (head.kind() == RpcHead.Kind.REPLY) {
+      awaited.complete(frame.body());
+    } else {
+      awaited.completeExceptionally(new RpcException(new String(frame.body(), UTF_8), head.name()));
     }
   }
 

@@ -1,11 +1,15 @@
 package org.crosscut.net.socket;
 
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.crosscut.base.Periodic;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The process's threads for blocking network work. They are platform threads, because the kernel
@@ -16,6 +20,13 @@ public final class Threads {
   public static final ExecutorService POOL = new Pool();
 
   private Threads() {}
+
+  /** Starts a task that repeats, and logs whatever it throws. */
+  public static Periodic repeat(String name, Duration pause, Runnable task) {
+    Logger log = LoggerFactory.getLogger(Threads.class);
+    return new Periodic(
+        name, pause, task, e -> log.error("{} failed, and will run again", name, e));
+  }
 
   /**
    * A new thread inherits its starter's priority. A round's {@link org.crosscut.base.Background}

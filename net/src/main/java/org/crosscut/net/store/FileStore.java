@@ -16,13 +16,12 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.crosscut.base.Periodic;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
@@ -65,9 +64,8 @@ public final class FileStore implements AutoCloseable {
 
   private final Set<Path> damaged = ConcurrentHashMap.newKeySet();
   private final Map<Path, Long> unwantedSinceNanos = new ConcurrentHashMap<>();
-  private final ScheduledExecutorService sweeper =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("file-store").factory());
+  private final Periodic sweeper;
+  private volatile boolean closed;
   private volatile @Nullable Set<String> retained;
 
   /** Files that no log entry names yet, and that may have to wait longer than the grace. */
@@ -98,7 +96,7 @@ public final class FileStore implements AutoCloseable {
           pull(peer, name);
         });
     long periodNanos = Math.min(grace.toNanos(), TimeUnit.SECONDS.toNanos(1));
-    var _ = sweeper.scheduleWithFixedDelay(this::sweep, 0, periodNanos, TimeUnit.NANOSECONDS);
+    sweeper = Threads.repeat("file-store", Duration.ofNanos(periodNanos), this::sweep);
   }
 
   /**
@@ -215,8 +213,9 @@ public final class FileStore implements AutoCloseable {
 
   @Override
   public void close() {
-    sweeper.shutdownNow();
+    closed = true;
     sweeper.close();
+    sweeper.awaitEnd();
   }
 
   private boolean offers(Path file) {
@@ -246,7 +245,7 @@ public final class FileStore implements AutoCloseable {
   }
 
   private void pull(String peer, String name) throws IOException {
-    save(name, (_, file) -> copy.fetch(peer, name, file, sweeper::isShutdown));
+    save(name, (_, file) -> copy.fetch(peer, name, file, () -> closed));
   }
 
   private void save(String name, Writer writer) throws IOException {

@@ -13,16 +13,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.crosscut.base.Aborted;
-import org.crosscut.base.Periodic;
 import org.crosscut.base.Troubles;
 import org.crosscut.net.mesh.Mesh;
 import org.crosscut.net.raft.LogConfig;
 import org.crosscut.net.rpc.Rpc;
+import org.crosscut.net.socket.Threads;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.keys.KeyWatch;
 import org.crosscut.site.team.Lineup;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -144,7 +145,7 @@ public final class Node implements AutoCloseable {
 
   /** Runs a short task once this node {@link #computes}, which may be now or never. */
   public void onceComputing(Runnable preparation) {
-    chosen.thenRun(preparation);
+    var _ = chosen.thenRun(preparation).exceptionally(Node::logFailure);
   }
 
   void expectToCompute() {
@@ -158,7 +159,7 @@ public final class Node implements AutoCloseable {
 
   /** Runs a short task as this node begins to compute its first round. */
   public void onceInRound(Runnable task) {
-    engaged.thenRun(task);
+    var _ = engaged.thenRun(task).exceptionally(Node::logFailure);
   }
 
   /** Whether this node has computed for a round that is not yet over. */
@@ -191,12 +192,12 @@ public final class Node implements AutoCloseable {
 
   /** Runs a task on a thread of its own, with a pause before each run, until the node closes. */
   public void repeat(String name, Duration pause, Runnable task) {
-    own(periodic(name, pause, task));
+    own(Threads.repeat(name, pause, task));
   }
 
-  static Periodic periodic(String name, Duration pause, Runnable task) {
-    return new Periodic(
-        name, pause, task, e -> LOG.error("{} failed, and will run again", name, e));
+  private static @Nullable Void logFailure(Throwable failure) {
+    LOG.error("preparing for rounds failed", failure);
+    return null;
   }
 
   /** Has the part closed with the node, before all parts that were owned earlier. */

@@ -15,6 +15,7 @@ import org.crosscut.base.Unavailable;
 import org.crosscut.bsp.SteppedTeam;
 import org.crosscut.net.mesh.MeshWires;
 import org.crosscut.net.mesh.Seat;
+import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.node.Orders.Plan;
 import org.crosscut.site.team.Absence;
@@ -108,7 +109,7 @@ final class RankRun {
     String title = "team=%s rank=%d/%d".formatted(plan.team(), seat.rank(), plan.ranks());
     try (StageLog stages = new StageLog(title, team, courier);
         Periodic _ =
-            Node.periodic("watch", Duration.ofMillis(Absence.TICK_MILLIS), () -> watch(stages))) {
+            Threads.repeat("watch", Duration.ofMillis(Absence.TICK_MILLIS), () -> watch(stages))) {
       preparation.run();
       byte[] brief = calls.call(leader, BRIEF, Integer.toString(seat.rank()), NOTHING);
       byte[] result =

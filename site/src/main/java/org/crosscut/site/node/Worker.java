@@ -48,6 +48,7 @@ public final class Worker {
   private List<Member> members = List.of();
   private String team = "";
   private long round;
+  private long collectedRound;
   private int ranks;
 
   /** {@code begin} is called once for each round and rank that this node runs. */
@@ -61,6 +62,7 @@ public final class Worker {
     node.repeat("connections", UPKEEP, this::connect);
     if (!node.config().self().voter()) {
       node.repeat("greeting", UPKEEP, this::greetIfForgotten);
+      node.repeat("collection", UPKEEP, this::collectAfterRound);
     }
     node.<AutoCloseable>own(() -> leaveTeam("the node is shutting down"));
   }
@@ -176,6 +178,15 @@ public final class Worker {
         .map(Member::name)
         .filter(name -> !down.contains(name) && !name.equals(node.config().name()))
         .toList();
+  }
+
+  /** Otherwise the next round would begin with a heap full of this one, and pay to mark it. */
+  private void collectAfterRound() {
+    synchronized (this) {
+      if (node.inRound() || !stopping.isEmpty() || collectedRound == round) return;
+      collectedRound = round;
+    }
+    System.gc();
   }
 
   private void greetIfForgotten() {
