@@ -56,7 +56,7 @@ final class RunCommand extends Action {
     // An OUT that cannot be made should show before the work, not after it.
     Files.createDirectories(export.out);
     try (TemporaryCluster temporary = new TemporaryCluster()) {
-      LocalCluster cluster = temporary.cluster();
+      LocalCluster cluster = temporary.cluster().repeatable();
       boolean small = checked.rows() <= SMALL_ROWS;
       Steps.up(cluster, small ? spec.forSmallGraphs() : spec, terminal);
       Steps.ingest(cluster.client(), checked, terminal);

@@ -1,5 +1,7 @@
 package org.crosscut.cluster;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -10,6 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.client.Folders;
+import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
@@ -44,6 +49,7 @@ public final class LocalCluster implements AutoCloseable {
   private final List<String> jvmOptions;
   private @Nullable ClusterClient client;
   private volatile boolean closed;
+  private volatile boolean repeatable;
 
   /** How long the processes that this object starts live. */
   public enum Lifetime {
@@ -67,6 +73,16 @@ public final class LocalCluster implements AutoCloseable {
    */
   public static LocalCluster at(Path path, Lifetime lifetime, String... jvmOptions) {
     return new LocalCluster(new ClusterFolder(realPath(path)), lifetime, List.of(jvmOptions));
+  }
+
+  /**
+   * Gives a cluster that is yet to be made the same pseudonyms every time, and so the same clusters
+   * for the same transfers and seed. Anyone can then compute them, so this is only for a cluster
+   * whose hub and banks are all run by someone who holds the whole input.
+   */
+  public LocalCluster repeatable() {
+    repeatable = true;
+    return this;
   }
 
   /** Processes are known by their folder, so every spelling of it must come to the same. */
@@ -256,6 +272,9 @@ public final class LocalCluster implements AutoCloseable {
     requireOpen();
     if (!folder.isMade()) {
       claims.add(LocalSettings.makeCluster(folder, spec));
+      if (repeatable) {
+        fixSecrets(spec);
+      }
       return;
     }
     LocalSettings old = settings();
@@ -270,6 +289,16 @@ public final class LocalCluster implements AutoCloseable {
     }
     folder.reconfigure(settings.topology(), settings.shared());
     settings.write(folder.path());
+  }
+
+  private void fixSecrets(ClusterSpec spec) {
+    for (String bank : spec.banks()) {
+      byte[] secret = new Sha256().add(bank).hex().getBytes(US_ASCII);
+      settings().topology().members(bank).stream()
+          .filter(Member::voter)
+          .map(voter -> folder.keys(voter.name()).resolve(NodeConfig.SECRET_FILE))
+          .forEach(file -> Folders.writePrivate(file, secret));
+    }
   }
 
   /** Starts a process unless it is running, and says whether it did. The lock must be held. */
