@@ -5,6 +5,17 @@ package org.crosscut.spectral;
  *
  * @param label by slot: a cluster from 0 to k - 1, or k plus an island's number
  * @param islands the number of islands in the whole graph
+ * @param weakClusters those that the default method cannot tell from a cut through noise
+ * @param sketched whether its first draft was so doubtful that it made one from a spectral sketch
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Solution(int[] label, int islands) {}
+public record Solution(int[] label, int islands, int weakClusters, boolean sketched) {
+  /** A solution that was not tested. */
+  public Solution(int[] label, int islands) {
+    this(label, islands, 0, false);
+  }
+
+  public Solution relabelled(int[] other) {
+    return new Solution(other, islands, weakClusters, sketched);
+  }
+}

@@ -46,15 +46,17 @@ public final class Solver {
       throw new Refusal(whyTooFew(vertices, islands, k));
     }
     int[] island = islands.number();
-    int[] label;
+    Solution solution;
     if (k == 1) {
-      label = new int[graph.slots()];
+      solution = new Solution(new int[graph.slots()], islands.count());
     } else if (method == Method.TEXTBOOK) {
       progress.stage("eigenvectors");
-      label = textbook(graph, island, k, seed);
+      solution = new Solution(textbook(graph, island, k, seed), islands.count());
     } else {
-      label = Multilevel.cluster(graph, accounts, island, k, seed, progress);
+      Multilevel found = Multilevel.cluster(graph, accounts, island, k, seed, progress);
+      solution = new Solution(found.label(), islands.count(), found.weak(), found.sketched());
     }
+    int[] label = solution.label();
     Parallel.forRange(
         label.length,
         GRAIN,
@@ -63,7 +65,7 @@ public final class Solver {
             label[slot] = island[slot] < 0 ? label[slot] : k + island[slot];
           }
         });
-    return new Solution(label, islands.count());
+    return solution;
   }
 
   private static String whyTooFew(int vertices, Islands islands, int k) {

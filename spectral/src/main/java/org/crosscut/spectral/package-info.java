@@ -7,7 +7,9 @@
  *   <li>{@code sparsify}: thins a bank's edges, with the sparse products in {@code kernel}.
  *   <li>{@code components}: finds the islands.
  *   <li>{@code eigen}, {@code kmeans} and {@code dense}: eigenvectors, and clusters from them.
- *   <li>{@code multilevel}: the default method, which runs those on aggregates of accounts.
+ *   <li>{@code multilevel}: the default method, which runs those on aggregates of accounts. It has
+ *       its objective in {@code search}, its fallback in {@code sketch} and its numbers in {@code
+ *       tuning}.
  *   <li>{@code refine}: moves single vertices, at the hub and at the banks.
  *   <li>{@code rings} and {@code lasting}: ring candidates, and ids that last between rounds.
  * </ul>

@@ -44,12 +44,17 @@ public final class Eigensolver {
    * @throws Refusal on every rank, if that residual is not reached
    */
   public static Eigenpairs bottom(Graph graph, int k, double tolerance, long seed) {
+    return bottom(graph, 0, k, tolerance, seed);
+  }
+
+  /** The same, with {@code addedDegree} added to every vertex's degree. */
+  static Eigenpairs bottom(Graph graph, double addedDegree, int k, double tolerance, long seed) {
     int vertices = graph.partition().total();
     if (k < 1 || k > vertices) {
       throw new IllegalArgumentException("k must be from 1 to " + vertices + ", got " + k);
     }
     int width = blockWidth(vertices, k);
-    Laplacian laplacian = new Laplacian(graph);
+    Laplacian laplacian = new Laplacian(graph, addedDegree);
     InverseFilter inverse = new InverseFilter(graph, seed);
     Matrix block = randomBlock(graph, width, seed);
     for (int filters = 0; ; filters++) {
@@ -72,7 +77,7 @@ public final class Eigensolver {
       // The margin keeps the k-th vector growing when its eigenvalue repeats beyond the block.
       double cutoff = Math.clamp(Math.max(values[width - 1], 1.02 * values[k - 1]), 1e-12, 1.9);
       ChebyshevFilter chebyshev = new ChebyshevFilter(cutoff);
-      if (chebyshev.degree() <= MAX_CHEBYSHEV_DEGREE) {
+      if (addedDegree > 0 || chebyshev.degree() <= MAX_CHEBYSHEV_DEGREE) {
         chebyshev.applyInPlace(laplacian, block);
       } else {
         inverse.applyInPlace(block, ritz.residuals(), cutoff);

@@ -1,6 +1,7 @@
 package org.crosscut.spectral.eigen;
 
 import org.crosscut.base.Parallel;
+import java.util.Arrays;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.dense.DoubleKernel;
 import org.crosscut.spectral.dense.DoubleKernel.Recurrence;
@@ -20,10 +21,12 @@ final class Laplacian {
   /** The entries off the diagonal, in the order of the graph's edges. */
   private final double[] entries;
 
-  Laplacian(Graph graph) {
+  /** {@code addedDegree} is added to every entry of D. */
+  Laplacian(Graph graph, double addedDegree) {
     this.graph = graph;
     double[] degrees = graph.degrees();
     graph.refresh(degrees);
+    Arrays.setAll(degrees, slot -> degrees[slot] + addedDegree);
     entries = new double[graph.entries()];
     for (int vertex = 0; vertex < graph.owned(); vertex++) {
       if (!(degrees[vertex] > 0)) {

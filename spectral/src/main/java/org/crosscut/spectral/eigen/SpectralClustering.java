@@ -97,6 +97,31 @@ public final class SpectralClustering {
   }
 
   /**
+   * Regularized spectral clustering (Qin and Rohe, 2013): the roots of the weights, their mean
+   * degree added to every vertex's, and k-means on unit rows. Neither one large payment nor a
+   * dangling set can take its eigenvectors, which makes it a reference for the default method.
+   *
+   * @param graph held whole by one rank, with at least k vertices
+   * @return a label for each vertex
+   */
+  public static int[] regularized(Graph graph, int k, long seed) {
+    float[] roots = new float[graph.entries()];
+    double volume = 0;
+    for (int entry = 0; entry < roots.length; entry++) {
+      roots[entry] = (float) Math.sqrt(graph.weight()[entry]);
+      volume += roots[entry];
+    }
+    Matrix points =
+        Eigensolver.bottom(graph.withWeights(roots), volume / graph.owned(), k, TOLERANCE / 5, seed)
+            .vectors()
+            .unitRows();
+    double[] ones = new double[graph.owned()];
+    Arrays.fill(ones, 1);
+    return KMeans.cluster(
+        Team.SOLO, points, ones, GreedySeeds.choose(Team.SOLO, points, ones, k, seed));
+  }
+
+  /**
    * Clusters a graph of aggregates, which one rank holds whole. Nothing in it is random.
    *
    * @param cut for each node, at least its degree; the rest is weight on edges that were left out

@@ -1,7 +1,9 @@
 package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.search.Search;
 
 /**
  * A graph whose nodes are sets of accounts. One rank holds it whole.
@@ -9,24 +11,13 @@ import org.crosscut.graph.Graph;
  * @param graph the heaviest links of each node
  * @param faint by node, the weight of its other links; it counts as cut wherever the node goes
  * @param volume by node, the weight between its accounts and all that are in any node
- * @param squares by node, the squares of its accounts' degrees
  * @param accounts by node
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Aggregates(
-    Graph graph, double[] faint, double[] volume, double[] squares, double[] accounts) {
-  /** Above this conductance in {@link Votes}, a set is no community. */
-  static final double WEAK_CONDUCTANCE = 0.6;
-
-  private static final double FEWEST_EFFECTIVE_ACCOUNTS = 4;
-
+    Graph graph, double[] faint, double[] volume, double[] accounts) {
   int count() {
     return volume.length;
-  }
-
-  /** Whether a few accounts hold nearly all of the volume, as the ends of one payment would. */
-  boolean isDominated(int node) {
-    return volume[node] * volume[node] < FEWEST_EFFECTIVE_ACCOUNTS * squares[node];
   }
 
   double allAccounts() {
@@ -40,22 +31,8 @@ record Aggregates(
     return cut;
   }
 
-  /**
-   * By node, whether it is clearly a community. A large one must cut less, as any large set does.
-   */
-  boolean[] crisp() {
-    double[] cut = cuts();
-    double all = allAccounts();
-    boolean[] crisp = new boolean[count()];
-    for (int node = 0; node < crisp.length; node++) {
-      double rest = 1 - accounts[node] / all;
-      crisp[node] = cut[node] < WEAK_CONDUCTANCE * rest * rest * volume[node];
-    }
-    return crisp;
-  }
-
-  Aggregates withVolumes(double[] newVolume) {
-    return new Aggregates(graph, faint, newVolume, squares, accounts);
+  Search.Layer layer() {
+    return new Search.Layer(graph, volume, cuts());
   }
 
   /**
@@ -65,21 +42,9 @@ record Aggregates(
    * @param label by slot
    * @param accounts by owned vertex
    */
-  static Aggregates of(Graph fine, int[] label, int count, int[] accounts) {
-    int[] start = fine.start();
-    float[] weight = fine.weight();
+  static Aggregates of(Graph fine, int[] label, int count, IntToDoubleFunction accounts) {
     return Contraction.of(
-        fine,
-        label,
-        count,
-        (v, sums) -> {
-          double degree = 0;
-          for (int e = start[v]; e < start[v + 1]; e++) {
-            degree += weight[e];
-          }
-          sums.addTotal(NodeRow.SQUARES, degree * degree);
-          sums.addTotal(NodeRow.ACCOUNTS, accounts[v]);
-        });
+        fine, label, count, (v, sums) -> sums.addTotal(NodeRow.ACCOUNTS, accounts.applyAsDouble(v)));
   }
 
   /** The volume on links is left to {@link Contraction}, which adds that of every edge. */
@@ -92,7 +57,6 @@ record Aggregates(
         (node, sums) -> {
           sums.addTotal(NodeRow.FAINT, faint[node]);
           sums.addTotal(NodeRow.VOLUME, volume[node] - linked[node]);
-          sums.addTotal(NodeRow.SQUARES, squares[node]);
           sums.addTotal(NodeRow.ACCOUNTS, accounts[node]);
         });
   }

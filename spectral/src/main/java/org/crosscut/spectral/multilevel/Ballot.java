@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import static org.crosscut.spectral.tuning.Tuning.TUNING;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -22,8 +23,6 @@ final class Ballot {
   /** A vertex with a region votes once in this many turns, or neighbours would swap labels. */
   static final int TURNS_A_SWEEP = 2;
 
-  /** A vertex whose region has this share of its votes does not vote again in the same series. */
-  private static final double FIRM_SHARE = 0.6;
 
   /** Added to a label, this makes an index of {@link Regions#FREE} and {@link Regions#OUT} too. */
   private static final int OFFSET = -Regions.FREE;
@@ -208,7 +207,7 @@ final class Ballot {
       }
       int winner = (int) best ^ hash;
       choice[v] = winner - OFFSET;
-      return votesFor(winner) >= FIRM_SHARE * all ? 1 : 0;
+      return votesFor(winner) >= TUNING.firmShare() * all ? 1 : 0;
     }
 
     /** Zero if they are another voter's, without a branch that would be a guess. */

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import static org.crosscut.spectral.tuning.Tuning.TUNING;
 import static org.crosscut.spectral.multilevel.Regions.FREE;
 
 import java.util.function.IntPredicate;
@@ -12,8 +13,6 @@ import org.crosscut.graph.Graph;
  * components, so groups cut from it leave the islands as they are.
  */
 public final class BankRegions {
-  private static final int SEEDS_A_CLUSTER = 24;
-  private static final int REGIONS_A_CLUSTER = 3;
   private static final double MOST_SEED_SHARE = 0.5;
   private static final int MOST_ADOPTING_TURNS = 8;
 
@@ -32,12 +31,11 @@ public final class BankRegions {
     if (vertices == 0) {
       return label;
     }
-    Graph votes = Votes.of(share, Votes.sharedDegrees(share, share.degrees()));
-    Regions regions = new Regions(votes, label, 0, vertices, k, seed);
-    regions.grow(Math.min(MOST_SEED_SHARE, (double) SEEDS_A_CLUSTER * k / vertices));
-
     int[] ones = Vertices.map(share.owned(), _ -> 1);
-    regions.merge(label, ones, REGIONS_A_CLUSTER * k, k);
+    Graph votes = Votes.of(share, Votes.sharedDegrees(share, share.degrees()), ones, k).graph();
+    Regions regions = new Regions(votes, label, 0, vertices, k, seed);
+    regions.grow(Math.min(MOST_SEED_SHARE, (double) TUNING.seedsACluster() * k / vertices));
+    regions.merge(label, ones);
     regions.purify();
     return withoutSmall(votes, label, regions.count(), isOwn, least, seed);
   }

@@ -188,7 +188,7 @@ final class Contraction {
     double[] faint = totals[NodeRow.FAINT];
     Arrays.setAll(faint, v -> Math.clamp(faint[v] + kept[v] - linked[v], 0, faint[v]));
     return new Aggregates(
-        graph, faint, totals[NodeRow.VOLUME], totals[NodeRow.SQUARES], totals[NodeRow.ACCOUNTS]);
+        graph, faint, totals[NodeRow.VOLUME], totals[NodeRow.ACCOUNTS]);
   }
 
   /** Adds the links of which this node has the larger account, and returns the weight of all. */

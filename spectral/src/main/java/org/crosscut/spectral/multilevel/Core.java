@@ -1,15 +1,18 @@
 package org.crosscut.spectral.multilevel;
 
+import org.crosscut.graph.Graph;
+
 /**
  * What is set aside before aggregation.
  *
- * @param label by slot: a heavy group, {@link Regions#OUT}, or else {@link Regions#FREE} until a
- *     draft puts its region there
+ * @param label by slot: a ring, {@link Regions#OUT} for trees and islands, or {@link Regions#FREE}
  * @param free the number of free vertices on all ranks
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Core(DanglingTrees trees, Chains chains, int[] label, int groups, long free) {
-  boolean isGroup(int node) {
-    return node >= 0 && node < groups;
+record Core(DanglingTrees trees, int[] label, int rings, long free) {
+  /** Collective. */
+  static Core of(Graph graph, DanglingTrees trees, int[] label, int rings) {
+    long free = Vertices.sum(graph, v -> label[v] == Regions.FREE ? 1 : 0);
+    return new Core(trees, label, rings, free);
   }
 }

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import static org.crosscut.spectral.tuning.Tuning.TUNING;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
@@ -15,17 +16,11 @@ import org.crosscut.spectral.rings.HeavyEdges;
  * alike.
  */
 final class HeavyLinkage {
-  static final int FEWEST_MEMBERS = 5;
-  private static final int MOST_MEMBERS = 128;
 
   /** Linking goes on to this size, so that a piece of some larger body is too large to pass. */
-  private static final int MOST_LINKED = 2 * MOST_MEMBERS;
+  private static final int MOST_LINKED = 2 * TUNING.mostInRing();
 
-  private static final double FEWEST_EFFECTIVE_EDGES = 3;
-  private static final double MOST_CONDUCTANCE = 0.3;
 
-  /** A group takes no edge that is this many times lighter than its own. */
-  private static final double GAP = 5;
 
   private static final int PRUNING_ROUNDS = 3;
 
@@ -93,7 +88,7 @@ final class HeavyLinkage {
 
   private boolean hasSeveralEdges(int name) {
     return inside[name] > 0
-        && inside[name] * inside[name] >= FEWEST_EFFECTIVE_EDGES * squares[name];
+        && inside[name] * inside[name] >= TUNING.fewestRingEdges() * squares[name];
   }
 
   /** Sampling can make one small payment between two finished rings look heavy. */
@@ -107,10 +102,10 @@ final class HeavyLinkage {
 
   /** The fewer the members, the likelier a low conductance is by chance. */
   private boolean isRing(int name) {
-    return members[name] >= FEWEST_MEMBERS
-        && members[name] <= MOST_MEMBERS
+    return members[name] >= TUNING.fewestInRing()
+        && members[name] <= TUNING.mostInRing()
         && hasSeveralEdges(name)
-        && conductance(name) + 1.0 / members[name] <= MOST_CONDUCTANCE;
+        && conductance(name) + 1.0 / members[name] <= TUNING.mostRingConductance();
   }
 
   private double conductance(int name) {
@@ -118,7 +113,7 @@ final class HeavyLinkage {
   }
 
   private boolean takes(int name, double weight) {
-    return !hasSeveralEdges(name) || GAP * weight * inside[name] >= squares[name];
+    return !hasSeveralEdges(name) || TUNING.ringGap() * weight * inside[name] >= squares[name];
   }
 
   private boolean isInside(int edge) {

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import static org.crosscut.spectral.tuning.Tuning.TUNING;
 import java.util.Arrays;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
@@ -14,14 +15,10 @@ import org.jspecify.annotations.Nullable;
  * join in order of descending conductance, and the best are spared.
  */
 final class Merging {
-  /** Added to a node's conductance, over its accounts: a scrap is bad however little it cuts. */
-  static final double SCRAP_CHARGE = 3;
 
   /** A node holds at most this many times the mean accounts of the level before it. */
   private static final double MOST_GROWTH = 8;
 
-  /** The same, of the level aimed at. */
-  private static final double MOST_UNEVENNESS = 3;
 
   /** A level this close to its target is not worth another contraction. */
   private static final double SLACK = 1.3;
@@ -30,7 +27,6 @@ final class Merging {
   private static final double SLOW_PROGRESS = 0.25;
 
   private static final double CAP_RAISE = 1.3;
-  private static final double SMALL_CAP_RAISE = 1.1;
   private static final double AFFINITY_TO_CLOSED = 0.1;
   private static final int GRAIN = 1 << 7;
 
@@ -46,10 +42,8 @@ final class Merging {
    * One level's rules.
    *
    * @param spared this many of the best nodes ask for no partner
-   * @param patience a node waits, if its closest neighbour with room is less than this share as
-   *     close as a full one: it then lies inside a community that is larger than the cap
    */
-  private record Level(int target, int spared, double capAccounts, double patience) {}
+  private record Level(int target, int spared, double capAccounts) {}
 
   private Merging(Aggregates nodes, int closed) {
     this.nodes = nodes;
@@ -68,32 +62,12 @@ final class Merging {
     double all = nodes.allAccounts();
     for (double raise = 1; merging.count > SLACK * target; ) {
       int needed = merging.count - target;
-      double cap = raise * all * Math.min(MOST_UNEVENNESS / target, MOST_GROWTH / merging.count);
-      int made = merging.join(new Level(target, Math.max(spared, merging.count / 10), cap, 0.5));
+      double cap = raise * all * Math.min(TUNING.mostUnevenness() / target, MOST_GROWTH / merging.count);
+      int made = merging.join(new Level(target, Math.max(spared, merging.count / 10), cap));
       if (made == 0 && cap >= all) {
         break;
       }
       raise *= made < SLOW_PROGRESS * needed ? CAP_RAISE : 1;
-    }
-    return merging.joins;
-  }
-
-  /**
-   * New numbers that leave exactly {@code target} nodes, or null if no links lead there. The cap
-   * gives way only where it forbids every join.
-   */
-  static @Nullable Numbering toExactly(
-      Aggregates nodes, int closed, int target, double capAccounts) {
-    Merging merging = new Merging(nodes, closed);
-    for (double cap = capAccounts; merging.count > target; ) {
-      // Small steps, because these joins are final and each changes who is worst.
-      int next = merging.count - 1 - (merging.count - target) / 4;
-      if (merging.join(new Level(next, 0, cap, 0)) == 0) {
-        if (cap > nodes.allAccounts()) {
-          return null;
-        }
-        cap *= SMALL_CAP_RAISE;
-      }
     }
     return merging.joins;
   }
@@ -128,7 +102,7 @@ final class Merging {
     double[] cut = nodes.cuts();
     long[] keys = new long[cut.length];
     for (int node = 0; node < keys.length; node++) {
-      double badness = cut[node] / nodes.volume()[node] + SCRAP_CHARGE / nodes.accounts()[node];
+      double badness = cut[node] / nodes.volume()[node] + TUNING.scrapCharge() / nodes.accounts()[node];
       boolean complete = node < closed || cut[node] == 0;
       keys[node] = (long) Float.floatToRawIntBits(complete ? 0 : (float) badness) << 32 | node;
     }
@@ -169,6 +143,7 @@ final class Merging {
         best = other;
       }
     }
-    return closestWithRoom >= level.patience * closest ? best : -1;
+    // A node with far closer neighbours that are full lies in a community larger than the cap.
+    return closestWithRoom >= TUNING.patience() * closest ? best : -1;
   }
 }

@@ -9,15 +9,14 @@ import org.crosscut.spectral.refine.Tally;
  * One thread's running sums for one of the {@link Aggregates}, and their form as a row of longs:
  *
  * <pre>
- * Row = (node:i32 links:i32) total:f64{4} (neighbour:i32 weight:f32){links}      by neighbour
+ * Row = (node:i32 links:i32) total:f64{3} (neighbour:i32 weight:f32){links}      by neighbour
  * </pre>
  */
 final class NodeRow implements AutoCloseable {
   static final int VOLUME = 0;
-  static final int SQUARES = 1;
-  static final int ACCOUNTS = 2;
-  static final int FAINT = 3;
-  static final int TOTALS = 4;
+  static final int ACCOUNTS = 1;
+  static final int FAINT = 2;
+  static final int TOTALS = 3;
 
   /** A weight's bin is its exponent and the first two bits of its mantissa. */
   private static final int BIN_SHIFT = 21;

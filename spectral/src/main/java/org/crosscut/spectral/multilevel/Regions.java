@@ -1,5 +1,6 @@
 package org.crosscut.spectral.multilevel;
 
+import static org.crosscut.spectral.tuning.Tuning.TUNING;
 import static org.crosscut.spectral.multilevel.Ballot.TURNS_A_SWEEP;
 
 import java.util.Arrays;
@@ -9,6 +10,10 @@ import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.sketch.Cells;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * A cover of the graph by regions, grown from random seeds by plurality vote.
@@ -18,10 +23,9 @@ import org.crosscut.graph.Graph;
  * scattered and are outvoted, so regions become purer as they grow. This shrinks the graph a
  * hundredfold in one level, and sends nothing but labels and the regions' sizes.
  *
- * <p>Four rules keep one label from flooding several communities. The weights are {@link Votes}.
- * Votes for a large region count less. <em>Busy</em> vertices are not heard until their neighbours
- * have labels. And <em>processors</em>, which have more neighbours than a cluster has members, are
- * never heard, and each gets a region to itself.
+ * <p>The weights are {@link Votes}. So that no label floods several communities, votes for a large
+ * region count less, and a <em>processor</em>, which has more neighbours than a cluster has members,
+ * is never heard and gets a region to itself.
  *
  * <p>The constructor and all methods that change labels are collective.
  */
@@ -32,20 +36,13 @@ final class Regions {
   /** The label of a vertex that has no region yet. */
   static final int FREE = -2;
 
-  private static final double BUSY_IN_MEAN_DEGREES = 4;
-  private static final int PROCESSOR_IN_MEAN_DEGREES = 16;
   private static final int PROCESSOR_IN_CLUSTER_SIZES = 2;
 
-  private static final double SIZABLE_SHARE_OF_CLUSTER = 0.125;
-  private static final double SIZABLE_REGIONS_A_CLUSTER = 1.1;
+  /** A graph that would need more of its vertices as seeds starts from single vertices. */
+  private static final double MOST_SEED_SHARE = 0.5;
 
-  /**
-   * Up to this many vertices a cluster, a graph too large for several drafts only lets regions
-   * meet.
-   */
-  private static final int SMALL_CLUSTER = 4000;
-
-  private static final int LARGE_GRAPH = 400_000;
+  /** Merging leaves this many more nodes, so that a small k has some choice too. */
+  private static final int SPARE_NODES = 16;
 
   private static final int RESEEDING_FACTOR = 4;
   private static final int GRAIN = 1 << 16;
@@ -55,27 +52,21 @@ final class Regions {
    *
    * @param calmShare it ends early once a sweep would move less than this share of the vertices
    * @param fewestRegionsACluster only free vertices vote once a turn would leave fewer regions
-   * @param leadInMeanSizes a region this many times the mean size has its votes halved
    */
-  private record Series(
-      int mostSweeps, double calmShare, double fewestRegionsACluster, double leadInMeanSizes) {}
+  private record Series(int mostSweeps, double calmShare, double fewestRegionsACluster) {}
 
-  private static final double UNLIMITED = Double.POSITIVE_INFINITY;
-  private static final Series START = new Series(2, 0, 3, 16);
-  private static final Series GROW = new Series(8, 0.1, 3, 16);
-
-  /** In a small community, regions are pure enough to merge as soon as they have met. */
-  private static final Series MEET = new Series(8, 0.5, 3, 16);
-
-  private static final Series FILL = new Series(2, 0, UNLIMITED, 16);
-  private static final Series PURIFY = new Series(10, 0.01, 1.5, UNLIMITED);
+  private static final Series START = new Series(2, 0, TUNING.nodesACluster());
+  private static final Series GROW =
+      new Series(TUNING.growingSweeps(), TUNING.calmGrowing(), TUNING.nodesACluster());
+  private static final Series FILL = new Series(2, 0, Double.POSITIVE_INFINITY);
+  private static final Series PURIFY =
+      new Series(TUNING.purifyingSweeps(), TUNING.calmPurifying(), TUNING.nodesACluster() / 2.0);
 
   private final Graph graph;
   private final int closed;
   private final int k;
   private final long vertices;
   private final long seed;
-  private final int[] busy;
   private final int[] processors;
   private final int processorCount;
   private final int[] label;
@@ -101,11 +92,10 @@ final class Regions {
     this.seed = seed;
     this.size = new long[closed];
     double meanDegree = Collectives.sum(graph.team(), freeEntries()) / vertices;
-    this.busy = freeWithMoreNeighbours(BUSY_IN_MEAN_DEGREES * meanDegree);
     this.processors =
         freeWithMoreNeighbours(
             Math.max(
-                PROCESSOR_IN_MEAN_DEGREES * meanDegree,
+                TUNING.processorInMeanDegrees() * meanDegree,
                 (double) PROCESSOR_IN_CLUSTER_SIZES * vertices / k));
     this.processorCount = (int) Collectives.sum(graph.team(), processors.length);
   }
@@ -115,19 +105,26 @@ final class Regions {
     return size.length;
   }
 
-  /** The last this many regions hold one processor each. */
-  int processorCount() {
-    return processorCount;
+  int closed() {
+    return closed;
   }
 
-  /** Puts every free vertex in a region. About {@code seedShare} of them start one. */
+  /** Puts every free vertex in a region, grown from a random seed. */
+  void grow() {
+    double wanted = (double) TUNING.seedsACluster() * k / vertices;
+    double least =
+        Math.clamp(
+            (double) TUNING.fewestSeeds() / vertices, 1.0 / TUNING.mostVerticesASeed(), MOST_SEED_SHARE);
+    grow(wanted > MOST_SEED_SHARE ? 1 : Math.max(wanted, least));
+  }
+
+  /** The same, with about this share of them as seeds. */
   void grow(double seedShare) {
     if (seedShare < 1) {
-      mark(busy, OUT);
+      mark(processors, OUT);
       plant(seedShare);
       vote(START);
-      mark(busy, FREE);
-      voteWithoutProcessors(vertices > LARGE_GRAPH && vertices / k < SMALL_CLUSTER ? MEET : GROW);
+      voteWithoutProcessors(GROW);
       vote(FILL);
     }
     // Labels spread slowly along chains and across geography, so what is left is seeded again.
@@ -137,17 +134,33 @@ final class Regions {
     dropEmpty();
   }
 
+  /** The same, from the cells that a function makes of the slots that are offered to it. */
+  void growFrom(Function<IntPredicate, Cells> cellsOf) {
+    mark(processors, OUT);
+    Cells cells = cellsOf.apply(slot -> label[slot] == FREE);
+    long[] own = new long[closed + cells.count()];
+    for (int v = 0; v < graph.owned(); v++) {
+      if (label[v] == FREE) {
+        label[v] = closed + cells.cell()[v];
+        own[label[v]]++;
+      }
+    }
+    size = Collectives.sum(graph.team(), own);
+    graph.refresh(label);
+    voteAgain(GROW);
+  }
+
   /**
-   * Joins the regions until about {@code target} are left; see {@link Merging#toAbout}.
+   * Joins the regions until a few for each cluster are left; see {@link Merging}.
    *
    * @param region by slot: the labels, and perhaps regions for vertices that take no part in voting
    * @param accounts by owned vertex
    */
-  void merge(int[] region, int[] accounts, int target, int spared) {
-    Aggregates nodes = Aggregates.of(graph, region, count(), accounts);
+  void merge(int[] region, int[] accounts) {
+    Aggregates nodes = Aggregates.of(graph, region, count(), v -> accounts[v]);
     int[] number =
         graph.team().rank() == 0
-            ? Merging.toAbout(nodes, closed, target, spared).number()
+            ? Merging.toAbout(nodes, closed, TUNING.nodesACluster() * k + SPARE_NODES, k + k / 4).number()
             : new int[0];
     renumber(Collectives.broadcast(graph.team(), number));
   }
@@ -170,12 +183,7 @@ final class Regions {
     size = joined;
   }
 
-  /** Votes again. Once regions have been joined, a vertex's neighbours agree far more often. */
-  void regrow() {
-    voteAgain(GROW);
-  }
-
-  /** The same, until nearly all have settled, and with communities free to become one region. */
+  /** Votes until nearly all have settled. After merging, neighbours agree far more often. */
   void purify() {
     voteAgain(PURIFY);
   }
@@ -265,7 +273,9 @@ final class Regions {
     Ballot ballot = new Ballot(graph, label, closed, count());
     turn += Math.floorMod(-turn, TURNS_A_SWEEP);
     for (int end = turn + TURNS_A_SWEEP * series.mostSweeps; turn < end; ) {
-      weighBySize(ballot, series.leadInMeanSizes);
+      for (int region = closed; region < size.length; region++) {
+        ballot.weigh(region, 1 / Math.sqrt(1 + (double) size[region] * k / vertices));
+      }
       long[] change = ballot.poll(seed, turn++, everyone);
       long moved = change[count()];
       if (everyone && leavesTooFew(change, fewest)) {
@@ -280,31 +290,9 @@ final class Regions {
     }
   }
 
-  /**
-   * One factor keeps a region within a cluster's size. The other keeps it in step with the rest:
-   * the first to grow would otherwise outvote the scattered labels of other communities.
-   */
-  private void weighBySize(Ballot ballot, double leadInMeanSizes) {
-    double alive = Arrays.stream(size).filter(members -> members > 0).count();
-    for (int region = closed; region < size.length; region++) {
-      double share = (double) size[region] / vertices;
-      ballot.weigh(region, 1 / (Math.sqrt(1 + share * k) * (1 + share * alive / leadInMeanSizes)));
-    }
-  }
-
   /** With fewer communities than k, unchecked voting would leave too few regions to choose from. */
   private boolean leavesTooFew(long[] change, double fewest) {
-    double sizable = SIZABLE_SHARE_OF_CLUSTER * vertices / k;
-    int left = closed;
-    int sizableBefore = closed;
-    int sizableAfter = closed;
-    for (int region = closed; region < size.length; region++) {
-      long after = size[region] + change[region];
-      left += after > 0 ? 1 : 0;
-      sizableBefore += size[region] > sizable ? 1 : 0;
-      sizableAfter += after > sizable ? 1 : 0;
-    }
-    double enough = SIZABLE_REGIONS_A_CLUSTER * k;
-    return left < fewest || (sizableBefore >= enough && sizableAfter < enough);
+    return closed + IntStream.range(closed, count()).filter(r -> size[r] + change[r] > 0).count()
+        < fewest;
   }
 }

@@ -2,6 +2,7 @@ package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
@@ -32,6 +33,9 @@ final class TightPairs {
   /** By slot, that neighbour's global id. */
   private final int[] partner;
 
+  /** The owned vertices that their partners chose too. */
+  private final int[] paired;
+
   private TightPairs(Graph graph, float[] degree, boolean[] mayLeave) {
     this.graph = graph;
     this.degree = degree;
@@ -45,30 +49,69 @@ final class TightPairs {
                     ? graph.globalId(graph.target()[entry[v]])
                     : NONE);
     graph.refresh(partner);
+    this.paired = Indices.where(graph.owned(), this::isPaired);
   }
 
   /**
-   * Moves a pair to each of the unused labels, and empties no cluster. Changes nothing and returns
-   * false if there are too few pairs. Collective.
+   * The pairs that can be spared from the core. Collective.
    *
    * @param accounts by owned vertex
    * @param degree by slot
    * @param label by slot, below k; vertices with a negative one are not taken
    */
-  static boolean labelInPlace(
-      Graph graph, int[] accounts, float[] degree, int[] label, int k, int[] unused) {
-    TightPairs pairs = new TightPairs(graph, degree, mayLeave(graph, accounts, degree, label, k));
-    int[] paired = Indices.where(graph.owned(), pairs::isPaired);
-    int[] chosen = pairs.tightest(paired, unused.length);
-    if (chosen.length < unused.length) {
-      return false;
+  static TightPairs inCore(
+      Graph graph, int[] accounts, float[] degree, Core core, int[] label, int k) {
+    boolean[] may = mayLeave(graph, accounts, degree, label, k);
+    for (int slot = 0; slot < may.length; slot++) {
+      may[slot] &= core.label()[slot] == Regions.FREE;
     }
+    return new TightPairs(graph, degree, may);
+  }
+
+  /**
+   * Moves a pair to each of the unused labels, or a single vertex once pairs run out, and empties
+   * no cluster. Collective.
+   */
+  void labelInPlace(int[] label, int k, int[] unused) {
+    int[] chosen = tightest(unused.length);
     for (int v : paired) {
-      int place = pairs.placeAmong(chosen, v);
+      int place = placeAmong(chosen, v);
       label[v] = place < 0 ? label[v] : unused[place];
     }
+    long[] last = lastOfEach(graph, label, k);
+    IntStream movable =
+        IntStream.range(0, chosen.length < unused.length ? graph.owned() : 0)
+            .filter(v -> label[v] >= 0 && graph.globalId(v) != last[label[v]]);
+    int[] singles = lowest(movable, v -> degree[v], unused.length - chosen.length);
+    for (int place = 0; place < singles.length; place++) {
+      int v = singles[place] - graph.first();
+      if (v >= 0 && v < graph.owned()) {
+        label[v] = unused[chosen.length + place];
+      }
+    }
     graph.refresh(label);
-    return true;
+  }
+
+  /** The conductance of the last of so many pairs, or 1 if there are fewer. Collective. */
+  double worstConductance(int count) {
+    int[] chosen = tightest(count);
+    double worst = endsOf(chosen).mapToDouble(v -> conductance(v, entry[v])).max().orElse(0);
+    return chosen.length < count ? 1 : Collectives.max(graph.team(), worst);
+  }
+
+  private IntStream endsOf(int[] chosen) {
+    return Arrays.stream(paired).filter(v -> placeAmong(chosen, v) >= 0);
+  }
+
+  /** By label, the highest global id that has it. */
+  private static long[] lastOfEach(Graph graph, int[] label, int k) {
+    long[] last = new long[k];
+    for (int v = 0; v < graph.owned(); v++) {
+      if (label[v] >= 0) {
+        last[label[v]] = graph.globalId(v);
+      }
+    }
+    return Collectives.reduce(graph.team(), last, Math::max);
   }
 
   /** This rank's ends, as global ids, of the tightest pairs among the allowed slots. Collective. */
@@ -76,12 +119,7 @@ final class TightPairs {
     boolean[] may = new boolean[graph.slots()];
     IntStream.range(0, may.length).forEach(slot -> may[slot] = allowed.test(slot));
     TightPairs pairs = new TightPairs(graph, degree, may);
-    int[] paired = Indices.where(graph.owned(), pairs::isPaired);
-    int[] chosen = pairs.tightest(paired, count);
-    return Arrays.stream(paired)
-        .filter(v -> pairs.placeAmong(chosen, v) >= 0)
-        .map(graph::globalId)
-        .toArray();
+    return pairs.endsOf(pairs.tightest(count)).map(graph::globalId).toArray();
   }
 
   private int placeAmong(int[] chosen, int v) {
@@ -95,15 +133,13 @@ final class TightPairs {
     graph.refreshChanged(
         size, mark -> IntStream.range(0, graph.owned()).filter(v -> accounts[v] > 1).forEach(mark));
     double[] ownVolume = new double[k];
-    long[] ownLast = new long[k];
     for (int v = 0; v < graph.owned(); v++) {
       if (label[v] >= 0) {
         ownVolume[label[v]] += degree[v];
-        ownLast[label[v]] = graph.globalId(v);
       }
     }
     double[] volume = Collectives.sum(graph.team(), ownVolume);
-    long[] last = Collectives.reduce(graph.team(), ownLast, Math::max);
+    long[] last = lastOfEach(graph, label, k);
     boolean[] may = new boolean[label.length];
     for (int v = 0; v < label.length; v++) {
       int own = label[v];
@@ -137,12 +173,20 @@ final class TightPairs {
   }
 
   /** The lower global ids of the tightest pairs on all ranks, ascending. */
-  private int[] tightest(int[] paired, int count) {
+  private int[] tightest(int count) {
+    return lowest(
+        Arrays.stream(paired).filter(v -> graph.globalId(v) < partner[v]),
+        v -> conductance(v, entry[v]),
+        count);
+  }
+
+  /** The global ids, ascending, of so many owned vertices on all ranks with the lowest scores. */
+  private int[] lowest(IntStream owned, IntToDoubleFunction score, int count) {
     long[] keys =
-        Arrays.stream(paired)
-            .filter(v -> graph.globalId(v) < partner[v])
+        owned
             .mapToLong(v ->
-                (long) Float.floatToRawIntBits(conductance(v, entry[v])) << 32 | graph.globalId(v))
+                (long) Float.floatToRawIntBits((float) score.applyAsDouble(v)) << 32
+                    | graph.globalId(v))
             .sorted()
             .limit(count)
             .toArray();

@@ -1,6 +1,9 @@
 package org.crosscut.spectral.multilevel;
 
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.graph.Graph;
 import org.crosscut.base.Parallel;
 
 /** Parallel loops that make one array from a function of each index. */
@@ -20,6 +23,12 @@ final class Vertices {
           }
         });
     return values;
+  }
+
+  /** The sum of a function over all ranks' vertices. Collective. */
+  static long sum(Graph graph, IntUnaryOperator ofOwned) {
+    Parallel.RangeSum part = (from, to) -> IntStream.range(from, to).mapToLong(ofOwned::applyAsInt).sum();
+    return (long) Collectives.sum(graph.team(), Parallel.sum(graph.owned(), GRAIN, part));
   }
 
   /** The new label for each old one, and -1 for a negative one. */

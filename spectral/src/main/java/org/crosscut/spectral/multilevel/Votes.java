@@ -1,23 +1,45 @@
 package org.crosscut.spectral.multilevel;
 
+import static org.crosscut.spectral.tuning.Tuning.TUNING;
+import java.util.Arrays;
+import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 
 /**
- * Edge weights that count counterparties more than amounts, for finding communities.
+ * Edge weights that count counterparties more than amounts, for finding communities. Three kinds of
+ * edge say little about those, and would otherwise take the bottom eigenvectors.
  *
- * <p>The bottom eigenvectors would sit on the two ends of one-off large payments. So an edge is
- * first damped: cut down to a share of all the other weight at its lighter end, but by no more than
- * a fixed factor, so that where amounts span many orders of magnitude their order still decides.
- * Its vote is the square root of that.
+ * <ul>
+ *   <li>A one-off large payment is cut down to a share of all the other weight at its lighter end,
+ *       but by no more than a fixed factor, so that where amounts span many orders of magnitude
+ *       their order still decides. An edge's vote is the square root of that.
+ *   <li>A <em>processor</em> has more neighbours than a cluster has members. Its edges count the
+ *       less, the more it has.
+ *   <li>An edge between two <em>links</em>, which have at most two neighbours, is part of a chain.
+ *       It counts for very little, and so do the accounts inside a chain.
+ * </ul>
+ *
+ * @param inChain by owned vertex
+ * @param noiseRetention what the best halves of a random graph with such weights would keep
  */
-final class Votes {
-  private static final float SHARE_OF_THE_REST = 0.25f;
-  private static final float MOST_DAMPING = 32;
-  private static final float MUTED_SHARE = 0.25f;
-  private static final int GRAIN = 1 << 12;
+@SuppressWarnings("ArrayRecordComponent")
+record Votes(Graph graph, boolean[] inChain, double noiseRetention) {
 
-  private Votes() {}
+  /** A group may hold this many stretches of a chain, and has two neighbours for each. */
+  private static final int MOST_STRETCHES = 3;
+
+  /**
+   * Parisi's constant: a random graph's best bisection keeps this share of its spectral edge
+   * (Dembo, Montanari and Sen, 2017).
+   */
+  private static final double BISECTION_SHARE = 0.763;
+
+  /** In place of a number of neighbours. */
+  private static final int LINK = 1;
+
+  private static final int GRAIN = 1 << 12;
 
   /** The owned vertices' degrees as floats by slot, halo included. Collective. */
   static float[] sharedDegrees(Graph graph, double[] degree) {
@@ -34,8 +56,74 @@ final class Votes {
     return shared;
   }
 
-  /** The graph with votes for weights, given the degrees by slot. */
-  static Graph of(Graph graph, float[] degree) {
+  /** The degrees are by slot, and the accounts by owned vertex. Collective. */
+  static Votes of(Graph graph, float[] degree, int[] accounts, int k) {
+    float[] vote = damped(graph, degree);
+    int[] start = graph.start();
+    double vertices = graph.partition().total();
+    double most =
+        Math.max(
+            vertices / k,
+            TUNING.processorInMeanDegrees() * Collectives.sum(graph.team(), graph.entries()) / vertices);
+    int[] kind = new int[graph.slots()];
+    for (int v = 0; v < graph.owned(); v++) {
+      int neighbours = start[v + 1] - start[v];
+      boolean link = neighbours <= 2 * Math.min(accounts[v], MOST_STRETCHES);
+      kind[v] = link ? LINK : neighbours > most ? neighbours : 0;
+    }
+    int[] odd = Indices.where(graph.owned(), v -> kind[v] > 0);
+    graph.refreshChanged(kind, Arrays.stream(odd)::forEach);
+    boolean[] inChain = new boolean[graph.owned()];
+    Parallel.RangeSums quiet =
+        (from, to, sums) -> {
+          for (int v = from; v < to; v++) {
+            double sum = 0;
+            double squares = 0;
+            inChain[v] = kind[v] == LINK;
+            for (int e = start[v]; e < start[v + 1]; e++) {
+              int theirs = kind[graph.target()[e]];
+              int busier = Math.max(kind[v], theirs);
+              if (busier > LINK) {
+                vote[e] *= (float) (most / busier * most / busier);
+              } else if (kind[v] == LINK && theirs == LINK) {
+                vote[e] *= TUNING.chainShare();
+              }
+              inChain[v] &= theirs == LINK;
+              sum += vote[e];
+              squares += (double) vote[e] * vote[e];
+            }
+            sums[0] += sum;
+            sums[1] += sum > 0 ? squares / sum : 0;
+          }
+        };
+    double[] sums = Collectives.sum(graph.team(), Parallel.sums(graph.owned(), GRAIN, 2, quiet));
+    double spectralEdge = Math.min(1, 2 * Math.sqrt(sums[1] / sums[0]));
+    return new Votes(graph.withWeights(vote), inChain, BISECTION_SHARE * spectralEdge);
+  }
+
+  /** The votes inside the labels, which are by slot. All others are zero. */
+  Graph within(int[] label) {
+    int[] start = graph.start();
+    float[] inside = new float[graph.entries()];
+    Parallel.forRange(
+        graph.owned(),
+        GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            for (int e = start[v]; e < start[v + 1]; e++) {
+              inside[e] = label[v] == label[graph.target()[e]] ? graph.weight()[e] : 0;
+            }
+          }
+        });
+    return graph.withWeights(inside);
+  }
+
+  /** What each account of an owned vertex adds to a cluster's size. */
+  double weightOfAccounts(int v) {
+    return inChain[v] ? TUNING.chainShare() : 1;
+  }
+
+  private static float[] damped(Graph graph, float[] degree) {
     int[] start = graph.start();
     int[] target = graph.target();
     float[] weight = graph.weight();
@@ -55,28 +143,10 @@ final class Votes {
           }
           for (int e = start[from]; e < start[to]; e++) {
             float limit =
-                Math.max(SHARE_OF_THE_REST * (vote[e] - weight[e]), weight[e] / MOST_DAMPING);
+                Math.max(TUNING.dampedShare() * (vote[e] - weight[e]), weight[e] / TUNING.mostDamping());
             vote[e] = (float) Math.sqrt(Math.min(weight[e], limit));
           }
         });
-    return graph.withWeights(vote);
-  }
-
-  /** The same votes, but weaker between different labels, which are by slot. */
-  static Graph muted(Graph votes, int[] label) {
-    int[] start = votes.start();
-    int[] target = votes.target();
-    float[] muted = new float[votes.entries()];
-    Parallel.forRange(
-        votes.owned(),
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            for (int e = start[v]; e < start[v + 1]; e++) {
-              muted[e] = votes.weight()[e] * (label[v] == label[target[e]] ? 1 : MUTED_SHARE);
-            }
-          }
-        });
-    return votes.withWeights(muted);
+    return vote;
   }
 }

@@ -1,29 +1,27 @@
 /**
  * The default method: spectral clustering on aggregates of accounts, at any size.
  *
- * <p>{@link org.crosscut.spectral.multilevel.Multilevel} runs these steps. All but the fifth to
- * seventh are partitioned over the team.
+ * <p>{@link org.crosscut.spectral.multilevel.Multilevel} runs these steps. All are partitioned over
+ * the team, but for the work on whole aggregates, which rank 0 does.
  *
  * <ol>
- *   <li>{@code DanglingTrees} peels trees, which follow the vertex that they hang on.
- *   <li>{@code HeavyGroups} and {@code HeavyLinkage} find rings; each is one aggregate. {@code
- *       Chains} sets long chains aside. The {@code Core} is what is left.
- *   <li>{@code Votes} are weights in which one-off large payments count for little.
- *   <li>{@code Regions} and {@code Ballot} cover the rest with regions, by plurality vote.
- *   <li>{@code Merging} joins regions into about 3k {@code Aggregates}, with more votes on the way.
- *   <li>{@code CoarseClusters} clusters those by their eigenvectors, and {@code Assignment} moves
- *       whole aggregates.
- *   <li>{@code Communities} and {@code Reunion} free the labels that hold only pieces or leftovers.
- *       {@code Drafts} runs steps 4 to 7, perhaps several times, and keeps the best by {@code
- *       Merit}.
- *   <li>{@code TightPairs} finds a use for those labels.
+ *   <li>{@code DanglingTrees} peels trees, which follow the vertex that they hang on. {@code
+ *       HeavyGroups} and {@code HeavyLinkage} find rings. The {@code Core} is what is left.
+ *   <li>{@code Votes} are weights in which large payments, processors and chains count for little.
+ *   <li>{@code Regions} and {@code Ballot} cover the core with regions, by plurality vote, and
+ *       {@code Merging} joins those into about 3k {@code Aggregates}.
+ *   <li>{@code Drafts} clusters the aggregates by their eigenvectors, and hands the result to the
+ *       {@link org.crosscut.spectral.search.Search}. A weak {@code Draft} is made again from a
+ *       {@link org.crosscut.spectral.sketch.Sketch}, and an unclear one is cut into new aggregates.
+ *   <li>{@code SpareLabels} gives the labels that no community needs to pieces, by a {@code
+ *       PiecePlan}, or to {@code TightPairs}.
  *   <li>{@link org.crosscut.spectral.refine.Refinement} moves single vertices.
  * </ol>
  *
  * <p>{@code Contraction} and {@code NodeRow} sum a graph into aggregates at rank 0. {@code
  * Numbering}, {@code Members} and {@code Vertices} are the steps' shared arrays and loops.
  *
- * <p>{@link org.crosscut.spectral.multilevel.BankRegions} runs steps 3 to 5 at a bank, for a round
+ * <p>{@link org.crosscut.spectral.multilevel.BankRegions} runs steps 2 and 3 at a bank, for a round
  * with groups.
  */
 package org.crosscut.spectral.multilevel;

@@ -1,6 +1,7 @@
 package org.crosscut.spectral.refine;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -95,6 +96,10 @@ public final class ClusterTotals {
 
   public double accounts(int cluster) {
     return values[FIELDS * cluster + ACCOUNTS];
+  }
+
+  double allAccounts() {
+    return IntStream.range(0, k()).mapToDouble(this::accounts).sum();
   }
 
   public double volume(int cluster) {

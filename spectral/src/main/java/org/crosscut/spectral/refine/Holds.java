@@ -2,6 +2,7 @@ package org.crosscut.spectral.refine;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.EdgeList;
@@ -27,9 +28,8 @@ public final class Holds {
   private static final int CLASS_OF_EQUAL_WEIGHT = 2;
 
   /** An account that other banks pay this often, and mostly from other clusters, is a processor. */
-  private static final int PAYERS_OF_PROCESSOR = 32;
+  static final int PAYERS_OF_PROCESSOR = 32;
 
-  private static final int GRAIN = 1 << 16;
 
   private Holds() {}
 
@@ -41,7 +41,7 @@ public final class Holds {
    *     the payee's; each payee's edges stand together in one list
    */
   public static byte[] measure(Graph merged, int[] label, int k, List<EdgeList> paid) {
-    byte[] hold = pins(merged, label, k);
+    byte[] hold = pins(merged, label, k, _ -> true);
     Parallel.forEach(paid.size(), i -> classify(merged, label, paid.get(i), hold));
     return hold;
   }
@@ -86,15 +86,18 @@ public final class Holds {
     return hold == 0 ? 0 : Math.scalb(1.0, hold - CLASS_OF_EQUAL_WEIGHT);
   }
 
-  /** Pins the last vertex of each cluster, and holds no other. Collective. */
-  static byte[] pins(Graph graph, int[] label, int k) {
-    int grain = (int) Math.clamp(8L * k, GRAIN, Integer.MAX_VALUE);
+  /**
+   * Pins the last vertex of each cluster that is preferred, or else its last, and holds no other.
+   * Collective.
+   */
+  static byte[] pins(Graph graph, int[] label, int k, IntPredicate preferred) {
+    // Above an id stands whether it is preferred.
     long[] last = new long[k];
     Arrays.fill(last, -1);
-    for (int[] ends :
-        Parallel.mapRanges(graph.owned(), grain, (from, to) -> ends(label, k, from, to))) {
-      for (int cluster = 0; cluster < k; cluster++) {
-        last[cluster] = ends[cluster] > 0 ? graph.first() + ends[cluster] - 1L : last[cluster];
+    for (int v = 0; v < graph.owned(); v++) {
+      if (label[v] >= 0 && label[v] < k) {
+        long key = (preferred.test(v) ? 1L << Integer.SIZE : 0) | (graph.first() + v);
+        last[label[v]] = Math.max(last[label[v]], key);
       }
     }
     byte[] hold = new byte[graph.owned()];
@@ -105,16 +108,5 @@ public final class Holds {
       }
     }
     return hold;
-  }
-
-  /** By cluster, one more than its last vertex among these, or 0. */
-  private static int[] ends(int[] label, int k, int from, int to) {
-    int[] ends = new int[k];
-    for (int v = from; v < to; v++) {
-      if (label[v] >= 0 && label[v] < k) {
-        ends[label[v]] = v + 1;
-      }
-    }
-    return ends;
   }
 }

@@ -7,7 +7,7 @@ import static org.crosscut.spectral.refine.ClusterTotals.VOLUME;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
@@ -32,6 +32,9 @@ public final class Refinement {
   /** A cluster of fewer accounts gives up no more for a move with the evidence than this one. */
   private static final double SMALL_CLUSTER_ACCOUNTS = 50;
 
+  /** A cluster with under this share of the mean accounts is taken for a ring. */
+  private static final double RING_SHARE = 0.05;
+
   /** A vertex with this share of its weight in its own cluster is not examined. */
   private static final float SETTLED_SHARE = 0.6f;
 
@@ -48,6 +51,9 @@ public final class Refinement {
   private static final double LAST_SWEEP_SHARE = 0.05;
 
   private static final double WEAK_CONDUCTANCE = 0.65;
+  /** A processor's label meanwhile. */
+  private static final int UNHEARD = Integer.MIN_VALUE;
+
   private static final int TURNS = 2;
   private static final int ROWS_A_BATCH = 64;
   private static final int GRAIN = 1 << 12;
@@ -88,7 +94,7 @@ public final class Refinement {
     this.k = totals.k();
     this.tallies = new Tally.Pool(k);
     this.totals = totals;
-    this.meanAccounts = IntStream.range(0, k).mapToDouble(totals::accounts).sum() / k;
+    this.meanAccounts = totals.allAccounts() / k;
   }
 
   /**
@@ -108,7 +114,7 @@ public final class Refinement {
             label,
             k,
             (v, degree, cut) -> firm[v] = degree - cut >= FIRM_SHARE * degree);
-    return new Refinement(graph, accounts, label, Holds.pins(graph, label, k), firm, totals, 0)
+    return new Refinement(graph, accounts, label, Holds.pins(graph, label, k, v -> firm[v]), firm, totals, 0)
         .run(sweeps, seed);
   }
 
@@ -118,6 +124,15 @@ public final class Refinement {
   }
 
   int[] run(int sweeps, long seed) {
+    int[] processors = Processors.of(graph, label, totals);
+    Arrays.stream(processors).forEach(v -> label[v] = UNHEARD);
+    graph.refreshChanged(label, Arrays.stream(processors)::forEach);
+    sweep(sweeps, seed);
+    Arrays.setAll(label, slot -> label[slot] == UNHEARD ? firstLabel[slot] : label[slot]);
+    return label;
+  }
+
+  private void sweep(int sweeps, long seed) {
     double firstMoves = 0;
     for (int sweep = 0; sweep < sweeps; sweep++) {
       long salt = Hashing.mix(seed, sweep);
@@ -134,7 +149,6 @@ public final class Refinement {
         break;
       }
     }
-    return label;
   }
 
   private List<Move> propose(int from, int to, long salt, int turn) {
@@ -244,7 +258,7 @@ public final class Refinement {
 
     private void examine(int v) {
       int own = label[v];
-      if (degree > MOST_SHARE_OF_CLUSTER * totals.volume(own) || isDwindling(own)) {
+      if (degree == 0 || degree > MOST_SHARE_OF_CLUSTER * totals.volume(own) || isDwindling(own)) {
         return;
       }
       double leaving = gainOf(own, 2 * weights.sum(own) - degree, -degree);
@@ -278,7 +292,7 @@ public final class Refinement {
       degree = 0;
       allEvidence = 0;
       for (int e = from; e < to; e++) {
-        float weight = neighbours.weights()[e];
+        float weight = heard[e] == UNHEARD ? 0 : neighbours.weights()[e];
         add(heard[e], weight, (float) Math.sqrt(weight));
       }
       double unseen = Holds.ratio(hold[v]);
@@ -300,7 +314,10 @@ public final class Refinement {
 
     /** On the scale of the smaller cluster, whose conductance one vertex changes most. */
     private double worthOfEvidence(int own, int other) {
-      double support = 2 * PRICE * (evidence.sum(other) - evidence.sum(own)) / allEvidence;
+      // A ring is no home for an account that makes most of its payments elsewhere, wherever that is.
+      boolean ringSized = totals.accounts(other) < RING_SHARE * meanAccounts;
+      double against = ringSized ? allEvidence - evidence.sum(other) : evidence.sum(own);
+      double support = 2 * PRICE * (evidence.sum(other) - against) / allEvidence;
       double smaller = Math.min(totals.accounts(own), totals.accounts(other));
       if (support < 0) {
         return support / Math.max(smaller, 1);

@@ -57,7 +57,7 @@ class EigensolverTest {
       for (int row = 0; row < vertices; row++) {
         identity.set(row, row, 1);
       }
-      double[] expected = SymmetricEigen.of(new Laplacian(graph).times(identity)).values();
+      double[] expected = SymmetricEigen.of(new Laplacian(graph, 0).times(identity)).values();
       assertSpectrum(1 + seed % 3, vertices, edges, 10, index -> expected[index]);
     }
   }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.base.Method;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Partition;
@@ -78,15 +79,6 @@ class MultilevelTest {
     assertRecovered(0.98, graph, solve(2, graph, 420));
   }
 
-  @Test
-  void aDraftGainsNothingByFusingCommunitiesOrByKeepingPieces() {
-    Merit whole = new Merit(0.9, 0.1, 0.35, 1, false);
-    Merit fused = new Merit(0.78, 0.1, 0.35, 2, false);
-    Merit halved = new Merit(1.9, 0.2, 0.45, 0, false);
-    assertTrue(whole.beats(fused) && whole.beats(halved));
-    assertFalse(fused.beats(whole) || halved.beats(whole) || whole.agreesWith(fused));
-  }
-
   /** Most links between so many aggregates are faint. */
   @ParameterizedTest
   @ValueSource(ints = {1, 5})
@@ -113,7 +105,7 @@ class MultilevelTest {
                   Graph graph =
                       Graph.build(team, partition, team.rank() == 0 ? List.of(edges) : List.of());
                   int[] label = Vertices.map(graph.slots(), v -> graph.globalId(v) / members);
-                  return Aggregates.of(graph, label, nodes, Solved.ones(graph));
+                  return Aggregates.of(graph, label, nodes, _ -> 1);
                 })
             .getFirst();
     assertArrayEquals(cut, thinned.cuts(), 0.01);
@@ -194,13 +186,18 @@ class MultilevelTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void chainsStayWholeAndLeaveTheCommunitiesAlone(int ranks) {
+  void chainsAreCutOnceAndLeaveTheCommunitiesAlone(int ranks) {
     Planted graph = planted(0.2, 13);
     int[][] chains = {join(graph, 0, 6 * SIZE, 2500), join(graph, SIZE, 7 * SIZE, 2500)};
     int[] label = solve(ranks, graph, COMMUNITIES);
     assertRecovered(0.98, graph, label);
-    for (int[] chain : chains) {
-      assertEquals(1, Arrays.stream(chain, 5, 2495).map(v -> label[v]).distinct().count());
+    for (int i = 0; i < chains.length; i++) {
+      int[] path =
+          Stream.of(new int[] {i * SIZE}, chains[i], new int[] {(i + 6) * SIZE})
+              .flatMapToInt(Arrays::stream)
+              .map(v -> label[v])
+              .toArray();
+      assertEquals(1, IntStream.range(1, path.length).filter(at -> path[at] != path[at - 1]).count());
     }
   }
 

@@ -1,0 +1,15 @@
+package org.crosscut.spectral.multilevel;
+
+import org.crosscut.spectral.search.Search.Verdict;
+
+/**
+ * One run's communities, of which there are at most k.
+ *
+ * @param community by owned vertex; negative in trees and islands
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record Draft(int[] community, Verdict verdict) {
+  int communities() {
+    return verdict.clusters();
+  }
+}

@@ -1,0 +1,81 @@
+package org.crosscut.spectral.multilevel;
+
+import static org.crosscut.spectral.tuning.Tuning.TUNING;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import org.crosscut.base.Indices;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.graph.Graph;
+
+/**
+ * Makes exactly k clusters of fewer communities. All methods are collective.
+ *
+ * <p>Any further cut is arbitrary, and a round must make the same kind as the centralized run. So
+ * the choice rests on what sampling leaves alone: sizes, trees, and edges that are heavy for both
+ * ends. The {@link PiecePlan} cuts communities that are so large that they say little about an
+ * account. All other labels go to {@link TightPairs}.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Drafts drafts, int k) {
+  /** Labels by slot, trees included, with all k in use. */
+  int[] filled(Draft draft, long seed) {
+    int[] label = withTrees(draft.community());
+    int spare = k - draft.communities();
+    if (spare == 0) {
+      return label;
+    }
+    long[] size = sizes(label, draft.communities());
+    long inTrees = Vertices.sum(graph, v -> label[v] >= 0 && draft.community()[v] < 0 ? accounts[v] : 0);
+    int[] largestFirst =
+        IntStream.range(0, size.length)
+            .boxed()
+            .sorted(Comparator.comparingLong(c -> -size[c]))
+            .mapToInt(c -> c)
+            .toArray();
+    PiecePlan plan =
+        PiecePlan.of(Arrays.stream(largestFirst).mapToLong(c -> size[c]).toArray(), inTrees, spare);
+    // With equal amounts no pair is tight. Parts of a map then cut far less, and so do a few pieces
+    // of one community.
+    boolean map = 2 * draft.verdict().adjacent() > size.length;
+    if ((map || spare <= TUNING.fewSpare()) && pairs(label).worstConductance(spare) > TUNING.loosePair()) {
+      long ringSized = Arrays.stream(size).sum() / k / 4;
+      long large = map ? Arrays.stream(size).filter(members -> members > ringSized).count() : 1;
+      plan = new PiecePlan((int) Math.max(large, plan.communities()), spare);
+    }
+    int[] cut = Arrays.copyOf(largestFirst, plan.communities());
+    int[] filled = cut.length == 0 ? label : withPieces(draft, cut, plan.labels(), seed);
+    long[] inUse = sizes(filled, k);
+    pairs(filled).labelInPlace(filled, k, Indices.where(k, c -> inUse[c] == 0));
+    return filled;
+  }
+
+  private int[] withPieces(Draft draft, int[] cut, int labels, long seed) {
+    boolean[] chosen = new boolean[draft.communities()];
+    Arrays.stream(cut).forEach(c -> chosen[c] = true);
+    int[] free = Indices.where(chosen.length + labels, c -> c >= chosen.length || chosen[c]);
+    int[] piece = drafts.pieces(draft, chosen, free.length, seed).community();
+    return withTrees(
+        Vertices.map(piece.length, v -> piece[v] < 0 ? draft.community()[v] : free[piece[v]]));
+  }
+
+  private TightPairs pairs(int[] label) {
+    return TightPairs.inCore(graph, accounts, degree, core, label, k);
+  }
+
+  private int[] withTrees(int[] owned) {
+    int[] label = Arrays.copyOf(owned, graph.slots());
+    graph.refresh(label);
+    return core.trees().inherit(label);
+  }
+
+  private long[] sizes(int[] label, int count) {
+    long[] size = new long[count];
+    for (int v = 0; v < graph.owned(); v++) {
+      if (label[v] >= 0) {
+        size[label[v]] += accounts[v];
+      }
+    }
+    return Collectives.sum(graph.team(), size);
+  }
+}

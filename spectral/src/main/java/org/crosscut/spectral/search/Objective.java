@@ -1,0 +1,84 @@
+package org.crosscut.spectral.search;
+
+import static org.crosscut.spectral.tuning.Tuning.TUNING;
+
+import java.util.Arrays;
+
+/**
+ * What a cluster is worth. The search raises the sum over clusters, and drafts are compared by it.
+ *
+ * <p>A cluster's <em>retention</em> r is the share of its weight that stays inside, counted from
+ * what chance would keep there (0) to all of it (1). Its worth is r^1.5 times the root of its size.
+ * Without the size this would be the normalized cut, which prefers one giant and k - 1 fringes.
+ * With it, halving a cluster gains exactly if the halves keep 79% of what the whole does. The parts
+ * of a true community do not, so it stays whole at any size.
+ *
+ * <p>Rings and other tight sets are worth a share of a usual cluster, however small they are.
+ */
+final class Objective {
+  private final Body all;
+  private final Goal goal;
+
+  /** The worth of a cluster of the mean size, and of the mean account's retention at the start. */
+  private final double usual;
+
+  Objective(Body[] start, Goal goal) {
+    this.all = Arrays.stream(start).reduce(Body.EMPTY, (sum, body) -> sum.plus(body, 0, 0));
+    this.goal = goal;
+    double sum = Arrays.stream(start).mapToDouble(c -> c.size() * power(retention(c))).sum();
+    this.usual = Math.sqrt(all.size() / goal.k()) * sum / all.size();
+  }
+
+  double worth(Body body) {
+    double retention = retention(body);
+    double square = retention * retention;
+    double least =
+        body.ring()
+            ? TUNING.ringWorth()
+                * power(moneyRetention(body))
+                * goal.k()
+                / (goal.k() + TUNING.scarceLabels())
+            : TUNING.tightWorth() * square * square;
+    return Math.max(least * usual, Math.sqrt(fadedSize(body)) * power(retention));
+  }
+
+  /** What a label must gain, or be left spare. */
+  double leastPrice() {
+    return TUNING.leastPrice() * usual;
+  }
+
+  double votesRetention(Body body) {
+    return retention(body.votes(), body.votesCut(), all.votes());
+  }
+
+  /** All but a scrap has the retention of the scrap, so size fades as a set nears the whole. */
+  private double fadedSize(Body body) {
+    double share = body.size() / all.size();
+    double fourth = share * share * share * share;
+    return Math.max(0, body.size() * (1 - fourth * fourth));
+  }
+
+  private double power(double retention) {
+    double root = Math.sqrt(retention);
+    return goal.pieces() ? Math.sqrt(root) : retention * root;
+  }
+
+  /** What noise could explain counts less, so that a sample's chance cuts do not gain. */
+  private double retention(Body body) {
+    if (fadedSize(body) <= body.size() * 1e-9) {
+      return 0;
+    }
+    double votes = votesRetention(body);
+    double believed = goal.pieces() ? votes : votes * Math.min(1, votes / goal.noiseRetention());
+    return believed + TUNING.moneyShare() * (moneyRetention(body) - believed);
+  }
+
+  private double moneyRetention(Body body) {
+    return retention(body.money(), body.moneyCut(), all.money());
+  }
+
+  private static double retention(double volume, double cut, double allVolume) {
+    double cutByChance = volume * (1 - volume / allVolume);
+    return cutByChance > 0 ? Math.clamp(1 - cut / cutByChance, 0, 1) : 0;
+  }
+}

@@ -1,0 +1,240 @@
+package org.crosscut.spectral.search;
+
+import static org.crosscut.spectral.tuning.Tuning.TUNING;
+import static org.crosscut.spectral.search.Dendrogram.NONE;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.crosscut.graph.Graph;
+
+/**
+ * Raises the {@link Objective} over partitions of a graph of aggregates into at most k clusters.
+ *
+ * <p>A pass builds a {@link Dendrogram} that has today's clusters among its sets, and takes the
+ * best disjoint sets from it. That splits, merges and dissolves clusters in one step. Single nodes
+ * then move. A pass is kept only if it gains, and nothing is random.
+ */
+public final class Search {
+  private static final int MOST_PASSES = 4;
+  private static final int MOST_SWEEPS = 8;
+  private static final int ADJACENT_IN_CHANCES = 4;
+  private static final double LEAST_GAIN = 1e-9;
+
+  private final Nodes nodes;
+  private final Goal goal;
+  private final State start;
+  private final Objective objective;
+
+  /**
+   * One weighting of the aggregates.
+   *
+   * @param cut by node, all the weight that leaves it, on links or not
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Layer(Graph links, double[] volume, double[] cut) {}
+
+  /**
+   * How good a search's clusters are.
+   *
+   * @param weak those that keep no more of their votes than a cut through noise would
+   * @param unclear the labels that are spare, or whose cluster is weak or blurs into a neighbour
+   * @param adjacent those that blur into a neighbour far more than its size explains, as on a map
+   * @param worth the objective, with the least price for each spare label
+   * @param gain over the first labels, as a share
+   */
+  public record Verdict(int clusters, int weak, int unclear, int adjacent, double worth, double gain) {
+    public double[] fields() {
+      return new double[] {clusters, weak, unclear, adjacent, worth, gain};
+    }
+
+    public static Verdict of(double[] fields) {
+      return new Verdict((int) fields[0], (int) fields[1], (int) fields[2], (int) fields[3], fields[4], fields[5]);
+    }
+  }
+
+  /** The label is by node. All below the verdict's number of clusters are in use. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Found(int[] label, Verdict verdict) {
+    /** What the ranks have that do not search. */
+    public static final Found ELSEWHERE = new Found(new int[0], new Verdict(0, 0, 0, 0, 0, 0));
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record State(int[] label, Body[] clusters) {}
+
+  private Search(Nodes nodes, int[] first, Goal goal) {
+    this.nodes = nodes;
+    this.goal = goal;
+    this.start = numbered(first);
+    this.objective = new Objective(start.clusters, goal);
+  }
+
+  /**
+   * Improves on a first label for each node.
+   *
+   * @param size by node, its accounts
+   * @param rings this many first nodes are rings
+   */
+  public static Found run(double[] size, Layer votes, Layer money, int rings, int[] first, Goal goal) {
+    return new Search(Nodes.of(size, votes, money, rings), first, goal).run();
+  }
+
+  private Found run() {
+    double first = worth(start);
+    State best = moved(start);
+    for (int pass = 0; pass < MOST_PASSES; pass++) {
+      State next = moved(mergedToK(numbered(adopted(regrouped(best.label)))));
+      if (best.clusters.length <= goal.k() && worth(next) <= (1 + LEAST_GAIN) * worth(best)) {
+        break;
+      }
+      best = next;
+    }
+    return new Found(best.label, verdict(best, first));
+  }
+
+  private Verdict verdict(State state, double firstWorth) {
+    Nodes clusters = nodes.merged(state.label, state.clusters);
+    double allVotes = Arrays.stream(state.clusters).mapToDouble(Body::votes).sum();
+    int weak = 0;
+    int unclear = goal.k() - clusters.count();
+    int adjacent = 0;
+    for (int c = 0; c < clusters.count(); c++) {
+      Body body = state.clusters[c];
+      Links links = clusters.links()[c];
+      if (!body.ring()) {
+        int closest = links.heaviest();
+        double share = closest < 0 ? 0 : links.votes(closest) / body.votesCut();
+        boolean isWeak = objective.votesRetention(body) < goal.noiseRetention();
+        boolean blurs = share > TUNING.blurredShare();
+        weak += isWeak ? 1 : 0;
+        unclear += isWeak || blurs ? 1 : 0;
+        if (blurs) {
+          double byChance = state.clusters[links.other(closest)].votes() / allVotes;
+          adjacent += share > ADJACENT_IN_CHANCES * byChance ? 1 : 0;
+        }
+      }
+    }
+    double worth = worth(state);
+    return new Verdict(clusters.count(), weak, unclear, adjacent, worth, worth / firstWorth - 1);
+  }
+
+  private double worth(State state) {
+    return Arrays.stream(state.clusters).mapToDouble(objective::worth).sum()
+        + objective.leastPrice() * (goal.k() - state.clusters.length);
+  }
+
+  /** The same partition, with labels from 0 in the order of their first nodes. */
+  private State numbered(int[] label) {
+    int[] number = new int[Arrays.stream(label).max().orElseThrow() + 1];
+    int[] dense = new int[label.length];
+    int count = 0;
+    for (int node = 0; node < label.length; node++) {
+      number[label[node]] = number[label[node]] == 0 ? ++count : number[label[node]];
+      dense[node] = number[label[node]] - 1;
+    }
+    return new State(dense, nodes.bodies(dense, count));
+  }
+
+  /** By node, a set of a tree that joins inside the labels first, or {@link Dendrogram#NONE}. */
+  private int[] regrouped(int[] label) {
+    Dendrogram tree = new Dendrogram(nodes);
+    // With the power 1/2 small communities cling to a large one, and with 1 scraps to each other.
+    Dendrogram.Affinity closeness =
+        (set, other, votes, _) -> {
+          double root = Math.sqrt(tree.body(set).votes() * tree.body(other).votes());
+          return votes / (root * Math.sqrt(root));
+        };
+    tree.join(
+        (set, other, votes, money) ->
+            label[tree.leaf(set)] == label[tree.leaf(other)]
+                ? closeness.of(set, other, votes, money)
+                : Double.NEGATIVE_INFINITY,
+        1,
+        0);
+    tree.join(closeness, 1, 0);
+    return Arrays.copyOf(BestSets.of(tree, objective, goal.k()), label.length);
+  }
+
+  /** Each node without a label takes that to which it has most votes, or else one of its own. */
+  private int[] adopted(int[] label) {
+    Links.Summer summer = new Links.Summer(2 * nodes.count());
+    for (boolean progress = true; progress; ) {
+      int[] before = label.clone();
+      for (int node = 0; node < label.length; node++) {
+        if (before[node] == NONE) {
+          Links around = summer.addAll(nodes.links()[node], other -> before[other]).take();
+          label[node] = around.size() == 0 ? NONE : around.other(around.heaviest());
+        }
+      }
+      progress = !Arrays.equals(before, label);
+    }
+    Arrays.setAll(label, node -> label[node] == NONE ? 2 * label.length + node : label[node]);
+    return label;
+  }
+
+  /** Merges the clusters that lose least by it, down to k and then while a label gains too little. */
+  private State mergedToK(State state) {
+    int[] label = state.label;
+    Dendrogram tree = new Dendrogram(nodes.merged(label, state.clusters));
+    tree.join(
+        (set, other, votes, money) ->
+            objective.worth(tree.body(set).plus(tree.body(other), votes, money))
+                - objective.worth(tree.body(set))
+                - objective.worth(tree.body(other)),
+        goal.k(),
+        -objective.leastPrice());
+    tree.joinSmallest(goal.k());
+    return numbered(Arrays.stream(label).map(tree::root).toArray());
+  }
+
+  /** Moves one node at a time while that gains. No cluster is emptied. */
+  private State moved(State state) {
+    int[] members = new int[state.clusters.length];
+    Arrays.stream(state.label).forEach(cluster -> members[cluster]++);
+    Links.Summer summer = new Links.Summer(members.length);
+    boolean any = true;
+    for (int sweep = 0; any && sweep < MOST_SWEEPS; sweep++) {
+      any = false;
+      for (int node = 0; node < nodes.count(); node++) {
+        int own = state.label[node];
+        if (members[own] > 1 && move(node, state, summer)) {
+          members[own]--;
+          members[state.label[node]]++;
+          any = true;
+        }
+      }
+    }
+    return numbered(state.label);
+  }
+
+  private boolean move(int node, State state, Links.Summer summer) {
+    int own = state.label[node];
+    Body body = nodes.body()[node];
+    int home = summer.addAll(nodes.links()[node], other -> state.label[other]).find(own);
+    Links around = summer.take();
+    Body left =
+        state.clusters[own].minus(
+            body, home < 0 ? 0 : around.votes(home), home < 0 ? 0 : around.money(home));
+    double bestGain = (1 + LEAST_GAIN) * objective.worth(state.clusters[own]) - objective.worth(left);
+    // Without this a small cluster would take tight scraps from anywhere, for their size.
+    double welcome = around.size() == 0 ? 0 : TUNING.welcomeShare() * around.votes(around.heaviest());
+    Body joined = left;
+    for (int link = 0; link < around.size(); link++) {
+      if (link != home && around.votes(link) >= welcome) {
+        Body host = state.clusters[around.other(link)];
+        Body union = host.plus(body, around.votes(link), around.money(link));
+        double gain = objective.worth(union) - objective.worth(host);
+        if (gain > bestGain) {
+          bestGain = gain;
+          joined = union;
+          state.label[node] = around.other(link);
+        }
+      }
+    }
+    if (state.label[node] != own) {
+      state.clusters[own] = left;
+      state.clusters[state.label[node]] = joined;
+    }
+    return state.label[node] != own;
+  }
+}

@@ -1,0 +1,122 @@
+package org.crosscut.spectral.tuning;
+
+/**
+ * The numbers that steer the default method, in the order of its steps. The journal's "one
+ * objective" has the races behind them.
+ *
+ * @param dampedShare an edge is cut down to this share of the other weight at its lighter end
+ * @param mostDamping but by no more than this factor
+ * @param processorInMeanDegrees a processor has this many times the mean number of neighbours, and more than a mean cluster has members
+ * @param chainShare what a chain's edges and accounts count for
+ * @param fewestInRing accounts
+ * @param mostInRing accounts
+ * @param fewestRingEdges the effective number of edges, below which a group is one payment
+ * @param mostRingConductance less one over the ring's accounts
+ * @param ringGap a ring takes no edge that is this many times lighter than its own
+ * @param seedsACluster so that a community of a fifth of the mean size expects five
+ * @param fewestSeeds since smaller regions lose fewer small communities
+ * @param mostVerticesASeed since a region grows by one hop a turn
+ * @param firmShare a vertex whose region has this share of its votes stops voting
+ * @param growingSweeps at most
+ * @param calmGrowing growth ends when a sweep would move less than this share of the vertices
+ * @param purifyingSweeps at most
+ * @param calmPurifying the same for the votes after merging
+ * @param nodesACluster the aggregates that merging leaves; voting leaves at least half as many
+ * @param recutClusters a recut makes aggregates as for at least this k
+ * @param scrapCharge added to a region's conductance, over its accounts, to decide which joins first
+ * @param mostUnevenness an aggregate holds at most this many times the mean accounts
+ * @param patience a region waits if its closest neighbour with room is less than this share as close as a full one
+ * @param moneyShare of a cluster's retention; the rest is by votes
+ * @param ringWorth a ring's worth in usual clusters, where labels are plenty
+ * @param scarceLabels at this k a ring is worth half of that
+ * @param tightWorth the same for any other set that cuts nothing
+ * @param leastPrice a label is left spare unless it gains this much, in usual clusters
+ * @param welcomeShare an aggregate moves only to a cluster to which it has this share of its most votes
+ * @param doubtfulShare a draft is done again if more of its k labels are in doubt
+ * @param blurredShare a cluster is blurred if one neighbour takes this share of its cut
+ * @param cellsACluster made from the sketch
+ * @param mostRecuts of one draft
+ * @param leastRecutGain as a share of the objective
+ * @param pieceRetention the share of a community's inner weight that each of many pieces is expected to keep
+ * @param grainSlack pieces are cut until the grain is within this share of the best
+ * @param fewSpare this many spare labels go to pieces if pairs are loose
+ * @param loosePair the conductance from which they are
+ */
+public record Tuning(
+    float dampedShare,
+    float mostDamping,
+    double processorInMeanDegrees,
+    float chainShare,
+    int fewestInRing,
+    int mostInRing,
+    double fewestRingEdges,
+    double mostRingConductance,
+    double ringGap,
+    int seedsACluster,
+    int fewestSeeds,
+    int mostVerticesASeed,
+    double firmShare,
+    int growingSweeps,
+    double calmGrowing,
+    int purifyingSweeps,
+    double calmPurifying,
+    int nodesACluster,
+    int recutClusters,
+    double scrapCharge,
+    double mostUnevenness,
+    double patience,
+    double moneyShare,
+    double ringWorth,
+    double scarceLabels,
+    double tightWorth,
+    double leastPrice,
+    double welcomeShare,
+    double doubtfulShare,
+    double blurredShare,
+    int cellsACluster,
+    int mostRecuts,
+    double leastRecutGain,
+    double pieceRetention,
+    double grainSlack,
+    int fewSpare,
+    double loosePair) {
+  public static final Tuning TUNING =
+      new Tuning(
+          /* dampedShare= */ 0.25f,
+          /* mostDamping= */ 32,
+          /* processorInMeanDegrees= */ 8,
+          /* chainShare= */ 1f / 64,
+          /* fewestInRing= */ 5,
+          /* mostInRing= */ 128,
+          /* fewestRingEdges= */ 3,
+          /* mostRingConductance= */ 0.3,
+          /* ringGap= */ 5,
+          /* seedsACluster= */ 24,
+          /* fewestSeeds= */ 10_000,
+          /* mostVerticesASeed= */ 1024,
+          /* firmShare= */ 0.6,
+          /* growingSweeps= */ 8,
+          /* calmGrowing= */ 0.1,
+          /* purifyingSweeps= */ 10,
+          /* calmPurifying= */ 0.01,
+          /* nodesACluster= */ 3,
+          /* recutClusters= */ 340,
+          /* scrapCharge= */ 3,
+          /* mostUnevenness= */ 3,
+          /* patience= */ 0.5,
+          /* moneyShare= */ 0.3,
+          /* ringWorth= */ 0.5,
+          /* scarceLabels= */ 10,
+          /* tightWorth= */ 0.25,
+          /* leastPrice= */ 0.1,
+          /* welcomeShare= */ 0.25,
+          /* doubtfulShare= */ 0.02,
+          /* blurredShare= */ 0.2,
+          /* cellsACluster= */ 8,
+          /* mostRecuts= */ 3,
+          /* leastRecutGain= */ 0.005,
+          /* pieceRetention= */ 0.35,
+          /* grainSlack= */ 0.08,
+          /* fewSpare= */ 3,
+          /* loosePair= */ 0.6);
+}
