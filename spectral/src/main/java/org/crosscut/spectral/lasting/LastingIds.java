@@ -30,6 +30,9 @@ public final class LastingIds {
   private static final double RANK_SLACK = 0.002;
   private static final int CLUSTERS_A_SPARE_RANK = 100;
 
+  /** Equally good partitions differ by less than this at the same accounts. */
+  private static final double TIGHT_FACTOR = 2;
+
   /** The fresh solution is fitted to this sample of the edges; one sweep evens that out. */
   private static final int SWEEPS = 1;
 
@@ -45,13 +48,14 @@ public final class LastingIds {
     int[] id = Collectives.broadcast(team, Matching.ids(overlaps, k, limit));
     int[] label = new int[graph.slots()];
     Arrays.parallelSetAll(label, slot -> id[fresh.label()[slot]]);
-    return new Solution(label, fresh.islands());
+    return fresh.relabelled(label);
   }
 
   /**
    * A graph without crisp clusters has many partitions that are about as good, and each round would
    * pick another. So if the matched solution moves many accounts, this gives the earlier partition,
-   * refined on today's graph, provided that it is nearly as good. Islands are always today's.
+   * refined on today's graph, provided that it is nearly as good. Islands are always today's, and so
+   * is every cluster that is far tighter than those in which its accounts were.
    */
   public static Solution steady(
       Graph graph, int[] accounts, Solution matched, int[] earlier, int k, long seed) {
@@ -72,31 +76,50 @@ public final class LastingIds {
       return matched;
     }
     graph.refresh(old);
-    if (conductances(graph, accounts, old, k).length < k) {
-      return matched;
-    }
+    double[] today = conductances(graph, accounts, fresh, k);
+    boolean[] tight = newlyTight(graph, accounts, fresh, today, old);
+    // The earlier holders of a tight cluster's id make way by taking today's labels too.
+    Arrays.parallelSetAll(
+        old, v -> fresh[v] < k && (tight[fresh[v]] || tight[old[v]]) ? fresh[v] : old[v]);
     int[] refined = Refinement.refine(graph, accounts, old, k, SWEEPS, seed);
-    return isNearlyAsGood(
-            conductances(graph, accounts, refined, k), conductances(graph, accounts, fresh, k))
-        ? new Solution(refined, matched.islands())
-        : matched;
+    double[] kept = conductances(graph, accounts, refined, k);
+    Arrays.sort(kept);
+    Arrays.sort(today);
+    return isNearlyAsGood(kept, today) ? matched.relabelled(refined) : matched;
   }
 
-  /** Ascending, for the clusters that have accounts. */
+  /** By fresh cluster, whether its mean account's earlier cluster has a far higher conductance. */
+  private static boolean[] newlyTight(
+      Graph graph, int[] accounts, int[] fresh, double[] today, int[] old) {
+    int k = today.length;
+    double[] before = conductances(graph, accounts, old, k);
+    double[] excess = new double[k];
+    for (int v = 0; v < graph.owned(); v++) {
+      if (fresh[v] < k) {
+        excess[fresh[v]] +=
+            accounts[v] * (before[old[v]] - TIGHT_FACTOR * today[fresh[v]] - RANK_SLACK);
+      }
+    }
+    double[] total = Collectives.sum(graph.team(), excess);
+    boolean[] tight = new boolean[k];
+    IntStream.range(0, k).forEach(cluster -> tight[cluster] = total[cluster] > 0);
+    return tight;
+  }
+
+  /** By cluster; infinite for one without accounts. */
   private static double[] conductances(Graph graph, int[] accounts, int[] label, int k) {
     ClusterTotals totals = ClusterTotals.measure(graph, accounts, label, k);
     double all = IntStream.range(0, k).mapToDouble(totals::volume).sum();
     return IntStream.range(0, k)
-        .filter(c -> totals.accounts(c) > 0)
         .mapToDouble(c -> {
           double smaller = Math.min(totals.volume(c), all - totals.volume(c));
-          return totals.cut(c) == 0 ? 0 : totals.cut(c) / Math.max(totals.cut(c), smaller);
+          double ratio = totals.cut(c) == 0 ? 0 : totals.cut(c) / Math.max(totals.cut(c), smaller);
+          return totals.accounts(c) > 0 ? ratio : Double.POSITIVE_INFINITY;
         })
-        .sorted()
         .toArray();
   }
 
-  /** The ranks catch what a mean would hide: one cluster that has dissolved, or a new tight one. */
+  /** The ranks catch what a mean would hide, such as one cluster that has dissolved. */
   private static boolean isNearlyAsGood(double[] old, double[] fresh) {
     int k = fresh.length;
     int spare = k / CLUSTERS_A_SPARE_RANK;

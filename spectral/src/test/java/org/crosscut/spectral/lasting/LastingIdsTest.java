@@ -2,6 +2,7 @@ package org.crosscut.spectral.lasting;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +14,12 @@ import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
+import org.crosscut.base.Method;
+import org.crosscut.base.Progress;
+import org.crosscut.spectral.SmallGraphs;
 import org.crosscut.spectral.Solution;
+import org.crosscut.spectral.Solved;
+import org.crosscut.spectral.Solver;
 import org.junit.jupiter.api.Test;
 
 /** On a cycle, every way to cut four equal arcs is as good as any other. */
@@ -38,6 +44,37 @@ class LastingIdsTest {
   void aBetterPartitionDoes() {
     IntUnaryOperator strayPiece = v -> v >= 110 && v < 120 ? 0 : v / ARC;
     assertArrayEquals(all(TURNED), carryOn(TURNED, strayPiece));
+  }
+
+  /** One of 100 sorted conductances is too few for the mean or the ranks to notice. */
+  @Test
+  void aNewTightClusterJoinsTheOldPartition() {
+    int k = 100;
+    int vertices = 200 * k;
+    EdgeList edges = new EdgeList();
+    SplittableRandom random = new SplittableRandom(3);
+    IntStream.range(0, 4 * vertices)
+        .forEach(i -> edges.add(i / 4, (i / 4 + random.nextInt(1, 100)) % vertices, 100));
+    int[] night = Solved.labels(1, vertices, edges, k, Method.MULTILEVEL, 1);
+    int[] ring = IntStream.range(0, 12).map(i -> 1600 * i).toArray();
+    IntStream.range(0, 12).forEach(i -> edges.add(ring[i], ring[(i + 1) % 12], 10_000));
+
+    int[] label =
+        SmallGraphs.byVertex(
+            2,
+            vertices,
+            edges,
+            graph -> {
+              int[] ones = Solved.ones(graph);
+              int[] before = Arrays.copyOfRange(night, graph.first(), graph.first() + ones.length);
+              Solution fresh = Solver.solve(graph, ones, k, Method.MULTILEVEL, 2, Progress.NONE);
+              Solution matched = LastingIds.match(graph, ones, fresh, before, k);
+              return LastingIds.steady(graph, ones, matched, before, k, 2).label();
+            });
+
+    assertArrayEquals(ring, IntStream.range(0, vertices).filter(v -> label[v] == label[0]).toArray());
+    long stayed = IntStream.range(0, vertices).filter(v -> label[v] == night[v]).count();
+    assertTrue(stayed > 0.9 * vertices, stayed + " accounts kept their id");
   }
 
   @Test
