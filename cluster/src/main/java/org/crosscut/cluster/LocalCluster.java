@@ -12,10 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.crosscut.site.NodeConfig.Member;
-import org.crosscut.client.Folders;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Failure;
+import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
@@ -24,6 +23,7 @@ import org.crosscut.client.http.ClusterFile.Node;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.cluster.Readiness.Goal;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.NodeConfig.Member;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -84,6 +84,40 @@ public final class Agreement {
     }
   }
 
+  /** By vertex, a number for its planted cluster, or -1. */
+  static int[] planted(Path truthFile, Vertices vertices) {
+    Object2IntOpenHashMap<String> ids = new Object2IntOpenHashMap<>();
+    int[] planted = new int[vertices.count()];
+    Arrays.fill(planted, -1);
+    ResultFiles.read(
+        truthFile,
+        List.of("bank", "account", "cluster"),
+        row -> {
+          int vertex = vertices.find(row[0], row[1]);
+          if (vertex != Vertices.ABSENT && !row[2].equals("-1")) {
+            ids.putIfAbsent(row[2], ids.size());
+            planted[vertex] = ids.getInt(row[2]);
+          }
+        });
+    return planted;
+  }
+
+  /** The adjusted Rand index over the vertices whose planted cluster is 0 or more. */
+  static double adjustedRandIndex(int[] planted, int[] label) {
+    Long2IntOpenHashMap cells = new Long2IntOpenHashMap();
+    Int2IntOpenHashMap rows = new Int2IntOpenHashMap();
+    Int2IntOpenHashMap columns = new Int2IntOpenHashMap();
+    for (int vertex = 0; vertex < label.length; vertex++) {
+      if (planted[vertex] >= 0) {
+        cells.addTo((long) planted[vertex] << 32 | label[vertex], 1);
+        rows.addTo(planted[vertex], 1);
+        columns.addTo(label[vertex], 1);
+      }
+    }
+    return adjustedRandIndex(
+        cells.values().toIntArray(), rows.values().toIntArray(), columns.values().toIntArray());
+  }
+
   static boolean isSameRing(int shared, int planted, int found) {
     return shared >= RING_OVERLAP * (planted + found - shared);
   }

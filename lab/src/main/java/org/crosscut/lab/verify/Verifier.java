@@ -11,6 +11,7 @@ import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
+import org.crosscut.graph.Graph;
 import org.crosscut.lab.central.Central;
 import org.crosscut.lab.central.ClusterScores;
 import org.crosscut.lab.central.WholeGraph;
@@ -20,15 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks each promise that an export can show. The numbers here are the promises' own. */
 public final class Verifier {
-  private static final double QUALITY_FACTOR = 2;
-  private static final double QUALITY_SLACK = 0.01;
-  private static final int RANKS_PER_SHIFT = 50;
   private static final long OVERHEAD_BYTES_A_BANK = 128 << 10;
   private static final double METER_TOLERANCE = 0.02;
   private static final double CONDUCTANCE_TOLERANCE = 0.01;
-
-  /** A cluster with fewer accounts is tiny. */
-  private static final int TINY = 5;
 
   private final WholeGraph whole;
   private final Path out;
@@ -41,9 +36,14 @@ public final class Verifier {
    *
    * @param central what {@code crosscut central} wrote; if null, that run is made here
    * @param truth planted clusters, as {@code bank,account,cluster,ring}
+   * @param independent whether to make the textbook and the regularized run too
    */
-  public record References(@Nullable Path central, @Nullable Path truth) {
-    public static final References NONE = new References(null, null);
+  public record References(@Nullable Path central, @Nullable Path truth, boolean independent) {
+    public static final References NONE = new References(null, null, false);
+
+    public References(@Nullable Path central, @Nullable Path truth) {
+      this(central, truth, true);
+    }
   }
 
   private Verifier(WholeGraph whole, Path out, Consumer<Report.Check> listener) {
@@ -94,7 +94,7 @@ public final class Verifier {
       report.skip("subgraph and epsilon", "there is no sparsifier.csv; run with --audit");
     }
     describe(scores);
-    checkQuality(scores, ClusterScores.of(whole.graph(), centralLabels(references.central())));
+    checkQuality(label, references);
     if (references.truth() != null) {
       Agreement.measure(references.truth(), whole.vertices(), label, report);
     }
@@ -226,7 +226,8 @@ public final class Verifier {
     report.figure("mean_conductance", scores.meanConductance(k));
     report.figure("worst_conductance", scores.sortedConductances(k)[k - 1]);
     report.figure("largest_share", largest / Arrays.stream(sizes).sum());
-    report.figure("tiny_clusters", Arrays.stream(sizes).filter(size -> size < TINY).count());
+    report.figure(
+        "tiny_clusters", Arrays.stream(sizes).filter(size -> size < Quality.TINY).count());
   }
 
   private int[] centralLabels(@Nullable Path central) {
@@ -241,27 +242,15 @@ public final class Verifier {
     return labels.byVertex();
   }
 
-  private void checkQuality(ClusterScores ours, ClusterScores central) {
-    double ratio = worstRatio(ours.sortedConductances(k), central.sortedConductances(k));
-    report.figure("central_mean", central.meanConductance(k));
-    report.figure("central_ratio", ratio);
-    report.check(
-        "quality against central",
-        ratio <= QUALITY_FACTOR,
-        "mean %.4f against %.4f, worst rank %.2fx",
-        ours.meanConductance(k),
-        central.meanConductance(k),
-        ratio);
-  }
-
-  /** The least factor with which each sorted conductance keeps the Quality promise. */
-  static double worstRatio(double[] ours, double[] theirs) {
-    int shift = Math.ceilDiv(ours.length, RANKS_PER_SHIFT);
-    double worst = 0;
-    for (int rank = 0; rank < ours.length; rank++) {
-      double reference = theirs[Math.min(rank + shift, ours.length - 1)];
-      worst = Math.max(worst, (ours[rank] - QUALITY_SLACK) / Math.max(reference, 1e-12));
+  private void checkQuality(int[] label, References references) {
+    Graph graph = whole.graph();
+    Quality quality = new Quality(graph, k, centralLabels(references.central()));
+    if (references.independent()) {
+      Path truth = references.truth();
+      quality.addIndependentRuns(
+          Method.parse(manifest.method()),
+          truth == null ? null : Agreement.planted(truth, whole.vertices()));
     }
-    return worst;
+    quality.check(label, report);
   }
 }

@@ -37,7 +37,7 @@ final class Rounds implements AutoCloseable {
   /** A round's clusters and the centralized run's, both on the whole graph. */
   record Comparison(ClusterScores ours, ClusterScores central) {
     void assertWithinTwice(int k) {
-      double ratio = Verifier.worstRatio(ours.sortedConductances(k), central.sortedConductances(k));
+      double ratio = Quality.worstRatio(ours.sortedConductances(k), central.sortedConductances(k));
       assertTrue(ratio <= 2, "the worst rank is " + ratio + " times the centralized run's");
     }
   }
@@ -99,14 +99,25 @@ final class Rounds implements AutoCloseable {
   }
 
   Comparison compare(Result result, int k, Method method, long seed) {
+    Labelled ours = labelled(result);
+    return new Comparison(
+        ClusterScores.of(ours.graph, ours.label),
+        ClusterScores.of(ours.graph, Central.cluster(ours.graph, k, method, seed, Progress.NONE)));
+  }
+
+  /** The graph of the accounts that have edges, with a round's labels and the planted ones. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Labelled(Graph graph, int[] label, int[] planted) {}
+
+  Labelled labelled(Result result) {
     int[] label = labels(result);
     int[] live = IntStream.range(0, label.length).filter(account -> label[account] >= 0).toArray();
     int[] vertex = new int[label.length];
     Arrays.setAll(vertex, account -> Math.max(-1, Arrays.binarySearch(live, account)));
-    Graph graph = whole().contract(vertex, Partition.even(live.length, 1));
-    return new Comparison(
-        ClusterScores.of(graph, Arrays.stream(live).map(account -> label[account]).toArray()),
-        ClusterScores.of(graph, Central.cluster(graph, k, method, seed, Progress.NONE)));
+    return new Labelled(
+        whole().contract(vertex, Partition.even(live.length, 1)),
+        Arrays.stream(live).map(account -> label[account]).toArray(),
+        Arrays.stream(live).map(data.clusterOf()).toArray());
   }
 
   @Override

@@ -74,7 +74,7 @@ class VerifierTest {
         "labels.csv | a,11,0 | a,11,2 | islands",
         "labels.csv | a,x,2 | a,x,2000000000 | labels",
         "clustering.json | 'k\": 2' | 'k\": 4' | k",
-        "labels.csv | a,11,0 | a,11,1 | cluster table,quality against central",
+        "labels.csv | a,11,0 | a,11,1 | cluster table,quality against central,quality against textbook",
         "sparsifier.csv | a,x,a,y | a,x,a,10 | subgraph",
         "sparsifier.csv | a,19,a,20,1 | a,19,a,20,2.2 | epsilon",
       })
@@ -126,7 +126,7 @@ class VerifierTest {
   @Test
   void qualityIsReadOneRankFurtherOn() {
     double[] theirs = {0.01, 0.1, 0.2};
-    assertEquals(2, Verifier.worstRatio(new double[] {0.21, 0.3, 0.3}, theirs), 1e-12);
+    assertEquals(2, Quality.worstRatio(new double[] {0.21, 0.3, 0.3}, theirs), 1e-12);
   }
 
   private void replace(String file, String right, String wrong) throws IOException {

@@ -1,7 +1,7 @@
 package org.crosscut.spectral.eigen;
 
-import org.crosscut.base.Parallel;
 import java.util.Arrays;
+import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.dense.DoubleKernel;
 import org.crosscut.spectral.dense.DoubleKernel.Recurrence;

@@ -54,8 +54,8 @@ public final class LastingIds {
   /**
    * A graph without crisp clusters has many partitions that are about as good, and each round would
    * pick another. So if the matched solution moves many accounts, this gives the earlier partition,
-   * refined on today's graph, provided that it is nearly as good. Islands are always today's, and so
-   * is every cluster that is far tighter than those in which its accounts were.
+   * refined on today's graph, provided that it is nearly as good. Islands are always today's, and
+   * so is every cluster that is far tighter than those in which its accounts were.
    */
   public static Solution steady(
       Graph graph, int[] accounts, Solution matched, int[] earlier, int k, long seed) {

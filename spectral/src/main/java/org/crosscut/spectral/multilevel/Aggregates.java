@@ -14,8 +14,7 @@ import org.crosscut.spectral.search.Search;
  * @param accounts by node
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Aggregates(
-    Graph graph, double[] faint, double[] volume, double[] accounts) {
+record Aggregates(Graph graph, double[] faint, double[] volume, double[] accounts) {
   int count() {
     return volume.length;
   }
@@ -44,7 +43,10 @@ record Aggregates(
    */
   static Aggregates of(Graph fine, int[] label, int count, IntToDoubleFunction accounts) {
     return Contraction.of(
-        fine, label, count, (v, sums) -> sums.addTotal(NodeRow.ACCOUNTS, accounts.applyAsDouble(v)));
+        fine,
+        label,
+        count,
+        (v, sums) -> sums.addTotal(NodeRow.ACCOUNTS, accounts.applyAsDouble(v)));
   }
 
   /** The volume on links is left to {@link Contraction}, which adds that of every edge. */

@@ -1,6 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -22,7 +23,6 @@ import org.crosscut.spectral.refine.Neighbours;
 final class Ballot {
   /** A vertex with a region votes once in this many turns, or neighbours would swap labels. */
   static final int TURNS_A_SWEEP = 2;
-
 
   /** Added to a label, this makes an index of {@link Regions#FREE} and {@link Regions#OUT} too. */
   private static final int OFFSET = -Regions.FREE;

@@ -1,7 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
 import static org.crosscut.spectral.multilevel.Regions.FREE;
+import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.function.IntPredicate;
 import org.crosscut.bsp.Collectives;

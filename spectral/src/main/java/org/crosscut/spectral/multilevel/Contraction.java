@@ -187,8 +187,7 @@ final class Contraction {
     double[] linked = graph.degrees();
     double[] faint = totals[NodeRow.FAINT];
     Arrays.setAll(faint, v -> Math.clamp(faint[v] + kept[v] - linked[v], 0, faint[v]));
-    return new Aggregates(
-        graph, faint, totals[NodeRow.VOLUME], totals[NodeRow.ACCOUNTS]);
+    return new Aggregates(graph, faint, totals[NodeRow.VOLUME], totals[NodeRow.ACCOUNTS]);
   }
 
   /** Adds the links of which this node has the larger account, and returns the weight of all. */

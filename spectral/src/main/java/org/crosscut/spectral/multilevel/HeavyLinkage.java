@@ -1,6 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
+
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
@@ -19,8 +20,6 @@ final class HeavyLinkage {
 
   /** Linking goes on to this size, so that a piece of some larger body is too large to pass. */
   private static final int MOST_LINKED = 2 * TUNING.mostInRing();
-
-
 
   private static final int PRUNING_ROUNDS = 3;
 

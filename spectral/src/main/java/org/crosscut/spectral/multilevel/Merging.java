@@ -1,6 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
+
 import java.util.Arrays;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
@@ -18,7 +19,6 @@ final class Merging {
 
   /** A node holds at most this many times the mean accounts of the level before it. */
   private static final double MOST_GROWTH = 8;
-
 
   /** A level this close to its target is not worth another contraction. */
   private static final double SLACK = 1.3;
@@ -62,7 +62,8 @@ final class Merging {
     double all = nodes.allAccounts();
     for (double raise = 1; merging.count > SLACK * target; ) {
       int needed = merging.count - target;
-      double cap = raise * all * Math.min(TUNING.mostUnevenness() / target, MOST_GROWTH / merging.count);
+      double cap =
+          raise * all * Math.min(TUNING.mostUnevenness() / target, MOST_GROWTH / merging.count);
       int made = merging.join(new Level(target, Math.max(spared, merging.count / 10), cap));
       if (made == 0 && cap >= all) {
         break;
@@ -102,7 +103,8 @@ final class Merging {
     double[] cut = nodes.cuts();
     long[] keys = new long[cut.length];
     for (int node = 0; node < keys.length; node++) {
-      double badness = cut[node] / nodes.volume()[node] + TUNING.scrapCharge() / nodes.accounts()[node];
+      double badness =
+          cut[node] / nodes.volume()[node] + TUNING.scrapCharge() / nodes.accounts()[node];
       boolean complete = node < closed || cut[node] == 0;
       keys[node] = (long) Float.floatToRawIntBits(complete ? 0 : (float) badness) << 32 | node;
     }

@@ -1,11 +1,9 @@
 package org.crosscut.spectral.multilevel;
 
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
-import java.util.Arrays;
+
 import org.crosscut.base.Hashing;
-import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
-import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.refine.Refinement;
 
@@ -20,7 +18,6 @@ import org.crosscut.spectral.refine.Refinement;
 @SuppressWarnings("ArrayRecordComponent")
 public record Multilevel(int[] label, int weak, boolean sketched) {
   private static final int REFINING_SWEEPS = 4;
-  private static final int GRAIN = 1 << 16;
 
   /**
    * Collective.
@@ -53,7 +50,8 @@ public record Multilevel(int[] label, int weak, boolean sketched) {
     }
     progress.stage("refine");
     int[] label = new SpareLabels(graph, accounts, degree, core, drafts, k).filled(draft, seed);
-    return new Multilevel(refined(graph, accounts, core, label, k, seed), draft.verdict().weak(), sketched);
+    return new Multilevel(
+        refined(graph, accounts, core, label, k, seed), draft.verdict().weak(), sketched);
   }
 
   private static Core core(Graph graph, int[] accounts, double[] degree, int[] island, int k) {
@@ -71,7 +69,8 @@ public record Multilevel(int[] label, int weak, boolean sketched) {
   /** Rings are hidden meanwhile: a sampled graph would pad them with chance neighbours. */
   private static int[] refined(
       Graph graph, int[] accounts, Core core, int[] label, int k, long seed) {
-    int[] ring = core.trees().inherit(Vertices.map(label.length, v -> Math.max(-1, core.label()[v])));
+    int[] ring =
+        core.trees().inherit(Vertices.map(label.length, v -> Math.max(-1, core.label()[v])));
     int[] open = Vertices.map(label.length, v -> ring[v] >= 0 ? -1 : label[v]);
     int[] refined = Refinement.refine(graph, accounts, open, k, REFINING_SWEEPS, seed);
     return Vertices.map(label.length, v -> ring[v] >= 0 ? label[v] : refined[v]);

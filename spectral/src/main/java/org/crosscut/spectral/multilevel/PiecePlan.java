@@ -1,6 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
+
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
@@ -52,7 +53,8 @@ record PiecePlan(int communities, int labels) {
     double grain = 0;
     for (int place = 0; place < size.length; place++) {
       double pieces = place < communities ? 1 + labels * (size[place] / cut) : 1;
-      grain += size[place] * (stays + (1 - stays) / pieces) * StrictMath.log(all * pieces / size[place]);
+      grain +=
+          size[place] * (stays + (1 - stays) / pieces) * StrictMath.log(all * pieces / size[place]);
     }
     return grain;
   }

@@ -1,9 +1,12 @@
 package org.crosscut.spectral.multilevel;
 
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
 import static org.crosscut.spectral.multilevel.Ballot.TURNS_A_SWEEP;
+import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
@@ -11,9 +14,6 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sketch.Cells;
-import java.util.function.Function;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /**
  * A cover of the graph by regions, grown from random seeds by plurality vote.
@@ -24,8 +24,8 @@ import java.util.stream.IntStream;
  * hundredfold in one level, and sends nothing but labels and the regions' sizes.
  *
  * <p>The weights are {@link Votes}. So that no label floods several communities, votes for a large
- * region count less, and a <em>processor</em>, which has more neighbours than a cluster has members,
- * is never heard and gets a region to itself.
+ * region count less, and a <em>processor</em>, which has more neighbours than a cluster has
+ * members, is never heard and gets a region to itself.
  *
  * <p>The constructor and all methods that change labels are collective.
  */
@@ -114,7 +114,9 @@ final class Regions {
     double wanted = (double) TUNING.seedsACluster() * k / vertices;
     double least =
         Math.clamp(
-            (double) TUNING.fewestSeeds() / vertices, 1.0 / TUNING.mostVerticesASeed(), MOST_SEED_SHARE);
+            (double) TUNING.fewestSeeds() / vertices,
+            1.0 / TUNING.mostVerticesASeed(),
+            MOST_SEED_SHARE);
     grow(wanted > MOST_SEED_SHARE ? 1 : Math.max(wanted, least));
   }
 
@@ -160,7 +162,8 @@ final class Regions {
     Aggregates nodes = Aggregates.of(graph, region, count(), v -> accounts[v]);
     int[] number =
         graph.team().rank() == 0
-            ? Merging.toAbout(nodes, closed, TUNING.nodesACluster() * k + SPARE_NODES, k + k / 4).number()
+            ? Merging.toAbout(nodes, closed, TUNING.nodesACluster() * k + SPARE_NODES, k + k / 4)
+                .number()
             : new int[0];
     renumber(Collectives.broadcast(graph.team(), number));
   }

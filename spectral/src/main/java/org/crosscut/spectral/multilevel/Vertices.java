@@ -2,9 +2,9 @@ package org.crosscut.spectral.multilevel;
 
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
-import org.crosscut.base.Parallel;
 
 /** Parallel loops that make one array from a function of each index. */
 final class Vertices {
@@ -27,7 +27,8 @@ final class Vertices {
 
   /** The sum of a function over all ranks' vertices. Collective. */
   static long sum(Graph graph, IntUnaryOperator ofOwned) {
-    Parallel.RangeSum part = (from, to) -> IntStream.range(from, to).mapToLong(ofOwned::applyAsInt).sum();
+    Parallel.RangeSum part =
+        (from, to) -> IntStream.range(from, to).mapToLong(ofOwned::applyAsInt).sum();
     return (long) Collectives.sum(graph.team(), Parallel.sum(graph.owned(), GRAIN, part));
   }
 

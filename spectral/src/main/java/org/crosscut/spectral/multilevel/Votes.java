@@ -1,6 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
+
 import java.util.Arrays;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
@@ -64,7 +65,9 @@ record Votes(Graph graph, boolean[] inChain, double noiseRetention) {
     double most =
         Math.max(
             vertices / k,
-            TUNING.processorInMeanDegrees() * Collectives.sum(graph.team(), graph.entries()) / vertices);
+            TUNING.processorInMeanDegrees()
+                * Collectives.sum(graph.team(), graph.entries())
+                / vertices);
     int[] kind = new int[graph.slots()];
     for (int v = 0; v < graph.owned(); v++) {
       int neighbours = start[v + 1] - start[v];
@@ -143,7 +146,8 @@ record Votes(Graph graph, boolean[] inChain, double noiseRetention) {
           }
           for (int e = start[from]; e < start[to]; e++) {
             float limit =
-                Math.max(TUNING.dampedShare() * (vote[e] - weight[e]), weight[e] / TUNING.mostDamping());
+                Math.max(
+                    TUNING.dampedShare() * (vote[e] - weight[e]), weight[e] / TUNING.mostDamping());
             vote[e] = (float) Math.sqrt(Math.min(weight[e], limit));
           }
         });

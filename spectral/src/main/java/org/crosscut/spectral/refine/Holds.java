@@ -30,7 +30,6 @@ public final class Holds {
   /** An account that other banks pay this often, and mostly from other clusters, is a processor. */
   static final int PAYERS_OF_PROCESSOR = 32;
 
-
   private Holds() {}
 
   /**

@@ -22,7 +22,8 @@ final class Processors {
   /** The owned vertices that are processors. The labels are by slot. Collective. */
   static int[] of(Graph graph, int[] label, ClusterTotals totals) {
     int[] start = graph.start();
-    double meanDegree = (double) Collectives.sum(graph.team(), graph.entries()) / graph.partition().total();
+    double meanDegree =
+        (double) Collectives.sum(graph.team(), graph.entries()) / graph.partition().total();
     double busy = Math.max(Holds.PAYERS_OF_PROCESSOR, BUSY_IN_MEAN_DEGREES * meanDegree);
     double all = totals.allAccounts();
     return Indices.where(

@@ -6,8 +6,8 @@ import static org.crosscut.spectral.refine.ClusterTotals.FIELDS;
 import static org.crosscut.spectral.refine.ClusterTotals.VOLUME;
 
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
@@ -51,6 +51,7 @@ public final class Refinement {
   private static final double LAST_SWEEP_SHARE = 0.05;
 
   private static final double WEAK_CONDUCTANCE = 0.65;
+
   /** A processor's label meanwhile. */
   private static final int UNHEARD = Integer.MIN_VALUE;
 
@@ -114,7 +115,8 @@ public final class Refinement {
             label,
             k,
             (v, degree, cut) -> firm[v] = degree - cut >= FIRM_SHARE * degree);
-    return new Refinement(graph, accounts, label, Holds.pins(graph, label, k, v -> firm[v]), firm, totals, 0)
+    return new Refinement(
+            graph, accounts, label, Holds.pins(graph, label, k, v -> firm[v]), firm, totals, 0)
         .run(sweeps, seed);
   }
 
@@ -314,7 +316,8 @@ public final class Refinement {
 
     /** On the scale of the smaller cluster, whose conductance one vertex changes most. */
     private double worthOfEvidence(int own, int other) {
-      // A ring is no home for an account that makes most of its payments elsewhere, wherever that is.
+      // A ring is no home for an account that makes most of its payments elsewhere, wherever that
+      // is.
       boolean ringSized = totals.accounts(other) < RING_SHARE * meanAccounts;
       double against = ringSized ? allEvidence - evidence.sum(other) : evidence.sum(own);
       double support = 2 * PRICE * (evidence.sum(other) - against) / allEvidence;

@@ -75,7 +75,10 @@ final class Dendrogram {
     return at;
   }
 
-  /** Joins linked roots while there are over {@code most}, and then while a pair is above {@code least}. */
+  /**
+   * Joins linked roots while there are over {@code most}, and then while a pair is above {@code
+   * least}.
+   */
   void join(Affinity affinity, int most, double least) {
     PriorityQueue<Offer> offers =
         new PriorityQueue<>(
@@ -97,7 +100,8 @@ final class Dendrogram {
         int set =
             stale
                 ? offer.set
-                : union(offer.set, own.other(offer.link), own.votes(offer.link), own.money(offer.link));
+                : union(
+                    offer.set, own.other(offer.link), own.votes(offer.link), own.money(offer.link));
         offers.add(bestOffer(set, affinity));
       }
     }
@@ -107,7 +111,8 @@ final class Dendrogram {
   void joinSmallest(int most) {
     PriorityQueue<Integer> roots =
         new PriorityQueue<>(
-            Comparator.comparingDouble((Integer set) -> body[set].size()).thenComparing(set -> set));
+            Comparator.comparingDouble((Integer set) -> body[set].size())
+                .thenComparing(set -> set));
     for (int set = 0; set < sets; set++) {
       if (parent[set] == NONE) {
         roots.add(set);

@@ -16,7 +16,12 @@ record Nodes(Body[] body, Links[] links) {
     for (int v = 0; v < size.length; v++) {
       body[v] =
           new Body(
-              size[v], votes.volume()[v], votes.cut()[v], money.volume()[v], money.cut()[v], v < rings);
+              size[v],
+              votes.volume()[v],
+              votes.cut()[v],
+              money.volume()[v],
+              money.cut()[v],
+              v < rings);
       for (int e = byVotes.start()[v]; e < byVotes.start()[v + 1]; e++) {
         summer.add(byVotes.target()[e], byVotes.weight()[e], 0);
       }

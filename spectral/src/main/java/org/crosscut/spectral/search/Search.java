@@ -1,10 +1,9 @@
 package org.crosscut.spectral.search;
 
-import static org.crosscut.spectral.tuning.Tuning.TUNING;
 import static org.crosscut.spectral.search.Dendrogram.NONE;
+import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.crosscut.graph.Graph;
 
 /**
@@ -42,13 +41,15 @@ public final class Search {
    * @param worth the objective, with the least price for each spare label
    * @param gain over the first labels, as a share
    */
-  public record Verdict(int clusters, int weak, int unclear, int adjacent, double worth, double gain) {
+  public record Verdict(
+      int clusters, int weak, int unclear, int adjacent, double worth, double gain) {
     public double[] fields() {
       return new double[] {clusters, weak, unclear, adjacent, worth, gain};
     }
 
     public static Verdict of(double[] fields) {
-      return new Verdict((int) fields[0], (int) fields[1], (int) fields[2], (int) fields[3], fields[4], fields[5]);
+      return new Verdict(
+          (int) fields[0], (int) fields[1], (int) fields[2], (int) fields[3], fields[4], fields[5]);
     }
   }
 
@@ -75,7 +76,8 @@ public final class Search {
    * @param size by node, its accounts
    * @param rings this many first nodes are rings
    */
-  public static Found run(double[] size, Layer votes, Layer money, int rings, int[] first, Goal goal) {
+  public static Found run(
+      double[] size, Layer votes, Layer money, int rings, int[] first, Goal goal) {
     return new Search(Nodes.of(size, votes, money, rings), first, goal).run();
   }
 
@@ -172,7 +174,9 @@ public final class Search {
     return label;
   }
 
-  /** Merges the clusters that lose least by it, down to k and then while a label gains too little. */
+  /**
+   * Merges the clusters that lose least by it, down to k and then while a label gains too little.
+   */
   private State mergedToK(State state) {
     int[] label = state.label;
     Dendrogram tree = new Dendrogram(nodes.merged(label, state.clusters));
@@ -215,9 +219,11 @@ public final class Search {
     Body left =
         state.clusters[own].minus(
             body, home < 0 ? 0 : around.votes(home), home < 0 ? 0 : around.money(home));
-    double bestGain = (1 + LEAST_GAIN) * objective.worth(state.clusters[own]) - objective.worth(left);
+    double bestGain =
+        (1 + LEAST_GAIN) * objective.worth(state.clusters[own]) - objective.worth(left);
     // Without this a small cluster would take tight scraps from anywhere, for their size.
-    double welcome = around.size() == 0 ? 0 : TUNING.welcomeShare() * around.votes(around.heaviest());
+    double welcome =
+        around.size() == 0 ? 0 : TUNING.welcomeShare() * around.votes(around.heaviest());
     Body joined = left;
     for (int link = 0; link < around.size(); link++) {
       if (link != home && around.votes(link) >= welcome) {

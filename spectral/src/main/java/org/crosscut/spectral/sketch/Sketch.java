@@ -92,7 +92,8 @@ public final class Sketch {
         sketch.whitening = whitening(Collectives.sum(graph.team(), gram));
       }
       double[] sums =
-          Collectives.sum(graph.team(), Parallel.sums(graph.owned(), GRAIN, ROWS + 1, sketch::round));
+          Collectives.sum(
+              graph.team(), Parallel.sums(graph.owned(), GRAIN, ROWS + 1, sketch::round));
       if (sums[LENGTH] == 0 || sums[COSINE] >= SETTLED_COSINE * sums[ROWS]) {
         break;
       }
@@ -184,7 +185,8 @@ public final class Sketch {
         addInPlace(before, earlier[v], 1);
         Arrays.fill(row, 0);
         addInPlace(row, rounded, 1);
-        sums[COSINE] += dot(row, before) / Math.sqrt(Math.max(1, dot(row, row) * dot(before, before)));
+        sums[COSINE] +=
+            dot(row, before) / Math.sqrt(Math.max(1, dot(row, row) * dot(before, before)));
         sums[DEGREE] += degree[v];
         sums[LENGTH] += rms;
         sums[ROWS]++;

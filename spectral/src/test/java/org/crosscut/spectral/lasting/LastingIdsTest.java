@@ -9,13 +9,13 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.crosscut.base.Method;
+import org.crosscut.base.Progress;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.base.Method;
-import org.crosscut.base.Progress;
 import org.crosscut.spectral.SmallGraphs;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.Solved;
@@ -72,7 +72,8 @@ class LastingIdsTest {
               return LastingIds.steady(graph, ones, matched, before, k, 2).label();
             });
 
-    assertArrayEquals(ring, IntStream.range(0, vertices).filter(v -> label[v] == label[0]).toArray());
+    assertArrayEquals(
+        ring, IntStream.range(0, vertices).filter(v -> label[v] == label[0]).toArray());
     long stayed = IntStream.range(0, vertices).filter(v -> label[v] == night[v]).count();
     assertTrue(stayed > 0.9 * vertices, stayed + " accounts kept their id");
   }

@@ -2,7 +2,6 @@ package org.crosscut.spectral.multilevel;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
@@ -197,7 +196,8 @@ class MultilevelTest {
               .flatMapToInt(Arrays::stream)
               .map(v -> label[v])
               .toArray();
-      assertEquals(1, IntStream.range(1, path.length).filter(at -> path[at] != path[at - 1]).count());
+      assertEquals(
+          1, IntStream.range(1, path.length).filter(at -> path[at] != path[at - 1]).count());
     }
   }
 

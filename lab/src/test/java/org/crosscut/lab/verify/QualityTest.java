@@ -1,0 +1,102 @@
+package org.crosscut.lab.verify;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Named.named;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosscut.base.Method;
+import org.crosscut.base.Progress;
+import org.crosscut.graph.Graph;
+import org.crosscut.lab.central.Central;
+import org.crosscut.lab.generate.Dataset;
+import org.crosscut.lab.generate.Towns;
+import org.crosscut.node.inprocess.Switchboard;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Whole rounds on the shapes of graph that have misled the default method, under every rule. */
+class QualityTest {
+  private static final long SEED = 7;
+
+  @TempDir Path folder;
+
+  static Stream<Arguments> shapes() {
+    Dataset ten = new Towns(10, 200, 8, 0.1, 0).build(SEED);
+    Dataset five = new Towns(5, 200, 8, 0.1, 1).build(SEED);
+    return Stream.of(
+        arguments(named("sparse", new Towns(2, 5000, 4, 0.35, 0).build(SEED)), 2),
+        arguments(named("majority", new Towns(12, 3500, 200, 8, 0.05, 0).build(SEED)), 12),
+        arguments(
+            named("merchants", new Towns(12, 300, 8, 0.05, 1).shopping(10, 3, 0.3, SEED)), 12),
+        arguments(named("long chains", Towns.withChains(ten, 5, 600, 0)), 10),
+        arguments(named("wide chains", Towns.withChains(five, 120, 19, 3)), 5),
+        arguments(named("wide amounts", new Towns(4, 500, 8, 0.15, 3).build(SEED)), 4),
+        arguments(named("cliques", Towns.circleOfCliques(120, 4)), 120));
+  }
+
+  @ParameterizedTest
+  @MethodSource("shapes")
+  void aRoundKeepsEveryBoundAndFindsWhatTheEigenvectorsFind(Dataset data, int k) {
+    try (Rounds rounds = new Rounds(data, folder)) {
+      Rounds.Labelled ours =
+          rounds.labelled(
+              rounds
+                  .round(rounds.load(false), SEED, k, Method.MULTILEVEL, 1)
+                  .attempt(new Switchboard(), site -> site == data.banks() ? 2 : 1));
+      Quality quality = quality(ours.graph(), k, ours.planted());
+
+      assertEquals(List.of(), failures(quality, ours.label()));
+      double index = Agreement.adjustedRandIndex(ours.planted(), ours.label());
+      double theirs =
+          Agreement.adjustedRandIndex(ours.planted(), requireNonNull(quality.regularized()));
+      assertTrue(index >= theirs - 0.03, index + " against " + theirs);
+    }
+  }
+
+  /** Its conductances are lower than those of the right answer. */
+  @Test
+  void aGiantWithTightPairsFailsOnlyTheGrain() {
+    Dataset towns = new Towns(3, 100, 8, 0.2, 0).build(SEED);
+    try (Rounds rounds = new Rounds(towns, folder)) {
+      Graph plain = rounds.whole();
+      float[] weight = plain.weight().clone();
+      int[] label = new int[plain.owned()];
+      for (int pair = 1; pair < 3; pair++) {
+        int one = 100 * pair;
+        int other = plain.target()[plain.start()[one]];
+        label[one] = label[other] = pair;
+        for (int[] ends : new int[][] {{one, other}, {other, one}}) {
+          IntStream.range(plain.start()[ends[0]], plain.start()[ends[0] + 1])
+              .filter(entry -> plain.target()[entry] == ends[1])
+              .forEach(entry -> weight[entry] = 5000);
+        }
+      }
+      int[] planted = IntStream.range(0, label.length).map(towns.clusterOf()).toArray();
+
+      assertEquals(
+          List.of("grain"), failures(quality(plain.withWeights(weight), 3, planted), label));
+    }
+  }
+
+  private static Quality quality(Graph graph, int k, int[] planted) {
+    Quality quality =
+        new Quality(graph, k, Central.cluster(graph, k, Method.MULTILEVEL, SEED, Progress.NONE));
+    quality.addIndependentRuns(Method.MULTILEVEL, planted);
+    return quality;
+  }
+
+  private static List<String> failures(Quality quality, int[] label) {
+    Report report = new Report(_ -> {});
+    quality.check(label, report);
+    return report.failures().stream().map(Report.Check::name).toList();
+  }
+}
