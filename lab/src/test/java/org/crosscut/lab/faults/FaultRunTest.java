@@ -27,10 +27,17 @@ import org.junit.jupiter.api.io.TempDir;
 class FaultRunTest {
   private static final long SEED = 1;
 
-  /** Each holds up all rounds for 20 s or more, so they are left to {@code crosscut faults}. */
+  /** Left to {@code crosscut faults}. Those of disks and workers have tests of their own too. */
   private static final EnumSet<Fault.Kind> SLOW =
       EnumSet.of(
-          Fault.Kind.STALL_IN, Fault.Kind.STALL_OUT, Fault.Kind.LOST_HUB, Fault.Kind.FAILING_DISKS);
+          Fault.Kind.STALL_IN,
+          Fault.Kind.STALL_OUT,
+          Fault.Kind.LOST_HUB,
+          Fault.Kind.FAILING_DISK,
+          Fault.Kind.FAILING_DISKS,
+          Fault.Kind.FULL_DISK,
+          Fault.Kind.PAUSE_WORKER,
+          Fault.Kind.PART_WORKERS);
 
   @Test
   void everyPromiseHoldsThroughEveryKindOfFault(
