@@ -50,7 +50,7 @@ final class AcrossRanks {
     search.absorbNeighboursOfCore();
     do {
       graph.refreshChanged(root, mark -> Arrays.stream(search.open).forEach(mark));
-      search.open = search.outsideCore(search.open);
+      search.open = search.unsettled();
     } while (search.hook());
     return search.nameCore();
   }
@@ -162,6 +162,22 @@ final class AcrossRanks {
       jumped = anywhere(Roots.of(graph, root, outsideCore(open)).copyFromRootsInPlace(root));
     }
     return true;
+  }
+
+  /**
+   * A vertex with no edge is a component by itself, and its neighbours need hear that only once.
+   */
+  private int[] unsettled() {
+    return Arrays.stream(outsideCore(open)).filter(this::hasEdge).toArray();
+  }
+
+  private boolean hasEdge(int v) {
+    for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {
+      if (graph.weight()[e] > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int[] outsideCore(int[] vertices) {

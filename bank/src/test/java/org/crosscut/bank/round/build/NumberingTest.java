@@ -2,9 +2,11 @@ package org.crosscut.bank.round.build;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.crosscut.bsp.LocalTeams;
@@ -23,9 +25,23 @@ class NumberingTest {
   private final int[] degree = random.ints(PLACES, 0, 20).toArray();
 
   /**
-   * Each label has about half the accounts of the one before, so some are too small for a block.
+   * A tenth of the accounts have labels of their own. Each other label has about half the accounts
+   * of the one before, so some are too small for a block.
    */
-  private final int[] label = random.ints(PLACES).map(Integer::numberOfTrailingZeros).toArray();
+  private final int[] label =
+      IntStream.range(0, PLACES)
+          .map(
+              p -> p % 10 == 0 ? Integer.SIZE + p : Integer.numberOfTrailingZeros(random.nextInt()))
+          .toArray();
+
+  @Test
+  void aSmallRestIsDealtAmongTheBlocksByTheirSizes() {
+    Int2IntOpenHashMap sizes = new Int2IntOpenHashMap(Map.of(1, 30_000, 2, 10_000));
+    IntStream.range(3, 1003).forEach(lone -> sizes.put(lone, 1));
+    Blocks blocks = new Blocks(Team.SOLO, sizes);
+    assertEquals(750, IntStream.range(3, 1003).filter(lone -> blocks.of(lone) == 1).count(), 50);
+    assertEquals(0, IntStream.range(3, 1003).filter(lone -> blocks.of(lone) == 0).count());
+  }
 
   @Test
   void anyTeamNumbersByBlockThenSideThenDegreeThenBadge() {
@@ -52,7 +68,7 @@ class NumberingTest {
 
   private List<Integer> plainOrder() {
     List<Integer> live = IntStream.range(0, PLACES).filter(p -> degree[p] > 0).boxed().toList();
-    int[] size = new int[Integer.SIZE + 1];
+    int[] size = new int[Integer.SIZE + PLACES];
     live.stream().filter(p -> AccountHashes.side(badge[p]) == 0).forEach(p -> size[label[p]]++);
     return live.stream()
         .sorted(

@@ -62,6 +62,7 @@ public final class EdgeRates {
     Sweep.slots(
         share,
         (from, to) -> {
+          resistances.cuts().prefetch(from, to);
           for (int slot = from; slot < to; slot++) {
             rates.describe(slot);
           }

@@ -7,6 +7,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.Budget;
 import org.crosscut.spectral.sparsify.resistance.Resistances;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
+import org.crosscut.spectral.sparsify.rows.Prefetch;
 import org.crosscut.spectral.sparsify.rows.Strip;
 import org.crosscut.spectral.sparsify.rows.Sweep;
 
@@ -120,7 +121,8 @@ public final class KeptWeights {
       Sweep.rows(
           share,
           (from, to) -> {
-            for (int v = from; v < to; v++) {
+            for (int v = from, fetched = first ? to : from; v < to; v++) {
+              fetched = v < fetched ? fetched : Prefetch.neighbours(share, v, to, before, 1);
               after[v] = room[v] > 0 ? nextPull(v, before[v], first ? 0 : gift(v, before)) : 0;
             }
           });
@@ -198,21 +200,30 @@ public final class KeptWeights {
 
   /** Either end could list an edge. Parity spreads that evenly over the ranks. */
   private EdgeList list(int from, int to) {
-    int[] start = share.start();
-    int[] target = share.target();
-    EdgeList edges = new EdgeList(start[to] - start[from] + 1);
-    for (int v = from; v < to; v++) {
-      for (int e = start[v]; e < start[v + 1]; e++) {
-        edges.addIf(Magnitudes.oneIfBelow(0, byEntry[e]), v, target[e], byEntry[e]);
+    Strip strip = new Strip(share, from, to);
+    float[] weight = strip.newFloats();
+    int[] places = strip.newInts();
+    EdgeList edges = new EdgeList((share.start()[to] - share.start()[from]) / 4);
+    while (strip.next()) {
+      strip.read(byEntry, weight);
+      strip.asBits(weight, places);
+      flagKeptInPlace(strip.size(), places);
+      int count = strip.listInPlace(places);
+      edges.makeRoom(count);
+      for (int i = 0, v = strip.firstRow(); i < count; i++) {
+        v = strip.rowOf(places[i], v);
+        int u = share.target()[strip.first() + places[i]];
+        int near = share.first() + v;
+        int far = share.globalId(u);
+        edges.addIf(((near - far) >>> 31) ^ ((near ^ far) & 1), v, u, weight[places[i]]);
       }
     }
-    EdgeList listed = new EdgeList(edges.size() + 1);
-    for (int i = 0; i < edges.size(); i++) {
-      int near = share.first() + edges.from()[i];
-      int far = share.globalId(edges.to()[i]);
-      int isHere = ((near - far) >>> 31) ^ ((near ^ far) & 1);
-      listed.addIf(isHere, edges.from()[i], edges.to()[i], edges.weight()[i]);
+    return edges;
+  }
+
+  private static void flagKeptInPlace(int size, int[] weight) {
+    for (int i = 0; i < size; i++) {
+      weight[i] = Math.min(weight[i], 1);
     }
-    return listed.trimmed();
   }
 }

@@ -1,40 +1,30 @@
 package org.crosscut.spectral.sparsify.draw;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.crosscut.base.Counts;
 import org.crosscut.base.Parallel;
-import org.crosscut.bsp.Collectives;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.spectral.sparsify.rows.Prefetch;
+import org.crosscut.spectral.sparsify.rows.Sweep;
 
 /**
  * Writes what one end has decided about an edge to both of its entries, on whatever ranks.
  *
- * <p>The far entries are found by binary searches, in batches so that their cache misses overlap.
- * One thread uses an instance.
+ * <p>The far entries are found by binary searches. Those are first sorted by row, so that they go
+ * through the share from front to back.
  */
 final class Twins {
-  /** An edge travels as its far end, its near end and its value. */
+  /** A <em>note</em> to the far end has its row there, the near end's global id, and the value. */
   private static final int FIELDS = 3;
 
-  private final Graph graph;
-  private final float[] byEntry;
-  private final boolean[] touched;
+  /** Notes are dealt to buckets of neighbouring rows, whose entries fit the cache. */
+  private static final int BUCKET_BITS = 9;
 
-  // By search: the row's first entry and length, the global id sought, and the value to write.
-  private final int[] low = new int[Prefetch.ROWS];
-  private final int[] span = new int[Prefetch.ROWS];
-  private final int[] sought = new int[Prefetch.ROWS];
-  private final float[] value = new float[Prefetch.ROWS];
-  private int searches;
-
-  private Twins(Graph graph, float[] byEntry, boolean[] touched) {
-    this.graph = graph;
-    this.byEntry = byEntry;
-    this.touched = touched;
-  }
+  private Twins() {}
 
   /**
    * Collective.
@@ -44,80 +34,96 @@ final class Twins {
    */
   static boolean[] copyInPlace(Graph graph, float[] byEntry, List<EdgeList> decided) {
     boolean[] touched = new boolean[graph.owned()];
-    Parallel.forEach(decided.size(), i -> new Twins(graph, byEntry, touched).write(decided.get(i)));
+    List<int[][]> byList =
+        Parallel.map(decided.size(), i -> writeNear(graph, decided.get(i), byEntry, touched));
+    List<int[]> notes = new ArrayList<>();
+    byList.forEach(hereAndAway -> notes.add(hereAndAway[0]));
     if (graph.team().size() > 1) {
-      int[][] arrived = Collectives.exchange(graph.team(), messages(graph, decided));
-      Parallel.forEach(arrived.length, i -> new Twins(graph, byEntry, touched).write(arrived[i]));
+      for (byte[] message : graph.team().exchange(messages(graph, byList))) {
+        notes.add(Packed.ints(message));
+      }
     }
+    int[] start = new int[(graph.owned() >> BUCKET_BITS) + 2];
+    int[] sorted = byBucket(notes, start);
+    Parallel.forRange(
+        start.length - 1,
+        Sweep.GRAIN >> BUCKET_BITS,
+        (from, to) -> {
+          for (int at = start[from]; at < start[to]; at += FIELDS) {
+            touched[sorted[at]] = true;
+            byEntry[find(graph, sorted[at], sorted[at + 1])] = Float.intBitsToFloat(sorted[at + 2]);
+          }
+        });
     return touched;
   }
 
-  private void write(EdgeList edges) {
+  /** Returns the notes to rows here, and then the others, which have a slot in place of a row. */
+  private static int[][] writeNear(
+      Graph graph, EdgeList edges, float[] byEntry, boolean[] touched) {
+    int[][] notes = new int[2][FIELDS * edges.size()];
+    int[] sizes = new int[2];
     for (int i = 0; i < edges.size(); i++) {
-      int v = edges.from()[i];
       int u = graph.target()[edges.to()[i]];
       byEntry[edges.to()[i]] = edges.weight()[i];
-      touched[v] = true;
-      if (u < graph.owned()) {
-        seek(u, graph.first() + v, edges.weight()[i]);
+      touched[edges.from()[i]] = true;
+      int isAway = (graph.owned() - 1 - u) >>> 31;
+      int[] into = notes[isAway];
+      into[sizes[isAway]] = u;
+      into[sizes[isAway] + 1] = graph.first() + edges.from()[i];
+      into[sizes[isAway] + 2] = Float.floatToRawIntBits(edges.weight()[i]);
+      sizes[isAway] += FIELDS;
+    }
+    return new int[][] {Arrays.copyOf(notes[0], sizes[0]), Arrays.copyOf(notes[1], sizes[1])};
+  }
+
+  private static byte[][] messages(Graph graph, List<int[][]> byList) {
+    IntArrayList[] messages = new IntArrayList[graph.team().size()];
+    Arrays.setAll(messages, _ -> new IntArrayList());
+    for (int[][] hereAndAway : byList) {
+      int[] away = hereAndAway[1];
+      for (int at = 0; at < away.length; at += FIELDS) {
+        away[at] = graph.globalId(away[at]);
+      }
+      for (int at = 0; at < away.length; at += FIELDS) {
+        int rank = graph.partition().owner(away[at]);
+        messages[rank].add(away[at] - graph.partition().first(rank));
+        messages[rank].add(away[at + 1]);
+        messages[rank].add(away[at + 2]);
       }
     }
-    finishBatch();
+    return Arrays.stream(messages)
+        .map(notes -> Packed.of(notes.toIntArray()))
+        .toArray(byte[][]::new);
   }
 
-  private void write(int[] message) {
-    for (int at = 0; at < message.length; at += FIELDS) {
-      seek(message[at] - graph.first(), message[at + 1], Float.intBitsToFloat(message[at + 2]));
+  /** Fills {@code start} with where each bucket's notes begin. */
+  private static int[] byBucket(List<int[]> lists, int[] start) {
+    for (int[] notes : lists) {
+      for (int at = 0; at < notes.length; at += FIELDS) {
+        start[notes[at] >> BUCKET_BITS] += FIELDS;
+      }
     }
-    finishBatch();
+    int[] sorted = new int[Counts.toStartsInPlace(start)];
+    int[] next = start.clone();
+    for (int[] notes : lists) {
+      for (int at = 0; at < notes.length; at += FIELDS) {
+        int to = next[notes[at] >> BUCKET_BITS];
+        next[notes[at] >> BUCKET_BITS] = to + FIELDS;
+        sorted[to] = notes[at];
+        sorted[to + 1] = notes[at + 1];
+        sorted[to + 2] = notes[at + 2];
+      }
+    }
+    return sorted;
   }
 
-  private void seek(int row, int id, float newValue) {
-    touched[row] = true;
-    low[searches] = graph.start()[row];
-    span[searches] = graph.start()[row + 1] - graph.start()[row];
-    sought[searches] = id;
-    value[searches++] = newValue;
-    if (searches == Prefetch.ROWS) {
-      finishBatch();
-    }
-  }
-
-  private void finishBatch() {
-    Prefetch.spans(graph.target(), low, span, searches);
-    for (int i = 0; i < searches; i++) {
-      low[i] = find(low[i], span[i], sought[i]);
-    }
-    for (int i = 0; i < searches; i++) {
-      byEntry[low[i]] = value[i];
-    }
-    searches = 0;
-  }
-
-  /** The entry that leads to a global id, by a binary search without branches. */
-  private int find(int first, int length, int id) {
+  /** The entry of a row that leads to a global id, by a binary search without branches. */
+  private static int find(Graph graph, int row, int id) {
     int[] target = graph.target();
-    int entry = first;
-    for (int left = length; left > 1; left -= left >> 1) {
+    int entry = graph.start()[row];
+    for (int left = graph.start()[row + 1] - entry; left > 1; left -= left >> 1) {
       entry += left >> 1 & ~((id - graph.globalId(target[entry + (left >> 1)])) >> 31);
     }
     return entry;
-  }
-
-  private static int[][] messages(Graph graph, List<EdgeList> decided) {
-    IntArrayList[] messages = new IntArrayList[graph.team().size()];
-    Arrays.setAll(messages, _ -> new IntArrayList());
-    for (EdgeList edges : decided) {
-      for (int i = 0; i < edges.size(); i++) {
-        int u = graph.target()[edges.to()[i]];
-        if (u >= graph.owned()) {
-          IntArrayList message = messages[graph.partition().owner(graph.globalId(u))];
-          message.add(graph.globalId(u));
-          message.add(graph.globalId(edges.from()[i]));
-          message.add(Float.floatToRawIntBits(edges.weight()[i]));
-        }
-      }
-    }
-    return Arrays.stream(messages).map(IntArrayList::toIntArray).toArray(int[][]::new);
   }
 }

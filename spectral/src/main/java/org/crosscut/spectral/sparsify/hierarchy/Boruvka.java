@@ -9,6 +9,7 @@ import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
+import org.crosscut.spectral.sparsify.rows.Prefetch;
 import org.crosscut.spectral.sparsify.rows.Strip;
 import org.crosscut.spectral.sparsify.rows.Sweep;
 
@@ -150,9 +151,17 @@ public final class Boruvka {
    */
   private IntArrayList choose(int from, int to, AtomicLongArray choices) {
     IntArrayList leaders = new IntArrayList();
+    int[] rivals = new int[to - from];
+    int count = 0;
     for (int v = from; v < to; v++) {
+      rivals[count] = v;
+      count += mayLead(v, choices.getOpaque(set[v]));
+    }
+    for (int i = 0, fetched = 0; i < count; i++) {
+      fetched = i < fetched ? fetched : prefetch(rivals, i, count, choices);
+      int v = rivals[i];
       long toBeat = choices.get(set[v]);
-      if (best[v] >>> Integer.SIZE >= Math.max(1, toBeat >>> Integer.SIZE)) {
+      if (mayLead(v, toBeat) > 0) {
         best[v] = bestLeaving(v);
         if (best[v] >= Math.max(1, toBeat)) {
           // Looks again rather than test the swap, whose rare failure would discard compiled code.
@@ -164,6 +173,23 @@ public final class Boruvka {
       }
     }
     return leaders;
+  }
+
+  /** One if the row's last best is at least level with a choice, and else zero. */
+  private int mayLead(int v, long toBeat) {
+    return (int) (~((best[v] >>> Integer.SIZE) - Math.max(1, toBeat >>> Integer.SIZE)) >>> 63);
+  }
+
+  /** Fetches the sets beside the next few rows that may still lead, and returns where they end. */
+  private int prefetch(int[] rows, int from, int to, AtomicLongArray choices) {
+    int end = Math.min(to, from + Prefetch.ROWS / 4);
+    for (int i = from; i < end; i++) {
+      int v = rows[i];
+      if (mayLead(v, choices.getOpaque(set[v])) > 0) {
+        Prefetch.rows(set, 1, share.target(), share.start()[v], share.start()[v + 1]);
+      }
+    }
+    return end;
   }
 
   private long bestLeaving(int v) {

@@ -58,6 +58,9 @@ public record Hierarchy(int[] firstSet, List<Sets> rounds, List<int[]> parents) 
    * two paths differ tells in how many of those rounds the vertices are apart.
    */
   private static final class Paths {
+    private static final int ENTRIES_A_BATCH = 1 << 10;
+    private static final int RUNS_A_THREAD = 16;
+
     private final Graph share;
     private final int[] firstSet;
     private final List<Sets> rounds;
@@ -94,45 +97,82 @@ public record Hierarchy(int[] firstSet, List<Sets> rounds, List<int[]> parents) 
     /** Returns the number of rounds done. */
     int addCuts(int[] rows) {
       int width = rounds.size() + 1;
-      double[] ofFirstSet = new double[Math.multiplyExact(pathOfFirstSet.length, width)];
-      int i = 0;
-      for (float[] ofRow :
-          Parallel.mapRanges(rows.length, Sweep.GRAIN, (from, to) -> sumRows(rows, from, to))) {
-        for (int at = 0; at < ofRow.length; at += width, i++) {
-          for (int apart = 1; apart < width; apart++) {
-            ofFirstSet[firstSet[rows[i]] * width + apart] += ofRow[at + apart];
+      // A few runs at a time, so that their sums stay small.
+      int stride = Sweep.GRAIN * RUNS_A_THREAD * Parallel.threads();
+      for (int base = 0; base < rows.length; base += stride) {
+        int first = base;
+        for (Sums sums :
+            Parallel.mapRanges(
+                Math.min(stride, rows.length - base),
+                Sweep.GRAIN,
+                (from, to) -> sumRows(rows, first + from, first + to))) {
+          for (int row = 0; row < sums.path.length; row++) {
+            add(sums.path[row], sums.weight, row * width);
           }
-        }
-      }
-      for (int set = 0; set < pathOfFirstSet.length; set++) {
-        double leaving = 0;
-        for (int round = rounds.size() - 1; round >= 0; round--) {
-          leaving += ofFirstSet[set * width + round + 1];
-          long number = (pathOfFirstSet[set] & ((1L << shift[round + 1]) - 1)) >>> shift[round];
-          rounds.get(round).add((int) number, leaving, 0, 0);
         }
       }
       return rounds.size();
     }
 
-    /** For each row, its weight by the number of rounds in which the ends are apart. */
-    private float[] sumRows(int[] rows, int from, int to) {
+    private void add(long path, float[] weight, int at) {
+      double leaving = 0;
+      for (int round = rounds.size() - 1; round >= 0; round--) {
+        leaving += weight[at + round + 1];
+        long number = (path & ((1L << shift[round + 1]) - 1)) >>> shift[round];
+        rounds.get(round).addCut((int) number, leaving);
+      }
+    }
+
+    /** For each row, its path, and its weight by the number of rounds that part the ends. */
+    private record Sums(long[] path, float[] weight) {}
+
+    /** The far ends' paths are read first, in flat loops that overlap their cache misses. */
+    private Sums sumRows(int[] rows, int from, int to) {
+      int[] start = share.start();
       int width = rounds.size() + 1;
-      float[] sums = new float[(to - from) * width];
+      Sums sums = new Sums(new long[to - from], new float[(to - from) * width]);
       for (int i = from; i < to; i++) {
-        sumRow(rows[i], sums, (i - from) * width);
+        sums.path[i - from] = pathOfFirstSet[firstSet[rows[i]]];
+      }
+      int[] far = new int[0];
+      long[] path = new long[0];
+      for (int i = from; i < to; ) {
+        int end = i;
+        int size = 0;
+        for (; end < to && size < ENTRIES_A_BATCH; end++) {
+          int length = start[rows[end] + 1] - start[rows[end]];
+          far =
+              size + length <= far.length ? far : Arrays.copyOf(far, 2 * ENTRIES_A_BATCH + length);
+          System.arraycopy(share.target(), start[rows[end]], far, size, length);
+          size += length;
+        }
+        path = path.length < size ? new long[far.length] : path;
+        readPaths(size, far, path);
+        for (int place = 0; i < end; i++) {
+          place =
+              sumRow(rows[i], sums.path[i - from], path, place, sums.weight, (i - from) * width);
+        }
       }
       return sums;
     }
 
-    private void sumRow(int v, float[] sums, int at) {
-      int[] target = share.target();
-      float[] weight = share.weight();
-      long near = pathOfFirstSet[firstSet[v]];
-      for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
-        long far = pathOfFirstSet[firstSet[target[e]]];
-        sums[at + roundsApart[Long.numberOfLeadingZeros(near ^ far)]] += weight[e];
+    private void readPaths(int size, int[] slots, long[] into) {
+      for (int i = 0; i < size; i++) {
+        slots[i] = firstSet[slots[i]];
       }
+      for (int i = 0; i < size; i++) {
+        into[i] = pathOfFirstSet[slots[i]];
+      }
+    }
+
+    /** Returns the place in {@code far} after the row's. */
+    private int sumRow(int v, long near, long[] far, int firstPlace, float[] sums, int at) {
+      float[] weight = share.weight();
+      int place = firstPlace;
+      for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
+        sums[at + roundsApart[Long.numberOfLeadingZeros(near ^ far[place++])]] += weight[e];
+      }
+      return place;
     }
   }
 }

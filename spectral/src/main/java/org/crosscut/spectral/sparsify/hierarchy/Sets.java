@@ -99,6 +99,10 @@ public final class Sets {
     return entries[set];
   }
 
+  void addCut(int set, double more) {
+    cut[set] += more;
+  }
+
   void add(int set, double moreCut, double moreVolume, long moreEntries) {
     cut[set] += moreCut;
     volume[set] += moreVolume;

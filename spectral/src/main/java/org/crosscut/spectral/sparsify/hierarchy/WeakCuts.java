@@ -2,9 +2,11 @@ package org.crosscut.spectral.sparsify.hierarchy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.rows.Locality;
+import org.crosscut.spectral.sparsify.rows.Prefetch;
 
 /**
  * The resistance that the sets of a {@link Hierarchy} add, where they hang on by little.
@@ -36,41 +38,51 @@ public final class WeakCuts {
   private static final double TYPICAL_WEIGHT_SLACK = 4;
 
   /**
-   * One round's sets.
+   * One round's sets. A climb reads all of a set's figures, so they stand side by side:
    *
-   * @param parent the number of each in the next round
-   * @param resistance what its cut adds between a member and any other vertex
-   * @param toBulk the same towards the bulk; zero for the set with most of the share's entries
-   * @param slowness one over the eigenvalue that a slow mode in it is feared to have
-   * @param slownessAWeight that, at most, for each unit of a member's mean weight. One vast payment
-   *     inside a set makes its volume vast, but its other members no farther.
+   * <ul>
+   *   <li>its number in the next round;
+   *   <li>the resistance that its cut adds between a member and any other vertex;
+   *   <li>its slowness, which is one over the eigenvalue that a slow mode in it is feared to have;
+   *   <li>that, at most, for each unit of a member's mean weight. One vast payment inside a set
+   *       makes its volume vast, but its other members no farther.
+   * </ul>
    */
-  private record Level(
-      int[] parent, float[] resistance, float[] toBulk, float[] slowness, float[] slownessAWeight) {
-    Level(int[] parent) {
-      this(
-          parent,
-          new float[parent.length],
-          new float[parent.length],
-          new float[parent.length],
-          new float[parent.length]);
+  private record Level(int[] figures) {
+    private static final int FIGURES = 4;
+
+    Level(int sets) {
+      this(new int[Math.multiplyExact(sets, FIGURES)]);
+    }
+
+    void set(int set, int parent, float resistance, float slowness, float slownessAWeight) {
+      figures[FIGURES * set] = parent;
+      figures[FIGURES * set + 1] = Float.floatToRawIntBits(resistance);
+      figures[FIGURES * set + 2] = Float.floatToRawIntBits(slowness);
+      figures[FIGURES * set + 3] = Float.floatToRawIntBits(slownessAWeight);
+    }
+
+    int parent(int set) {
+      return figures[FIGURES * set];
+    }
+
+    float resistance(int set) {
+      return Float.intBitsToFloat(figures[FIGURES * set + 1]);
     }
 
     float slowness(int set, float meanWeight) {
-      return Math.min(slowness[set], slownessAWeight[set] * meanWeight);
+      return Math.min(
+          Float.intBitsToFloat(figures[FIGURES * set + 2]),
+          Float.intBitsToFloat(figures[FIGURES * set + 3]) * meanWeight);
     }
 
-    /** The larger of each figure of a set and of its parent. */
-    Level under(Level above) {
-      Level most = new Level(parent);
-      for (int set = 0; set < parent.length; set++) {
-        most.resistance[set] = Math.max(resistance[set], above.resistance[parent[set]]);
-        most.toBulk[set] = Math.max(toBulk[set], above.toBulk[parent[set]]);
-        most.slowness[set] = Math.max(slowness[set], above.slowness[parent[set]]);
-        most.slownessAWeight[set] =
-            Math.max(slownessAWeight[set], above.slownessAWeight[parent[set]]);
+    /** Gives each set the larger of each of its figures and its parent's. None is negative. */
+    void raiseInPlace(Level above) {
+      for (int at = 0; at < figures.length; at += FIGURES) {
+        for (int i = 1; i < FIGURES; i++) {
+          figures[at + i] = Math.max(figures[at + i], above.figures[FIGURES * figures[at] + i]);
+        }
       }
-      return most;
     }
   }
 
@@ -79,7 +91,10 @@ public final class WeakCuts {
   private final long allEntries;
   private final List<Level> levels = new ArrayList<>();
 
-  /** By set of the first round, the most that it or any set above it has. */
+  /**
+   * By set of the first round, the most that it or any set above it has. Its resistance is that
+   * towards the bulk, which is zero for the set with most of the share's entries.
+   */
   private final Level worst;
 
   /** Collective. */
@@ -90,12 +105,17 @@ public final class WeakCuts {
     hierarchy.weigh(share, locality);
     double[] ofBulk = hierarchy.rounds().stream().mapToDouble(this::resistanceOfBulk).toArray();
     ofBulk = Collectives.reduce(share.team(), ofBulk, Math::max);
-    for (int round = 0; round < ofBulk.length; round++) {
+    Level above = null;
+    for (int round = ofBulk.length - 1; round >= 0; round--) {
       Sets sets = hierarchy.rounds().get(round);
-      levels.add(level(sets, hierarchy.parents().get(round), (float) ofBulk[round]));
+      levels.addFirst(level(sets, hierarchy.parents().get(round)));
+      Level most = towardsBulk(sets, levels.getFirst(), (float) ofBulk[round]);
+      if (above != null) {
+        most.raiseInPlace(above);
+      }
+      above = most;
     }
-    this.worst =
-        levels.reversed().stream().reduce((above, level) -> level.under(above)).orElseThrow();
+    this.worst = Objects.requireNonNull(above);
   }
 
   /**
@@ -111,20 +131,28 @@ public final class WeakCuts {
     return 0;
   }
 
-  private Level level(Sets sets, int[] parent, float beyondBulk) {
-    Level level = new Level(parent);
+  private Level level(Sets sets, int[] parent) {
+    Level level = new Level(parent.length);
     for (int set = 0; set < sets.count(); set++) {
       double cut = sets.cut(set);
-      level.resistance[set] = resistance(cut, sets.volume(set));
-      if (!isBulk(sets, set)) {
-        level.toBulk[set] = Math.max(level.resistance[set], beyondBulk);
-        if (cut > 0) {
-          level.slowness[set] = slownessOf(sets.volume(set) / cut);
-          level.slownessAWeight[set] = slownessOf(TYPICAL_WEIGHT_SLACK * sets.entries(set) / cut);
-        }
-      }
+      boolean isSlow = cut > 0 && !isBulk(sets, set);
+      level.set(
+          set,
+          parent[set],
+          resistance(cut, sets.volume(set)),
+          isSlow ? slownessOf(sets.volume(set) / cut) : 0,
+          isSlow ? slownessOf(TYPICAL_WEIGHT_SLACK * sets.entries(set) / cut) : 0);
     }
     return level;
+  }
+
+  private Level towardsBulk(Sets sets, Level level, float beyondBulk) {
+    int[] figures = level.figures.clone();
+    for (int set = 0; set < sets.count(); set++) {
+      float resistance = isBulk(sets, set) ? 0 : Math.max(level.resistance(set), beyondBulk);
+      figures[Level.FIGURES * set + 1] = Float.floatToRawIntBits(resistance);
+    }
+    return new Level(figures);
   }
 
   private static float slownessOf(double hops) {
@@ -152,11 +180,11 @@ public final class WeakCuts {
     float slowness = LEAST_SLOWNESS;
     for (int round = 0, a = firstSet[v], b = firstSet[u]; a != b; round++) {
       Level level = levels.get(round);
-      weakest = Math.max(weakest, Math.max(level.resistance[a], level.resistance[b]));
+      weakest = Math.max(weakest, Math.max(level.resistance(a), level.resistance(b)));
       slowness = Math.max(slowness, level.slowness(a, locality.meanWeight(v)));
       slowness = Math.max(slowness, level.slowness(b, locality.meanWeight(u)));
-      a = level.parent[a];
-      b = level.parent[b];
+      a = level.parent(a);
+      b = level.parent(b);
     }
     return Math.max(weakest, slowness * variance);
   }
@@ -166,7 +194,12 @@ public final class WeakCuts {
    * is one, that holds most of the entries.
    */
   public float toBulk(int slot) {
-    return worst.toBulk[firstSet[slot]];
+    return worst.resistance(firstSet[slot]);
+  }
+
+  /** Brings what is asked about a run of slots into the cache. */
+  public void prefetch(int from, int to) {
+    Prefetch.rows(worst.figures, Level.FIGURES, firstSet, from, to);
   }
 
   /** The factor from a vertex's variance about the mean to a resistance. */
@@ -176,7 +209,7 @@ public final class WeakCuts {
     if (worst.slowness(set, locality.meanWeight(slot)) > slowness) {
       for (Level level : levels) {
         slowness = Math.max(slowness, level.slowness(set, locality.meanWeight(slot)));
-        set = level.parent[set];
+        set = level.parent(set);
       }
     }
     return slowness;

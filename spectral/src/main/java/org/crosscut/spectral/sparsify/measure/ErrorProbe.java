@@ -4,6 +4,7 @@ import java.util.List;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.sparsify.rows.Prefetch;
 import org.crosscut.spectral.sparsify.rows.Sweep;
 
 /**
@@ -103,8 +104,10 @@ final class ErrorProbe {
   }
 
   private void multiply(int from, int to) {
-    for (int v = from; v < to; v++) {
-      multiply(v);
+    for (int v = from; v < to; ) {
+      for (int end = Prefetch.neighbours(share, v, to, trials, SIDES); v < end; v++) {
+        multiply(v);
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.stream.DoubleStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.sparsify.rows.Prefetch;
 import org.crosscut.spectral.sparsify.rows.Sweep;
 
 /**
@@ -82,8 +83,10 @@ final class Noise {
 
   private double averageRun(int[] stars, int from, int to) {
     long[] sums = new long[ErrorProbe.SIDES];
-    for (int v = from; v < to; v++) {
-      averageRow(stars, v, sums);
+    for (int v = from; v < to; ) {
+      for (int end = Prefetch.neighbours(share, v, to, stars); v < end; v++) {
+        averageRow(stars, v, sums);
+      }
     }
     int entries = Math.max(RUN_ROWS, share.start()[to] - share.start()[from]);
     return (double) step * Math.min(sums[0], sums[1]) / entries;

@@ -37,6 +37,7 @@ public record Resistances(
     Sweep.rows(
         share,
         (from, to) -> {
+          cuts.prefetch(from, to);
           for (int v = from; v < to; v++) {
             toBulk[v] = cuts.toBulk(v);
             conductance[v] = 1 / (locality.local(v) + toBulk[v]);
@@ -46,6 +47,7 @@ public record Resistances(
     Sweep.rows(
         share,
         (from, to) -> {
+          cuts.prefetch(from, to);
           for (int v = from; v < to; v++) {
             toBulk[v] = Math.max(toBulk[v], cuts.slowness(v) * offCentre[v]);
           }

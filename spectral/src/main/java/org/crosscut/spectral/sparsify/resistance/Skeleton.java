@@ -9,6 +9,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.spectral.kernel.Kernel;
 import org.crosscut.spectral.sparsify.rows.Locality;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
+import org.crosscut.spectral.sparsify.rows.Prefetch;
 import org.crosscut.spectral.sparsify.rows.Sweep;
 
 /**
@@ -88,7 +89,8 @@ final class Skeleton {
 
   private Run sample(int from, int to) {
     Run run = new Run(to - from, (share.start()[to] - share.start()[from]) / 3);
-    for (int v = from; v < to; v++) {
+    for (int v = from, fetched = from; v < to; v++) {
+      fetched = v < fetched ? fetched : Prefetch.neighbours(share, v, to, mark);
       if (mark[v] != LEAF) {
         run.makeRoom(share.start()[v + 1] - share.start()[v]);
         sampleRow(v, run);

@@ -1,5 +1,7 @@
 package org.crosscut.spectral.sparsify.rows;
 
+import org.crosscut.graph.Graph;
+
 /**
  * Brings values that are about to be read into the cache.
  *
@@ -10,6 +12,8 @@ package org.crosscut.spectral.sparsify.rows;
 public final class Prefetch {
   /** Few enough rows that what they touch stays in the cache. */
   public static final int ROWS = 128;
+
+  private static final int ENTRIES = 1 << 10;
 
   /** Written only so that the JIT cannot drop the loads. */
   @SuppressWarnings("unused")
@@ -26,13 +30,34 @@ public final class Prefetch {
     keep(seen);
   }
 
-  /** The ends and the middle of each span of a table, for a binary search. None is empty. */
-  public static void spans(int[] table, int[] first, int[] length, int count) {
+  /**
+   * What some of a graph's rows name in a table by slot: those from {@code from} on, as many as fit
+   * the cache, and at least one. Returns the row after them, which is at most {@code to}.
+   */
+  public static int neighbours(Graph graph, int from, int to, int[] table) {
+    int end = batchEnd(graph.start(), from, to);
+    rows(table, 1, graph.target(), graph.start()[from], graph.start()[end]);
+    return end;
+  }
+
+  /** The same, for rows of {@code width} numbers. */
+  public static int neighbours(Graph graph, int from, int to, float[] table, int width) {
+    int end = batchEnd(graph.start(), from, to);
+    int[] target = graph.target();
     int seen = 0;
-    for (int i = 0; i < count; i++) {
-      seen += table[first[i]] + table[first[i] + length[i] / 2] + table[first[i] + length[i] - 1];
+    for (int e = graph.start()[from], last = graph.start()[end]; e < last; e++) {
+      seen += Float.floatToRawIntBits(table[target[e] * width]);
     }
     keep(seen);
+    return end;
+  }
+
+  private static int batchEnd(int[] start, int from, int to) {
+    int end = from + 1;
+    while (end < to && start[end] - start[from] < ENTRIES) {
+      end++;
+    }
+    return end;
   }
 
   /** Almost never writes, as all threads share the field's cache line. */
