@@ -26,6 +26,9 @@ import org.crosscut.bsp.Team;
 final class EdgeRouter {
   private static final int EDGES_A_SLICE = 1 << 18;
 
+  /** Room for most batches, counting the edges that go to two ranks. */
+  private static final int BYTES_AN_EDGE = 12;
+
   private EdgeRouter() {}
 
   static List<EdgeList> route(Team team, Partition partition, List<EdgeList> lists) {
@@ -55,13 +58,14 @@ final class EdgeRouter {
   /** One batch for each rank. */
   private static byte[][] write(EdgeSlice slice, Partition partition) {
     Batch[] batches = new Batch[partition.ranks()];
-    Arrays.setAll(batches, _ -> new Batch());
+    Arrays.setAll(
+        batches, _ -> new Batch(BYTES_AN_EDGE * (slice.to() - slice.from()) / batches.length));
     EdgeList edges = slice.edges();
-    for (int i = slice.from(); i < slice.to(); i++) {
+    for (int i = slice.from(), a = 0; i < slice.to(); i++) {
       int u = edges.from()[i];
       int v = edges.to()[i];
-      int a = partition.owner(u);
-      int b = partition.owner(v);
+      a = partition.owner(u, a);
+      int b = partition.owner(v, a);
       batches[a].add(u, v, edges.weight()[i]);
       if (a != b) {
         batches[b].add(u, v, edges.weight()[i]);
@@ -82,9 +86,13 @@ final class EdgeRouter {
   }
 
   private static final class Batch {
-    private final ByteWriter edges = new ByteWriter();
+    private final ByteWriter edges;
     private int count;
     private int lastFrom;
+
+    Batch(int aboutBytes) {
+      edges = new ByteWriter(aboutBytes);
+    }
 
     void add(int from, int to, float weight) {
       edges.writeSignedVarLong(2L * (to - from) + (from == lastFrom ? 0 : 1));

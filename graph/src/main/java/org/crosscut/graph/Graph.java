@@ -65,6 +65,15 @@ public final class Graph {
     return new Graph(team, partition, start, globalTarget, weight, halo);
   }
 
+  /** As {@link #ofRows}, for rows that are read only a few times and have no locality. */
+  public static Graph ofScatteredRows(
+      Team team, Partition partition, int[] start, int[] globalTarget, float[] weight) {
+    HaloLayout layout =
+        HaloLayout.ascendingInPlace(partition, team.rank(), globalTarget, start[start.length - 1]);
+    return new Graph(
+        team, partition, start, globalTarget, weight, new Halo(team, partition, layout));
+  }
+
   public Team team() {
     return team;
   }

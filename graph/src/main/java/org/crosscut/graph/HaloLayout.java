@@ -1,6 +1,7 @@
 package org.crosscut.graph;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Partition;
@@ -57,6 +58,36 @@ record HaloLayout(int[] ids, int[] runStart) {
           }
         });
     return layout;
+  }
+
+  /**
+   * The same with the halo in global order, as one band. That suits rows whose targets lie
+   * anywhere: it is quicker to make and to send, and owners serve it from front to back.
+   */
+  static HaloLayout ascendingInPlace(Partition partition, int rank, int[] target, int entries) {
+    if (partition.ranks() == 1) {
+      return new HaloLayout(new int[0], new int[1]);
+    }
+    int first = partition.first(rank);
+    int owned = partition.count(rank);
+    Distinct distinct = new Distinct(partition.total() + 1);
+    for (int e = 0; e < entries; e++) {
+      if (Integer.compareUnsigned(target[e] - first, owned) >= 0) {
+        distinct.add(target[e]);
+      }
+    }
+    distinct.number();
+    Parallel.forRange(
+        entries,
+        GRAIN,
+        (from, to) -> {
+          for (int e = from; e < to; e++) {
+            boolean here = Integer.compareUnsigned(target[e] - first, owned) < 0;
+            target[e] = here ? target[e] - first : owned + distinct.numberOf(target[e]);
+          }
+        });
+    return new HaloLayout(
+        distinct.ids(), Arrays.stream(partition.starts()).map(distinct::numberOf).toArray());
   }
 
   private static HaloLayout find(

@@ -52,6 +52,17 @@ public final class ByteWriter {
   /** Unsigned LEB128. */
   public ByteWriter writeVarLong(long value) {
     makeRoom(10);
+    if (value >>> 56 == 0) {
+      // Lengths vary at random, so up to eight bytes are written with no branch on them.
+      int last = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / 7;
+      long digits = (value & 0x000000000fffffffL) | (value & 0x00fffffff0000000L) << 4;
+      digits = (digits & 0x00003fff00003fffL) | (digits & 0x0fffc0000fffc000L) << 2;
+      digits = (digits & 0x007f007f007f007fL) | (digits & 0x3f803f803f803f80L) << 1;
+      Packed.LONGS.set(
+          buffer, size, digits | (0x8080808080808080L & ((1L << Byte.SIZE * last) - 1)));
+      size += last + 1;
+      return this;
+    }
     long rest = value;
     for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
       buffer[size++] = (byte) (rest | 0x80);
