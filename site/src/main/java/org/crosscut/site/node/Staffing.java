@@ -52,7 +52,8 @@ final class Staffing implements Supervisor.Site {
           }
           List<Candidate> all = roll.hopedFor();
           if (team(all).isEmpty() && !all.isEmpty() && node.ageMillis() > GREETINGS_MILLIS) {
-            throw new Refusal(Shortfall.explain(node.lineup(), all, needs, roll.down()));
+            throw new Refusal(
+                Shortfall.explain(node.config().site(), node.lineup(), all, needs, roll.down()));
           }
         }
         roll.wait(RECHECK_MILLIS);

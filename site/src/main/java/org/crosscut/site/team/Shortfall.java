@@ -16,6 +16,11 @@ public final class Shortfall {
   /** Less at a voter, which must outlive an estimate that is too low. */
   private static final double VOTER_SHARE = 0.75;
 
+  /** What any node holds beside its data: connections, buffers and, at a voter, the log's cache. */
+  private static final long WORKER_OWN_BYTES = 24 << 20;
+
+  private static final long VOTER_OWN_BYTES = 64 << 20;
+
   /** Beyond any real site, so that the search for a team that fits ends. */
   private static final int MOST_RANKS = 4096;
 
@@ -25,7 +30,8 @@ public final class Shortfall {
 
   /** What a node with this limit on its heap can give a rank, beside what it holds for itself. */
   public static long roomBytes(long heapBytes, long heldBytes, boolean voter) {
-    return Math.max(0, (long) ((heapBytes - heldBytes) * (voter ? VOTER_SHARE : WORKER_SHARE)));
+    long freeBytes = heapBytes - heldBytes - (voter ? VOTER_OWN_BYTES : WORKER_OWN_BYTES);
+    return Math.max(0, (long) (freeBytes * (voter ? VOTER_SHARE : WORKER_SHARE)));
   }
 
   /**
@@ -35,7 +41,7 @@ public final class Shortfall {
    * @param down the site's nodes that do not answer
    */
   public static String explain(
-      Lineup lineup, Collection<Candidate> available, Needs needs, List<String> down) {
+      String site, Lineup lineup, Collection<Candidate> available, Needs needs, List<String> down) {
     // New workers are taken to be like the best of the present ones, or else like the best voter.
     long roomBytes =
         available.stream()
@@ -49,23 +55,23 @@ public final class Shortfall {
         IntStream.rangeClosed(1, Math.min(needs.mostRanks(), MOST_RANKS))
             .filter(ranks -> needs.heapBytes(ranks) <= roomBytes)
             .findFirst();
-    StringBuilder reason = new StringBuilder("not enough memory: the round needs ");
+    StringBuilder reason = new StringBuilder("not enough memory: " + site + " needs ");
     enough.ifPresent(ranks -> {
       long fit =
           workers.stream().filter(node -> node.roomBytes() >= needs.heapBytes(ranks)).count();
       long more = Math.max(1, ranks - fit);
       reason.append(
           "%d more %s with %s of heap, or "
-              .formatted(more, more == 1 ? "worker" : "workers", size(roomBytes / WORKER_SHARE)));
+              .formatted(more, more == 1 ? "worker" : "workers", workerHeap(roomBytes)));
     });
     int ranks = Math.min(needs.mostRanks(), lineup.ranks(available, needs.mostRanks()));
     reason.append(
         workers.size() >= ranks
             ? "%s of heap at each of %d workers"
-                .formatted(size(needs.heapBytes(ranks) / WORKER_SHARE), ranks)
-            : "%s of free heap at %s"
+                .formatted(workerHeap(needs.heapBytes(ranks)), ranks)
+            : "%s of heap, beside any accounts, at %s"
                 .formatted(
-                    size(needs.heapBytes(ranks) / VOTER_SHARE),
+                    size(needs.heapBytes(ranks) / VOTER_SHARE + VOTER_OWN_BYTES),
                     ranks == 1 ? "one node" : "each of " + ranks + " nodes"));
     if (!down.isEmpty()) {
       String named = String.join(", ", down.subList(0, Math.min(MOST_NAMED, down.size())));
@@ -73,6 +79,10 @@ public final class Shortfall {
       if (down.size() > MOST_NAMED) reason.append(" and " + (down.size() - MOST_NAMED) + " more");
     }
     return reason.toString();
+  }
+
+  private static String workerHeap(long roomBytes) {
+    return size(roomBytes / WORKER_SHARE + WORKER_OWN_BYTES);
   }
 
   /** Rounded up, and written as a value of {@code -Xmx} would be read. */

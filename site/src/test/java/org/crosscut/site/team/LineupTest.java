@@ -125,16 +125,16 @@ class LineupTest {
     Lineup lineup = new Lineup(all, A, true);
     assertEquals(Optional.empty(), lineup.team(up(all), needs(256, 45), 0));
     assertEquals(
-        "not enough memory: the round needs 12 more workers with 1000 MiB of heap,"
-            + " or 1407 MiB of heap at each of 32 workers",
-        Shortfall.explain(lineup, up(all), needs(256, 45), List.of()));
+        "not enough memory: bank2 needs 12 more workers with 1024 MiB of heap,"
+            + " or 1431 MiB of heap at each of 32 workers",
+        Shortfall.explain("bank2", lineup, up(all), needs(256, 45), List.of()));
     List<Member> more = withWorkers(45, A, D, E);
     assertTrue(lineup.team(up(more), needs(256, 45), 0).isPresent());
 
     Lineup alone = new Lineup(List.of(A), A, true);
     assertEquals(
-        "not enough memory: the round needs 2 more workers with 1000 MiB of heap,"
-            + " or 1800 MiB of free heap at one node; down: w0",
-        Shortfall.explain(alone, up(List.of(A)), needs(1, 1.5), List.of("w0")));
+        "not enough memory: bank2 needs 2 more workers with 1024 MiB of heap,"
+            + " or 1864 MiB of heap, beside any accounts, at one node; down: w0",
+        Shortfall.explain("bank2", alone, up(List.of(A)), needs(1, 1.5), List.of("w0")));
   }
 }
