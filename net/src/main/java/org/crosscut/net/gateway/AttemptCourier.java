@@ -1,5 +1,7 @@
 package org.crosscut.net.gateway;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Map;
@@ -19,10 +21,14 @@ import org.jspecify.annotations.Nullable;
  * connections and after it has ended, until its round is released or this node stops leading.
  */
 public final class AttemptCourier implements Courier {
+  /** Long enough that a heartbeat passes on the news of any data. */
+  private static final long STARVED_MILLIS = 10_000;
+
   private final AttemptId attempt;
   private final IntFunction<Peer> peer;
   private final Collection<Peer> peers;
   private final Capture capture;
+  private final AtomicInteger locating = new AtomicInteger();
   private final AtomicReference<@Nullable String> abortReason = new AtomicReference<>();
 
   AttemptCourier(
@@ -56,9 +62,15 @@ public final class AttemptCourier implements Courier {
             inbox.receive(attempt.number(), topic, body -> sender.askFor(attempt.round(), body)));
   }
 
-  /** Waits for the message, and says which porter has its body, unless this node has. */
+  /** Waits for the message, and says which porter has its body, unless this node has. Ranks call this first. */
   public Optional<Ticket> locate(int site, String topic) {
-    Packet.Fingerprint body = await(site, inbox -> inbox.take(attempt.number(), topic));
+    Packet.Fingerprint body;
+    locating.incrementAndGet();
+    try {
+      body = await(site, inbox -> inbox.take(attempt.number(), topic));
+    } finally {
+      locating.decrementAndGet();
+    }
     return Optional.ofNullable(peer.apply(site).mail().inbox(attempt.round()))
         .map(inbox -> inbox.assembler().porterOf(body))
         .map(porter -> Ticket.of(porter, attempt.round(), site, body));
@@ -86,7 +98,8 @@ public final class AttemptCourier implements Courier {
   public Basis basis() {
     Map<Integer, Letters.Use> uses = new TreeMap<>();
     peers.forEach(other -> uses.put(other.site(), other.mail().use(attempt)));
-    return Basis.of(uses);
+    boolean quiet = peers.stream().allMatch(other -> other.mail().millisSinceChunk() > STARVED_MILLIS);
+    return Basis.of(uses, quiet && locating.get() > 0);
   }
 
   /** Why messages that the attempt has sent will never leave, if so. */

@@ -191,7 +191,7 @@ class GatewayTest {
       AttemptCourier again = open(sites.leader(0), 1, 2);
       again.send(1, "upload", UPLOAD.clone());
       again.send(1, "upload", UPLOAD);
-      await("it is confirmed", () -> hub.basis().equals(new Basis(Map.of(0, 2), List.of())));
+      await("it is confirmed", () -> hub.basis().equals(new Basis(Map.of(0, 2), List.of(), false)));
       assertArrayEquals(UPLOAD, hub.receive(0, "upload"));
       assertArrayEquals(UPLOAD, open(sites.leader(1), 1, 3).receive(0, "upload"));
       assertTrue(sites.leader(1).meter().received(0) < 1.01 * UPLOAD.length);

@@ -10,19 +10,20 @@ import java.util.TreeMap;
  *
  * @param attempts for each site that it took from, the newest attempt there that has sent all of it
  * @param contradicted the sites that have since sent something else on a topic that it took
+ * @param starved whether a rank waits for a message, and no data has come of late
  */
-public record Basis(Map<Integer, Integer> attempts, List<Integer> contradicted) {
-  public static final Basis NONE = new Basis(Map.of(), List.of());
+public record Basis(Map<Integer, Integer> attempts, List<Integer> contradicted, boolean starved) {
+  public static final Basis NONE = new Basis(Map.of(), List.of(), false);
 
   /** Of the attempt that reads these, which are by sender. */
-  public static Basis of(Map<Integer, Letters.Use> uses) {
+  public static Basis of(Map<Integer, Letters.Use> uses, boolean starved) {
     Map<Integer, Integer> attempts = new TreeMap<>();
     List<Integer> contradicted = new ArrayList<>();
     uses.forEach((site, use) -> {
       use.attempt().ifPresent(number -> attempts.put(site, number));
       if (use.contradicted()) contradicted.add(site);
     });
-    return new Basis(attempts, contradicted);
+    return new Basis(attempts, contradicted, starved);
   }
 
   /** Whether all that was taken has been sent by the attempts that the senders are on now. */

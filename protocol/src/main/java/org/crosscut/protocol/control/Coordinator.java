@@ -57,9 +57,10 @@ public final class Coordinator implements Decider<HubState> {
   private final Directives directives;
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Map<Integer, Signal.Fetch> fetches = new TreeMap<>();
+  private final Spell allPrepared = new Spell();
+  private final Spell allWaiting = new Spell();
   private long seenVersion = -1;
   private long versionSeenMillis;
-  private long unpreparedMillis;
 
   /** The clock gives the time of day, for the record only. */
   public Coordinator(
@@ -173,7 +174,6 @@ public final class Coordinator implements Decider<HubState> {
     if (state.version() != seenVersion) {
       seenVersion = state.version();
       versionSeenMillis = nowMillis;
-      unpreparedMillis = nowMillis;
     }
   }
 
@@ -203,11 +203,13 @@ public final class Coordinator implements Decider<HubState> {
             ? Standing.of(work, work instanceof Work.Done, effects.basis(own))
             : Standing.ORPHANED);
     Survey survey = new Survey(siteNames, state.attempts(), standings);
+    Optional<Setback> unconfirmed = unconfirmed(state, survey, nowMillis);
     Optional<String> refusal =
         blame(banks.out(nowMillis), "cannot reach %s")
             .or(survey::refusal)
             .or(shares::excess)
-            .or(() -> laggards(survey, nowMillis));
+            .or(() -> laggards(survey, nowMillis))
+            .or(() -> deadlock(survey, nowMillis));
     if (refusal.isPresent()) {
       return refuse(own, refusal.get());
     }
@@ -216,7 +218,7 @@ public final class Coordinator implements Decider<HubState> {
         && survey.coherent()) {
       return publish(state.attempt(), round, result, joined);
     }
-    Optional<Setback> setback = survey.setback().or(() -> unconfirmed(state, survey, nowMillis));
+    Optional<Setback> setback = survey.setback().or(() -> unconfirmed);
     if (setback.isPresent()) {
       return retry(state.attempt(), setback.get(), nowMillis);
     }
@@ -244,12 +246,17 @@ public final class Coordinator implements Decider<HubState> {
 
   /** A site that began again has ended without sending something that another had taken before. */
   private Optional<Setback> unconfirmed(HubState state, Survey survey, long nowMillis) {
-    if (!survey.prepared() || !banks.unreachable(state, nowMillis).isEmpty()) {
-      unpreparedMillis = nowMillis;
-    }
-    return nowMillis - unpreparedMillis < Timing.CONFIRMATION_MILLIS
-        ? Optional.empty()
-        : Optional.of(new Setback(List.of(), "a message that was used has not been sent again"));
+    boolean waiting = survey.prepared() && banks.unreachable(state, nowMillis).isEmpty();
+    return allPrepared.lasted(waiting, Timing.CONFIRMATION_MILLIS, nowMillis)
+        ? Optional.of(new Setback(List.of(), "a message that was used has not been sent again"))
+        : Optional.empty();
+  }
+
+  /** No known fault leads here. It keeps an unknown one from holding the round for good. */
+  private Optional<String> deadlock(Survey survey, long nowMillis) {
+    return allWaiting.lasted(survey.deadlocked(), Timing.DEADLOCK_MILLIS, nowMillis)
+        ? Optional.of("every site waits for another (" + survey.stages() + ")")
+        : Optional.empty();
   }
 
   /** It waits to hear every bank, since one may know of later attempts than a restored log does. */

@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import java.util.Map;
+
 import java.util.List;
 
 /**
@@ -41,6 +43,6 @@ public record Standing(Phase phase, String detail, Basis basis) {
 
   /** What the hub must hear at once. The rest can wait for a heartbeat. */
   Object gist() {
-    return List.of(phase, phase == Phase.PREPARED ? basis : basis.contradicted());
+    return List.of(phase, basis.contradicted(), phase == Phase.PREPARED ? basis.attempts() : Map.of());
   }
 }

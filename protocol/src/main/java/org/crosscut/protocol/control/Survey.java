@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import java.util.stream.Collectors;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,6 +31,20 @@ record Survey(List<String> names, Attempts attempts, SortedMap<Integer, Standing
   /** Whether every site has stored its result. */
   boolean prepared() {
     return sites(standing -> standing.phase() == Phase.PREPARED).size() == names.size();
+  }
+
+  /** Whether every site that has work left waits for another. */
+  boolean deadlocked() {
+    return !prepared()
+        && sites(standing -> standing.phase() == Phase.PREPARED || standing.basis().starved()).size()
+            == names.size();
+  }
+
+  /** Each site that has work left, with its stage. */
+  String stages() {
+    return sites(standing -> standing.phase() == Phase.WORKING).stream()
+        .map(this::describe)
+        .collect(Collectors.joining(", "));
   }
 
   /** Whether each message that went into a result was sent by the attempt behind another. */

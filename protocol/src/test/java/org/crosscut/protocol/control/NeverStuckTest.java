@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -45,6 +47,14 @@ class NeverStuckTest {
   void aFailureThatRecurs() {
     world.time.every(20, () -> bank.leaders.forEach(leader -> leader.loseWorker()));
     assertRefused("64 attempts failed, the last because bank0: a worker died");
+  }
+
+  @Test
+  void sitesThatWaitForEachOther() {
+    world.forgottenTopic = "labels";
+    world.time.runFor(Timing.DEADLOCK_MILLIS);
+    assertNotNull(world.hub.state.current());
+    assertRefused("every site waits for another (bank0: uploaded, bank1: uploaded, bank2: uploaded, hub: labelled)");
   }
 
   @Test

@@ -161,6 +161,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     void send(int to, String topic, String data) {
       Letter letter = new Letter(computing, to, topic, data);
       world.invariants.sent(site, computing, to, topic, data);
+      if (topic.equals(world.forgottenTopic)) return;
       outbox.add(letter);
       deliver(letter);
     }
@@ -295,7 +296,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
             .getOrDefault(attempt.round(), Map.of())
             .forEach((from, l) -> uses.put(from, l.use()));
       }
-      return Basis.of(uses);
+      return Basis.of(uses, work instanceof Work.Running && dataMillis.values().stream().allMatch(at -> time.now() - at > 10_000));
     }
 
     @Override

@@ -37,6 +37,9 @@ final class Simulation {
   /** A site that gets no signals, or -1. */
   int deaf = -1;
 
+  /** What a faulty program never sends, if anything. */
+  String forgottenTopic = "";
+
   long tenures;
   private final List<SimulatedSite<?, ?, ?>> all = new ArrayList<>();
   private boolean stormy = true;

@@ -77,6 +77,10 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
 
   @Override
   public void propose(E event) {
+    if (event instanceof HubEvent.Retried retry) {
+      String who = retry.alone() == null ? "all sites" : "sites " + retry.alone();
+      LOG.info("asking {} for attempt {}, after {}", who, retry.attempt(), retry.cause());
+    }
     voter
         .log()
         .appendControl(voter.role().entry(event))
