@@ -31,6 +31,8 @@ because a site keeps each stage's result under a digest of its inputs, and a gat
 the hash of a message that the receiver already holds. Safety rests on the stamp alone, and the
 reuse is an optimization that cannot be wrong.
 
+At full size that proved wrong, and [a site now begins again alone](failure-in-its-site.md).
+
 ## What the simulation found
 
 The deciders are pure, so 4,000 seeded schedules of two simulated minutes take seconds. The first

@@ -77,6 +77,7 @@ session opens by saying which chunk is the first lacking. A second attempt sends
 receiver holds as its hash. Hashing every body on arrival would have charged all rounds for the rare
 failure, so nothing is hashed until a second attempt opens. The loss is that one bank may resend to
 another before it hears what is held. Uploads to the hub, which are most of the bytes, are covered.
+Messages [later came to belong to the round](failure-in-its-site.md#the-gateway), and senders now hash them all.
 
 ## Keys
 

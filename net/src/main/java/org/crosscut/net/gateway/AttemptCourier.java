@@ -1,12 +1,11 @@
 package org.crosscut.net.gateway;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import org.crosscut.base.Aborted;
@@ -62,7 +61,10 @@ public final class AttemptCourier implements Courier {
             inbox.receive(attempt.number(), topic, body -> sender.askFor(attempt.round(), body)));
   }
 
-  /** Waits for the message, and says which porter has its body, unless this node has. Ranks call this first. */
+  /**
+   * Waits for the message, and says which porter has its body, unless this node has. Ranks call
+   * this first.
+   */
   public Optional<Ticket> locate(int site, String topic) {
     Packet.Fingerprint body;
     locating.incrementAndGet();
@@ -98,7 +100,8 @@ public final class AttemptCourier implements Courier {
   public Basis basis() {
     Map<Integer, Letters.Use> uses = new TreeMap<>();
     peers.forEach(other -> uses.put(other.site(), other.mail().use(attempt)));
-    boolean quiet = peers.stream().allMatch(other -> other.mail().millisSinceChunk() > STARVED_MILLIS);
+    boolean quiet =
+        peers.stream().allMatch(other -> other.mail().millisSinceChunk() > STARVED_MILLIS);
     return Basis.of(uses, quiet && locating.get() > 0);
   }
 

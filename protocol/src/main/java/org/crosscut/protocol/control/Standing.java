@@ -1,8 +1,7 @@
 package org.crosscut.protocol.control;
 
-import java.util.Map;
-
 import java.util.List;
+import java.util.Map;
 
 /**
  * How a site's attempt stands.
@@ -43,6 +42,7 @@ public record Standing(Phase phase, String detail, Basis basis) {
 
   /** What the hub must hear at once. The rest can wait for a heartbeat. */
   Object gist() {
-    return List.of(phase, basis.contradicted(), phase == Phase.PREPARED ? basis.attempts() : Map.of());
+    return List.of(
+        phase, basis.contradicted(), phase == Phase.PREPARED ? basis.attempts() : Map.of());
   }
 }

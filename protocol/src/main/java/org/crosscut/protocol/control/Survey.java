@@ -1,12 +1,11 @@
 package org.crosscut.protocol.control;
 
-import java.util.stream.Collectors;
-
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosscut.protocol.control.Standing.Phase;
 
@@ -36,7 +35,8 @@ record Survey(List<String> names, Attempts attempts, SortedMap<Integer, Standing
   /** Whether every site that has work left waits for another. */
   boolean deadlocked() {
     return !prepared()
-        && sites(standing -> standing.phase() == Phase.PREPARED || standing.basis().starved()).size()
+        && sites(standing -> standing.phase() == Phase.PREPARED || standing.basis().starved())
+                .size()
             == names.size();
   }
 

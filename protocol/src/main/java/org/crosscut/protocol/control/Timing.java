@@ -32,7 +32,9 @@ public final class Timing {
   /** How long a new leader listens before it gives up on a site, whatever it was told of it. */
   static final long LISTENING_MILLIS = 2000;
 
-  /** One rank may wait for a site while another computes, but no step is allowed longer than this. */
+  /**
+   * One rank may wait for a site while another computes, but no step is allowed longer than this.
+   */
   static final long DEADLOCK_MILLIS = 20 * 60_000;
 
   private Timing() {}

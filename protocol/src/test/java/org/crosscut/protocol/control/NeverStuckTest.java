@@ -1,7 +1,6 @@
 package org.crosscut.protocol.control;
 
 import static org.junit.jupiter.api.Assertions.assertNotNull;
-
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -54,7 +53,8 @@ class NeverStuckTest {
     world.forgottenTopic = "labels";
     world.time.runFor(Timing.DEADLOCK_MILLIS);
     assertNotNull(world.hub.state.current());
-    assertRefused("every site waits for another (bank0: uploaded, bank1: uploaded, bank2: uploaded, hub: labelled)");
+    assertRefused(
+        "every site waits for another (bank0: uploaded, bank1: uploaded, bank2: uploaded, hub: labelled)");
   }
 
   @Test

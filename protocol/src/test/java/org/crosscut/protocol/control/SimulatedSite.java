@@ -296,7 +296,10 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
             .getOrDefault(attempt.round(), Map.of())
             .forEach((from, l) -> uses.put(from, l.use()));
       }
-      return Basis.of(uses, work instanceof Work.Running && dataMillis.values().stream().allMatch(at -> time.now() - at > 10_000));
+      return Basis.of(
+          uses,
+          work instanceof Work.Running
+              && dataMillis.values().stream().allMatch(at -> time.now() - at > 10_000));
     }
 
     @Override

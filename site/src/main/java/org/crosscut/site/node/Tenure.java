@@ -10,6 +10,7 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.AttemptId;
 import org.crosscut.protocol.control.Basis;
 import org.crosscut.protocol.control.Effects;
+import org.crosscut.protocol.control.HubEvent;
 import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.control.Silence;
 import org.crosscut.protocol.control.SiteState;
