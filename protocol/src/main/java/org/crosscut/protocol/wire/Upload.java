@@ -93,8 +93,7 @@ public final class Upload {
     return entry(List.of(body));
   }
 
-  /** The body that the index knows a part by. */
-  public static byte[] wholeBody(List<byte[]> layers) {
+  private static byte[] wholeBody(List<byte[]> layers) {
     if (layers.size() == 1) {
       return layers.getFirst();
     }

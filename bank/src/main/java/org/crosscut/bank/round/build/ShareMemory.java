@@ -20,6 +20,9 @@ public final class ShareMemory {
   /** For an id as long as a UUID, and its places in the lists. */
   private static final double BYTES_A_NAME = 60;
 
+  /** The measurement searches a part of the share on one rank, and copies up to this much. */
+  private static final double MOST_BYTES_OF_REGION = 40e6;
+
   /** Before the blocks are known, this part of the entries is expected to name a halo vertex. */
   private static final double HALO_AN_ENTRY = 0.15;
 
@@ -48,9 +51,10 @@ public final class ShareMemory {
     return (long) (BYTES_A_VERTEX * owned + BYTES_A_HALO_VERTEX * halo + BYTES_AN_ENTRY * entries);
   }
 
-  /** For what a rank has read. */
+  /** For what a rank has read, and what the balance leaves out. */
   static long besideShare(double names, double pairs) {
-    return (long) (BYTES_A_NAME * names + BYTES_A_PAIR_READ * pairs);
+    double region = Math.min(MOST_BYTES_OF_REGION, 2 * BYTES_AN_ENTRY * pairs);
+    return (long) (BYTES_A_NAME * names + BYTES_A_PAIR_READ * pairs + region);
   }
 
   /**

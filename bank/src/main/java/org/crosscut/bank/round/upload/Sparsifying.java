@@ -39,11 +39,15 @@ public final class Sparsifying {
 
   public void upload(RoundSpec spec, int bank) {
     long entries = Collectives.sum(share.graph().team(), (long) share.graph().entries());
-    upload(spec, bank, entries >= FEWEST_ENTRIES_FOR_EARLY_PAIRS);
+    try {
+      upload(spec, bank, entries >= FEWEST_ENTRIES_FOR_EARLY_PAIRS);
+    } finally {
+      if (uploading != null) uploading.close();
+    }
   }
 
   /** The inner edges are drawn while the classes travel. */
-  void upload(RoundSpec spec, int bank, boolean withEarlyPairs) {
+  private void upload(RoundSpec spec, int bank, boolean withEarlyPairs) {
     progress.stage(withEarlyPairs ? "local resistances" : "resistances");
     Prepared prepared =
         Sparsifier.prepare(

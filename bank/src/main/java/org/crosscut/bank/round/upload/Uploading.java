@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.bank.round.names.CodedRoster;
 import org.crosscut.bank.round.names.RowMap;
+import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.bsp.Collectives;
@@ -17,16 +18,16 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.RowCount;
 import org.crosscut.protocol.wire.Upload;
-import org.crosscut.protocol.wire.UploadFlow;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.sparsify.Sample;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Codes and sends a sample as it grows. Each rank sends the parts that it has coded. The roster
  * leaves at once. Early pairs, a sample that has yet to be measured, and its repair are each one
  * more layer on the pages. The hub trusts none of it until the index follows.
  */
-final class Uploading {
+final class Uploading implements AutoCloseable {
   private final Post post;
   private final Team team;
   private final CodedRoster roster;
@@ -36,9 +37,11 @@ final class Uploading {
   private final List<List<byte[]>> layersOfPage;
 
   private int layers;
-  private int layersSent;
   private boolean hasEarlyPairs;
   private boolean hasWeights;
+
+  /** The last layer on its way to the gateway, which takes all ranks' and so needs some time. */
+  private @Nullable Aside<Boolean> sending;
 
   /** Sends what no sample changes. */
   Uploading(Post post) {
@@ -49,47 +52,54 @@ final class Uploading {
     this.layersOfPage =
         Stream.<List<byte[]>>generate(ArrayList::new).limit(coders.count(team.rank())).toList();
     post.tellHub(RowCount.TOPIC, () -> RowCount.encode(rows()));
-    for (int i = 0; i < roster.pages().size(); i++) {
-      send(roster.firstPage() + i, 0, roster.pages().get(i));
-    }
+    send(roster.firstPage(), 0, roster.pages());
   }
 
   /** The pairs all weigh one, whose step is zero. Collective. */
   void sendEarly(List<EdgeList> pairs) {
     hasEarlyPairs = true;
-    sendUnmeasured(pairs);
+    addLayer(pairs);
   }
 
   /** Collective. */
   void sendAhead(List<EdgeList> unmeasured) {
     hasWeights = true;
-    sendUnmeasured(unmeasured);
+    addLayer(unmeasured);
   }
 
-  private void sendUnmeasured(List<EdgeList> edges) {
-    addLayer(edges);
-    if (UploadFlow.mayGoUnmeasured(post.spec(), rows(), bytes())) {
-      sendLayers();
-    }
-  }
-
-  /** Sends the index of the sample that passed, and all that has not gone ahead. Collective. */
+  /** Sends what has not gone ahead of the sample that passed, and then its index. Collective. */
   void conclude(Sample sample) {
     if (!hasWeights || sample.repairs() > 0) {
       addLayer(sample.kept());
     }
     byte[] entries =
         Packed.join(entries(roster.pages().stream().map(List::of).toList()), entries(layersOfPage));
+    awaitSent();
     post.tellHub(
         Upload.TOPIC,
         () -> Upload.index(post.spec().round(), post.bank(), header(sample), entries, layers));
-    UploadFlow.awaitLeave(post.spec(), post.courier(), rows(), bytes());
-    sendLayers();
+  }
+
+  void awaitSent() {
+    if (sending != null) {
+      sending.await();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (sending != null) {
+      sending.close();
+    }
   }
 
   private void addLayer(List<EdgeList> edges) {
     Pages.addLayer(post.map(), coders, edges, layersOfPage);
-    layers++;
+    List<byte[]> bodies = layersOfPage.stream().map(List::getLast).toList();
+    int first = roster.count() + coders.first(team.rank());
+    int layer = layers++;
+    awaitSent();
+    sending = new Aside<>("upload", () -> send(first, layer, bodies));
   }
 
   private UploadHeader header(Sample sample) {
@@ -117,27 +127,16 @@ final class Uploading {
     return Packed.join(Collectives.gather(team, Packed.join(entries.toArray(byte[][]::new))));
   }
 
-  /** Of the whole upload so far. Collective. */
-  private long bytes() {
-    Stream<byte[]> bodies =
-        Stream.concat(roster.pages().stream(), layersOfPage.stream().map(Upload::wholeBody));
-    return Collectives.sum(team, bodies.mapToLong(body -> body.length).sum());
-  }
-
-  private void sendLayers() {
-    int first = roster.count() + coders.first(team.rank());
-    for (; layersSent < layers; layersSent++) {
-      for (int i = 0; i < layersOfPage.size(); i++) {
-        send(first + i, layersSent, layersOfPage.get(i).get(layersSent));
-      }
-    }
-  }
-
-  private void send(int number, int layer, byte[] body) {
+  /** One layer of some consecutive parts. */
+  private boolean send(int first, int layer, List<byte[]> bodies) {
     RoundSpec spec = post.spec();
-    boolean early = hasEarlyPairs && layer == 0 && number >= roster.count();
-    byte[] part = Upload.part(spec.round(), post.bank(), post.cut(), number, body, early);
-    post.courier().send(spec.hub(), Upload.partTopic(number, layer), part);
+    boolean early = hasEarlyPairs && layer == 0;
+    for (int i = 0; i < bodies.size(); i++) {
+      byte[] part =
+          Upload.part(spec.round(), post.bank(), post.cut(), first + i, bodies.get(i), early);
+      post.courier().send(spec.hub(), Upload.partTopic(first + i, layer), part);
+    }
+    return true;
   }
 
   private int rows() {

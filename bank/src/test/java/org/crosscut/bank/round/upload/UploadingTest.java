@@ -27,7 +27,6 @@ import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Upload;
-import org.crosscut.protocol.wire.UploadFlow;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.sparsify.Sample;
 import org.junit.jupiter.api.Test;
@@ -59,6 +58,7 @@ class UploadingTest {
     assertEquals(Set.of("row-count", "upload/0"), unread.keySet());
     List<EdgeList> edges = edgeTo(1);
     uploading.sendAhead(edges);
+    uploading.awaitSent();
     assertEquals(Set.of("row-count", "upload/0", "upload/1"), unread.keySet());
     uploading.conclude(sample(edges, 0));
     assertArrayEquals(new int[] {1}, hubReads().target());
@@ -67,16 +67,16 @@ class UploadingTest {
 
   @Test
   void earlyPairsAndARepairEachAddALayerAndNoPairIsSentTwice() {
-    int plain = bytesOfPage(() -> uploading.conclude(sample(randomEdges(0.01, 0), 0)));
+    int plain = bytesOfPage(uploading, () -> uploading.conclude(sample(randomEdges(0.01, 0), 0)));
     EdgePage expected = hubReads();
 
     unread.clear();
     Uploading layered = uploading();
     List<EdgeList> early = randomEdges(0.007, 0);
     Arrays.fill(early.getFirst().weight(), 1);
-    int first = bytesOfPage(() -> layered.sendEarly(early));
-    int second = bytesOfPage(() -> layered.sendAhead(randomEdges(0.00995, 3)));
-    int third = bytesOfPage(() -> layered.conclude(sample(randomEdges(0.01, 0), 1)));
+    int first = bytesOfPage(layered, () -> layered.sendEarly(early));
+    int second = bytesOfPage(layered, () -> layered.sendAhead(randomEdges(0.00995, 3)));
+    int third = bytesOfPage(layered, () -> layered.conclude(sample(randomEdges(0.01, 0), 1)));
     EdgePage page = hubReads();
     assertEquals(Set.of("row-count"), unread.keySet());
     assertArrayEquals(expected.start(), page.start());
@@ -89,6 +89,7 @@ class UploadingTest {
   @Test
   void aLayerOfAnotherSampleIsRefused() {
     uploading.sendEarly(edgeTo(1));
+    uploading.awaitSent();
     byte[] foreign = unread.get("upload/1");
     unread.clear();
     Uploading other = uploading();
@@ -98,28 +99,10 @@ class UploadingTest {
     assertThrows(FormatException.class, this::hubReads);
   }
 
-  @Test
-  void nothingGoesAheadUnlessTheBoundCouldSpareIt() {
-    List<EdgeList> edges = randomEdges(0.03, 0);
-    uploading.sendAhead(edges);
-    assertEquals(Set.of("row-count", "upload/0"), unread.keySet());
-    uploading.conclude(sample(edges, 0));
-    assertEquals(Set.of("row-count", "upload/0", "upload/1", "upload"), unread.keySet());
-  }
-
-  @Test
-  void aLargeUploadSendsNoEdgeUntilTheHubAgrees() {
-    assertThrows(Aborted.class, () -> uploading.conclude(sample(randomEdges(0.5, 0), 0)));
-    assertEquals(Set.of("row-count", "upload/0", "upload"), unread.keySet());
-    UploadFlow.admit(spec(), courier, Upload.open(courier.receive(0, Upload.TOPIC), 1, 0));
-    unread.keySet().removeAll(Set.of("row-count", "upload/0"));
-    uploading().conclude(sample(randomEdges(0.5, 0), 0));
-    assertEquals(Set.of("row-count", "upload/0", "upload/1", "upload"), unread.keySet());
-  }
-
-  private int bytesOfPage(Runnable sending) {
+  private int bytesOfPage(Uploading sender, Runnable sending) {
     Set<String> before = Set.copyOf(unread.keySet());
     sending.run();
+    sender.awaitSent();
     return unread.entrySet().stream()
         .filter(sent -> sent.getKey().startsWith("upload/1") && !before.contains(sent.getKey()))
         .mapToInt(sent -> sent.getValue().length)
