@@ -1,5 +1,6 @@
 package org.crosscut.ledger;
 
+import java.util.List;
 import java.util.Objects;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.store.Dictionary;
@@ -40,6 +41,20 @@ public final class Accounts {
 
   byte[] page(int page) {
     return NamePage.encode(spellings, Objects.checkIndex(page, NamePage.count(size)), size);
+  }
+
+  /** The bank of each account, in a byte. */
+  public byte[] banks(int[] ids) {
+    byte[] banks = new byte[ids.length];
+    for (int i = 0; i < ids.length; i++) {
+      banks[i] = (byte) bank(ids[i]);
+    }
+    return banks;
+  }
+
+  /** Each account's number, or -1. */
+  public int[] find(int bank, List<byte[]> names) {
+    return names.stream().mapToInt(name -> find(bank, name)).toArray();
   }
 
   /** The account's number, or -1. */

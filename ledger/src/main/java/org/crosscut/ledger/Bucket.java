@@ -66,6 +66,10 @@ final class Bucket {
     return cluster;
   }
 
+  int candidate() {
+    return candidate;
+  }
+
   Label label() {
     return new Label(new String(names, nameFrom, nameTo - nameFrom, UTF_8), cluster, candidate);
   }

@@ -13,6 +13,7 @@ final class BucketCursor {
   private final IntArrayList nameFrom = new IntArrayList();
   private final IntArrayList nameTo = new IntArrayList();
   private final IntArrayList clusters = new IntArrayList();
+  private final IntArrayList candidates = new IntArrayList();
   private int bucket = -1;
   private byte[] names = new byte[0];
 
@@ -39,6 +40,11 @@ final class BucketCursor {
     return -1;
   }
 
+  /** The ring candidate of the account that {@link #clusterOf} found last. */
+  int candidate() {
+    return candidates.getInt(likely - 1);
+  }
+
   private void moveTo(int wanted) {
     if (wanted == bucket) {
       return;
@@ -49,6 +55,7 @@ final class BucketCursor {
     nameFrom.clear();
     nameTo.clear();
     clusters.clear();
+    candidates.clear();
     Bucket accounts = open.apply(bucket);
     names = accounts.names();
     while (accounts.next()) {
@@ -56,6 +63,7 @@ final class BucketCursor {
       nameFrom.add(accounts.nameFrom());
       nameTo.add(accounts.nameTo());
       clusters.add(accounts.cluster());
+      candidates.add(accounts.candidate());
     }
   }
 }

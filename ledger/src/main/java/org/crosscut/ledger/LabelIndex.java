@@ -1,7 +1,6 @@
 package org.crosscut.ledger;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -10,11 +9,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
-import org.crosscut.graph.EdgeList;
+import org.crosscut.ledger.Ring.Flow;
+import org.crosscut.ledger.Ring.Pair;
 import org.crosscut.ledger.store.BlockFile;
 
 /** Writes the file that makes a {@link LabelTable} of its parts, and that holds its rings. */
@@ -22,27 +22,30 @@ public final class LabelIndex {
   /** An account of a ring candidate. {@code number} is any that no other account has. */
   public record Member(int number, byte[] name, int cluster, int candidate) {}
 
+  /**
+   * A bank's part of all ring candidates. Pairs and flows name accounts by their numbers.
+   *
+   * @param pairs those inside one candidate are kept
+   */
+  public record Rings(List<Member> members, List<Pair> pairs, List<Flow> flows) {}
+
+  private record Seat(int candidate, Ring ring, int place) {}
+
   private LabelIndex() {}
 
   /**
    * The bytes depend neither on the members' order nor on their numbers.
    *
    * @param files the content names of each part's names and then its labels, part by part
-   * @param ringPairs between accounts' numbers; those inside one candidate are kept
    */
-  public static byte[] encode(
-      long round, int accounts, List<String> files, List<Member> members, EdgeList ringPairs) {
-    TreeMap<Integer, List<Member>> rings =
-        members.stream()
-            .sorted(Comparator.comparing(Member::name, Arrays::compareUnsigned))
-            .collect(groupingBy(Member::candidate, TreeMap::new, toList()));
-    Map<Integer, List<LabelTable.Pair>> pairs = pairs(rings, ringPairs);
+  public static byte[] encode(long round, int accounts, List<String> files, Rings all) {
+    Map<Integer, Ring> rings = byCandidate(all);
     ByteWriter out = new ByteWriter();
     IntArrayList ends = new IntArrayList();
-    rings.forEach((candidate, ring) -> {
-      writeRing(ring, pairs.getOrDefault(candidate, List.of()), out);
+    for (Ring ring : rings.values()) {
+      ring.write(out);
       ends.add(out.size());
-    });
+    }
     out.writeVarLong(round).writeVarInt(accounts).writeVarInt(LabelPart.buckets(accounts));
     out.writeInts(new IntArrayList(rings.keySet()).toIntArray());
     files.forEach(out::writeString);
@@ -52,38 +55,30 @@ public final class LabelIndex {
     return Packed.join(blocks, BlockFile.ending(LabelTable.FORMAT, LabelTable.VERSION, index));
   }
 
-  /** By candidate, the pairs inside it. */
-  private static Map<Integer, List<LabelTable.Pair>> pairs(
-      Map<Integer, List<Member>> rings, EdgeList ringPairs) {
-    record Seat(int candidate, int place) {}
+  private static Map<Integer, Ring> byCandidate(Rings all) {
+    Map<Integer, Ring> rings = new TreeMap<>();
     Map<Integer, Seat> seats = new HashMap<>();
-    rings.forEach((candidate, ring) ->
-        IntStream.range(0, ring.size())
-            .forEach(place -> seats.put(ring.get(place).number, new Seat(candidate, place))));
-    Map<Integer, List<LabelTable.Pair>> pairs = new TreeMap<>();
-    for (int edge = 0; edge < ringPairs.size(); edge++) {
-      Seat from = seats.get(ringPairs.from()[edge]);
-      Seat to = seats.get(ringPairs.to()[edge]);
+    Comparator<Member> byName = Comparator.comparing(Member::name, Arrays::compareUnsigned);
+    for (Member member : all.members.stream().sorted(byName).toList()) {
+      Ring ring =
+          rings.computeIfAbsent(
+              member.candidate,
+              _ -> new Ring(new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
+      seats.put(member.number, new Seat(member.candidate, ring, ring.members().size()));
+      String account = new String(member.name, UTF_8);
+      ring.members().add(new LabelTable.Label(account, member.cluster, member.candidate));
+    }
+    for (Pair pair : all.pairs) {
+      Seat from = seats.get(pair.from());
+      Seat to = seats.get(pair.to());
       if (from != null && to != null && from.candidate == to.candidate) {
-        pairs
-            .computeIfAbsent(from.candidate, _ -> new ArrayList<>())
-            .add(new LabelTable.Pair(from.place, to.place, ringPairs.weight()[edge]));
+        from.ring.pairs().add(new Pair(from.place, to.place, pair.weight(), pair.sum()));
       }
     }
-    return pairs;
-  }
-
-  private static void writeRing(List<Member> members, List<LabelTable.Pair> pairs, ByteWriter out) {
-    out.writeVarInt(members.size());
-    for (Member member : members) {
-      Bucket.writeLabel(member.cluster, member.candidate, out.writeBytes(member.name));
+    for (Flow flow : all.flows) {
+      Seat seat = Objects.requireNonNull(seats.get(flow.member()));
+      seat.ring.flows().add(new Flow(seat.place, flow.bank(), flow.paid(), flow.received()));
     }
-    pairs.stream()
-        .sorted(
-            Comparator.comparingInt(LabelTable.Pair::from)
-                .thenComparingInt(LabelTable.Pair::to)
-                .thenComparingDouble(LabelTable.Pair::weight))
-        .forEach(
-            pair -> out.writeVarInt(pair.from()).writeVarInt(pair.to()).writeFloat(pair.weight()));
+    return rings;
   }
 }

@@ -1,5 +1,6 @@
 package org.crosscut.ledger;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -86,13 +87,19 @@ public final class LabelPart {
     return Packed.join(blocks, BlockFile.ending(format, LabelTable.VERSION, index));
   }
 
-  /** Each account's cluster, or -1, in another table's {@link LabelTable#excerpt} for this part. */
-  public int[] clustersIn(byte[] excerpt) {
+  /**
+   * Each account's cluster, or -1, in another table's {@link LabelTable#excerpt} for this part. The
+   * accounts that had a ring candidate there are put in {@code candidates}.
+   */
+  public int[] clustersIn(byte[] excerpt, Int2IntMap candidates) {
     BucketCursor cursor = Excerpt.decode(excerpt).cursor();
     int[] clusters = new int[order.length];
     for (int account : order) {
       clusters[account] =
           cursor.clusterOf(names.bytes(), names.from()[account], names.to()[account]);
+      if (clusters[account] >= 0 && cursor.candidate() != LabelTable.NO_CANDIDATE) {
+        candidates.put(account, cursor.candidate());
+      }
     }
     return clusters;
   }

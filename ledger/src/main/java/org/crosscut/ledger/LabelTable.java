@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.FormatException;
@@ -31,14 +32,13 @@ import org.crosscut.ledger.store.ByteHash;
  * Version 4 is an index and two files for each {@link LabelPart}, all of them {@link BlockFile}s:
  *
  * <pre>
- * Index      = Ring{candidates} Header                  one block each
+ * Index      = {@link Ring}{candidates} Header                  one block each
  * NamesFile  = Names{buckets / parts}
  * LabelsFile = Labels{buckets / parts}
  * Header     = round:varint size:varint buckets:varint candidates:ints Part*   ascending
  * Part       = namesFile:string labelsFile:string       their SHA-256s
  * Names      = name:bytes*                              the buckets are equal ranges of {@link #hash}
  * Labels     = Label*                                   one for each of the bucket's names
- * Ring       = count:varint (name:bytes Label){count} (from:varint to:varint weight:f32)*
  * Label      = cluster:varint candidatePlusOne:varint
  * </pre>
  *
@@ -60,12 +60,6 @@ public final class LabelTable {
 
   /** An account's cluster, and its ring candidate or {@link #NO_CANDIDATE}. */
   public record Label(String account, int cluster, int candidate) {}
-
-  /** A weighted pair between two of a ring's members, by their places in its list. */
-  public record Pair(int from, int to, float weight) {}
-
-  /** This bank's members of a ring candidate, in order of name, and the pairs among them. */
-  public record Ring(List<Label> members, List<Pair> pairs) {}
 
   private final BlockFile blocks;
   private final int version;
@@ -156,41 +150,46 @@ public final class LabelTable {
     return new Excerpt(buckets, first, some.size() / (end - first), some).encode();
   }
 
+  /** Whether its rings have amounts. Releases before 0.3 kept only weights. */
+  public boolean hasAmounts() {
+    return version == VERSION;
+  }
+
   /** Empty if the candidate has no member at this bank. */
   public Ring ring(int candidate) {
-    List<Label> members = new ArrayList<>();
-    List<Pair> pairs = new ArrayList<>();
     int place = Arrays.binarySearch(candidates, candidate);
-    if (place >= 0) {
-      int end = blocks.count() - (version == INTERLEAVED_VERSION ? 0 : 1);
-      ByteReader in = new ByteReader(blocks.block(end - candidates.length + place));
-      for (int left = in.readVarInt(); left > 0; left--) {
-        members.add(new Label(in.readString(), in.readVarInt(), in.readVarInt() - 1));
-      }
-      while (in.remaining() > 0) {
-        pairs.add(new Pair(in.readVarInt(), in.readVarInt(), in.readFloat()));
-      }
+    if (place < 0) {
+      return Ring.EMPTY;
     }
-    return new Ring(members, pairs);
+    int end = blocks.count() - (version == INTERLEAVED_VERSION ? 0 : 1);
+    return Ring.read(new ByteReader(blocks.block(end - candidates.length + place)), hasAmounts());
   }
 
   public void forEach(Consumer<Label> action) {
+    forEachIn(_ -> true, action);
+  }
+
+  private void forEachIn(IntPredicate clusters, Consumer<Label> action) {
     for (int number = 0; number < buckets; number++) {
       for (Bucket bucket = bucket(number); bucket.next(); ) {
-        action.accept(bucket.label());
+        if (clusters.test(bucket.cluster())) action.accept(bucket.label());
       }
     }
   }
 
   /**
-   * Writes {@code bank,account,cluster} with a header. It flushes the stream and leaves it open.
+   * Writes {@code bank,account,cluster} with a header, for some clusters. It flushes the stream and
+   * leaves it open.
    */
-  public void writeCsv(String bank, OutputStream out) throws IOException {
+  public void writeCsv(String bank, IntPredicate clusters, OutputStream out) throws IOException {
     CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(out);
     try {
       csv.writeRecord("bank", "account", "cluster");
-      forEach(label ->
-          csv.writeRecord(bank, Cells.inert(label.account()), Integer.toString(label.cluster())));
+      forEachIn(
+          clusters,
+          label ->
+              csv.writeRecord(
+                  bank, Cells.inert(label.account()), Integer.toString(label.cluster())));
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

@@ -3,6 +3,8 @@ package org.crosscut.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.function.LongToIntFunction;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.ByteReader;
@@ -63,6 +65,40 @@ public final class Shards {
         visitor.visit(Run.major(sums.key()), Run.minor(sums.key()) * COUNT + shard);
       }
     }
+  }
+
+  /** What an account paid to another or, in a mirror, received from a bank. */
+  public record Total(int account, int other, Ring.Sum sum) {}
+
+  /** The shard's pairs with a positive sum that some accounts pay, with their exact amounts. */
+  public static List<Total> paidBy(byte[] shard, IntPredicate accounts) {
+    return totals(shard, accounts, Run::major, Run::minor);
+  }
+
+  /** Likewise, the shard's mirrors to some accounts. */
+  public static List<Total> mirroredTo(byte[] mirrors, IntPredicate accounts) {
+    return totals(mirrors, accounts, Run::minor, Run::major);
+  }
+
+  private static List<Total> totals(
+      byte[] bytes, IntPredicate accounts, LongToIntFunction line, LongToIntFunction other) {
+    ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
+    int shard = in.readVarInt();
+    List<Total> totals = new ArrayList<>();
+    int account = -1;
+    boolean wanted = false;
+    for (Sums sums = new Sums(Segments.read(in)); sums.next(); ) {
+      int next = line.applyAsInt(sums.key()) * COUNT + shard;
+      if (next != account) {
+        account = next;
+        wanted = accounts.test(account);
+      }
+      if (wanted && sums.amount().signum() > 0) {
+        Ring.Sum sum = new Ring.Sum(sums.amount().toBigDecimal(), sums.count());
+        totals.add(new Total(account, other.applyAsInt(sums.key()), sum));
+      }
+    }
+    return totals;
   }
 
   /** From the median of three shards, since one payer can have most of a shard's pairs. */

@@ -16,7 +16,6 @@ import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
-import org.crosscut.graph.EdgeList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,7 +34,7 @@ class DamageTest {
       refusesDamage("shard", shard, bytes -> Shards.decode(bytes, Weighting.AMOUNT));
       refusesDamage("entry", bank.entries.getFirst(), bytes -> bank.ledger.apply(9, bytes));
       refusesDamage("names", bank.ledger.snapshot(1).namePage(0), NamePage::new);
-      List<byte[]> table = LabelTableTest.encode(LabelTableTest.labels(100), new EdgeList());
+      List<byte[]> table = LabelTableTest.encode(LabelTableTest.labels(100), List.of());
       refusesDamage("excerpt", LabelTable.of(table).excerpt(0, 1), Excerpt::decode);
       for (byte[] file : table) {
         refusesDamage("labels", file, bytes -> readLabels(table, file, bytes));

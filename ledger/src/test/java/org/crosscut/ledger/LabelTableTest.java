@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import de.siegmar.fastcsv.reader.CsvReader;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,10 +23,8 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.files.ContentName;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.ledger.LabelTable.Label;
-import org.crosscut.ledger.LabelTable.Pair;
-import org.crosscut.ledger.LabelTable.Ring;
+import org.crosscut.ledger.Ring.Pair;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +35,7 @@ class LabelTableTest {
   @TempDir Path folder;
 
   /** The index, and then each part's names and labels. */
-  static List<byte[]> encode(List<Label> labels, EdgeList pairs) {
+  static List<byte[]> encode(List<Label> labels, List<Pair> pairs) {
     List<byte[]> files = new ArrayList<>();
     for (int[] accounts : parts(names(labels))) {
       LabelPart part = new LabelPart(labels.size(), names(labels).select(accounts));
@@ -53,7 +53,9 @@ class LabelTableTest {
       }
     }
     List<String> names = files.stream().map(ContentName::of).toList();
-    files.addFirst(LabelIndex.encode(7, labels.size(), names, members, pairs));
+    files.addFirst(
+        LabelIndex.encode(
+            7, labels.size(), names, new LabelIndex.Rings(members, pairs, List.of())));
     return files;
   }
 
@@ -79,7 +81,7 @@ class LabelTableTest {
       int[] accounts = parts.get(part);
       int[] found =
           new LabelPart(names.size(), names.select(accounts))
-              .clustersIn(table.excerpt(part, parts.size()));
+              .clustersIn(table.excerpt(part, parts.size()), new Int2IntOpenHashMap());
       IntStream.range(0, found.length).forEach(i -> clusters[accounts[i]] = found[i]);
     }
     return clusters;
@@ -89,7 +91,7 @@ class LabelTableTest {
   @CsvSource({"0, 5", "4000, 5000", "3, 140000", "140000, 270000", "140000, 50"})
   void aLaterTablesPartsFindTheirAccounts(int before, int after) {
     List<Label> labels = labels(after);
-    LabelTable table = LabelTable.of(encode(labels(before), new EdgeList()));
+    LabelTable table = LabelTable.of(encode(labels(before), List.of()));
     assertEquals(7, table.round());
     assertArrayEquals(
         IntStream.range(0, after).map(n -> n < before ? labels.get(n).cluster() : -1).toArray(),
@@ -123,7 +125,7 @@ class LabelTableTest {
   @ValueSource(ints = {0, 1, 33, 140_000})
   void everyAccountIsFoundAndExportedOnce(int count) throws IOException {
     List<Label> labels = labels(count);
-    List<byte[]> files = encode(labels, new EdgeList());
+    List<byte[]> files = encode(labels, List.of());
     for (byte[] file : files) {
       Files.write(folder.resolve(ContentName.of(file)), file);
     }
@@ -133,7 +135,7 @@ class LabelTableTest {
     assertEquals(-1, table.clusterOf("0".getBytes(UTF_8)));
 
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    table.writeCsv("a", out);
+    table.writeCsv("a", _ -> true, out);
     List<List<String>> rows = new ArrayList<>();
     CsvReader.builder().ofCsvRecord(out.toString(UTF_8)).forEach(row -> rows.add(row.getFields()));
     assertEquals(List.of("bank", "account", "cluster"), rows.removeFirst());
@@ -147,7 +149,7 @@ class LabelTableTest {
   void mostOfATableIsKnownBeforeItsLabels() {
     List<Label> labels = labels(5000);
     byte[] early = new LabelPart(5000, names(labels)).namesFile();
-    List<byte[]> whole = encode(labels, new EdgeList());
+    List<byte[]> whole = encode(labels, List.of());
     assertArrayEquals(early, whole.get(1));
     assertTrue(2 * early.length > whole.stream().mapToInt(file -> file.length).sum());
   }
@@ -157,22 +159,22 @@ class LabelTableTest {
     List<Label> shuffled = new ArrayList<>(labels(5000));
     Collections.shuffle(shuffled, new Random(1));
     assertArrayEquals(
-        encode(labels(5000), new EdgeList()).toArray(), encode(shuffled, new EdgeList()).toArray());
+        encode(labels(5000), List.of()).toArray(), encode(shuffled, List.of()).toArray());
   }
 
   @Test
   void aRingHasItsMembersAndOnlyThePairsAmongThem() {
     Label z = new Label("z", 1, 8);
     Label m = new Label("m", 2, 8);
-    EdgeList pairs = new EdgeList();
-    pairs.add(0, 2, 5);
-    pairs.add(2, 0, 3);
-    pairs.add(0, 1, 9);
-    pairs.add(3, 2, 9);
+    List<Pair> pairs = List.of(pair(0, 2, 5), pair(2, 0, 3), pair(0, 1, 9), pair(3, 2, 9));
     LabelTable table =
         LabelTable.of(encode(List.of(z, new Label("o", 1, 4), m, new Label("p", 1, -1)), pairs));
     assertEquals(
-        new Ring(List.of(m, z), List.of(new Pair(0, 1, 3), new Pair(1, 0, 5))), table.ring(8));
-    assertEquals(new Ring(List.of(), List.of()), table.ring(5));
+        new Ring(List.of(m, z), List.of(pair(0, 1, 3), pair(1, 0, 5)), List.of()), table.ring(8));
+    assertEquals(new Ring(List.of(), List.of(), List.of()), table.ring(5));
+  }
+
+  private static Pair pair(int from, int to, int amount) {
+    return new Pair(from, to, amount, new Ring.Sum(BigDecimal.valueOf(amount), 1));
   }
 }

@@ -6,12 +6,15 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.BrowserType;
+import com.microsoft.playwright.Download;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import com.microsoft.playwright.options.AriaRole;
 import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -72,7 +75,7 @@ final class Chromium implements AutoCloseable {
       }
     });
     page.onRequest(request -> {
-      if (!request.url().startsWith(origin)) {
+      if (!request.url().replaceFirst("^blob:", "").startsWith(origin)) {
         problems.add("asked for " + request.url());
       }
     });
@@ -99,6 +102,16 @@ final class Chromium implements AutoCloseable {
   Locator card(String title) {
     return page.getByRole(
         AriaRole.REGION, new Page.GetByRoleOptions().setName(title).setExact(true));
+  }
+
+  /** Presses the button, and returns the file that the browser saves. */
+  String download(String button) {
+    Download file = page.waitForDownload(() -> page.getByText(button).click());
+    try {
+      return Files.readString(file.path());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   Locator notices() {

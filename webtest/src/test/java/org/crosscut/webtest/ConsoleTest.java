@@ -5,12 +5,15 @@ import static org.crosscut.webtest.Published.K;
 import static org.crosscut.webtest.Published.LATEST;
 import static org.crosscut.webtest.Published.ODD_IDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
+import com.microsoft.playwright.options.Media;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.crosscut.protocol.Manifest;
@@ -98,11 +101,69 @@ class ConsoleTest {
       browser.link(ring).first().click();
       browser.awaitHeading(ring);
       assertEquals(
-          Set.copyOf(ODD_IDS), Set.copyOf(browser.card("Members").locator("li").allTextContents()));
+          Set.copyOf(ODD_IDS),
+          Set.copyOf(browser.card("Members").locator(".account").allTextContents()));
       assertThat(page.locator(".ring circle")).hasCount(ODD_IDS.size());
       assertThat(page.locator(".ring .pair")).hasCount(ODD_IDS.size());
       assertThat(page.locator("main img")).hasCount(0);
       browser.photograph("ring");
+      String file = browser.download("Download members");
+      assertTrue(file.contains("\nbank0,'=1+1,member,50000,50000,90000,0,2,"), file);
+      assertTrue(browser.download("Download payments").contains("\nbank0,'=1+1,bank1,,90000,1,2,"));
+      assertTrue(hidesRows(browser));
+      page.emulateMedia(new Page.EmulateMediaOptions().setMedia(Media.PRINT));
+      assertFalse(hidesRows(browser), "printing must keep every member and payment");
+    }
+  }
+
+  private static boolean hidesRows(Chromium browser) {
+    String script =
+        "all => all.some(e => /auto|hidden/.test(getComputedStyle(e).overflowY) && e.scrollHeight > e.clientHeight + 1)";
+    return Objects.equals(true, browser.page().locator("main *").evaluateAll(script));
+  }
+
+  @Test
+  void nextFollowsTheListsFilterAndOrderAndBackReturnsToItsRow() {
+    String list = "candidates?bank=bank2&sort=accounts&order=desc";
+    List<String> names =
+        cluster
+            .at("hub")
+            .json(LATEST + "/" + list)
+            .path("candidates")
+            .valueStream()
+            .map(row -> "Candidate " + row.path("rank").asInt())
+            .toList();
+    try (Chromium browser = new Chromium(cluster.entry("bank2"))) {
+      Page page = browser.page();
+      browser.open("#token=" + cluster.token("bank2", "analysis"), "Clustering 2");
+      browser.open("#/" + list, "Ring candidates");
+      browser.link(names.getFirst()).click();
+      for (String name : names) {
+        browser.awaitHeading(name);
+        if (!name.equals(names.getLast())) browser.link("Next").click();
+      }
+      assertThat(browser.link("Next")).hasCount(0);
+
+      browser.open("#/clusters", "Clusters");
+      Locator row = page.locator("tbody a").nth(45);
+      String island = row.innerText();
+      row.click();
+      browser.awaitHeading(island);
+      assertEquals(3, browser.download("Download accounts").lines().count());
+      page.goBack();
+      browser.awaitHeading("Clusters");
+      assertThat(row).isFocused();
+      assertThat(row).isInViewport();
+    }
+  }
+
+  @Test
+  void anAdminTokenLandsOnAPageThatItMaySee() {
+    try (Chromium browser = new Chromium(cluster.entry("hub"))) {
+      browser.open("#token=" + cluster.token("hub", "admin"), "Rounds");
+      assertThat(browser.page().locator("header nav a"))
+          .hasText(new String[] {"Rounds", "Clusterings"});
+      assertThat(browser.page().getByLabel("Number of clusters")).isVisible();
     }
   }
 

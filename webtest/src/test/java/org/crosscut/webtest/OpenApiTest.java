@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.crosscut.client.http.Request;
 import org.crosscut.protocol.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -71,6 +73,20 @@ class OpenApiTest {
       }
     }
     assertTrue(choices > 0);
+  }
+
+  @Test
+  void everyCallRefusesAParameterThatItDoesNotKnowOrGetsTwice() {
+    for (String site : SITES) {
+      for (Description.Operation call : cluster.description().operationsAt(site)) {
+        Request usual = call.example();
+        String path = usual.path() + (usual.path().contains("?") ? "&" : "?") + "colour=red";
+        Request wrong = usual.body() == null ? Request.get(path) : Request.postJson(path, Map.of());
+        assertTrue(cluster.at(site).expect(400, wrong).detail().startsWith("colour is not"), path);
+      }
+    }
+    cluster.at("bank0").expect(400, Published.LATEST + "/labels?cluster=1&cluster=2");
+    cluster.at("bank0").expect(400, Published.LATEST + "/labels?cluster=%FF");
   }
 
   @Test

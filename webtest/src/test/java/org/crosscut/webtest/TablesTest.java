@@ -65,6 +65,17 @@ class TablesTest {
   }
 
   @Test
+  void theLabelsOfOneClusterAreExactlyItsAccountsAtThisBank() {
+    Caller bank = cluster.at("bank1");
+    List<String> expected =
+        bank.get(LATEST + "/labels").text().lines().filter(line -> line.endsWith(",3")).toList();
+    assertEquals(
+        bank.json(LATEST + "/clusters/3").at("/accounts_by_bank/bank1").asInt(), expected.size());
+    assertEquals(expected, bank.get(LATEST + "/labels?cluster=3").text().lines().skip(1).toList());
+    bank.expect(404, LATEST + "/labels?cluster=99999");
+  }
+
+  @Test
   void theSummaryAndASingleClusterAgreeWithTheTable() {
     Caller bank = cluster.at("bank0");
     JsonNode summary = bank.json(LATEST + "/summary");

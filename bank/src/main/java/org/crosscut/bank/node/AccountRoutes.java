@@ -2,9 +2,13 @@ package org.crosscut.bank.node;
 
 import io.javalin.http.Context;
 import java.util.Objects;
+import java.util.Optional;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.rows.Ibans;
+import org.crosscut.protocol.control.Clustering;
+import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
@@ -17,7 +21,11 @@ import org.jspecify.annotations.Nullable;
 /** The calls that name this bank's accounts. */
 final class AccountRoutes {
   private record Account(
-      long clustering, int cluster, boolean stale, @Nullable Integer candidate) {}
+      long clustering,
+      int cluster,
+      boolean stale,
+      @Nullable Integer candidate,
+      @Nullable String ring) {}
 
   private final String bank;
   private final ServedClusterings servedClusterings;
@@ -50,13 +58,17 @@ final class AccountRoutes {
     new MemberRoutes(bank, servedClusterings, this::table).add(api);
   }
 
-  private LabelTable table(ServedClusterings.Picked picked) {
-    return tables.get(Objects.requireNonNull(picked.clustering().files().labels()));
+  private LabelTable table(Clustering clustering) {
+    return tables.get(Objects.requireNonNull(clustering.files().labels()));
   }
 
   private void labels(Context request) {
-    LabelTable table = table(servedClusterings.pick(request));
-    Api.csv(request, out -> table.writeCsv(bank, out));
+    Optional<Integer> only = Parameters.optionalNumber(request, "cluster");
+    ServedClusterings.Picked picked = servedClusterings.pick(request);
+    only.ifPresent(cluster -> servedClusterings.requireCluster(picked, cluster));
+    LabelTable table = table(picked.clustering());
+    int wanted = only.orElse(-1);
+    Api.csv(request, out -> table.writeCsv(bank, cluster -> wanted < 0 || cluster == wanted, out));
   }
 
   private void account(Context request) {
@@ -66,16 +78,20 @@ final class AccountRoutes {
     }
     ServedClusterings.Picked picked = servedClusterings.pick(request);
     LabelTable.Label label =
-        table(picked)
+        table(picked.clustering())
             .find(account)
-            .or(() -> table(picked).find(Ibans.canonical(account)))
+            .or(() -> table(picked.clustering()).find(Ibans.canonical(account)))
             .orElseThrow(
                 () -> new ApiError(404, "clustering " + picked.id() + " has no such account"));
-    Integer rank =
+    Optional<Outcome> outcome =
         label.candidate() == LabelTable.NO_CANDIDATE
-            ? null
-            : servedClusterings.outcome(picked.clustering()).rankOf(label.candidate()).orElse(null);
-    Api.json(request, new Account(picked.id(), label.cluster(), picked.stale(), rank));
+            ? Optional.empty()
+            : Optional.of(servedClusterings.outcome(picked.clustering()));
+    Optional<Integer> rank = outcome.flatMap(found -> found.rankOf(label.candidate()));
+    String ring = rank.flatMap(r -> outcome.orElseThrow().trail(r)).map(Trail::id).orElse(null);
+    Api.json(
+        request,
+        new Account(picked.id(), label.cluster(), picked.stale(), rank.orElse(null), ring));
   }
 
   private void pseudonyms(Context request) {

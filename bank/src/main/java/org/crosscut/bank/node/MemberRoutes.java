@@ -3,63 +3,198 @@ package org.crosscut.bank.node;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.javalin.http.Context;
-import java.io.IOException;
-import java.io.OutputStream;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.rows.Cells;
+import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.outcome.Candidate;
+import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
+import org.crosscut.site.http.ApiError;
 import org.crosscut.site.http.CandidateRoutes;
 import org.crosscut.site.http.ServedClusterings;
+import org.crosscut.site.http.ServedClusterings.Picked;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that name this bank's members of ring candidates. */
 record MemberRoutes(
-    String bank,
-    ServedClusterings servedClusterings,
-    Function<ServedClusterings.Picked, LabelTable> tables) {
+    String bank, ServedClusterings servedClusterings, Function<Clustering, LabelTable> tables) {
   private record Pair(String from, String to, float weight) {}
 
-  private record Members(long clustering, boolean stale, List<String> accounts, List<Pair> pairs) {}
+  private record Members(
+      long clustering,
+      boolean stale,
+      List<String> accounts,
+      List<Pair> pairs,
+      @Nullable List<CaseFile.Totals> totals,
+      @Nullable List<CaseFile.Payment> payments,
+      @Nullable List<String> joined,
+      @Nullable List<String> left) {}
+
+  /** The candidate that a request names. Its id is empty if it has none. */
+  private record Asked(Picked picked, int rank, String id, boolean hasAmounts, CaseFile file) {}
 
   void add(Api api) {
-    api.get(CandidateRoutes.PATH + "/members", Api.ANALYSIS, Action.READ_MEMBERS, this::ofOne);
+    String one = CandidateRoutes.PATH;
+    api.get(one + "/members", Api.ANALYSIS, Action.READ_MEMBERS, this::ofOne);
+    api.get(one + "/members.csv", Api.ANALYSIS, Action.DOWNLOAD_MEMBERS, this::membersCsv);
+    api.get(one + "/payments.csv", Api.ANALYSIS, Action.DOWNLOAD_MEMBERS, this::paymentsCsv);
     api.get(
         ServedClusterings.PATH + "/members", Api.ANALYSIS, Action.DOWNLOAD_MEMBERS, this::ofAll);
   }
 
+  private Asked asked(Context request) {
+    Picked picked = servedClusterings.pick(request);
+    Outcome outcome = servedClusterings.outcome(picked.clustering());
+    int rank = CandidateRoutes.rank(request, outcome);
+    Candidate candidate = outcome.candidates().get(rank - 1);
+    List<String> banks = servedClusterings.banks();
+    Set<Integer> others =
+        IntStream.range(0, candidate.accountsByBank().size())
+            .filter(b -> candidate.accountsByBank().get(b) > 0 && !banks.get(b).equals(bank))
+            .boxed()
+            .collect(Collectors.toSet());
+    Optional<Trail> trail = outcome.trail(rank);
+    Set<String> earlier = trail.flatMap(t -> earlierMembers(outcome, t)).orElse(null);
+    LabelTable table = tables.apply(picked.clustering());
+    CaseFile file = new CaseFile(bank, banks, others, table.ring(candidate.group()), earlier);
+    return new Asked(picked, rank, trail.map(Trail::id).orElse(""), table.hasAmounts(), file);
+  }
+
+  /** Read from the earlier clustering, so that no id outlasts the time for which that is kept. */
+  private Optional<Set<String>> earlierMembers(Outcome outcome, Trail trail) {
+    if (trail.change() == Trail.Change.NEW) {
+      return Optional.empty();
+    }
+    return servedClusterings
+        .kept(outcome.lineage().since())
+        .map(earlier -> {
+          Candidate was =
+              servedClusterings.outcome(earlier).candidates().get(trail.earlierRank() - 1);
+          return tables.apply(earlier).ring(was.group()).members().stream()
+              .map(LabelTable.Label::account)
+              .collect(Collectors.toSet());
+        });
+  }
+
   private void ofOne(Context request) {
-    ServedClusterings.Picked picked = servedClusterings.pick(request);
-    List<Candidate> candidates = servedClusterings.outcome(picked.clustering()).candidates();
-    Candidate candidate = candidates.get(CandidateRoutes.rank(request, candidates) - 1);
-    LabelTable.Ring ring = tables.apply(picked).ring(candidate.group());
-    List<String> accounts = ring.members().stream().map(LabelTable.Label::account).toList();
+    Asked asked = asked(request);
+    CaseFile file = asked.file;
+    List<String> accounts = file.accounts();
     List<Pair> pairs =
-        ring.pairs().stream()
+        file.ring().pairs().stream()
             .map(
                 pair -> new Pair(accounts.get(pair.from()), accounts.get(pair.to()), pair.weight()))
             .toList();
-    Api.json(request, new Members(picked.id(), picked.stale(), accounts, pairs));
+    Api.json(
+        request,
+        new Members(
+            asked.picked.id(),
+            asked.picked.stale(),
+            accounts,
+            pairs,
+            asked.hasAmounts ? file.totals() : null,
+            asked.hasAmounts ? file.payments() : null,
+            file.joined(),
+            file.left()));
+  }
+
+  private void membersCsv(Context request) {
+    Asked asked = asked(request);
+    List<String> joined = Objects.requireNonNullElse(asked.file.joined(), List.of());
+    List<String> left = Objects.requireNonNullElse(asked.file.left(), List.of());
+    Function<BigDecimal, String> money = amount -> asked.hasAmounts ? amount.toPlainString() : "";
+    Stream<List<String>> members =
+        asked.file.totals().stream()
+            .map(member ->
+                List.of(
+                    bank,
+                    cell(member.account()),
+                    joined.contains(member.account()) ? "joined" : "member",
+                    money.apply(member.paidHere()),
+                    money.apply(member.receivedHere()),
+                    money.apply(member.paidAbroad()),
+                    money.apply(member.receivedAbroad())));
+    Stream<List<String>> former =
+        left.stream().map(id -> List.of(bank, cell(id), "left", "", "", "", ""));
+    send(
+        request,
+        asked,
+        "bank,account,status,paid_here,received_here,paid_abroad,received_abroad",
+        Stream.concat(members, former));
+  }
+
+  private void paymentsCsv(Context request) {
+    Asked asked = asked(request);
+    if (!asked.hasAmounts) {
+      throw new ApiError(404, "a release before 0.3 stored this clustering, with no amounts");
+    }
+    send(
+        request,
+        asked,
+        "from_bank,from_account,to_bank,to_account,amount,transfers",
+        asked.file.payments().stream()
+            .map(payment ->
+                List.of(
+                    payment.fromBank(),
+                    cell(payment.fromAccount()),
+                    payment.toBank(),
+                    cell(payment.toAccount()),
+                    payment.amount().toPlainString(),
+                    Long.toString(payment.transfers()))));
+  }
+
+  private static String cell(@Nullable String account) {
+    return account == null ? "" : Cells.inert(account);
+  }
+
+  /** Every row says where it is from, since a case's files outlive the clustering. */
+  private static void send(Context request, Asked asked, String header, Stream<List<String>> rows) {
+    List<String> source =
+        List.of(Long.toString(asked.picked.id()), Integer.toString(asked.rank), asked.id);
+    csv(
+        request,
+        header + ",clustering,candidate,ring",
+        csv ->
+            rows.forEach(
+                row -> csv.writeRecord(Stream.of(row, source).flatMap(List::stream).toList())));
   }
 
   private void ofAll(Context request) {
-    ServedClusterings.Picked picked = servedClusterings.pick(request);
-    List<Candidate> candidates = servedClusterings.outcome(picked.clustering()).candidates();
-    LabelTable table = tables.apply(picked);
-    Api.csv(request, out -> writeCsv(candidates, table, out));
+    Clustering clustering = servedClusterings.pick(request).clustering();
+    List<Candidate> candidates = servedClusterings.outcome(clustering).candidates();
+    LabelTable table = tables.apply(clustering);
+    csv(
+        request,
+        "bank,account,candidate",
+        csv -> {
+          for (int rank = 1; rank <= candidates.size(); rank++) {
+            for (LabelTable.Label member : table.ring(candidates.get(rank - 1).group()).members()) {
+              csv.writeRecord(bank, cell(member.account()), Integer.toString(rank));
+            }
+          }
+        });
   }
 
-  private void writeCsv(List<Candidate> candidates, LabelTable table, OutputStream out)
-      throws IOException {
-    CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(out);
-    csv.writeRecord("bank", "account", "candidate");
-    for (int rank = 1; rank <= candidates.size(); rank++) {
-      for (LabelTable.Label member : table.ring(candidates.get(rank - 1).group()).members()) {
-        csv.writeRecord(bank, Cells.inert(member.account()), Integer.toString(rank));
-      }
-    }
-    csv.flush();
+  private static void csv(Context request, String header, Consumer<CsvWriter> rows) {
+    Api.csv(
+        request,
+        out -> {
+          CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(out);
+          csv.writeRecord(header.split(",", -1));
+          rows.accept(csv);
+          csv.flush();
+        });
   }
 }

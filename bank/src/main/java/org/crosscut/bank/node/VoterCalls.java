@@ -9,7 +9,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Segments;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.node.Node;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,17 @@ record VoterCalls(Node node, long round, @Nullable VoterService local) implement
   @Override
   public byte[] namePage(int page) {
     return read(page, request(VoterService.NAMES, page));
+  }
+
+  @Override
+  public int[] numbers(int bank, List<byte[]> names) {
+    ByteWriter request = Segments.write(request(VoterService.NUMBERS, bank), names);
+    return new ByteReader(read(names.size(), request)).readInts();
+  }
+
+  @Override
+  public byte[] holders(int[] accounts) {
+    return read(accounts.length, request(VoterService.HOLDERS, 0).writeInts(accounts));
   }
 
   @Override

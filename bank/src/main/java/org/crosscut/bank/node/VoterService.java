@@ -7,7 +7,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.codec.Segments;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Snapshot;
@@ -18,7 +20,8 @@ import org.crosscut.net.store.FileStore;
  * A voter's answers to the ranks' {@link VoterCalls}. It copies stored bytes and stores files.
  *
  * <pre>
- * bank.read    round:varint kind:u8 number:varint [table:string parts:varint]    the last for an excerpt
+ * bank.read    round:varint kind:u8 number:varint [table:string parts:varint | name:bytes* | accounts:ints]
+ *                                                                    for an excerpt, numbers or holders
  * bank.store   file                                                  replies with its content name
  * </pre>
  */
@@ -30,6 +33,8 @@ final class VoterService {
   static final int MIRRORS = 1;
   static final int NAMES = 2;
   static final int EXCERPT = 3;
+  static final int NUMBERS = 4;
+  static final int HOLDERS = 5;
 
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final long MOST_UNSENT_BYTES = Runtime.getRuntime().maxMemory() / 16;
@@ -77,7 +82,12 @@ final class VoterService {
         case SHARD -> snapshot.shard(number);
         case MIRRORS -> snapshot.mirrors(number);
         case NAMES -> snapshot.namePage(number);
-        default -> throw new IllegalArgumentException("expected a kind below 4, found " + kind);
+        case NUMBERS ->
+            new ByteWriter()
+                .writeInts(snapshot.accounts().find(number, Segments.read(in)))
+                .toArray();
+        case HOLDERS -> snapshot.accounts().banks(in.readInts());
+        default -> throw new IllegalArgumentException("expected a kind below 6, found " + kind);
       };
     } catch (FormatException e) {
       onDamage.accept(e);

@@ -3,11 +3,9 @@ package org.crosscut.bank.rings;
 import static org.crosscut.protocol.wire.TallySums.FIELDS;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntPredicate;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.protocol.wire.TallySums;
 
@@ -72,37 +70,6 @@ public final class Tallies {
       if (field == TallySums.CUT || neighbour > vertex[place]) {
         sums[FIELDS * tally[place] + field] += share.weight()[e];
         edges[FIELDS * tally[place] + field]++;
-      }
-    }
-  }
-
-  /**
-   * At rank 0, the pairs from payer to payee among the bank's own members of each tally, by their
-   * places in its arrays.
-   */
-  public EdgeList ownPairs(Payments payments) {
-    IntArrayList found = new IntArrayList();
-    for (int row = 0; row < payments.payer().length; row++) {
-      boolean pays = payments.start()[row + 1] > payments.start()[row];
-      int payer = pays ? placeOfVertex.get(payments.payer()[row]) : NONE;
-      if (payer != NONE) {
-        addPairs(payer, payments, row, found);
-      }
-    }
-    int[] triples = Collectives.gather(team, found.toIntArray());
-    EdgeList pairs = new EdgeList();
-    for (int i = 0; i < triples.length; i += 3) {
-      pairs.add(triples[i], triples[i + 1], Float.intBitsToFloat(triples[i + 2]));
-    }
-    return pairs;
-  }
-
-  private void addPairs(int payer, Payments payments, int row, IntArrayList triples) {
-    for (int e = payments.start()[row]; e < payments.start()[row + 1]; e++) {
-      int payee = placeOfVertex.get(payments.payee()[e]);
-      if (payee != NONE && tally[payee] == tally[payer] && isOwn.test(vertex[payee])) {
-        triples.addAll(
-            IntArrayList.of(payer, payee, Float.floatToRawIntBits(payments.weight()[e])));
       }
     }
   }

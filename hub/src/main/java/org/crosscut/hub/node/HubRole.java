@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.hub.round.HubMemory;
 import org.crosscut.hub.round.HubResult;
@@ -95,16 +97,25 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
     return 0;
   }
 
-  /** Rank 0 gets the last outcome, if there is one and any voter still has it. */
+  /** The time of the request and, for rank 0, the last outcome if any voter still has one. */
   @Override
   public byte[] brief(
       Voter<HubState, HubEvent, Coordinator.Result> voter, RoundSpec spec, int rank) {
-    return voter
-        .state()
-        .latest()
-        .filter(_ -> rank == 0)
-        .flatMap(c -> voter.recall(c.outcome(), name -> soundOutcome(voter.files().get(name))))
-        .orElse(new byte[0]);
+    HubState state = voter.state();
+    HubState.Current round = state.current();
+    if (round == null || round.spec().round() != spec.round()) {
+      throw new Aborted("round " + spec.round() + " has ended");
+    }
+    byte[] previous =
+        state
+            .latest()
+            .filter(_ -> rank == 0)
+            .flatMap(c -> voter.recall(c.outcome(), name -> soundOutcome(voter.files().get(name))))
+            .orElse(new byte[0]);
+    return new ByteWriter()
+        .writeLong(round.requestedAt().getEpochSecond())
+        .writeBytes(previous)
+        .toArray();
   }
 
   private static byte[] soundOutcome(Path file) {
@@ -131,9 +142,13 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   static Computation computation(RoundSpec spec) {
     HubRound round = new HubRound(spec);
     return rank -> {
-      Outcome previous = rank.brief().length == 0 ? null : Outcome.decode(rank.brief());
+      ByteReader brief = new ByteReader(rank.brief());
+      Instant requestedAt = Instant.ofEpochSecond(brief.readLong());
+      byte[] outcome = brief.readBytes();
+      Outcome previous = outcome.length == 0 ? null : Outcome.decode(outcome);
       return round
-          .run(rank.team(), rank.courier(), previous, rank.roomBytes(), rank.progress())
+          .run(
+              rank.team(), rank.courier(), previous, requestedAt, rank.roomBytes(), rank.progress())
           .map(HubResult::encode)
           .orElse(new byte[0]);
     };

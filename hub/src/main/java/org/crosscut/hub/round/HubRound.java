@@ -1,5 +1,6 @@
 package org.crosscut.hub.round;
 
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,13 +13,17 @@ import org.crosscut.bsp.Kept;
 import org.crosscut.bsp.LastingTeam;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
+import org.crosscut.hub.analysis.Succession;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.ClusterTable;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.GroupNumbers;
+import org.crosscut.protocol.wire.RingOverlaps;
 import org.crosscut.protocol.wire.RosterPage;
 import org.crosscut.protocol.wire.RowCount;
 import org.crosscut.protocol.wire.Upload;
@@ -51,6 +56,7 @@ public final class HubRound {
    * Runs one attempt. Collective.
    *
    * @param previous the last outcome, which only rank 0 needs
+   * @param requestedAt when the round was asked for
    * @param roomBytes the heap that this rank may use
    * @return the result, at rank 0
    */
@@ -58,6 +64,7 @@ public final class HubRound {
       Team attemptTeam,
       Courier courier,
       @Nullable Outcome previous,
+      Instant requestedAt,
       long roomBytes,
       Progress listener) {
     team.renew(attemptTeam);
@@ -113,8 +120,14 @@ public final class HubRound {
     ClusterTable checked =
         spec.hasGroups() ? receiveSums(courier, GroupNumbers.SUMS_TOPIC, limit) : table;
     Promises.checkClusters(spec, sizes.total(), checked, kept);
-    Outcome outcome =
-        new Outcome(spec.round(), k, table, rings.receive(courier, ringLabels, k, table), lineage);
+    List<Candidate> candidates = rings.receive(courier, ringLabels, k, table);
+    List<Trail> trails =
+        Succession.of(
+            new Trail.Night(spec.round(), requestedAt),
+            candidates,
+            previous != null && previous.round() == lineage.since() ? previous : null,
+            fromEachBank(courier, RingOverlaps.TOPIC).stream().map(RingOverlaps::decode).toList());
+    Outcome outcome = new Outcome(spec.round(), k, table, candidates, lineage, trails);
     return Optional.of(conclude(courier, merged.layout(), sizes.total(), outcome, progress));
   }
 

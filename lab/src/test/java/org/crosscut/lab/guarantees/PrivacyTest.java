@@ -59,7 +59,8 @@ class PrivacyTest {
           "earlier-page",
           "label-changes",
           "cluster-sums",
-          "tally-sums");
+          "tally-sums",
+          "ring-overlaps");
   private static final int HUB = Scene.BANKS.size();
 
   private static Scene scene;

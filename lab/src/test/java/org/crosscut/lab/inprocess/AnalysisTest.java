@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,8 +24,10 @@ import org.crosscut.lab.generate.HardGraph;
 import org.crosscut.lab.generate.Payments;
 import org.crosscut.lab.generate.RingShape;
 import org.crosscut.ledger.LabelTable;
-import org.crosscut.ledger.LabelTable.Pair;
 import org.crosscut.ledger.LocalLedger;
+import org.crosscut.ledger.Ring.Flow;
+import org.crosscut.ledger.Ring.Pair;
+import org.crosscut.ledger.Ring.Sum;
 import org.crosscut.node.inprocess.InProcessRound;
 import org.crosscut.node.inprocess.InProcessRound.Result;
 import org.crosscut.node.inprocess.Switchboard;
@@ -32,6 +35,7 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.Watchlist;
 import org.junit.jupiter.api.AfterEach;
@@ -119,14 +123,66 @@ class AnalysisTest {
     assertEquals(Candidate.FoundAs.CLUSTER, ring.foundAs());
     assertEquals(2 / 3.0, ring.crossBankShare(), 0.01);
     assertEquals(
-        List.of(new Pair(0, 1, 1000), new Pair(1, 0, 7)),
+        List.of(new Pair(0, 1, 1000, once(1000)), new Pair(1, 0, 7, once(7))),
         tables(result).getFirst().ring(ring.group()).pairs());
+    assertEquals(
+        List.of(new Flow(0, 1, Sum.ZERO, once(1000)), new Flow(1, 1, once(1000), Sum.ZERO)),
+        tables(result).getFirst().ring(ring.group()).flows());
     assertEquals(List.of(), tables(result).getLast().ring(ring.group()).members());
 
     Watchlist outsiders = Watchlist.decode(body(links, 2, Watchlist.TOPIC), 9);
     assertEquals(List.of(0, 1), List.of(outsiders.groups().length, outsiders.tallies()));
     double onePair = TallySums.decode(body(links, 2, TallySums.TOPIC), 1)[TallySums.CUT];
     assertEquals(WeightCode.round(10), onePair, 1e-3);
+  }
+
+  /** Its collector pays nobody, so its bank's share lacks it. */
+  @Test
+  void aRingKeepsItsIdWhileItsRankAndMembersChange() {
+    load(new Payments(3000, 45_000, K, 8).banks(3).rings(6).build());
+    IntStream.range(0, 6).forEach(n -> pay("bank0:mule" + n, "bank1:collector", 20_000));
+    Result first = round(1, K).attempt(new Switchboard(), _ -> 2);
+    Trail begun = trailOf(first, 1, "collector");
+    assertEquals("R1-" + rankOf(first, 1, "collector"), begun.id());
+
+    pay("bank0:mule0", "bank1:collector", -20_000);
+    pay("bank2:late1", "bank1:collector", 90_000);
+    pay("bank2:late2", "bank1:collector", 90_000);
+    IntStream.range(0, 5).forEach(n -> pay("bank2:new" + n, "bank0:sink", 9_000_000));
+    Result second = round(2, K).after(first).attempt(new Switchboard(), site -> 1 + site % 3);
+    assertEquals(begun.next(begun.firstRank(), 2, 1), trailOf(second, 1, "collector"));
+    assertEquals("R2-1", trailOf(second, 0, "sink").id());
+    assertEquals(
+        List.of(
+            new Flow(0, 0, Sum.ZERO, new Sum(BigDecimal.valueOf(100_000), 5)),
+            new Flow(0, 2, Sum.ZERO, new Sum(BigDecimal.valueOf(180_000), 2))),
+        tables(second)
+            .get(1)
+            .ring(tables(second).get(1).find("collector").orElseThrow().candidate())
+            .flows());
+
+    Result third =
+        round(3, K)
+            .after(outcome(second), bank -> bank == 2 ? null : tables(second).get(bank))
+            .attempt(new Switchboard(), _ -> 3);
+    assertEquals(begun.next(rankOf(second, 1, "collector"), 0, 0), trailOf(third, 1, "collector"));
+
+    Result hubLost =
+        round(4, K).after(outcome(first), tables(third)::get).attempt(new Switchboard(), _ -> 1);
+    assertTrue(outcome(hubLost).trails().stream().allMatch(trail -> trail.id().startsWith("R4-")));
+  }
+
+  private static int rankOf(Result result, int bank, String account) {
+    int group = tables(result).get(bank).find(account).orElseThrow().candidate();
+    return outcome(result).rankOf(group).orElseThrow();
+  }
+
+  private static Trail trailOf(Result result, int bank, String account) {
+    return outcome(result).trail(rankOf(result, bank, account)).orElseThrow();
+  }
+
+  private static Sum once(int amount) {
+    return new Sum(BigDecimal.valueOf(amount), 1);
   }
 
   @Test

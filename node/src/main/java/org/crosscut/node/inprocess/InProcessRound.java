@@ -2,6 +2,7 @@ package org.crosscut.node.inprocess;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -133,7 +134,8 @@ public final class InProcessRound {
     HubRound node =
         hubNodes.computeIfAbsent(new Node(spec.hub(), team.rank()), _ -> new HubRound(spec));
     Progress stages = team.rank() == 0 ? progress.apply(spec.hub()) : Progress.NONE;
-    node.run(team, courier, previousOutcome, Runtime.getRuntime().maxMemory(), stages)
+    node.run(
+            team, courier, previousOutcome, Instant.EPOCH, Runtime.getRuntime().maxMemory(), stages)
         .ifPresent(result::set);
   }
 

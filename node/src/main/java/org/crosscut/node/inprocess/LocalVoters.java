@@ -1,5 +1,6 @@
 package org.crosscut.node.inprocess;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.crosscut.bank.round.Voters;
@@ -24,6 +25,16 @@ record LocalVoters(Snapshot snapshot, @Nullable LabelTable earlier, Map<String, 
   @Override
   public byte[] namePage(int page) {
     return snapshot.namePage(page);
+  }
+
+  @Override
+  public int[] numbers(int bank, List<byte[]> names) {
+    return snapshot.accounts().find(bank, names);
+  }
+
+  @Override
+  public byte[] holders(int[] accounts) {
+    return snapshot.accounts().banks(accounts);
   }
 
   @Override

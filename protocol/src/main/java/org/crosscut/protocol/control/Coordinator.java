@@ -152,7 +152,7 @@ public final class Coordinator implements Decider<HubState> {
   public Health health(HubState state, long nowMillis) {
     List<Integer> unreachable = banks.unreachable(state, nowMillis);
     boolean stale = state.refusedSincePublication() || !unreachable.isEmpty();
-    return new Health(stale, unreachable, stage(state));
+    return new Health(stale, state.refusedSincePublication(), unreachable, stage(state));
   }
 
   private String stage(HubState state) {

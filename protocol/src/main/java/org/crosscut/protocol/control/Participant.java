@@ -146,17 +146,19 @@ public final class Participant implements Decider<BankState> {
   public Health health(BankState state, long nowMillis) {
     TreeSet<Integer> unreachable = new TreeSet<>(reports.silentBanks(nowMillis).keySet());
     boolean behind = true;
+    boolean refused = false;
     String stage = "";
     if (directive == null || hearing.unreachable(hub, nowMillis)) {
       unreachable.add(hub);
     } else {
       unreachable.addAll(directive.unreachable());
       unreachable.remove(bank);
+      refused = directive.stale() && directive.unreachable().isEmpty();
       behind = directive.stale() || directive.published().round() > state.latestAttempt().round();
       // A bank that is cut off cannot know that its round is still running.
       stage = effects.work(state.attempt()) instanceof Work.Running<?>(String s) ? s : "";
     }
-    return new Health(behind || !unreachable.isEmpty(), List.copyOf(unreachable), stage);
+    return new Health(behind || !unreachable.isEmpty(), refused, List.copyOf(unreachable), stage);
   }
 
   private void compute(BankState state, Directive wanted, long nowMillis) {

@@ -3,6 +3,7 @@ package org.crosscut.protocol.outcome;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import org.crosscut.base.Weighting;
 import org.crosscut.protocol.wire.SymbolReader;
 import org.crosscut.protocol.wire.SymbolWriter;
 
@@ -84,14 +85,21 @@ public record Candidate(
   }
 
   /** The parts of {@link #score()}, in a sentence. */
-  public String reason() {
+  public String reason(Weighting weights) {
+    String unit =
+        switch (weights) {
+          case AMOUNT -> "money";
+          case COUNT -> "count of payments";
+          case LOG -> "weight";
+        };
     return String.format(
         Locale.ROOT,
-        "%d accounts at %d banks keep %.0f%% of their money among themselves: about %s, spread"
+        "%d accounts at %d banks keep %.0f%% of their %s among themselves: about %s, spread"
             + " over the equal of %.1f pairs, and %.0f%% of it crosses banks.",
         accounts(),
         banks(),
         Math.floor(100 * (1 - cut / volume)),
+        unit,
         roughly(inside()),
         links,
         100 * crossBankShare);

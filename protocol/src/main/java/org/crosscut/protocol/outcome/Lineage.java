@@ -20,6 +20,10 @@ public final class Lineage {
   private static final int CHANGE = SIZES + 1;
   private static final int COUNT = CHANGE + 1;
   private static final int SOURCE = COUNT + 1;
+
+  /** The first context that this class leaves to others. */
+  static final int CONTEXTS = SOURCE + 1;
+
   private static final List<Change> CHANGES = List.of(Change.values());
 
   /** How a cluster differs from those that it came from. */

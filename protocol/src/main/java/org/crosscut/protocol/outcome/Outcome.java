@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.crosscut.base.codec.Envelope;
 import org.crosscut.protocol.wire.SymbolReader;
 import org.crosscut.protocol.wire.SymbolWriter;
 
@@ -11,19 +12,28 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * What a round found, apart from the labels. Every site stores the same bytes.
  *
  * <pre>
- * Outcome = Envelope("outcome", 2, Symbols(round k {@link ClusterTable Table}
- *                                          count {@link Candidate}{count} {@link Lineage}))
+ * Outcome = Envelope("outcome", 3, Symbols(round k {@link ClusterTable Table}
+ *                                          count {@link Candidate}{count} {@link Lineage} {@link Trail Trails}))
  * round   = high low                               the bits from 31 up, and those below
  * </pre>
  *
+ * <p>Version 2 has no trails.
+ *
  * @param clusters the k clusters and then the islands, so that a row's place is its id
  * @param candidates the best first, so that a candidate's rank is its place plus one
+ * @param trails one for each candidate, or none if a release before 0.3 stored it
  */
 public record Outcome(
-    long round, int k, ClusterTable clusters, List<Candidate> candidates, Lineage lineage) {
+    long round,
+    int k,
+    ClusterTable clusters,
+    List<Candidate> candidates,
+    Lineage lineage,
+    List<Trail> trails) {
   public static final String TOPIC = "outcome";
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+  private static final int VERSION_WITHOUT_TRAILS = 2;
   private static final int LOW_BITS = Integer.SIZE - 1;
 
   /** The rank of a group in a bank's label table; empty if raw edges showed it to be no ring. */
@@ -34,6 +44,10 @@ public record Outcome(
         .findFirst();
   }
 
+  public Optional<Trail> trail(int rank) {
+    return trails.isEmpty() ? Optional.empty() : Optional.of(trails.get(rank - 1));
+  }
+
   public byte[] encode() {
     SymbolWriter out = new SymbolWriter();
     putRound(out, 0, round);
@@ -42,11 +56,13 @@ public record Outcome(
     out.put(0, candidates.size());
     candidates.forEach(candidate -> candidate.write(out));
     lineage.write(out);
+    Trail.write(trails, out);
     return out.seal(TOPIC, VERSION);
   }
 
   public static Outcome decode(byte[] bytes) {
-    SymbolReader in = SymbolReader.open(TOPIC, VERSION, bytes);
+    int version = Math.clamp(Envelope.version(bytes), VERSION_WITHOUT_TRAILS, VERSION);
+    SymbolReader in = SymbolReader.open(TOPIC, version, bytes);
     long round = getRound(in, 0);
     int k = in.get(0);
     ClusterTable clusters = ClusterTable.read(in);
@@ -55,8 +71,9 @@ public record Outcome(
       candidates.add(Candidate.read(in, clusters));
     }
     Lineage lineage = Lineage.read(in, clusters.size());
+    List<Trail> trails = version == VERSION ? Trail.read(in, candidates.size()) : List.of();
     in.expectEnd();
-    return new Outcome(round, k, clusters, List.copyOf(candidates), lineage);
+    return new Outcome(round, k, clusters, List.copyOf(candidates), lineage, trails);
   }
 
   static void putRound(SymbolWriter out, int context, long round) {

@@ -14,7 +14,8 @@
  *       org.crosscut.protocol.wire.GhostLabels}: hub to bank.
  *   <li>{@link org.crosscut.protocol.wire.Watchlist}: hub to bank.
  *   <li>{@link org.crosscut.protocol.wire.LabelChanges}: bank to bank and to hub.
- *   <li>{@link org.crosscut.protocol.wire.TallySums}: bank to hub.
+ *   <li>{@link org.crosscut.protocol.wire.TallySums} and {@link
+ *       org.crosscut.protocol.wire.RingOverlaps}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.ClusterSums}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.GroupNumbers}: whatever a round with groups adds.
  * </ul>

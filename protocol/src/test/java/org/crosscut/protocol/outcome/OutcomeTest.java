@@ -19,7 +19,8 @@ class OutcomeTest {
   void banksSumsAddUpAndADominantClusterIsMeasuredAgainstTheRest() {
     List<Cluster> rows =
         Outcome.decode(
-                new Outcome(1, 2, ClusterTable.of(3, SUMS), List.of(), Lineage.none(3)).encode())
+                new Outcome(1, 2, ClusterTable.of(3, SUMS), List.of(), Lineage.none(3), List.of())
+                    .encode())
             .clusters();
     assertEquals(List.of(5L, 1L), rows.get(0).accountsByBank());
     assertEquals(List.of(2, 1, 1), rows.stream().map(Cluster::banks).toList());
@@ -30,7 +31,8 @@ class OutcomeTest {
 
   @Test
   void anOutcomeCutShortIsRefused() {
-    byte[] bytes = new Outcome(1, 2, ClusterTable.of(3, SUMS), List.of(), Lineage.none(3)).encode();
+    byte[] bytes =
+        new Outcome(1, 2, ClusterTable.of(3, SUMS), List.of(), Lineage.none(3), List.of()).encode();
     for (int length = 0; length < bytes.length; length++) {
       byte[] shorter = Arrays.copyOf(bytes, length);
       assertThrows(FormatException.class, () -> Outcome.decode(shorter));

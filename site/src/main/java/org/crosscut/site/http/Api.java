@@ -122,6 +122,7 @@ public final class Api {
         Access.require(call.caller, route.roles());
       }
       Bodies.requireWhole(request);
+      KnownParameters.require(route, request);
       handleOrRelay(route, request);
     } catch (Exception e) {
       auditor.refused(call, Problem.of(e));

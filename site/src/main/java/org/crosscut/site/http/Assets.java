@@ -7,6 +7,8 @@ import java.util.Map;
 
 /** The files that ship in the jar: the console and the OpenAPI description. They hold no data. */
 final class Assets {
+  static final String DESCRIPTION = "openapi.json";
+
   /** Only this node's own files run, and the browser refuses to turn any string into markup. */
   private static final String POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
@@ -26,7 +28,7 @@ final class Assets {
   static void add(Api api) {
     api.get("/", Api.NO_TOKEN, request -> send(request, "console/", "index.html"));
     api.get("/console/{file}", Api.NO_TOKEN, r -> send(r, "console/", r.pathParam("file")));
-    api.get("/v1/openapi.json", Api.NO_TOKEN, request -> send(request, "", "openapi.json"));
+    api.get("/v1/openapi.json", Api.NO_TOKEN, request -> send(request, "", DESCRIPTION));
   }
 
   private static void send(Context request, String folder, String name) throws IOException {

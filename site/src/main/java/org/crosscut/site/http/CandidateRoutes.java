@@ -2,13 +2,19 @@ package org.crosscut.site.http;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.javalin.http.Context;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.crosscut.base.Weighting;
 import org.crosscut.protocol.outcome.Candidate;
+import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.protocol.outcome.Trail;
+import org.jspecify.annotations.Nullable;
 
 /** The ranked ring candidates, which every site serves. They name no account. */
 public final class CandidateRoutes {
@@ -23,6 +29,14 @@ public final class CandidateRoutes {
           "volume", (_, candidate) -> candidate.volume(),
           "conductance", (_, candidate) -> candidate.conductance(),
           "cross_bank_share", (_, candidate) -> candidate.crossBankShare());
+
+  /** The values of the parameter {@code change}. */
+  private static final Map<String, Set<Trail.Change>> CHANGES =
+      Map.of(
+          "new", Set.of(Trail.Change.NEW),
+          "changed", Set.of(Trail.Change.CHANGED),
+          "steady", Set.of(Trail.Change.STEADY),
+          "new_or_changed", Set.of(Trail.Change.NEW, Trail.Change.CHANGED));
 
   private interface Column {
     double value(int rank, Candidate candidate);
@@ -41,11 +55,34 @@ public final class CandidateRoutes {
       double score,
       int cluster,
       String foundAs,
-      String reason) {}
+      String reason,
+      @JsonUnwrapped @Nullable Past past) {}
 
-  private record Page(long clustering, boolean stale, int total, List<Row> candidates) {}
+  private record Past(
+      String id,
+      long firstClustering,
+      @Nullable Instant firstAt,
+      String change,
+      @Nullable Integer earlierRank,
+      int joined,
+      int left) {
+    static Past of(Trail trail) {
+      return new Past(
+          trail.id(),
+          trail.first().round(),
+          trail.first().at(),
+          CandidateRoutes.change(trail),
+          trail.change() == Trail.Change.NEW ? null : trail.earlierRank(),
+          trail.joined(),
+          trail.left());
+    }
+  }
 
-  private record One(long clustering, boolean stale, @JsonUnwrapped Row candidate) {}
+  private record Page(
+      long clustering, boolean stale, @Nullable Long since, int total, List<Row> candidates) {}
+
+  private record One(
+      long clustering, boolean stale, @Nullable Long since, @JsonUnwrapped Row candidate) {}
 
   private final ServedClusterings servedClusterings;
 
@@ -58,27 +95,48 @@ public final class CandidateRoutes {
     api.get(PATH, Api.ANALYSIS, this::one);
   }
 
-  /** The rank in the request's path, which is sure to be that of one of the candidates. */
-  public static int rank(Context request, List<Candidate> candidates) {
-    int rank = Parameters.number(request, "rank");
+  /** The rank of the candidate that the request's path names, by its rank or by its id. */
+  public static int rank(Context request, Outcome outcome) {
+    String text = request.pathParam("rank");
+    int count = outcome.candidates().size();
+    int rank =
+        text.matches("R\\d{1,18}-\\d{1,9}")
+            ? rankOfId(text, outcome)
+            : Parameters.number(request, "rank");
     Call.of(request).aboutCandidate(rank);
-    if (rank < 1 || rank > candidates.size()) {
-      throw new ApiError(
-          404, "no candidate has rank " + rank + "; this clustering has " + candidates.size());
+    if (rank < 1 || rank > count) {
+      throw new ApiError(404, "no candidate has rank " + rank + "; this clustering has " + count);
     }
     return rank;
+  }
+
+  private static int rankOfId(String id, Outcome outcome) {
+    return IntStream.rangeClosed(1, outcome.trails().size())
+        .filter(rank -> outcome.trails().get(rank - 1).id().equals(id))
+        .findFirst()
+        .orElseThrow(
+            () -> new ApiError(404, "clustering " + outcome.round() + " does not list " + id));
+  }
+
+  static String change(Trail trail) {
+    return trail.change().name().toLowerCase(Locale.ROOT);
   }
 
   private void page(Context request) {
     Paging paging = Paging.of(request);
     ServedClusterings.Picked picked = servedClusterings.pick(request);
-    List<Candidate> all = servedClusterings.outcome(picked.clustering()).candidates();
-    int[] places = select(request, all);
-    List<Row> rows = paging.rows(places.length, i -> row(all, places[i] + 1));
-    Api.json(request, new Page(picked.id(), picked.stale(), places.length, rows));
+    Outcome outcome = servedClusterings.outcome(picked.clustering());
+    int[] places = select(request, outcome);
+    List<Row> rows = paging.rows(places.length, i -> row(picked, outcome, places[i] + 1));
+    Api.json(
+        request,
+        new Page(picked.id(), picked.stale(), Summary.since(outcome), places.length, rows));
   }
 
-  private int[] select(Context request, List<Candidate> all) {
+  private int[] select(Context request, Outcome outcome) {
+    List<Candidate> all = outcome.candidates();
+    Optional<Set<Trail.Change>> changes =
+        Parameters.choice(request, "change", CHANGES.keySet()).map(CHANGES::get);
     Optional<Integer> cluster = Parameters.optionalNumber(request, "cluster");
     Optional<Integer> bank =
         Parameters.choice(request, "bank", servedClusterings.banks())
@@ -87,6 +145,13 @@ public final class CandidateRoutes {
         IntStream.range(0, all.size())
             .filter(place -> cluster.isEmpty() || all.get(place).cluster() == cluster.get())
             .filter(place -> bank.isEmpty() || all.get(place).accountsByBank().get(bank.get()) > 0)
+            .filter(place ->
+                changes.isEmpty()
+                    || outcome
+                        .trail(place + 1)
+                        .map(Trail::change)
+                        .filter(changes.get()::contains)
+                        .isPresent())
             .toArray();
     Sorting sorting = Sorting.of(request, COLUMNS.keySet(), "rank");
     Column column = Objects.requireNonNull(COLUMNS.get(sorting.column()));
@@ -95,12 +160,13 @@ public final class CandidateRoutes {
 
   private void one(Context request) {
     ServedClusterings.Picked picked = servedClusterings.pick(request);
-    List<Candidate> all = servedClusterings.outcome(picked.clustering()).candidates();
-    Api.json(request, new One(picked.id(), picked.stale(), row(all, rank(request, all))));
+    Outcome outcome = servedClusterings.outcome(picked.clustering());
+    Row row = row(picked, outcome, rank(request, outcome));
+    Api.json(request, new One(picked.id(), picked.stale(), Summary.since(outcome), row));
   }
 
-  private Row row(List<Candidate> all, int rank) {
-    Candidate candidate = all.get(rank - 1);
+  private Row row(ServedClusterings.Picked picked, Outcome outcome, int rank) {
+    Candidate candidate = outcome.candidates().get(rank - 1);
     return new Row(
         rank,
         candidate.accounts(),
@@ -114,6 +180,7 @@ public final class CandidateRoutes {
         candidate.score(),
         candidate.cluster(),
         candidate.foundAs().name().toLowerCase(Locale.ROOT),
-        candidate.reason());
+        candidate.reason(Weighting.parse(picked.clustering().manifest().weights())),
+        outcome.trail(rank).map(Past::of).orElse(null));
   }
 }

@@ -99,9 +99,7 @@ final class ClusterRoutes {
     int id = Parameters.number(request, CLUSTER);
     ServedClusterings.Picked picked = servedClusterings.pick(request);
     Outcome outcome = servedClusterings.outcome(picked.clustering());
-    if (id >= outcome.clusters().size()) {
-      throw new ApiError(404, "clustering " + picked.id() + " has no cluster " + id);
-    }
+    servedClusterings.requireCluster(picked, id);
     Api.json(
         request, new One(picked.id(), picked.stale(), Summary.since(outcome), row(outcome, id)));
   }

@@ -1,17 +1,36 @@
 package org.crosscut.site.http;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.time.Instant;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.control.Clustering;
 
 /** What every site serves about a clustering. None of it names an account. */
 public final class ClusteringRoutes {
   private record Summed(long clustering, boolean stale, @JsonUnwrapped Summary summary) {}
 
+  private record Kept(
+      long id, Instant requestedAt, int k, String method, String weights, long vertices) {
+    static Kept of(Manifest m) {
+      return new Kept(m.id(), m.requestedAt(), m.k(), m.method(), m.weights(), m.vertices());
+    }
+  }
+
   private ClusteringRoutes() {}
 
   public static void add(Api api, ServedClusterings servedClusterings) {
     Opened<Clustering, Summary> summaries =
         new Opened<>(kept -> Summary.of(servedClusterings.outcome(kept)));
+    api.get(
+        "/v1/clusterings",
+        Api.ANALYSIS_OR_ADMIN,
+        request -> {
+          Stream<Manifest> kept =
+              servedClusterings.kept().reversed().stream().map(Clustering::manifest);
+          Api.json(request, Map.of("clusterings", kept.map(Kept::of).toList()));
+        });
     api.get(
         ServedClusterings.PATH,
         Api.ANALYSIS_OR_ADMIN,

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the release that it runs; those before 0.3.0 do not say
  * @param ready whether this node has caught up, holds the latest clustering and hears a leader
  * @param leader that node's name
+ * @param staleBecause the first cause of the stale mark, as the OpenAPI description lists them
  * @param unreachable other sites
  * @param members this site's nodes, with the workers that have joined
  * @param down this site's nodes that do not answer its leader
@@ -26,6 +27,7 @@ public record NodeStatus(
     boolean ready,
     @Nullable String leader,
     boolean stale,
+    @Nullable String staleBecause,
     List<String> unreachable,
     @Nullable List<String> members,
     List<String> down,

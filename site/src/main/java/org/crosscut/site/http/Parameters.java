@@ -21,7 +21,7 @@ public final class Parameters {
   }
 
   /** A whole number in the query, which fits an int. */
-  static Optional<Integer> optionalNumber(Context request, String name) {
+  public static Optional<Integer> optionalNumber(Context request, String name) {
     return Optional.ofNullable(request.queryParam(name)).map(text -> (int) parse(name, text, 9));
   }
 

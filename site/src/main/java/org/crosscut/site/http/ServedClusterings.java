@@ -89,6 +89,22 @@ public final class ServedClusterings {
             : "this site keeps no clustering " + id);
   }
 
+  /** The clusterings that this voter can serve, oldest first. */
+  List<Clustering> kept() {
+    return served().clusterings();
+  }
+
+  public Optional<Clustering> kept(long id) {
+    return find(Long.toString(id)).map(Picked::clustering);
+  }
+
+  /** Gives a 404 unless the clustering has such a cluster or island. */
+  public void requireCluster(Picked picked, int cluster) {
+    if (cluster >= outcome(picked.clustering).clusters().size()) {
+      throw new ApiError(404, "clustering " + picked.id() + " has no cluster " + cluster);
+    }
+  }
+
   /** The members' names, in the order of an outcome's counts. */
   public List<String> banks() {
     return voter.node().config().banks();

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.crosscut.base.Release;
+import org.crosscut.protocol.control.Health;
 import org.crosscut.protocol.control.SiteState;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.Tokens.Grant;
@@ -38,17 +39,27 @@ public final class StatusRoutes {
     return new Token(grant.name(), Access.names(grant.roles()), grant.expiresAt());
   }
 
+  private static String staleBecause(Voter<?, ?, ?> voter) {
+    Health health = voter.bulletin().map(Bulletin::health).orElse(null);
+    boolean behind = voter.served().map(voter::isOvertaken).orElse(true);
+    if (!behind && (health == null || !voter.ready())) return "out_of_touch";
+    if (health != null && !health.unreachable().isEmpty()) return "unreachable";
+    return !behind && health != null && health.refused() ? "refused" : "catching_up";
+  }
+
   public static NodeStatus status(Voter<?, ?, ?> voter) {
     NodeConfig config = voter.node().config();
 
     Optional<Bulletin> told = voter.bulletin();
+    boolean stale = voter.stale();
     return new NodeStatus(
         config.site(),
         config.name(),
         Release.VERSION,
         voter.ready(),
         voter.log().leader().orElse(null),
-        voter.stale(),
+        stale,
+        stale ? staleBecause(voter) : null,
         told.stream()
             .flatMap(b -> b.health().unreachable().stream())
             .map(config::siteName)

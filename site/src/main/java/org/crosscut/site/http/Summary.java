@@ -4,13 +4,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** Totals over a clustering's whole table, which a client could not page through quickly. */
-record Summary(@Nullable Long since, int candidates, Part clusters, Part islands) {
+record Summary(
+    @Nullable Long since,
+    int candidates,
+    Map<String, Integer> candidateChanges,
+    Part clusters,
+    Part islands) {
   /** The names of the changes, in the order of {@link Lineage.Change}. */
   static final List<String> CHANGES =
       Stream.of(Lineage.Change.values()).map(c -> c.name().toLowerCase(Locale.ROOT)).toList();
@@ -22,7 +28,11 @@ record Summary(@Nullable Long since, int candidates, Part clusters, Part islands
     int size = outcome.clusters().size();
     int k = Math.min(outcome.k(), size);
     return new Summary(
-        since(outcome), outcome.candidates().size(), part(outcome, 0, k), part(outcome, k, size));
+        since(outcome),
+        outcome.candidates().size(),
+        ringChanges(outcome),
+        part(outcome, 0, k),
+        part(outcome, k, size));
   }
 
   /** The clustering that changes are measured from, if there is one. */
@@ -33,6 +43,15 @@ record Summary(@Nullable Long since, int candidates, Part clusters, Part islands
 
   static String change(Outcome outcome, int id) {
     return CHANGES.get(outcome.lineage().change(id).ordinal());
+  }
+
+  /** Empty if its candidates have no ids. */
+  private static Map<String, Integer> ringChanges(Outcome outcome) {
+    Map<String, Integer> changes = new TreeMap<>();
+    outcome
+        .trails()
+        .forEach(trail -> changes.merge(CandidateRoutes.change(trail), 1, Integer::sum));
+    return changes;
   }
 
   private static Part part(Outcome outcome, int from, int to) {

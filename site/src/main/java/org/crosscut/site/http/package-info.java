@@ -3,9 +3,10 @@
  *
  * <ul>
  *   <li>{@link org.crosscut.site.http.Api} is the server. It takes each {@code Call} through {@code
- *       Access} (tokens), its {@code Route}'s handler and the {@code Auditor}; a failure becomes a
- *       {@code Problem}. {@code Jetty} holds TLS and the other settings of the server below. A read
- *       that fails with {@link org.crosscut.site.http.CatchingUp} goes to the {@code ReadRelay}.
+ *       Access} (tokens), {@code KnownParameters}, its {@code Route}'s handler and the {@code
+ *       Auditor}; a failure becomes a {@code Problem}. {@code Jetty} holds TLS and the other
+ *       settings of the server below. A read that fails with {@link
+ *       org.crosscut.site.http.CatchingUp} goes to the {@code ReadRelay}.
  *   <li>{@code Bodies} takes in a request's body before all that, within a shared {@code BodyRoom}.
  *   <li>Each {@code *Routes} class adds one group of calls. They pick a clustering from the {@link
  *       org.crosscut.site.http.ServedClusterings}, and read the request with {@code Parameters},

@@ -12,10 +12,10 @@ import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.HubLink;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Progress;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.ledger.LabelIndex;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Lineage;
+import org.crosscut.protocol.wire.RingOverlaps;
 import org.crosscut.protocol.wire.Watchlist;
 import org.jspecify.annotations.Nullable;
 
@@ -33,28 +33,36 @@ public record Closing(BuiltShare built, OwnNames names, Post post, HubLink hub) 
     RowMap map = post.map();
     progress.stage("label table");
     try (TableDraft table = new TableDraft(map, names, voters)) {
-      if (earlier == null) {
-        hub.sendEarlierLabels(Lineage.NO_ROUND, map.seats().table(-1));
-      } else {
-        hub.sendEarlierLabels(earlier.round(), table.labelsIn(earlier.table()));
-      }
+      long since = earlier == null ? Lineage.NO_ROUND : earlier.round();
+      hub.sendEarlierLabels(
+          since, earlier == null ? map.seats().table(-1) : table.labelsIn(earlier.table()));
       byte[] audit = spec.audit() ? AuditPseudonyms.encode(map, names, hub.sentAs()) : null;
-      progress.stage("solve at hub");
+      LabelIndex.Rings rings = refine(table, since, voters, progress);
+      List<String> files = table.awaitFiles();
+      if (map.team().rank() > 0) {
+        return Optional.empty();
+      }
+      byte[] index = LabelIndex.encode(spec.round(), map.seats().rows(), files, rings);
+      return Optional.of(new BankResult(index, files, audit));
+    }
+  }
+
+  /** From the hub's labels to the last sums. At rank 0, returns the bank's part of the rings. */
+  private LabelIndex.Rings refine(TableDraft table, long since, Voters voters, Progress progress) {
+    RowMap map = post.map();
+    progress.stage("solve at hub");
+    try (RingEvidence evidence =
+        new RingEvidence(map.team(), post.bank(), post.spec().weights(), voters)) {
       HubLink.Labels assigned = hub.receiveLabels();
       progress.stage("refine");
       Refining refining = new Refining(built.share(), post, hub, assigned);
       Watchlist list = hub.receiveWatchlist();
       table.label(refining.labels(), RingScoring.candidateOfRow(list, map.seats().rows()));
-      EdgeList ringPairs = RingScoring.answer(built, post, list);
+      RingScoring.answer(built, post, list);
+      post.tellHub(RingOverlaps.TOPIC, table.ringOverlaps(since)::encode);
       refining.sendSums();
       progress.stage("score at hub");
-      List<LabelIndex.Member> members = table.members();
-      List<String> files = table.awaitFiles();
-      if (map.team().rank() > 0) {
-        return Optional.empty();
-      }
-      byte[] index = LabelIndex.encode(spec.round(), map.seats().rows(), files, members, ringPairs);
-      return Optional.of(new BankResult(index, files, audit));
+      return evidence.of(table.members());
     }
   }
 }

@@ -8,7 +8,6 @@ import org.crosscut.bank.round.build.BuiltShare;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
 import org.crosscut.protocol.wire.TallySums;
@@ -30,8 +29,8 @@ final class RingScoring {
     return candidates;
   }
 
-  /** Sends the sums. At rank 0, returns the pairs of rows within a candidate. Collective. */
-  static EdgeList answer(BuiltShare built, Post post, Watchlist list) {
+  /** Sends the sums. Collective. */
+  static void answer(BuiltShare built, Post post, Watchlist list) {
     Graph graph = built.share().graph();
     Int2IntMap tallyOfSeat = new Int2IntOpenHashMap(list.seats(), list.tally());
     int[] seatOfVertex = post.map().seatOfVertex();
@@ -45,11 +44,5 @@ final class RingScoring {
             Arrays.stream(seats).map(tallyOfSeat).toArray());
     byte[] sums = tallies.sum(list.tallies());
     post.tellHub(TallySums.TOPIC, () -> sums);
-    EdgeList pairs = tallies.ownPairs(built.payments());
-    for (int e = 0; e < pairs.size(); e++) {
-      pairs.from()[e] = seats[pairs.from()[e]];
-      pairs.to()[e] = seats[pairs.to()[e]];
-    }
-    return pairs;
   }
 }

@@ -1,13 +1,11 @@
 package org.crosscut.bank.round.close;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.Voters;
@@ -17,9 +15,6 @@ import org.crosscut.base.Aside;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
-import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.base.codec.Packed;
-import org.crosscut.base.codec.Segments;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Remote;
@@ -29,6 +24,7 @@ import org.crosscut.ledger.LabelIndex;
 import org.crosscut.ledger.LabelPart;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Names;
+import org.crosscut.protocol.wire.RingOverlaps;
 
 /**
  * One rank's parts of the bank's {@link LabelTable}. Their names go to the voters while the hub
@@ -47,6 +43,9 @@ public final class TableDraft implements AutoCloseable {
   private final Remote atRows;
   private final List<Aside<List<String>>> storing = new ArrayList<>();
   private List<LabelIndex.Member> members = List.of();
+
+  /** By row, for those of the parts' accounts that the earlier table had in a ring candidate. */
+  private final Int2IntMap earlierCandidates = new Int2IntOpenHashMap();
 
   /** Sorts all ranks' names into the parts, and starts to store them. Collective. */
   public TableDraft(RowMap map, OwnNames names, Voters voters) {
@@ -81,10 +80,20 @@ public final class TableDraft implements AutoCloseable {
   /** By seat, each row's cluster in a stored table, or -1. Collective. */
   int[] labelsIn(String table) {
     int first = writers.first(map.team().rank());
+    List<Int2IntOpenHashMap> inRings = parts.stream().map(_ -> new Int2IntOpenHashMap()).toList();
     List<int[]> labels =
         Parallel.map(
             parts.size(),
-            i -> parts.get(i).clustersIn(voters.excerpt(table, first + i, writers.total())));
+            i ->
+                parts
+                    .get(i)
+                    .clustersIn(voters.excerpt(table, first + i, writers.total()), inRings.get(i)));
+    for (int part = 0; part < parts.size(); part++) {
+      for (Int2IntMap.Entry entry : inRings.get(part).int2IntEntrySet()) {
+        earlierCandidates.put(
+            rows[accountsOfParts.first(part) + entry.getIntKey()], entry.getIntValue());
+      }
+    }
     int[] bySeat = map.seats().table(-1);
     atRows.combineInto(bySeat, Tables.join(labels), Math::max);
     return bySeat;
@@ -123,36 +132,29 @@ public final class TableDraft implements AutoCloseable {
   /** At rank 0, the files of all parts as a {@link LabelIndex} lists them. Collective. */
   List<String> awaitFiles() {
     List<List<String>> byKind = storing.stream().map(Aside::await).toList();
-    List<byte[]> own = new ArrayList<>();
+    List<String> own = new ArrayList<>();
     for (int part = 0; part < parts.size(); part++) {
       for (List<String> files : byKind) {
-        own.add(files.get(part).getBytes(UTF_8));
+        own.add(files.get(part));
       }
     }
-    return gather(Segments.write(new ByteWriter(), own), ByteReader::readString);
+    return Gathering.atFirstRank(
+        map.team(), own, (name, out) -> out.writeString(name), ByteReader::readString);
   }
 
-  /** At rank 0, the members of all ring candidates. Collective. */
+  /** The accounts of this rank's parts that are in ring candidates, numbered by row. */
   List<LabelIndex.Member> members() {
-    ByteWriter out = new ByteWriter();
-    for (LabelIndex.Member member : members) {
-      out.writeVarInt(member.number()).writeBytes(member.name());
-      out.writeVarInt(member.cluster()).writeVarInt(member.candidate());
-    }
-    return gather(
-        out,
-        in ->
-            new LabelIndex.Member(
-                in.readVarInt(), in.readBytes(), in.readVarInt(), in.readVarInt()));
+    return members;
   }
 
-  private <T> List<T> gather(ByteWriter own, Function<ByteReader, T> item) {
-    ByteReader in = new ByteReader(Packed.join(Collectives.gather(map.team(), own.toArray())));
-    List<T> items = new ArrayList<>();
-    while (in.remaining() > 0) {
-      items.add(item.apply(in));
-    }
-    return items;
+  /** At rank 0, how tonight's ring candidates overlap with the earlier table's. Collective. */
+  RingOverlaps ringOverlaps(long since) {
+    int[] pairs =
+        members.stream()
+            .filter(member -> earlierCandidates.containsKey(member.number()))
+            .flatMapToInt(m -> IntStream.of(m.candidate(), earlierCandidates.get(m.number())))
+            .toArray();
+    return RingOverlaps.count(since, Collectives.gather(map.team(), pairs));
   }
 
   @Override

@@ -1,6 +1,6 @@
 /** @fileoverview A bank's account search. Ids are kept in this tab's memory and nowhere else. */
 
-import { find } from './api.js';
+import { findInClustering } from './api.js';
 import { candidateLink, clusterLink } from './columns.js';
 import { el, fill } from './dom.js';
 import { accountId, card, empty, heading, note, oneFieldForm } from './parts.js';
@@ -18,7 +18,7 @@ export function forgetLookUps() {
 export function accountsPage(view) {
   const results = el('div', { 'aria-live': 'polite' }, resultsOf(view));
   const submit = async (account, field) => {
-    const label = await find(`${view.base}/accounts`, { account });
+    const label = await findInClustering(`${view.base}/accounts`, { account });
     const earlier = lookUps.filter((other) => other.account !== account).slice(0, REMEMBERED - 1);
     lookUps = [{ account, clustering: view.manifest.id, label }, ...earlier];
     fill(results, resultsOf(view));
@@ -50,7 +50,10 @@ function resultsOf(view) {
     );
   };
   const candidate = ({ label }) =>
-    label && (label.candidate === undefined ? note('none') : candidateLink(view, label.candidate));
+    label &&
+    (label.candidate === undefined
+      ? note('none')
+      : [candidateLink(view, label.candidate), label.ring && ` · ${label.ring}`]);
   return table(
     [
       { title: 'Account', cell: (row) => accountId(row.account) },

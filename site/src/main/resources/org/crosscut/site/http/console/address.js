@@ -1,6 +1,9 @@
 /**
  * @fileoverview The place in the console, kept in the URL's fragment so that every view can be
  * linked to: `#/PAGE[/ITEM][?in=CLUSTERING&...]`. It never holds an account id.
+ *
+ * Each entry in the tab's history also remembers its visit, so that Back returns to the same
+ * clustering and the same row.
  */
 
 import { queryOf } from './api.js';
@@ -23,6 +26,15 @@ export function hrefIn(view, path, query = {}) {
 /** This page with another query, from its first row unless an offset is given. */
 export function hrefWith(view, changes) {
   return hrefIn(view, view.address.path, { ...view.address.query, offset: null, ...changes });
+}
+
+/** This entry's `{clustering, scroll, link}`, as far as they are known. */
+export function visit() {
+  return history.state ?? {};
+}
+
+export function remember(changes) {
+  history.replaceState({ ...visit(), ...changes }, '');
 }
 
 /** The token in a `#token=...` link, which is taken out of the address bar and this history entry. */

@@ -6,9 +6,11 @@ const PATIENCE_MILLIS = 20000;
 
 /** A call that failed. The status is 0 if the node did not answer. */
 export class ApiError extends Error {
-  constructor(status, detail) {
+  /** `inClustering` says that the node had the clustering, and lacked only what was asked of it. */
+  constructor(status, detail, inClustering = false) {
     super(detail);
     this.status = status;
+    this.inClustering = inClustering;
   }
 }
 
@@ -41,7 +43,8 @@ async function call(path, options) {
   }
   if (!reply.ok) {
     const body = await reply.json().catch(() => ({}));
-    throw new ApiError(reply.status, body.detail ?? `the node answered ${reply.status}`);
+    const detail = body.detail ?? `the node answered ${reply.status}`;
+    throw new ApiError(reply.status, detail, reply.headers.has('Crosscut-Clustering'));
   }
   return reply;
 }
@@ -54,6 +57,18 @@ export async function get(path, query = {}, patienceMillis = PATIENCE_MILLIS) {
 /** Like `get`, but null for a 404. */
 export function find(path, query = {}) {
   return get(path, query).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
+}
+
+/** Null only if the clustering lacks the thing. It is an error if the clustering itself is gone. */
+export function findInClustering(path, query) {
+  return get(path, query).catch((error) =>
+    error.status === 404 && error.inClustering ? null : Promise.reject(error),
+  );
+}
+
+/** A whole file. A download that breaks off is an error, and gives no part. */
+export async function getFile(path, query) {
+  return (await call(path + queryOf(query), {})).blob();
 }
 
 export async function post(path, body) {

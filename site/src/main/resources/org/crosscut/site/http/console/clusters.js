@@ -6,7 +6,18 @@ import { bankLegend, bankMix } from './bars.js';
 import { candidateColumns, clusterColumns, clusterName, groupFigures } from './columns.js';
 import { el } from './dom.js';
 import { capitalized, count } from './format.js';
-import { card, choices, columns, empty, figures, heading, link, note, tag } from './parts.js';
+import {
+  card,
+  choices,
+  columns,
+  downloadButton,
+  empty,
+  figures,
+  heading,
+  link,
+  note,
+  tag,
+} from './parts.js';
 import { pagedTable, pageQuery, table } from './table.js';
 
 const LISTED_CANDIDATES = 10;
@@ -83,8 +94,19 @@ export async function clusterPage(view) {
     heading(clusterName(view, cluster.cluster), `In clustering ${cluster.clustering}.`),
     figures(...groupFigures(cluster)),
     columns(bankMix(view, cluster), lineage(cluster)),
+    ownAccounts(view, cluster),
     candidatesInside(view, cluster, inside),
   ];
+}
+
+function ownAccounts(view, { cluster, clustering, accounts, accounts_by_bank: byBank }) {
+  if (!Object.hasOwn(byBank, view.site)) return null;
+  const name = `cluster-${cluster}-clustering-${clustering}-${view.site}.csv`;
+  return card(
+    `Accounts at ${view.site}`,
+    downloadButton('Download accounts', `${view.base}/labels`, { cluster }, name),
+    el('p', {}, `This bank holds ${count(byBank[view.site])} of its ${count(accounts)}.`),
+  );
 }
 
 function lineage({ since, change, from }) {
@@ -107,7 +129,9 @@ function lineage({ since, change, from }) {
   );
 }
 
-function candidatesInside(view, { cluster }, { total, candidates }) {
+function candidatesInside(view, { cluster }, page) {
+  const { total, candidates } = page;
+  const rows = candidates.map((row, at) => ({ ...row, from: { cluster, at } }));
   const all =
     total > candidates.length &&
     link(hrefIn(view, 'candidates', { cluster }), `All ${count(total)}`);
@@ -116,6 +140,6 @@ function candidatesInside(view, { cluster }, { total, candidates }) {
     all,
     total === 0
       ? empty('No ring candidate has most of its accounts here.')
-      : table(Object.values(candidateColumns(view)), candidates),
+      : table(Object.values(candidateColumns(view, page)), rows),
   );
 }

@@ -2,13 +2,20 @@
 
 import { hrefIn } from './address.js';
 import { bankStrip } from './bars.js';
+import { el } from './dom.js';
 import { amount, count, percent, plural, ratio } from './format.js';
 import { link, tag } from './parts.js';
 
 const VOLUME = 'The weight of all its accounts’ edges';
 const CUT = 'The weight of the edges that leave it';
 const CONDUCTANCE = 'The share of its volume that leaves it; lower is more closed';
-const CROSSING = 'Of the money inside it, the share that goes between banks';
+const CROSSING = 'Of the weight inside it, the share that goes between banks';
+const UNITS = { amount: 'money', count: 'payments', log: 'weight' };
+
+/** What the view's weights measure. */
+export function unitOf(view) {
+  return UNITS[view.manifest.weights];
+}
 
 export function clusterName(view, id) {
   return `${id < view.manifest.k ? 'Cluster' : 'Island'} ${id}`;
@@ -18,8 +25,8 @@ export function clusterLink(view, id) {
   return link(hrefIn(view, `clusters/${id}`), clusterName(view, id));
 }
 
-export function candidateLink(view, rank) {
-  return link(hrefIn(view, `candidates/${rank}`), `Candidate ${rank}`);
+export function candidateLink(view, rank, query = {}) {
+  return link(hrefIn(view, `candidates/${rank}`, query), `Candidate ${rank}`);
 }
 
 function numeric(title, sort, format, more = {}) {
@@ -55,15 +62,31 @@ export function clusterColumns(view) {
   };
 }
 
-export function candidateColumns(view) {
+function ringChange({ change, earlier_rank, joined, left }) {
+  const moves = [joined > 0 && `+${joined}`, left > 0 && `−${left}`].filter(Boolean).join(' ');
+  const details = [moves, earlier_rank && `was ${earlier_rank}`].filter(Boolean).join(', ');
+  return [tag(change), ' ', el('span', { class: 'note' }, details)];
+}
+
+/** For a page of candidates. A row's `from` is the list that its link remembers. */
+export function candidateColumns(view, { since, candidates }) {
+  const { accounts, banks, mix, volume, conductance } = common(view);
+  const haveIds = candidates.every((row) => row.id !== undefined);
   return {
     rank: {
       title: 'Rank',
       sort: 'rank',
       first: 'asc',
-      cell: (row) => candidateLink(view, row.rank),
+      cell: (row) => candidateLink(view, row.rank, row.from),
     },
-    ...common(view),
+    ...(haveIds && { id: { title: 'Id', cell: (row) => row.id } }),
+    ...(haveIds && since !== undefined && { change: { title: 'Change', cell: ringChange } }),
+    score: { title: 'Score', numeric: true, cell: (row) => amount(row.score) },
+    accounts,
+    banks,
+    mix,
+    volume,
+    conductance,
     crossing: numeric('Cross-bank', 'cross_bank_share', percent, { help: CROSSING }),
     place: {
       title: 'Found',
@@ -79,7 +102,7 @@ export function candidateColumns(view) {
 export function groupFigures(group) {
   return [
     ['Accounts', count(group.accounts), `at ${plural(group.banks, 'bank')}`],
-    ['Volume', amount(group.volume), 'weight of its accounts’ edges'],
+    ['Volume', amount(group.volume), 'weight of its edges'],
     ['Cut', amount(group.cut), 'weight that leaves it'],
     ['Conductance', ratio(group.conductance), 'lower is more closed'],
   ];

@@ -4,6 +4,7 @@ const LOCALE = 'en-US';
 const WHOLE = new Intl.NumberFormat(LOCALE, { maximumFractionDigits: 0 });
 const THREE_DIGITS = new Intl.NumberFormat(LOCALE, { maximumSignificantDigits: 3 });
 const SIX_DIGITS = new Intl.NumberFormat(LOCALE, { maximumSignificantDigits: 6 });
+const EXACT = new Intl.NumberFormat(LOCALE, { minimumFractionDigits: 2, maximumFractionDigits: 20 });
 const COMPACT = new Intl.NumberFormat(LOCALE, { notation: 'compact', maximumSignificantDigits: 3 });
 const RELATIVE = new Intl.RelativeTimeFormat(LOCALE);
 const MOMENT = new Intl.DateTimeFormat('en-GB', {
@@ -23,6 +24,9 @@ export const moment = (instant) => MOMENT.format(new Date(instant));
 
 /** Sums are rounded before they leave a bank, so further digits would be noise. */
 export const amount = (value) => THREE_DIGITS.format(value);
+
+/** A bank’s own amounts, with every digit. */
+export const exact = (value) => EXACT.format(value);
 
 /** A bank’s own weights are not rounded, but are held in single precision. */
 export const weight = (value) => SIX_DIGITS.format(value);

@@ -1,6 +1,6 @@
 /** @fileoverview What surrounds a page: the header, the window's title and the keyboard's focus. */
 
-import { href } from './address.js';
+import { href, visit } from './address.js';
 import { byId, el, fill } from './dom.js';
 
 function brand() {
@@ -34,12 +34,20 @@ export function showBareHeader() {
   fill(byId('header'), brand());
 }
 
+export function isBusy() {
+  return byId('main').hasAttribute('aria-busy');
+}
+
 export function showBusy() {
   byId('main').setAttribute('aria-busy', 'true');
 }
 
-/** The focus stays on a control that the new page has too, such as a sort link. */
+/**
+ * A visit that was left goes on where it was. Otherwise the focus stays on a control that the new
+ * page has too, such as a sort link.
+ */
 export function showPage(content, site) {
+  const { scroll, link } = visit();
   const main = byId('main');
   const held = document.activeElement?.getAttribute('data-focus');
   fill(main, content).removeAttribute('aria-busy');
@@ -48,6 +56,7 @@ export function showPage(content, site) {
   const same = [...main.querySelectorAll('[data-focus]')].find(
     (control) => control.getAttribute('data-focus') === held,
   );
-  (same ?? main.querySelector('[data-first]') ?? title).focus({ preventScroll: true });
-  if (!same) window.scrollTo(0, 0);
+  const left = [...main.querySelectorAll('a')].find((a) => link && a.getAttribute('href') === link);
+  (left ?? same ?? main.querySelector('[data-first]') ?? title).focus({ preventScroll: true });
+  if (scroll !== undefined || !same) window.scrollTo(0, scroll ?? 0);
 }

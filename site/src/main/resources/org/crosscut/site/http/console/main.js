@@ -2,20 +2,21 @@
  * @fileoverview The console's entry point: it signs in, draws the page that the address names, and
  * watches the node's status.
  *
- *   pages                                               which page an address shows
- *   overview, candidates, clusters, accounts, rounds    the pages
- *   frame, notices                                      what surrounds them
- *   parts, table, columns, bars, scatter, ring          what they are made of
- *   api, address, dom, format                           plumbing
+ *   pages                                      which page an address shows
+ *   overview, candidates, evidence, clusters,
+ *   accounts, rounds, clusterings              the pages
+ *   frame, notices                             what surrounds them
+ *   parts, table, columns, bars, scatter, ring what they are made of
+ *   api, address, dom, format                  plumbing
  */
 
 import { forgetLookUps } from './accounts.js';
-import { currentAddress, href, takeLinkedToken } from './address.js';
+import { currentAddress, href, remember, takeLinkedToken, visit } from './address.js';
 import { find, forgetToken, get, hasToken, keepToken } from './api.js';
-import { showBareHeader, showBusy, showHeader, showPage } from './frame.js';
+import { isBusy, showBareHeader, showBusy, showHeader, showPage } from './frame.js';
 import { clearNotices, showNotices } from './notices.js';
-import { pageOf, signInPage, tabsOf, troublePage } from './pages.js';
-import { showsRunningRound } from './rounds.js';
+import { homeOf, isGeneral, pageOf, signInPage, tabsOf, troublePage } from './pages.js';
+import { roundsHaveChanged } from './rounds.js';
 
 const IDLE_POLL_MILLIS = 1000;
 const ROUND_POLL_MILLIS = 250;
@@ -23,14 +24,14 @@ const STATUS_PATIENCE_MILLIS = 4000;
 
 let session = null;
 let status = null;
-let manifest = null;
+let view = null;
 
 /** Counts drawings, so that a slow reply cannot replace a later page. */
 let turn = 0;
 
 function dropSession() {
   turn++;
-  session = status = manifest = null;
+  session = status = view = null;
   forgetLookUps();
   clearNotices();
   showBareHeader();
@@ -54,24 +55,27 @@ async function openSession() {
 }
 
 /** Fills in `loaded` as it goes, so that a page that fails still has its header. */
-async function load(address, loaded) {
+async function load(loaded, isCurrent) {
   loaded.session ??= await openSession();
+  const home = homeOf(loaded.session);
+  if (home !== null && currentAddress().page === '') history.replaceState(null, '', href(home));
+  const address = currentAddress();
+  const pinned = address.query.in ?? visit().clustering;
   loaded.status = await get('status');
-  const pinned = address.query.in;
-  loaded.manifest = await (pinned
+  const manifest = await (pinned
     ? get(`clusterings/${encodeURIComponent(pinned)}`)
     : find('clusterings/latest'));
-  const base = `clusterings/${loaded.manifest?.id}`;
-  return pageOf({ ...loaded.session, address, manifest: loaded.manifest, base });
+  if (isCurrent() && !isGeneral(address)) remember({ clustering: manifest?.id });
+  loaded.view = { ...loaded.session, address, manifest, base: `clusterings/${manifest?.id}` };
+  return pageOf(loaded.view);
 }
 
 async function draw() {
   const mine = ++turn;
-  const address = currentAddress();
-  const loaded = { session, status: null, manifest: null };
+  const loaded = { session, status: null, view: null };
   let failure = null;
   showBusy();
-  const content = await load(address, loaded).catch((error) =>
+  const content = await load(loaded, () => mine === turn).catch((error) =>
     troublePage((failure = error), draw),
   );
   if (mine !== turn) return;
@@ -79,24 +83,23 @@ async function draw() {
     signOut(failure.message);
     return;
   }
-  ({ session, status, manifest } = loaded);
+  ({ session, status, view } = loaded);
   if (session !== null) {
-    const within = manifest !== null && manifest.id < status.latest ? manifest.id : null;
-    showHeader(session, tabsOf(session, address, within), () => signOut(null));
-    showNotices(status, manifest);
+    const within = view?.manifest && view.manifest.id < status.latest ? view.manifest.id : null;
+    showHeader(session, tabsOf(session, currentAddress(), within), () => signOut(null));
+    showNotices(status, view);
   }
   showPage(content, session?.site);
 }
 
 /** A page that is being worked from is never swapped: it gets a banner instead. */
-function isOutdated(before, now) {
-  const { page, query } = currentAddress();
-  if (before === null) return manifest === null;
-  if (page === 'rounds' && showsRunningRound() !== (now.stage !== '')) return true;
-  return (
-    before.latest !== now.latest &&
-    (manifest === null || (['', 'rounds'].includes(page) && !query.in))
-  );
+async function isOutdated(before, now) {
+  const address = currentAddress();
+  const hasClustering = Boolean(view?.manifest);
+  if (before === null) return !hasClustering;
+  const follows = isGeneral(address) || (address.page === '' && !address.query.in);
+  if (before.latest !== now.latest && (follows || !hasClustering)) return true;
+  return address.page === 'rounds' && !session.atBank && roundsHaveChanged().catch(() => false);
 }
 
 async function checkStatus() {
@@ -106,14 +109,16 @@ async function checkStatus() {
     failure = error;
     return null;
   });
-  if (mine !== turn) return;
+  const outdated = mine === turn && now !== null && (await isOutdated(status, now));
+  if (mine !== turn || isBusy()) return;
   if (failure?.status === 401) {
     signOut(failure.message);
-  } else if (now !== null && isOutdated(status, now)) {
+  } else if (outdated) {
+    if (view?.manifest) remember({ clustering: undefined });
     await draw();
   } else {
     status = now ?? status;
-    showNotices(now, manifest);
+    showNotices(now, view);
   }
 }
 
@@ -137,7 +142,17 @@ function searchOnSlash(event) {
   }
 }
 
-window.addEventListener('hashchange', navigate);
+function rememberPlace(event) {
+  if (isBusy()) return;
+  const link = event.target.closest?.('main a')?.getAttribute('href');
+  remember({ scroll: window.scrollY, ...(link && { link }) });
+}
+
+history.scrollRestoration = 'manual';
+// Unlike hashchange, this also fires between two visits to one address.
+window.addEventListener('popstate', navigate);
+window.addEventListener('click', rememberPlace);
+window.addEventListener('scrollend', rememberPlace);
 window.addEventListener('keydown', searchOnSlash);
 navigate();
 watch();

@@ -23,9 +23,12 @@ function banner(kind, lead, ...text) {
 }
 
 function whyStale(status) {
-  if (status.unreachable.length > 0) return `Cannot reach ${status.unreachable.join(', ')}.`;
-  if (!status.ready) return 'This node is out of touch with the rest of its site.';
-  return 'The last round was refused, or this site has yet to catch up with it.';
+  return {
+    out_of_touch: 'This node is out of touch with the rest of its site.',
+    unreachable: `Cannot reach ${status.unreachable.join(', ')}.`,
+    refused: 'The last round was refused.',
+    catching_up: 'This site has yet to catch up with the hub.',
+  }[status.stale_because];
 }
 
 function stepOf({ site, stage }) {
@@ -55,7 +58,7 @@ function progress(status) {
   );
 }
 
-function banners(status, manifest) {
+function banners(status, manifest, sameInNewer) {
   const superseded = manifest !== null && status.latest > manifest.id;
   return [
     status.stale &&
@@ -70,24 +73,24 @@ function banners(status, manifest) {
       banner(
         'old',
         `This is clustering ${manifest.id}.`,
-        link(href(''), `Clustering ${status.latest} is newer.`),
+        link(href(sameInNewer ?? '', { in: status.latest }), `Clustering ${status.latest} is newer.`),
       ),
     status.stage !== '' && progress(status),
   ];
 }
 
-/** The status is null if the node did not answer, and the manifest if no clustering is shown. */
-export function showNotices(status, manifest) {
+/** The status is null if the node did not answer, and the view if no clustering is shown. */
+export function showNotices(status, view) {
   const next = el(
     'div',
     {},
     status === null
       ? banner('stale', 'This node does not answer.', 'The page may be out of date. Trying again…')
-      : banners(status, manifest),
+      : banners(status, view?.manifest ?? null, view?.sameInNewer),
   );
   // Redrawing the same words would drop the focus, and a screen reader would repeat them.
-  if (next.textContent !== shown) fill(byId('notices'), next);
-  shown = next.textContent;
+  if (next.innerHTML !== shown) fill(byId('notices'), next);
+  shown = next.innerHTML;
 }
 
 export function clearNotices() {

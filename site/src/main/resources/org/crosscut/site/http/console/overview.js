@@ -3,7 +3,7 @@
 import { hrefIn } from './address.js';
 import { get } from './api.js';
 import { bankColour, bankLegend, bankName, bar, bars } from './bars.js';
-import { candidateColumns, clusterName } from './columns.js';
+import { candidateColumns, clusterName, unitOf } from './columns.js';
 import { el } from './dom.js';
 import { ago, amount, bytes, count, moment, percent, plural, ratio, seconds } from './format.js';
 import { card, columns, empty, figures, heading, link, note } from './parts.js';
@@ -18,7 +18,7 @@ const CHANGES = ['new', 'grown', 'shrunk', 'split', 'merged', 'steady'];
 export async function overviewPage(view) {
   const { manifest } = view;
   const largest = { kind: 'cluster', sort: 'accounts', order: 'desc', limit: PLOTTED_CLUSTERS };
-  const [summary, { clusters }, { candidates }] = await Promise.all([
+  const [summary, { clusters }, rings] = await Promise.all([
     get(`${view.base}/summary`),
     get(`${view.base}/clusters`, largest),
     get(`${view.base}/candidates`, { limit: PLOTTED_CANDIDATES }),
@@ -30,7 +30,7 @@ export async function overviewPage(view) {
       `weighted by ${manifest.weights === 'log' ? 'log of amount' : manifest.weights}.`,
     ),
     headline(manifest, summary),
-    columns(topCandidates(view, candidates, summary), plot(view, clusters, candidates)),
+    columns(topCandidates(view, rings, summary), plot(view, clusters, rings.candidates)),
     changes(view, summary),
     columns(cuts(view), traffic(view)),
     stages(manifest),
@@ -50,20 +50,31 @@ function headline(manifest, summary) {
   );
 }
 
-function topCandidates(view, candidates, summary) {
+function topCandidates(view, page, summary) {
+  const { candidates } = page;
   const title = 'Top ring candidates';
   if (candidates.length === 0) {
     return card(
       title,
       null,
-      empty('No small group that spans banks keeps its money among itself.'),
+      empty(`No small group that spans banks keeps its ${unitOf(view)} among itself.`),
     );
   }
-  const { rank, accounts, mix, volume, conductance } = candidateColumns(view);
+  const { rank, id, change, accounts, mix, score } = candidateColumns(view, page);
+  const news = (summary.candidate_changes.new ?? 0) + (summary.candidate_changes.changed ?? 0);
+  const toNews = hrefIn(view, 'candidates', { change: 'new_or_changed' });
   return card(
     title,
-    link(hrefIn(view, 'candidates'), `All ${count(summary.candidates)}`),
-    table([rank, accounts, mix, volume, conductance], candidates.slice(0, LISTED_CANDIDATES)),
+    el(
+      'span',
+      {},
+      change && news > 0 && [link(toNews, `${count(news)} new or changed`), ' · '],
+      link(hrefIn(view, 'candidates'), `All ${count(summary.candidates)}`),
+    ),
+    table(
+      [rank, id, change, accounts, mix, score].filter(Boolean),
+      candidates.slice(0, LISTED_CANDIDATES),
+    ),
     bankLegend(view),
   );
 }

@@ -1,12 +1,14 @@
 /**
  * @fileoverview Which page an address shows. A page is a function from a view to elements. A view
  * is the session with the `address`, one clustering's `manifest`, and that clustering's `base` path,
- * which all of the page's calls use so that it never mixes two.
+ * which all of the page's calls use so that it never mixes two. A page may set `sameInNewer`, the path
+ * of its subject in any clustering.
  */
 
 import { accountsPage } from './accounts.js';
 import { href } from './address.js';
 import { candidatePage, candidatesPage } from './candidates.js';
+import { clusteringsPage } from './clusterings.js';
 import { clusterPage, clustersPage } from './clusters.js';
 import { el } from './dom.js';
 import { sentence } from './format.js';
@@ -14,12 +16,14 @@ import { overviewPage } from './overview.js';
 import { heading, link, oneFieldForm } from './parts.js';
 import { roundsPage } from './rounds.js';
 
+/** A general page belongs to no one clustering, and an admin token may see it too. */
 const SECTIONS = [
   { page: '', label: 'Overview', list: overviewPage },
   { page: 'candidates', label: 'Ring candidates', list: candidatesPage, one: candidatePage },
   { page: 'clusters', label: 'Clusters', list: clustersPage, one: clusterPage },
   { page: 'accounts', label: 'Accounts', list: accountsPage, atBank: true },
-  { page: 'rounds', label: 'Rounds', list: roundsPage, atBank: false },
+  { page: 'rounds', label: 'Rounds', list: roundsPage, atBank: false, general: true },
+  { page: 'clusterings', label: 'Clusterings', list: clusteringsPage, general: true },
 ];
 
 const TROUBLES = { 0: 'No answer', 403: 'Not allowed', 404: 'Not found', 503: 'Not available' };
@@ -28,11 +32,25 @@ function sectionsAt({ atBank }) {
   return SECTIONS.filter((section) => (section.atBank ?? atBank) === atBank);
 }
 
+function allowedAt(session) {
+  const may = (role) => session.roles.includes(role);
+  return sectionsAt(session).filter(({ general }) => may('analysis') || (general && may('admin')));
+}
+
+export function isGeneral({ page }) {
+  return SECTIONS.some((section) => section.page === page && section.general);
+}
+
+/** Where a token lands that may not see the overview; null for the others. */
+export function homeOf(session) {
+  return allowedAt(session)[0]?.page || null;
+}
+
 /** The tabs stay in the clustering `within`, if one is given. */
 export function tabsOf(session, address, within) {
-  return sectionsAt(session).map(({ page, label }) => [
+  return allowedAt(session).map(({ page, label, general }) => [
     label,
-    href(page, { in: page === 'rounds' ? null : within }),
+    href(page, { in: general ? null : within }),
     page === address.page,
   ]);
 }

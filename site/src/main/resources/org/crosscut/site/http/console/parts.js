@@ -1,6 +1,9 @@
 /** @fileoverview The small pieces that pages are made of. */
 
+import { getFile } from './api.js';
 import { el } from './dom.js';
+
+const SAVING_MILLIS = 60000;
 
 /** Each page has one, and it takes the focus when the page opens. */
 export function heading(title, ...lead) {
@@ -70,6 +73,29 @@ export function choices(name, options) {
         label,
       ),
     ),
+  );
+}
+
+/** Saves a reply under this name. A plain link could not carry the token. */
+export function downloadButton(label, path, query, name) {
+  const problem = el('span', { class: 'problem', role: 'alert' });
+  const save = async ({ target: button }) => {
+    problem.textContent = '';
+    button.disabled = true;
+    try {
+      const url = URL.createObjectURL(await getFile(path, query));
+      el('a', { href: url, download: name }).click();
+      setTimeout(() => URL.revokeObjectURL(url), SAVING_MILLIS);
+    } catch (error) {
+      problem.textContent = `That did not work: ${error.message}.`;
+    }
+    button.disabled = false;
+  };
+  return el(
+    'span',
+    { class: 'download' },
+    problem,
+    el('button', { class: 'quiet', on: { click: save } }, label),
   );
 }
 

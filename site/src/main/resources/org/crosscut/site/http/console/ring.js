@@ -1,4 +1,7 @@
-/** @fileoverview Draws one bank's members of a ring on a circle, with the payments among them. */
+/**
+ * @fileoverview Draws one bank's members of a ring on a circle, with its other banks as squares. A
+ * node is `{name, isBank, colour}`, and a pair is `{from, to, weight}` between two nodes.
+ */
 
 import { svg } from './dom.js';
 import { plural, weight } from './format.js';
@@ -52,12 +55,12 @@ function arrow(pair, angles, heaviest) {
   return svg(
     'path',
     {
-      class: 'pair',
+      class: pair.from.isBank || pair.to.isBank ? 'flow' : 'pair',
       d: `M${from.x} ${from.y} Q${bend.x} ${bend.y} ${to.x} ${to.y}`,
       'stroke-width': 0.7 + 1.8 * Math.sqrt(pair.weight / heaviest),
       'marker-end': 'url(#arrowhead)',
     },
-    svg('title', {}, `${pair.from} to ${pair.to}, weight ${weight(pair.weight)}`),
+    svg('title', {}, `${pair.from.name} to ${pair.to.name}: ${weight(pair.weight)}`),
   );
 }
 
@@ -68,7 +71,7 @@ function shortened(account) {
   return `…${characters.slice(1 - MOST_NAME_CHARS).join('')}`;
 }
 
-function member(account, angle, named) {
+function member({ name: account, isBank, colour }, angle, named) {
   const dot = at(angle, RADIUS);
   const side = Math.sin(angle);
   const centred = Math.abs(side) < 0.01;
@@ -76,10 +79,12 @@ function member(account, angle, named) {
   const anchor = side > 0 ? 'start' : 'end';
   return svg(
     'g',
-    { class: 'member' },
+    { class: 'member', style: { '--colour': colour } },
     svg('title', {}, account),
-    svg('circle', { cx: dot.x, cy: dot.y, r: named ? DOT : DOT / 2 }),
-    named &&
+    isBank
+      ? svg('rect', { x: dot.x - DOT, y: dot.y - DOT, width: 2 * DOT, height: 2 * DOT })
+      : svg('circle', { cx: dot.x, cy: dot.y, r: named ? DOT : DOT / 2 }),
+    (named || isBank) &&
       svg(
         'text',
         { x: name.x, y: name.y + 4, 'text-anchor': centred ? 'middle' : anchor },
@@ -98,19 +103,22 @@ function arrowhead() {
 }
 
 /** The pairs come heaviest first. The label says so if the lightest had to be left out. */
-export function ringDrawing(accounts, pairs, colour) {
+export function ringDrawing(nodes, pairs) {
+  const accounts = nodes.filter((node) => !node.isBank);
   const drawn = pairs.slice(0, MOST_DRAWN_PAIRS);
-  const order = seatingOrder(accounts, drawn);
+  const order = seatingOrder(nodes, drawn);
   const angles = new Map(order.map((account, i) => [account, (2 * Math.PI * i) / order.length]));
   const which = drawn.length < pairs.length ? 'the heaviest ' : '';
-  const label = `${plural(accounts.length, 'account')} and ${which}${plural(drawn.length, 'pair')}`;
+  const banks = plural(nodes.length - accounts.length, 'other bank');
+  const arrows = which + plural(drawn.length, 'arrow');
+  const label = `${plural(accounts.length, 'account')}, ${banks} and ${arrows}`;
   const frame = { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: 'img', 'aria-label': label };
   return svg(
     'svg',
-    { class: 'ring', ...frame, style: { '--colour': colour } },
+    { class: 'ring', ...frame },
     svg('defs', {}, arrowhead()),
     drawn.map((pair) => arrow(pair, angles, drawn[0].weight)),
-    order.map((account) => member(account, angles.get(account), order.length <= MOST_NAMED)),
+    order.map((account) => member(account, angles.get(account), accounts.length <= MOST_NAMED)),
     svg('text', { class: 'caption', x: WIDTH / 2, y: HEIGHT - 4 }, label),
   );
 }

@@ -9,24 +9,35 @@ import { table } from './table.js';
 
 const LISTED = 50;
 
+/** The newest round on the page, and its state. */
+let shown = '';
+
 function duration(round) {
   return (
     round.ended_at && seconds((Date.parse(round.ended_at) - Date.parse(round.requested_at)) / 1000)
   );
 }
 
-function outcome(round) {
-  if (round.state === 'published')
-    return link(href('', { in: round.id }), `Clustering ${round.id}`);
+function outcome(view, round) {
+  if (round.state === 'published') {
+    const name = `Clustering ${round.id}`;
+    return view.roles.includes('analysis') ? link(href('', { in: round.id }), name) : name;
+  }
   return round.reason && el('span', { class: 'wrap' }, round.reason);
 }
 
-export function showsRunningRound() {
-  return document.querySelector('[data-kind="running"]') !== null;
+function stateOf([newest]) {
+  return `${newest?.id} ${newest?.state}`;
+}
+
+/** Asks for the list itself, since a round can begin and be refused between two looks at the status. */
+export async function roundsHaveChanged() {
+  return stateOf((await get('rounds', { limit: 1 })).rounds) !== shown;
 }
 
 export async function roundsPage(view) {
   const { total, rounds } = await get('rounds', { limit: LISTED });
+  shown = stateOf(rounds);
   const history = table(
     [
       { title: 'Round', cell: (round) => String(round.id) },
@@ -34,7 +45,7 @@ export async function roundsPage(view) {
       { title: 'Asked for', cell: (round) => moment(round.requested_at) },
       { title: 'By', cell: (round) => round.requested_by },
       { title: 'Took', numeric: true, cell: duration },
-      { title: 'Result', cell: outcome },
+      { title: 'Result', cell: (round) => outcome(view, round) },
     ],
     rounds,
   );

@@ -7,7 +7,7 @@ import { hrefWith } from './address.js';
 import { el } from './dom.js';
 import { count } from './format.js';
 
-const PAGE_ROWS = 50;
+export const PAGE_ROWS = 50;
 
 function frame(columns, rows, header) {
   const cell = (column, row) => el('td', { class: column.numeric && 'numeric' }, column.cell(row));

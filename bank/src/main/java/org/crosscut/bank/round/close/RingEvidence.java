@@ -1,0 +1,138 @@
+package org.crosscut.bank.round.close;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.crosscut.bank.round.Voters;
+import org.crosscut.base.Aside;
+import org.crosscut.base.Parallel;
+import org.crosscut.base.Weighting;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Team;
+import org.crosscut.ledger.LabelIndex.Member;
+import org.crosscut.ledger.LabelIndex.Rings;
+import org.crosscut.ledger.Ring.Flow;
+import org.crosscut.ledger.Ring.Pair;
+import org.crosscut.ledger.Ring.Sum;
+import org.crosscut.ledger.Shards;
+import org.crosscut.ledger.Shards.Total;
+import org.crosscut.ledger.Snapshot;
+
+/**
+ * The exact amounts that the bank's own members of ring candidates paid and received. The share has
+ * only rounded weights and no mirrors, so each rank fetches some of the ledger's shards again while
+ * the hub solves, and searches them while the hub scores.
+ *
+ * <p>It never hears which accounts at other banks are members, so it cannot give that away.
+ */
+final class RingEvidence implements AutoCloseable {
+  private final Team team;
+  private final int bank;
+  private final Weighting weights;
+  private final Voters voters;
+  private final Aside<List<Shard>> shards;
+
+  private record Shard(int number, byte[] owned, byte[] mirrors) {}
+
+  private record Found(List<Total> owned, List<Total> mirrored) {}
+
+  /** Starts to fetch. */
+  RingEvidence(Team team, int bank, Weighting weights, Voters voters) {
+    this.team = team;
+    this.bank = bank;
+    this.weights = weights;
+    this.voters = voters;
+    Partition readers = Partition.even(Snapshot.SHARDS, team.size());
+    int first = readers.first(team.rank());
+    int count = readers.count(team.rank());
+    this.shards = new Aside<>("ring-evidence", () -> Parallel.map(count, i -> fetch(first + i)));
+  }
+
+  private Shard fetch(int number) {
+    return new Shard(number, voters.shard(number), voters.mirrors(number));
+  }
+
+  /** At rank 0, all ranks' members with their payments. Collective. */
+  Rings of(List<Member> members) {
+    Int2IntMap memberOfAccount = numbers(members);
+    BitSet withMembers = new BitSet();
+    memberOfAccount.keySet().forEach(account -> withMembers.set(account % Snapshot.SHARDS));
+    List<Shard> own = shards.await().stream().filter(s -> withMembers.get(s.number)).toList();
+    List<Found> found =
+        Parallel.map(
+            own.size(),
+            i ->
+                new Found(
+                    Shards.paidBy(own.get(i).owned, memberOfAccount::containsKey),
+                    Shards.mirroredTo(own.get(i).mirrors, memberOfAccount::containsKey)));
+
+    List<Total> paid = found.stream().flatMap(shard -> shard.owned.stream()).toList();
+    byte[] holders = voters.holders(paid.stream().mapToInt(Total::other).toArray());
+    List<Pair> pairs = new ArrayList<>();
+    Map<Long, Flow> flows = new TreeMap<>();
+    for (int i = 0; i < holders.length; i++) {
+      Total total = paid.get(i);
+      int member = memberOfAccount.get(total.account());
+      Sum sum = total.sum();
+      if (holders[i] != bank) {
+        add(flows, new Flow(member, holders[i], sum, Sum.ZERO));
+      } else if (memberOfAccount.containsKey(total.other())) {
+        float weight = weights.of(sum.amount().doubleValue(), sum.transfers());
+        pairs.add(new Pair(member, memberOfAccount.get(total.other()), weight, sum));
+      }
+    }
+    for (Total total : found.stream().flatMap(shard -> shard.mirrored.stream()).toList()) {
+      add(
+          flows,
+          new Flow(memberOfAccount.get(total.account()), total.other(), Sum.ZERO, total.sum()));
+    }
+    return new Rings(
+        Gathering.atFirstRank(team, members, RingEvidence::write, RingEvidence::read),
+        Gathering.atFirstRank(team, pairs, Pair::write, in -> Pair.read(in, true)),
+        Gathering.atFirstRank(team, List.copyOf(flows.values()), Flow::write, Flow::read));
+  }
+
+  /** From the ledger's number to the member's, for all ranks' members that the ledger knows. */
+  private Int2IntMap numbers(List<Member> members) {
+    int[] accounts = voters.numbers(bank, members.stream().map(Member::name).toList());
+    int[] own = new int[2 * accounts.length];
+    Arrays.setAll(own, i -> i % 2 == 0 ? accounts[i / 2] : members.get(i / 2).number());
+    int[] all = Collectives.allGather(team, own);
+    Int2IntMap memberOfAccount = new Int2IntOpenHashMap();
+    for (int i = 0; i < all.length; i += 2) {
+      if (all[i] >= 0) memberOfAccount.put(all[i], all[i + 1]);
+    }
+    return memberOfAccount;
+  }
+
+  private static void add(Map<Long, Flow> flows, Flow flow) {
+    flows.merge(
+        (long) flow.member() << Integer.SIZE | flow.bank(),
+        flow,
+        (a, b) ->
+            new Flow(
+                a.member(), a.bank(), a.paid().plus(b.paid()), a.received().plus(b.received())));
+  }
+
+  private static void write(Member member, ByteWriter out) {
+    out.writeVarInt(member.number()).writeBytes(member.name());
+    out.writeVarInt(member.cluster()).writeVarInt(member.candidate());
+  }
+
+  private static Member read(ByteReader in) {
+    return new Member(in.readVarInt(), in.readBytes(), in.readVarInt(), in.readVarInt());
+  }
+
+  @Override
+  public void close() {
+    shards.close();
+  }
+}

@@ -1,0 +1,96 @@
+package org.crosscut.protocol.outcome;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.crosscut.protocol.wire.SymbolReader;
+import org.crosscut.protocol.wire.SymbolWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ring candidate's past. Its id is where it was first listed, so ids need no counter and none is
+ * ever used twice.
+ *
+ * <pre>
+ * Trails = count Night{count} (night firstRank earlierRank joined left){candidates}
+ * Night  = round epochSecond:round                 0 if the time is unknown
+ * </pre>
+ *
+ * @param earlierRank in the round that the {@link Lineage} names, or 0 if it is new
+ * @param joined the accounts at all banks that it did not have then
+ * @param left those that it had then and has no more
+ */
+public record Trail(Night first, int firstRank, int earlierRank, int joined, int left) {
+  private static final int NIGHTS = Lineage.CONTEXTS;
+  private static final int NIGHT = NIGHTS + 1;
+  private static final int FIRST_RANK = NIGHT + 1;
+  private static final int EARLIER_RANK = FIRST_RANK + 1;
+  private static final int MOVED = EARLIER_RANK + 1;
+
+  /** A round, and when it was asked for. Releases before 0.3 did not note the time. */
+  public record Night(long round, @Nullable Instant at) {}
+
+  /** What has become of its members. */
+  public enum Change {
+    NEW,
+    CHANGED,
+    STEADY
+  }
+
+  /** Of a candidate that continues no earlier one. */
+  public static Trail begin(Night night, int rank) {
+    return new Trail(night, rank, 0, 0, 0);
+  }
+
+  /** The same ring, a round later. */
+  public Trail next(int rankHere, int joinedSince, int leftSince) {
+    return new Trail(first, firstRank, rankHere, joinedSince, leftSince);
+  }
+
+  /** The letter keeps a spreadsheet from reading it as a date. */
+  public String id() {
+    return "R" + first.round + "-" + firstRank;
+  }
+
+  public Change change() {
+    if (earlierRank == 0) return Change.NEW;
+    return joined + left > 0 ? Change.CHANGED : Change.STEADY;
+  }
+
+  static void write(List<Trail> trails, SymbolWriter out) {
+    List<Night> nights = trails.stream().map(Trail::first).distinct().toList();
+    out.put(NIGHTS, nights.size());
+    for (Night night : nights) {
+      Outcome.putRound(out, NIGHTS, night.round);
+      Outcome.putRound(out, NIGHTS, night.at == null ? 0 : Math.max(0, night.at.getEpochSecond()));
+    }
+    for (int place = 0; place < trails.size(); place++) {
+      Trail trail = trails.get(place);
+      out.put(NIGHT, nights.indexOf(trail.first));
+      out.putSigned(FIRST_RANK, trail.firstRank - place - 1);
+      out.put(EARLIER_RANK, trail.earlierRank);
+      out.put(MOVED, trail.joined);
+      out.put(MOVED, trail.left);
+    }
+  }
+
+  static List<Trail> read(SymbolReader in, int candidates) {
+    List<Night> nights = new ArrayList<>();
+    for (int left = in.getCount(NIGHTS); left > 0; left--) {
+      long round = Outcome.getRound(in, NIGHTS);
+      long second = Outcome.getRound(in, NIGHTS);
+      nights.add(new Night(round, second == 0 ? null : Instant.ofEpochSecond(second)));
+    }
+    List<Trail> trails = new ArrayList<>();
+    for (int rank = 1; rank <= candidates; rank++) {
+      trails.add(
+          new Trail(
+              nights.get(in.getBelow(NIGHT, nights.size())),
+              rank + in.getSigned(FIRST_RANK),
+              in.get(EARLIER_RANK),
+              in.get(MOVED),
+              in.get(MOVED)));
+    }
+    return List.copyOf(trails);
+  }
+}
