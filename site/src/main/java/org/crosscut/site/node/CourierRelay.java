@@ -21,25 +21,28 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * site.relay-send      site, space, topic    the body; replies once the gateway has it
- * site.relay-collect   site, space, topic    once it comes, the body; nothing if a porter has it
- * site.relay-locate    site, space, topic    the porter's ticket as JSON, or nothing
+ * site.relay-await     as in {@link Arrivals}; the whereabouts are a porter's ticket, or nothing
  * site.relay-receive   site, space, topic    the body, wherever it went first
  * </pre>
  */
 final class CourierRelay implements Courier {
   private static final String SEND = "site.relay-send";
-  private static final String COLLECT = "site.relay-collect";
-  private static final String LOCATE = "site.relay-locate";
+  private static final String AWAIT = "site.relay-await";
   private static final String RECEIVE = "site.relay-receive";
 
-  /** Enough to hide the round trips. Each holds a connection, and a body in the gateway's heap. */
-  private static final int SENDS_AT_ONCE = 4;
+  /**
+   * Sends, and likewise fetches: enough to hide the round trips. Each holds a connection, and a
+   * body in a voter's heap.
+   */
+  private static final int AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
 
   private final TeamCalls calls;
   private final String gateway;
   private final Porters porters;
   private final Consumer<String> onFailure;
-  private final Semaphore sends = new Semaphore(SENDS_AT_ONCE);
+  private final Semaphore sends = new Semaphore(AT_ONCE);
+  private final Semaphore fetches = new Semaphore(AT_ONCE, true);
+  private final Arrivals arrivals;
   private final AtomicInteger receiving = new AtomicInteger();
   private final LongAdder sentBytes = new LongAdder();
   private final LongAdder receivedBytes = new LongAdder();
@@ -47,9 +50,11 @@ final class CourierRelay implements Courier {
   private volatile @Nullable Throwable failure;
 
   /** {@code onFailure} hears at once why a send failed, since its caller has gone on. */
-  CourierRelay(TeamCalls calls, String gateway, Porters porters, Consumer<String> onFailure) {
+  CourierRelay(
+      TeamCalls calls, int seat, String gateway, Porters porters, Consumer<String> onFailure) {
     this.porters = porters;
     this.calls = calls;
+    this.arrivals = new Arrivals(seat, question -> calls.start(gateway, AWAIT, "", question));
     this.gateway = gateway;
     this.onFailure = onFailure;
   }
@@ -65,30 +70,15 @@ final class CourierRelay implements Courier {
           courier.send(Integer.parseInt(siteAndTopic[0]), siteAndTopic[1], body);
           return NOTHING;
         });
-    serveReading(rpc, team, RECEIVE, courier::receive);
-    serveReading(
-        rpc,
-        team,
-        COLLECT,
-        (site, topic) ->
-            courier.locate(site, topic).isEmpty() ? courier.receive(site, topic) : NOTHING);
-    serveReading(
-        rpc,
-        team,
-        LOCATE,
-        (site, topic) -> courier.locate(site, topic).map(Json::write).orElse(NOTHING));
+    TeamCalls.serve(rpc, team, RECEIVE, (arguments, _) -> read(arguments, courier::receive));
+    Arrivals.Desk desk =
+        new Arrivals.Desk(key -> read(key, courier::locate).map(Json::write).orElse(NOTHING));
+    TeamCalls.serve(rpc, team, AWAIT, (_, question) -> desk.apply(question));
   }
 
-  private static void serveReading(
-      Rpc rpc, String team, String method, BiFunction<Integer, String, byte[]> reading) {
-    TeamCalls.serve(
-        rpc,
-        team,
-        method,
-        (arguments, _) -> {
-          String[] siteAndTopic = arguments.split(" ", 2);
-          return reading.apply(Integer.parseInt(siteAndTopic[0]), siteAndTopic[1]);
-        });
+  private static <T> T read(String arguments, BiFunction<Integer, String, T> reading) {
+    String[] siteAndTopic = arguments.split(" ", 2);
+    return reading.apply(Integer.parseInt(siteAndTopic[0]), siteAndTopic[1]);
   }
 
   @Override
@@ -120,18 +110,20 @@ final class CourierRelay implements Courier {
   }
 
   private byte[] collect(String siteAndTopic) {
-    byte[] body = calls.call(gateway, COLLECT, siteAndTopic, NOTHING);
-    if (body.length > 0) return body;
-    return Optional.of(calls.call(gateway, LOCATE, siteAndTopic, NOTHING))
-        .filter(ticket -> ticket.length > 0)
-        .flatMap(porters::fetch)
-        .orElseGet(() -> calls.call(gateway, RECEIVE, siteAndTopic, NOTHING));
+    byte[] ticket = TeamCalls.await(arrivals.await(siteAndTopic).copy());
+    fetches.acquireUninterruptibly();
+    try {
+      return (ticket.length == 0 ? Optional.<byte[]>empty() : porters.fetch(ticket))
+          .orElseGet(() -> calls.call(gateway, RECEIVE, siteAndTopic, NOTHING));
+    } finally {
+      fetches.release();
+    }
   }
 
   /** Waits until the gateway has all that was sent. */
   void flush() {
-    acquire(SENDS_AT_ONCE);
-    sends.release(SENDS_AT_ONCE);
+    acquire(AT_ONCE);
+    sends.release(AT_ONCE);
   }
 
   boolean waiting() {

@@ -65,7 +65,8 @@ final class RankRun {
     team = new SteppedTeam(wires);
     calls = new TeamCalls(node.rpc(), plan.team());
     courier =
-        new CourierRelay(calls, leader, new Porters(node), reason -> giveUp(Kind.ABORTED, reason));
+        new CourierRelay(
+            calls, seat.id(), leader, new Porters(node), reason -> giveUp(Kind.ABORTED, reason));
   }
 
   RankRun start(Runnable preparation, Computation computation) {

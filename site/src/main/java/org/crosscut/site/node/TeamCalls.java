@@ -66,7 +66,11 @@ final class TeamCalls {
 
   /** The same, waiting for the reply. */
   byte[] call(String node, String method, String arguments, byte[] body) {
-    CompletableFuture<byte[]> call = start(node, method, arguments, body);
+    return await(start(node, method, arguments, body));
+  }
+
+  /** An interrupt cancels the call. */
+  static byte[] await(CompletableFuture<byte[]> call) {
     try {
       return call.get();
     } catch (ExecutionException e) {
@@ -74,7 +78,7 @@ final class TeamCalls {
     } catch (InterruptedException e) {
       call.cancel(false);
       Thread.currentThread().interrupt();
-      throw new Aborted("interrupted while waiting for " + node, e);
+      throw new Aborted("interrupted while waiting for the site's leader", e);
     }
   }
 
