@@ -180,9 +180,20 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
                       name -> new Brief.Earlier(name, open(voter, name).round())))
               .orElse(null);
       briefed =
-          new Briefed(spec.round(), Brief.of(spec, ledger.snapshot(spec.round()), secret, earlier));
+          new Briefed(
+              spec.round(),
+              Brief.of(spec, ledger.snapshot(spec.round()), secret, earlier, blocks(voter)));
     }
     return briefed.brief;
+  }
+
+  /** The last clustering's, unless this voter lacks any of them. */
+  private static List<String> blocks(Voter<BankState, ?, ?> voter) {
+    List<String> files = voter.state().latest().map(c -> c.files().blocks()).orElse(List.of());
+    return files.stream().allMatch(voter.files()::fetch)
+            && files.stream().allMatch(voter.files()::holds)
+        ? files
+        : List.of();
   }
 
   static LabelTable open(Voter<?, ?, ?> voter, String table) {
@@ -197,6 +208,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     Long windowStart = config.policy().window() == null ? null : snapshot.windowStart();
     return new Participant.Result(
         new Manifest.Cut(snapshot.position(), snapshot.transfers(), snapshot.amount(), windowStart),
-        voter.store(null, result.labelIndex(), result.labelParts(), result.auditPseudonyms()));
+        voter
+            .store(null, result.labelIndex(), result.labelParts(), result.auditPseudonyms())
+            .withBlocks(result.blocks()));
   }
 }

@@ -57,6 +57,11 @@ record VoterCalls(Node node, long round, @Nullable VoterService local) implement
   }
 
   @Override
+  public byte[] file(String name) {
+    return read(name.charAt(0), request(VoterService.FILE, 0).writeString(name));
+  }
+
+  @Override
   public String store(int part, byte[] file) {
     return new String(
         local == null ? call(part, VoterService.STORE, file) : local.store(file), UTF_8);

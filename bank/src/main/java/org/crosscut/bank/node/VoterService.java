@@ -3,6 +3,7 @@ package org.crosscut.bank.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.crosscut.base.Aborted;
@@ -15,14 +16,17 @@ import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.store.FileStore;
+import org.crosscut.site.http.ServedClusterings;
 
 /**
  * A voter's answers to the ranks' {@link VoterCalls}. It copies stored bytes and stores files.
  *
  * <pre>
- * bank.read    round:varint kind:u8 number:varint [table:string parts:varint | name:bytes* | accounts:ints]
- *                                                                    for an excerpt, numbers or holders
- * bank.store   file                                                  replies with its content name
+ * bank.read    round:varint kind:u8 number:varint Rest
+ * Rest       = table:string parts:varint     for an excerpt
+ *            | name:bytes* | accounts:ints   for numbers, and for holders
+ *            | file:string                   for a file; other kinds have none
+ * bank.store   file                          replies with its content name
  * </pre>
  */
 final class VoterService {
@@ -35,10 +39,15 @@ final class VoterService {
   static final int EXCERPT = 3;
   static final int NUMBERS = 4;
   static final int HOLDERS = 5;
+  static final int FILE = 6;
 
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final long MOST_UNSENT_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
+  /** All ranks store at once, and the log's next sync would wait behind all their bytes. */
+  private static final int MOST_BYTES_BEING_STORED = 8 << 20;
+
+  private final Semaphore storing = new Semaphore(MOST_BYTES_BEING_STORED, true);
   private final Ledger ledger;
   private final FileStore files;
   private final Function<String, LabelTable> tables;
@@ -65,7 +74,13 @@ final class VoterService {
   }
 
   byte[] store(byte[] file) {
-    return files.putAndHold(file).getBytes(UTF_8);
+    int bytes = Math.min(file.length, MOST_BYTES_BEING_STORED);
+    storing.acquireUninterruptibly(bytes);
+    try {
+      return files.putAndHold(file).getBytes(UTF_8);
+    } finally {
+      storing.release(bytes);
+    }
   }
 
   byte[] read(byte[] request) {
@@ -73,6 +88,9 @@ final class VoterService {
     long round = in.readVarLong();
     int kind = in.readByte();
     int number = in.readVarInt();
+    if (kind == FILE) {
+      return ServedClusterings.read(files.get(in.readString()));
+    }
     if (kind == EXCERPT) {
       return tables.apply(in.readString()).excerpt(number, in.readVarInt());
     }
@@ -87,7 +105,7 @@ final class VoterService {
                 .writeInts(snapshot.accounts().find(number, Segments.read(in)))
                 .toArray();
         case HOLDERS -> snapshot.accounts().banks(in.readInts());
-        default -> throw new IllegalArgumentException("expected a kind below 6, found " + kind);
+        default -> throw new IllegalArgumentException("expected a kind below 7, found " + kind);
       };
     } catch (FormatException e) {
       onDamage.accept(e);

@@ -11,14 +11,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param labelIndex the file that makes a {@code LabelTable} of the parts
  * @param labelParts the names of the parts' files, which the voters already have
+ * @param blocks likewise those of the blocks for the next round
  * @param auditPseudonyms encoded {@code AuditPseudonyms}, if the round is audited
  */
 public record BankResult(
-    byte[] labelIndex, List<String> labelParts, byte @Nullable [] auditPseudonyms) {
+    byte[] labelIndex,
+    List<String> labelParts,
+    List<String> blocks,
+    byte @Nullable [] auditPseudonyms) {
+  public BankResult(byte[] labelIndex, List<String> labelParts, byte @Nullable [] auditPseudonyms) {
+    this(labelIndex, labelParts, List.of(), auditPseudonyms);
+  }
+
+  BankResult withBlocks(List<String> files) {
+    return new BankResult(labelIndex, labelParts, files, auditPseudonyms);
+  }
+
   /** For the way from rank 0 to the leader. */
   public byte[] encode() {
-    ByteWriter out = new ByteWriter().writeBytes(labelIndex).writeVarInt(labelParts.size());
-    labelParts.forEach(out::writeString);
+    ByteWriter out = new ByteWriter().writeBytes(labelIndex);
+    for (List<String> files : List.of(labelParts, blocks)) {
+      out.writeVarInt(files.size());
+      files.forEach(out::writeString);
+    }
     return (auditPseudonyms == null ? out : out.writeBytes(auditPseudonyms)).toArray();
   }
 
@@ -26,6 +41,7 @@ public record BankResult(
     ByteReader in = new ByteReader(bytes);
     return new BankResult(
         in.readBytes(),
+        Stream.generate(in::readString).limit(in.readVarInt()).toList(),
         Stream.generate(in::readString).limit(in.readVarInt()).toList(),
         in.remaining() == 0 ? null : in.readBytes());
   }

@@ -10,6 +10,7 @@ import org.crosscut.bank.align.Slice;
 import org.crosscut.bank.round.build.BuiltShare;
 import org.crosscut.bank.round.build.Places;
 import org.crosscut.bank.round.build.Share;
+import org.crosscut.bank.round.build.ShareSource;
 import org.crosscut.bank.round.close.Closing;
 import org.crosscut.bank.round.groups.Grouping;
 import org.crosscut.bank.round.names.AccountPages;
@@ -24,7 +25,6 @@ import org.crosscut.base.Progress;
 import org.crosscut.bsp.Kept;
 import org.crosscut.bsp.LastingTeam;
 import org.crosscut.bsp.Team;
-import org.crosscut.ledger.Shards;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
@@ -89,8 +89,13 @@ public final class BankRound {
       Progress progress,
       long roomBytes) {
     team.renew(thisTeam);
-    Closing closing = upload(build(courier, brief, voters, progress, roomBytes), courier, progress);
-    return closing.run(brief.earlier(), voters, progress);
+    Aligning aligning = build(courier, brief, voters, progress, roomBytes);
+    try (BlockFiles blocks = new BlockFiles(team, brief, aligning.built, voters)) {
+      Optional<BankResult> result =
+          upload(aligning, courier, progress).run(brief.earlier(), voters, progress);
+      List<String> files = blocks.await();
+      return result.map(found -> found.withBlocks(files));
+    }
   }
 
   private Aligning build(
@@ -101,22 +106,14 @@ public final class BankRound {
         .filter(peer -> peer != bank && team.rank() == 0)
         .forEach(peer -> sent.get(peer).send(courier, peer));
     Places places = new Places(team, brief.accounts());
-    AccountPages pages = new AccountPages(team, bank, places, voters::namePage);
+    AccountPages pages = new AccountPages(team, bank, places, voters::namePage, voters::mirrors);
+    ShareSource source = new CutReader(spec, team, places, brief, voters, pages);
     BuiltShare built =
         keptShare.get(
-            team,
-            brief.cut(),
-            () ->
-                BuiltShare.of(
-                    team,
-                    spec.hub(),
-                    places,
-                    shard -> Shards.decode(voters.shard(shard), spec.weights()),
-                    () -> pages.hashes(sent.get(bank).order().hasher()),
-                    roomBytes));
+            team, brief.cut(), () -> BuiltShare.of(team, spec.hub(), places, source, roomBytes));
     progress.stage("names");
     List<Greeting> heard = Greeting.receiveAll(courier, bank, sent);
-    Supplier<List<Slice>> slices = pages.toSlices(heard, built.payments().payer(), voters::mirrors);
+    Supplier<List<Slice>> slices = pages.toSlices(heard, built.vertexOfPlace());
     Aligner aligner = new Aligner(courier, bank, sent, heard);
     return new Aligning(
         built, heard, new Aside<>("align", () -> Alignment.of(aligner, slices.get())));

@@ -14,19 +14,30 @@ import org.jspecify.annotations.Nullable;
  * @param accounts the dictionary's size at the cut
  * @param greetings by receiver
  * @param earlier the bank's last label table, if it has one that can be read
+ * @param blocks the files of its {@link KeptBlocks}, or none
  */
-public record Brief(long cut, int accounts, List<Greeting> greetings, @Nullable Earlier earlier) {
+public record Brief(
+    long cut,
+    int accounts,
+    List<Greeting> greetings,
+    @Nullable Earlier earlier,
+    List<String> blocks) {
   /** A stored label table, and the round that made it. */
   public record Earlier(String table, long round) {}
 
   public static Brief of(
-      RoundSpec spec, Snapshot snapshot, byte[] secret, @Nullable Earlier earlier) {
+      RoundSpec spec,
+      Snapshot snapshot,
+      byte[] secret,
+      @Nullable Earlier earlier,
+      List<String> blocks) {
     int accounts = snapshot.accounts().size();
     int slices = Slice.count(accounts, Math.min(accounts, 2 * snapshot.pairs()));
     return new Brief(
         snapshot.position(),
         accounts,
         Greeting.toEachBank(spec, snapshot.position(), slices, secret),
-        earlier);
+        earlier,
+        blocks);
   }
 }

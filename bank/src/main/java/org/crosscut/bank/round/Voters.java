@@ -26,9 +26,13 @@ public interface Voters {
   /** As {@link LabelTable#excerpt}, of the stored table with this name. */
   byte[] excerpt(String table, int part, int parts);
 
+  /** A stored file of a few megabytes. */
+  byte[] file(String name);
+
   /**
-   * Puts a file of the label table's part on a majority of their disks, and returns its content
-   * name.
+   * Puts a file on a majority of their disks, and returns its content name.
+   *
+   * @param part numbers the files of one kind, which spreads them over the voters
    */
   String store(int part, byte[] file);
 }

@@ -33,6 +33,6 @@ class BriefTest {
       ledger.add("a", "p" + payer, "b", "x" + payer, amount);
       ledger.add("a", "p" + payer, "b", "y" + payer, amount);
     }
-    return Brief.of(SPEC, ledger.cut(), SECRET, null).greetings().getLast().slices();
+    return Brief.of(SPEC, ledger.cut(), SECRET, null, List.of()).greetings().getLast().slices();
   }
 }

@@ -263,8 +263,9 @@ class AlignmentTest {
             .map(p -> p % places.perShard() * Snapshot.SHARDS + first + p / places.perShard())
             .map(id -> live.get(id) ? id : -1)
             .toArray();
-    AccountPages pages = new AccountPages(team, aligner.bank(), places, snapshot::namePage);
-    return Alignment.of(aligner, pages.toSlices(aligner.heard(), vertex, snapshot::mirrors).get());
+    AccountPages pages =
+        new AccountPages(team, aligner.bank(), places, snapshot::namePage, snapshot::mirrors);
+    return Alignment.of(aligner, pages.toSlices(aligner.heard(), vertex).get());
   }
 
   private static Named named(List<Alignment> ranks, Accounts accounts) {

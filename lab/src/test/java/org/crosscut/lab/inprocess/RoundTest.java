@@ -26,7 +26,6 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Method;
@@ -48,6 +47,7 @@ import org.crosscut.node.inprocess.Rehearsal;
 import org.crosscut.node.inprocess.Switchboard;
 import org.crosscut.node.inprocess.Switchboard.Message;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Cluster;
 import org.crosscut.protocol.outcome.Outcome;
 import org.junit.jupiter.api.AfterEach;
@@ -140,12 +140,40 @@ class RoundTest {
     assertEquals(stored(expected), stored(found));
   }
 
-  private static List<ByteBuffer> stored(Result result) {
-    return result.banks().stream()
-        .flatMap(bank ->
-            Stream.concat(bank.labelTable().stream(), Stream.ofNullable(bank.auditPseudonyms())))
-        .map(ByteBuffer::wrap)
-        .toList();
+  /** All but what rings' members received, which is evidence that only mirrors give. */
+  private static List<Object> stored(Result result) {
+    List<Object> stored = new ArrayList<>();
+    for (InProcessRound.BankFiles bank : result.banks()) {
+      bank.labelTable().stream().skip(1).map(ByteBuffer::wrap).forEach(stored::add);
+      stored.add(ByteBuffer.wrap(bank.auditPseudonyms()));
+      LabelTable table = LabelTable.of(bank.labelTable());
+      for (Candidate candidate : Outcome.decode(result.hub().outcome()).candidates()) {
+        var ring = table.ring(candidate.group());
+        stored.add(ring.members());
+        stored.add(ring.pairs());
+        ring.flows().stream()
+            .filter(flow -> flow.paid().transfers() != 0)
+            .forEach(flow -> stored.add(List.of(flow.member(), flow.bank(), flow.paid())));
+      }
+    }
+    return stored;
+  }
+
+  @Test
+  void aLaterRoundOnAnotherTeamBuildsOnTheBlocksOfTheFirst() {
+    List<Snapshot> snapshots = snapshots(PAYMENTS, true);
+    Result first =
+        new InProcessRound(spec(PAYMENTS, 1, 1), snapshots, _ -> Progress.NONE)
+            .attempt(new Switchboard(), _ -> 3);
+    Result later =
+        new InProcessRound(spec(PAYMENTS, 2, 1), snapshots, _ -> Progress.NONE)
+            .after(first)
+            .attempt(new Switchboard(), site -> 1 + site);
+    assertTableIsTrue(PAYMENTS, later);
+    assertEquals(List.of(), later.banks().get(0).blocks());
+    assertEquals(3, first.banks().get(1).blocks().size());
+    assertArrayEquals(
+        first.banks().get(1).blocks().toArray(), later.banks().get(1).blocks().toArray());
   }
 
   @Test

@@ -40,6 +40,7 @@ public final class InProcessRound {
   private final Map<String, byte[]> stored = new ConcurrentHashMap<>();
   private @Nullable Outcome previousOutcome;
   private IntFunction<@Nullable LabelTable> previousLabels = _ -> null;
+  private IntFunction<List<byte[]>> previousBlocks = _ -> List.of();
 
   private record Node(int site, int rank) {}
 
@@ -51,7 +52,8 @@ public final class InProcessRound {
    *
    * @param labelTable the files, as {@link LabelTable#of} takes them
    */
-  public record BankFiles(List<byte[]> labelTable, byte @Nullable [] auditPseudonyms) {}
+  public record BankFiles(
+      List<byte[]> labelTable, List<byte[]> blocks, byte @Nullable [] auditPseudonyms) {}
 
   /** {@code snapshots} are by bank, and {@code progress} gives each site's listener. */
   public InProcessRound(RoundSpec spec, List<Snapshot> snapshots, IntFunction<Progress> progress) {
@@ -69,6 +71,7 @@ public final class InProcessRound {
 
   /** Gives every site what it stored in an earlier round. */
   public InProcessRound after(Result earlier) {
+    previousBlocks = bank -> earlier.banks.get(bank).blocks();
     return after(
         Outcome.decode(earlier.hub.outcome()),
         bank -> LabelTable.of(earlier.banks.get(bank).labelTable()));
@@ -146,26 +149,24 @@ public final class InProcessRound {
     // Nothing here is private, and a fixed secret lets a failing round be run again.
     byte[] secret = spec.banks().get(bank).getBytes(UTF_8);
     LabelTable earlier = previousLabels.apply(bank);
+    LocalVoters voters = new LocalVoters(snapshot, earlier, stored);
     Brief brief =
         Brief.of(
             spec,
             snapshot,
             secret,
-            earlier == null ? null : new Brief.Earlier("", earlier.round()));
+            earlier == null ? null : new Brief.Earlier("", earlier.round()),
+            previousBlocks.apply(bank).stream().map(file -> voters.store(0, file)).toList());
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
-    node.run(
-            team,
-            courier,
-            brief,
-            new LocalVoters(snapshot, earlier, stored),
-            stages,
-            Long.MAX_VALUE)
+    node.run(team, courier, brief, voters, stages, Long.MAX_VALUE)
         .ifPresent(result -> results.put(bank, files(result)));
   }
 
   private BankFiles files(BankResult result) {
     Stream<byte[]> parts = result.labelParts().stream().map(stored::get);
     return new BankFiles(
-        Stream.concat(Stream.of(result.labelIndex()), parts).toList(), result.auditPseudonyms());
+        Stream.concat(Stream.of(result.labelIndex()), parts).toList(),
+        result.blocks().stream().map(stored::get).toList(),
+        result.auditPseudonyms());
   }
 }

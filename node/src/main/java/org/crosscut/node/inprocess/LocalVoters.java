@@ -43,6 +43,11 @@ record LocalVoters(Snapshot snapshot, @Nullable LabelTable earlier, Map<String, 
   }
 
   @Override
+  public byte[] file(String name) {
+    return Objects.requireNonNull(stored.get(name), name);
+  }
+
+  @Override
   public String store(int part, byte[] file) {
     String name = ContentName.of(file);
     stored.put(name, file);

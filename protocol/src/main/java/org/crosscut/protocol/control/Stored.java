@@ -11,16 +11,27 @@ import org.jspecify.annotations.Nullable;
  * @param outcome absent while a bank is only prepared, since it comes with the commit
  * @param labels absent at the hub
  * @param labelParts the further files that {@code labels} lists
+ * @param blocks at a bank, files that only make the next round quicker
  * @param audit present only on a cluster that is audited
  */
 public record Stored(
     @Nullable String outcome,
     @Nullable String labels,
     List<String> labelParts,
+    List<String> blocks,
     @Nullable String audit) {
-  /** Logs from before tables had parts lack the list. */
+  /** Earlier releases' logs lack the lists. */
   public Stored {
     labelParts = List.copyOf(Objects.requireNonNullElse(labelParts, List.of()));
+    blocks = List.copyOf(Objects.requireNonNullElse(blocks, List.of()));
+  }
+
+  public Stored(
+      @Nullable String outcome,
+      @Nullable String labels,
+      List<String> labelParts,
+      @Nullable String audit) {
+    this(outcome, labels, labelParts, List.of(), audit);
   }
 
   public Stored(@Nullable String outcome, @Nullable String labels, @Nullable String audit) {
@@ -28,11 +39,15 @@ public record Stored(
   }
 
   Stored withOutcome(String name) {
-    return new Stored(name, labels, labelParts, audit);
+    return new Stored(name, labels, labelParts, blocks, audit);
+  }
+
+  public Stored withBlocks(List<String> names) {
+    return new Stored(outcome, labels, labelParts, names, audit);
   }
 
   public Stream<String> names() {
-    return Stream.concat(
-        Stream.of(outcome, labels, audit).flatMap(Stream::ofNullable), labelParts.stream());
+    return Stream.of(Stream.of(outcome, labels, audit), labelParts.stream(), blocks.stream())
+        .flatMap(names -> names.flatMap(Stream::ofNullable));
   }
 }

@@ -2,7 +2,6 @@ package org.crosscut.bank.round.build;
 
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
-import org.crosscut.bank.rings.Payments;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;

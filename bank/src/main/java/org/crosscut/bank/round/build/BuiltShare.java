@@ -1,34 +1,29 @@
 package org.crosscut.bank.round.build;
 
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
-import org.crosscut.bank.rings.Payments;
+import java.util.Optional;
 import org.crosscut.base.Refusal;
 import org.crosscut.bsp.Team;
-import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A share with what ties it to the ledger.
  *
- * @param payments the directed pairs that this rank read
+ * @param vertexOfPlace for each owned place, its vertex, or -1 if it has no edge
+ * @param foundBlocks this rank's file of {@link KeptBlocks}, unless it used an earlier round's. A
+ *     team of one finds blocks with no message, and so quickly that it keeps none.
  */
-public record BuiltShare(Share share, Payments payments) {
+public record BuiltShare(Share share, int[] vertexOfPlace, byte @Nullable [] foundBlocks) {
   /**
-   * Collective. So is {@code hashes}, which gives the {@link AccountHashes} by owned place.
+   * Collective.
    *
    * @param roomBytes the heap that this rank may use for the whole round
    * @throws Refusal on each rank that would need more, before it does
    */
   public static BuiltShare of(
-      Team team,
-      int banks,
-      Places places,
-      IntFunction<EdgeList> shards,
-      Supplier<long[]> hashes,
-      long roomBytes) {
-    Numbered numbered = number(team, banks, places, PayerRows.read(team, places, shards), hashes);
+      Team team, int banks, Places places, ShareSource source, long roomBytes) {
+    Numbered numbered = number(team, banks, places, source);
     Payments payments = numbered.payments;
     long beside = ShareMemory.besideShare(payments.payer().length, payments.payee().length);
     Balance balance = Balance.of(team, numbered.runs, payments);
@@ -36,19 +31,29 @@ public record BuiltShare(Share share, Payments payments) {
     Graph graph = Graph.build(team, balance.partition(), List.of(payments.edges()));
     long real = ShareMemory.bytes(graph.owned(), graph.slots() - graph.owned(), graph.entries());
     ShareMemory.require(team, beside + real, roomBytes);
-    return new BuiltShare(new Share(graph, numbered.runs), payments);
+    return new BuiltShare(new Share(graph, numbered.runs), payments.payer(), numbered.foundBlocks);
   }
 
   /** All that outlives the numbering. Its halo and labels are let go before the rows are sorted. */
-  private record Numbered(Runs runs, Payments payments) {}
+  private record Numbered(Runs runs, Payments payments, byte @Nullable [] foundBlocks) {}
 
-  private static Numbered number(
-      Team team, int banks, Places places, PayerRows.Unlinked read, Supplier<long[]> hashes) {
-    long[] hash = hashes.get();
+  private static Numbered number(Team team, int banks, Places places, ShareSource source) {
+    PayerRows.Unlinked read = PayerRows.read(team, places, source::shard);
+    source.readAhead();
     PayerRows payers = read.link(team, places);
     int[] degree = payers.degrees();
-    int[] neighbourhood = Neighbourhoods.find(payers, hash, degree);
+    Optional<KeptBlocks> kept = source.keptBlocks();
+    long[] hash = source.hashes();
+    Optional<int[]> resumed =
+        kept.flatMap(blocks -> Neighbourhoods.resume(payers, hash, degree, blocks));
+    int[] neighbourhood = resumed.orElseGet(() -> Neighbourhoods.find(payers, hash, degree));
     Numbering numbering = Numbering.of(team, banks, hash, degree, neighbourhood);
-    return new Numbered(numbering.runs(), payers.renumberInPlace(numbering.vertex()));
+    Runs runs = numbering.runs();
+    Payments payments = payers.renumberInPlace(numbering.vertex());
+    boolean keeps = resumed.isEmpty() && team.size() > 1;
+    return new Numbered(
+        runs,
+        payments,
+        keeps ? KeptBlocks.of(team, source.round(), runs, payments, hash).encode(places) : null);
   }
 }

@@ -3,6 +3,7 @@ package org.crosscut.bank.round.build;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Indices;
@@ -56,6 +57,7 @@ final class Neighbourhoods {
   private final long[] hash;
   private final int tagBits;
   private final long pairs;
+  private final long hubDegree;
 
   /** By owned slot, when it votes. */
   private final byte[] phase;
@@ -82,15 +84,38 @@ final class Neighbourhoods {
     int bits = Long.SIZE - Long.numberOfLeadingZeros(2 * all[0] / ACCOUNTS_A_TAG);
     this.tagBits = Math.clamp(bits, FEWEST_TAG_BITS, MOST_TAG_BITS);
     this.pairs = all[2];
-    long hubDegree = HUB_IN_MEAN_DEGREES * all[1] / Math.max(1, all[0]);
-    Parallel.forRange(rows.owned(), GRAIN, (from, to) -> begin(from, to, degree, hubDegree));
+    this.hubDegree = HUB_IN_MEAN_DEGREES * all[1] / Math.max(1, all[0]);
+  }
+
+  /**
+   * As {@link #find}, from an earlier round's blocks, unless they no longer fit. Only the payers
+   * that they lack vote, once. Collective.
+   */
+  static Optional<int[]> resume(PayerRows payers, long[] hash, int[] degree, KeptBlocks kept) {
+    Graph rows = payers.rows();
+    Neighbourhoods search = new Neighbourhoods(rows, hash, degree);
+    int[] label = search.label;
+    for (int v = 0; v < rows.owned(); v++) {
+      label[v] = kept.block()[v];
+      search.settled[v] = label[v] != NONE;
+      search.phase[v] = label[v] == NONE && rows.start()[v + 1] > rows.start()[v] ? 0 : NEVER;
+    }
     rows.refresh(label);
+    if (!kept.fit(
+        Inside.of(rows.team(), rows.start(), hash, label, e -> label[rows.target()[e]]))) {
+      return Optional.empty();
+    }
+    search.move(1);
+    search.join(payers.highestPayer(label));
+    return Optional.of(label);
   }
 
   /** A label for each owned slot. Collective. */
   static int[] find(PayerRows payers, long[] hash, int[] degree) {
     Graph rows = payers.rows();
     Neighbourhoods search = new Neighbourhoods(rows, hash, degree);
+    Parallel.forRange(rows.owned(), GRAIN, (from, to) -> search.begin(from, to, degree));
+    rows.refresh(search.label);
     for (int step = 0; step < STEPS; step++) {
       if (step == STEPS_BEFORE_MERGING) {
         search.mergeFragments();
@@ -107,7 +132,7 @@ final class Neighbourhoods {
   }
 
   /** Two accounts may begin with one label, which does little harm. */
-  private void begin(int from, int to, int[] degree, long hubDegree) {
+  private void begin(int from, int to, int[] degree) {
     for (int v = from; v < to; v++) {
       int tag = AccountHashes.tag(hash[v]);
       boolean isHub = degree[v] > hubDegree;

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntFunction;
-import org.crosscut.bank.rings.Payments;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Partition;

@@ -2,12 +2,14 @@ package org.crosscut.bank.round.names;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.crosscut.bank.align.Greeting;
 import org.crosscut.bank.align.Slice;
 import org.crosscut.bank.round.build.AccountHashes;
 import org.crosscut.bank.round.build.Places;
+import org.crosscut.base.Aside;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteWriter;
@@ -19,26 +21,49 @@ import org.crosscut.ledger.NamePage;
 import org.crosscut.ledger.Names;
 import org.crosscut.ledger.Shards;
 import org.crosscut.ledger.Snapshot;
+import org.jspecify.annotations.Nullable;
 
 /** One rank's range of the bank's dictionary, from the voters until it is sorted into slices. */
 public final class AccountPages {
   private final Team team;
   private final int bank;
   private final Places places;
-  private final List<NamePage> pages;
+  private final Supplier<Read> reader;
+  private @Nullable Aside<Read> reading;
 
-  /** Reads the pages, on several threads. */
-  public AccountPages(Team team, int bank, Places places, IntFunction<byte[]> source) {
+  /** This rank's pages, and the mirrors of its shards. */
+  private record Read(List<NamePage> pages, List<byte[]> mirrors) {}
+
+  /** The sources give a page and a shard's mirrors, on several threads. */
+  public AccountPages(
+      Team team, int bank, Places places, IntFunction<byte[]> names, IntFunction<byte[]> mirrors) {
     this.team = team;
     this.bank = bank;
     this.places = places;
-    int first = places.pages().first(team.rank());
-    this.pages =
-        Parallel.map(places.pages().count(team.rank()), i -> new NamePage(source.apply(first + i)));
+    int rank = team.rank();
+    Partition pages = places.pages();
+    Partition shards = places.readers();
+    this.reader =
+        () ->
+            new Read(
+                Parallel.map(
+                    pages.count(rank), i -> new NamePage(names.apply(pages.first(rank) + i))),
+                Parallel.map(shards.count(rank), i -> mirrors.apply(shards.first(rank) + i)));
+  }
+
+  /** Starts to read on another thread, unless that has begun. */
+  public void readAhead() {
+    if (reading == null) reading = new Aside<>("names", reader);
+  }
+
+  private Read read() {
+    readAhead();
+    return Objects.requireNonNull(reading).await();
   }
 
   /** The {@link AccountHashes} by owned place, or zero where there is no account. Collective. */
   public long[] hashes(Hasher order) {
+    List<NamePage> pages = read().pages;
     long[] byId = new long[places.idsHere()];
     Parallel.forEach(
         pages.size(),
@@ -57,13 +82,12 @@ public final class AccountPages {
    *
    * @param heard each bank's greeting
    * @param vertex by owned place, or -1
-   * @param mirrors gives a shard's, on several threads
    * @return sorts this rank's slices, which needs no other rank; they are by bank and then number
    */
-  public Supplier<List<Slice>> toSlices(
-      List<Greeting> heard, int[] vertex, IntFunction<byte[]> mirrors) {
+  public Supplier<List<Slice>> toSlices(List<Greeting> heard, int[] vertex) {
+    List<NamePage> pages = read().pages;
     int[] vertexOfId = places.toIds(vertex);
-    long[] payersOfId = mirroredPayers(heard.size(), mirrors);
+    long[] payersOfId = mirroredPayers(heard.size(), read().mirrors);
     int slices = heard.get(bank).slices();
     Partition ranks = Partition.even(slices, team.size());
     int[] rankOfBin = new int[heard.size() * slices];
@@ -93,15 +117,14 @@ public final class AccountPages {
   }
 
   /** By id, a bit for each bank whose mirrors to that account have a positive sum. */
-  private long[] mirroredPayers(int banks, IntFunction<byte[]> mirrors) {
-    Partition readers = places.readers();
-    int shards = readers.count(team.rank());
+  private long[] mirroredPayers(int banks, List<byte[]> mirrors) {
+    int shards = mirrors.size();
     int[][] halves = new int[Math.ceilDiv(banks, Integer.SIZE)][shards * places.perShard()];
     Parallel.forEach(
         shards,
         shard ->
             Shards.decodeMirrors(
-                mirrors.apply(readers.first(team.rank()) + shard),
+                mirrors.get(shard),
                 (payer, payee) ->
                     halves[payer / Integer.SIZE][
                             shard * places.perShard() + payee / Snapshot.SHARDS] |=

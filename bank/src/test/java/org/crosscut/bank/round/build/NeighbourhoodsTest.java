@@ -39,7 +39,7 @@ class NeighbourhoodsTest {
 
   private static int[] vertices(SyntheticBank bank, int ranks) {
     return Tables.join(
-        LocalTeams.run(ranks, team -> bank.build(team, Long.MAX_VALUE).payments().payer()));
+        LocalTeams.run(ranks, team -> bank.build(team, Long.MAX_VALUE).vertexOfPlace()));
   }
 
   /** Of the pairs between own accounts, but for those of a row as long as a processor's. */

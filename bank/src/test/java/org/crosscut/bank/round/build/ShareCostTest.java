@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -144,7 +145,8 @@ class ShareCostTest {
   }
 
   private static Cost run(Tape tape, int names, Supplier<byte[]> inputs) {
-    BuiltShare built = build(tape, names, inputs);
+    LongAdder pairs = new LongAdder();
+    BuiltShare built = build(tape, names, inputs, pairs);
     long buildBytes = tape.sentBytes;
     Graph graph = built.share().graph();
     Prepared prepared =
@@ -156,16 +158,16 @@ class ShareCostTest {
     int halo = graph.slots() - graph.owned();
     long bytes = ShareMemory.bytes(graph.owned(), halo, graph.entries());
     Reference.reachabilityFence(built);
-    return new Cost(
-        tape, built.payments().payee().length, halo, bytes, buildBytes, sample.repairs());
+    return new Cost(tape, pairs.sum(), halo, bytes, buildBytes, sample.repairs());
   }
 
-  private static BuiltShare build(Team team, int names, Supplier<byte[]> inputs) {
+  private static BuiltShare build(Team team, int names, Supplier<byte[]> inputs, LongAdder pairs) {
     long[] hashes = Packed.longs(inputs.get());
     var readers = new Places(team, names).readers();
     EdgeList[] shards = new EdgeList[Snapshot.SHARDS];
     for (int shard = readers.first(team.rank()); shard < readers.first(team.rank() + 1); shard++) {
       int[] from = Packed.ints(inputs.get());
+      pairs.add(from.length);
       shards[shard] =
           new EdgeList(from, Packed.ints(inputs.get()), Packed.floats(inputs.get()), from.length);
     }

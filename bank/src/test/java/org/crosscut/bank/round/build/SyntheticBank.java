@@ -2,6 +2,7 @@ package org.crosscut.bank.round.build;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -120,7 +121,12 @@ final class SyntheticBank {
 
   static BuiltShare build(
       Team team, int names, IntFunction<EdgeList> shards, long[] hashes, long roomBytes) {
-    return BuiltShare.of(team, BANKS, new Places(team, names), shards, () -> hashes, roomBytes);
+    return BuiltShare.of(
+        team,
+        BANKS,
+        new Places(team, names),
+        new GivenSource(1, shards, hashes, Optional.empty()),
+        roomBytes);
   }
 
   EdgeList shard(int shard) {

@@ -1,0 +1,142 @@
+package org.crosscut.bank.round.build;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.crosscut.base.Hashing;
+import org.crosscut.bsp.LocalTeams;
+import org.crosscut.bsp.SteppedTeam;
+import org.crosscut.bsp.Team;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.ledger.Snapshot;
+import org.junit.jupiter.api.Test;
+
+class KeptBlocksTest {
+  private static final int ACCOUNTS = 20_000;
+  private static final int COMMUNITIES = 20;
+  private static final int PAYEES = 12;
+
+  /**
+   * Accounts 0 to {@code accounts - 1} of one bank, in communities that {@code layout} draws. Each
+   * night has other pairs, of which a tenth leave their community.
+   */
+  private record Night(long round, int accounts, int layout) {
+    int community(int account) {
+      return Math.floorMod(Hashing.mix(layout, account), COMMUNITIES);
+    }
+
+    EdgeList shard(int shard) {
+      EdgeList pairs = new EdgeList();
+      for (int payer = shard; payer < accounts; payer += Snapshot.SHARDS) {
+        int self = payer;
+        SplittableRandom random = new SplittableRandom(Hashing.mix(round, payer));
+        IntStream.generate(() -> random.nextInt(accounts))
+            .filter(p -> p != self && (community(p) == community(self) || random.nextInt(170) == 0))
+            .distinct()
+            .limit(PAYEES)
+            .sorted()
+            .forEach(payee -> pairs.add(self, payee, 1));
+      }
+      return pairs;
+    }
+  }
+
+  /** {@code block} is by account, and {@code files} are what the night stored. */
+  private record Built(int[] block, long bytes, List<byte[]> files) {}
+
+  private final Built first = build(new Night(1, ACCOUNTS, 0), 3, List.of());
+
+  @Test
+  void aLaterNightOnAnyTeamReusesTheBlocksAndPlacesNewAccounts() {
+    Night later = new Night(2, ACCOUNTS + 300, 0);
+    Built resumed = build(later, 5, first.files);
+    assertEquals(List.of(), resumed.files, "nothing was sought, so nothing is stored");
+    assertArrayEquals(resumed.block, build(later, 2, first.files).block);
+    assertTrue(placed(later, resumed, 0) > 0.97);
+    assertTrue(placed(later, resumed, ACCOUNTS) > 0.97);
+    long afresh = build(later, 5, List.of()).bytes;
+    assertTrue(resumed.bytes < 0.9 * afresh, resumed.bytes + " bytes, against " + afresh);
+  }
+
+  @Test
+  void blocksThatNoLongerFitOrAreOldAreSoughtAnew() {
+    for (Night later :
+        List.of(
+            new Night(2, ACCOUNTS, 1),
+            new Night(2, 24_000, 0),
+            new Night(2, 9_000, 1),
+            new Night(9, ACCOUNTS, 0))) {
+      Built built = build(later, 3, first.files);
+      assertEquals(3, built.files.size(), later.toString());
+      assertArrayEquals(build(later, 3, List.of()).block, built.block, later.toString());
+    }
+  }
+
+  /** The share of the accounts from this one on that are in their community's main block. */
+  private static double placed(Night night, Built built, int from) {
+    int[][] counts = new int[COMMUNITIES][Arrays.stream(built.block).max().orElseThrow() + 1];
+    IntStream.range(0, night.accounts).forEach(a -> counts[night.community(a)][built.block[a]]++);
+    return IntStream.range(from, night.accounts)
+        .map(a ->
+            built.block[a] > 0
+                    && counts[night.community(a)][built.block[a]] > night.accounts / COMMUNITIES / 2
+                ? 1
+                : 0)
+        .average()
+        .orElseThrow();
+  }
+
+  private static Built build(Night night, int ranks, List<byte[]> earlier) {
+    int[] block = new int[night.accounts];
+    LongAdder bytes = new LongAdder();
+    List<Optional<byte[]>> files =
+        LocalTeams.run(
+            ranks,
+            team -> {
+              Places places = new Places(team, night.accounts);
+              BuiltShare built =
+                  BuiltShare.of(
+                      team, 1, places, source(night, team, places, earlier), Long.MAX_VALUE);
+              IntUnaryOperator blockOf = built.share().runs().blockFinder();
+              int[] ids = ids(team, places);
+              for (int place = 0; place < ids.length; place++) {
+                if (ids[place] < night.accounts) {
+                  block[ids[place]] = blockOf.applyAsInt(built.vertexOfPlace()[place]);
+                }
+              }
+              bytes.add(((SteppedTeam) team).effort().sentBytes());
+              return Optional.ofNullable(built.foundBlocks());
+            });
+    return new Built(block, bytes.sum(), files.stream().flatMap(Optional::stream).toList());
+  }
+
+  private static int[] ids(Team team, Places places) {
+    int lines = places.perShard();
+    return IntStream.range(
+            places.partition().first(team.rank()), places.partition().first(team.rank() + 1))
+        .map(place -> place % lines * Snapshot.SHARDS + place / lines)
+        .toArray();
+  }
+
+  private static ShareSource source(Night night, Team team, Places places, List<byte[]> earlier) {
+    long[] hashes =
+        Arrays.stream(ids(team, places))
+            .mapToLong(id -> AccountHashes.of(Hashing.mix(night.round, id, 5), 0, 0))
+            .toArray();
+    List<String> names = IntStream.range(0, earlier.size()).mapToObj(Integer::toString).toList();
+    return new GivenSource(
+        night.round,
+        night::shard,
+        hashes,
+        KeptBlocks.read(
+            team, places, night.round, names, name -> earlier.get(Integer.parseInt(name))));
+  }
+}
