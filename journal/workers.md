@@ -1,5 +1,7 @@
 # What lives on a voter, and what on workers
 
+Workers have since come to hold account ids and rank 0, and to be replaced singly: see [teams](teams.md).
+
 ## The problem
 
 At full size a bank has 44 million accounts and 670 million pairs, and the merged sparsifier has

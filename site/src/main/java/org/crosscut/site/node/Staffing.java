@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Refusal;
+import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.team.Lineup.Candidate;
 import org.crosscut.site.team.Needs;
 import org.crosscut.site.team.Pulse;
@@ -19,6 +20,9 @@ final class Staffing implements Supervisor.Site {
 
   /** After all voters have restarted, workers need this long to greet them and be called. */
   private static final long GREETINGS_MILLIS = 5000;
+
+  /** For nodes that the round needs, and that answer but cannot take a rank yet. */
+  private static final long READY_MILLIS = 60_000;
 
   private static final long RECHECK_MILLIS = 100;
 
@@ -43,6 +47,7 @@ final class Staffing implements Supervisor.Site {
   List<String> pick(BooleanSupplier calledOff) throws InterruptedException {
     synchronized (roll) {
       ranks = roll.earlierRanks(round);
+      long sinceMillis = roll.nowMillis();
       while (!calledOff.getAsBoolean()) {
         if (!roll.undecided()) {
           Optional<List<String>> team = roll.distrust(round).choose(roll.prompt(), this::team);
@@ -56,6 +61,7 @@ final class Staffing implements Supervisor.Site {
                 Shortfall.explain(node.config().site(), node.lineup(), all, needs, roll.down()));
           }
         }
+        if (roll.nowMillis() - sinceMillis > READY_MILLIS) throw new Refusal(unready());
         roll.wait(RECHECK_MILLIS);
       }
     }
@@ -88,6 +94,14 @@ final class Staffing implements Supervisor.Site {
   @Override
   public void note(String event) {
     LOG.info("round {}: {}", round, event);
+  }
+
+  private String unready() {
+    List<Member> ready = roll.prompt().stream().map(Candidate::member).toList();
+    List<String> others =
+        node.members().stream().filter(other -> !ready.contains(other)).map(Member::name).toList();
+    return "%s needs nodes that are down, behind or have a bad disk: %s"
+        .formatted(node.config().site(), String.join(", ", others));
   }
 
   private Optional<List<String>> team(List<Candidate> available) {

@@ -113,36 +113,31 @@ class TeamSimulationTest {
     forEachSeed(random -> {
       int ranks = random.nextInt(3, 9);
       SimulatedSite site = new SimulatedSite(ranks + 1, ranks, 1, random);
-      Fault fault = strike(site, ranks, random);
-      long millis = site.run(120_000);
-      String story = fault + " " + millis + " " + site.notes;
-      assertEquals(List.of(), site.abandoned, story);
-      assertTrue(millis <= 2 * CLEAN_MILLIS + Partings.PARTED_MILLIS, story);
+      assertOneFaultCosts(site, ranks, random, 0, 2 * CLEAN_MILLIS + Partings.PARTED_MILLIS);
     });
   }
 
   @Test
   void withNoSpareANodeThatHasRoomTakesASecondRank() {
-    forEachSeed(random -> {
-      SimulatedSite site = new SimulatedSite(3, 3, 2, random);
-      Fault fault = strike(site, 3, random);
-      long millis = site.run(120_000);
-      String story = fault + " " + millis + " " + site.notes;
-      assertEquals(List.of(), site.abandoned, story);
-      assertTrue(millis <= 3 * CLEAN_MILLIS + Pulse.LOST_MILLIS, story);
-    });
+    long mostMillis = 3 * CLEAN_MILLIS + Pulse.LOST_MILLIS;
+    forEachSeed(random ->
+        assertOneFaultCosts(new SimulatedSite(3, 3, 2, random), 3, random, 0, mostMillis));
   }
 
   @Test
   void withNeitherTheSiteStartsAgainOnceWithoutTheNodeAtFault() {
-    forEachSeed(random -> {
-      SimulatedSite site = new SimulatedSite(3, 3, 1, random);
-      Fault fault = strike(site, 3, random);
-      long millis = site.run(120_000);
-      String story = fault + " " + millis + " " + site.abandoned + site.notes;
-      assertTrue(site.abandoned.size() <= 1, story);
-      assertTrue(millis <= 2 * CLEAN_MILLIS + 2 * Pulse.LOST_MILLIS, story);
-    });
+    long mostMillis = 2 * CLEAN_MILLIS + 2 * Pulse.LOST_MILLIS;
+    forEachSeed(random ->
+        assertOneFaultCosts(new SimulatedSite(3, 3, 1, random), 3, random, 1, mostMillis));
+  }
+
+  private static void assertOneFaultCosts(
+      SimulatedSite site, int ranks, SplittableRandom random, int mostRestarts, long mostMillis) {
+    Fault fault = strike(site, ranks, random);
+    long millis = site.run(120_000);
+    String story = fault + " " + millis + " " + site.abandoned + site.notes;
+    assertTrue(site.abandoned.size() <= mostRestarts, story);
+    assertTrue(millis <= mostMillis, story);
   }
 
   @Test
