@@ -12,18 +12,20 @@ import org.crosscut.net.gateway.Packet.Signal;
  */
 final class BulkLane {
   private final Session session;
+  private final int lane;
   private final Mail mail;
   private volatile boolean busy;
   private volatile long repeated;
 
-  BulkLane(Session session, Mail mail) {
+  BulkLane(Session session, int lane, Mail mail) {
+    this.lane = lane;
     this.session = session;
     this.mail = mail;
   }
 
   /** Waits for something to write. */
   Packet next() throws InterruptedException {
-    Chunk chunk = mail.nextChunk(session, this::owesRepeat);
+    Chunk chunk = mail.nextChunk(session, lane, this::owesRepeat);
     if (chunk != null) {
       if (chunk.isFull()) busy = true;
       return chunk;

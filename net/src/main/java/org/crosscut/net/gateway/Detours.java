@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A bank's record of which of a round's bodies the hub's porters hold. Not thread-safe. */
 final class Detours {
-  /** More than one stall of each lane. On a slow link they would recur, and each wastes bytes. */
+  /**
+   * More than one stall of each lane, with no answer between. On a slow link they would recur, and
+   * each wastes bytes.
+   */
   private static final int MOST_STALLS = Porter.LANES;
 
   private final long round;
@@ -47,6 +50,10 @@ final class Detours {
 
   void noteStall(String porter) {
     stalls.merge(porter, 1, Integer::sum);
+  }
+
+  void noteAnswer(String porter) {
+    stalls.remove(porter);
   }
 
   boolean trusts(String porter) {

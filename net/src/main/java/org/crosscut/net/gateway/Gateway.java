@@ -147,7 +147,7 @@ public final class Gateway implements AutoCloseable {
 
   /** How many lanes to the site's porters are ready for parcels. */
   public int porterLanes(int site) {
-    return peer(site).porterLanes();
+    return peer(site).mail().porterLanes();
   }
 
   /** Sends up to 1 MiB to the site's leader, ahead of any bulk data. It may be lost. */

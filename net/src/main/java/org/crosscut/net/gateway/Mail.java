@@ -2,6 +2,7 @@ package org.crosscut.net.gateway;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -41,6 +42,7 @@ final class Mail {
   private @Nullable Outbox outbox;
   private @Nullable IOException outboxFailure;
   private Detours detours = new Detours(0);
+  private final List<String> porterLanes = new ArrayList<>();
   private long roundsOver;
   private int streamsUsed;
   private Holding heldThere = NOTHING_HELD;
@@ -199,15 +201,21 @@ final class Mail {
    * Waits until the session is the route and there is something to send. Returns null instead
    * whenever the lane has {@code otherWork}, which it announces by {@link #wakeLanes}.
    */
-  @Nullable Chunk nextChunk(Object session, BooleanSupplier otherWork) throws InterruptedException {
+  @Nullable Chunk nextChunk(Object session, int lane, BooleanSupplier otherWork)
+      throws InterruptedException {
     while (true) {
       synchronized (this) {
-        while (!otherWork.getAsBoolean() && due(session) == null) wait();
+        while (!otherWork.getAsBoolean() && (isSpared(lane) || due(session) == null)) wait();
       }
       if (otherWork.getAsBoolean()) return null;
       Chunk chunk = pollChunk(session);
       if (chunk != null) return chunk;
     }
+  }
+
+  /** Beside porters the hub's leader keeps one busy lane, to carry signals through a full link. */
+  private boolean isSpared(int lane) {
+    return lane > Session.CONTROL_LANE + 1 && porterLanes.stream().anyMatch(detours::trusts);
   }
 
   /** The next chunk for the session, if there is one now. */
@@ -258,11 +266,24 @@ final class Mail {
     }
   }
 
-  synchronized void heldAt(String porter, Holding holding) {
+  /** How many lanes to porters are ready for parcels. */
+  synchronized int porterLanes() {
+    return porterLanes.size();
+  }
+
+  synchronized void leave(long round, String porter, boolean stalled) {
+    porterLanes.remove(porter);
+    if (stalled) detoursIn(round).noteStall(porter);
+    notifyAll();
+  }
+
+  synchronized void join(String porter, Holding holding) {
+    porterLanes.add(porter);
     holding.bodies().forEach(body -> detoursIn(holding.round()).place(body, porter));
   }
 
   synchronized void placed(long round, Label label, String porter) {
+    detoursIn(round).noteAnswer(porter);
     detoursIn(round).place(label.body(), porter);
     giveBack(round, List.of(label));
   }
@@ -271,10 +292,6 @@ final class Mail {
     Outbox open = outboxIn(round);
     if (open != null) labels.forEach(open::putBack);
     notifyAll();
-  }
-
-  synchronized void noteStall(long round, String porter) {
-    detoursIn(round).noteStall(porter);
   }
 
   synchronized void lose(long round, Fingerprint body) {

@@ -31,7 +31,7 @@ final class Outbox {
   static final int CHUNK_BYTES = 64 << 10;
 
   /** With less than this queued, a porter's acknowledgment would take longer than the rest does. */
-  static final int LEAST_BACKLOG_BYTES = 6 << 20;
+  static final int LEAST_BACKLOG_BYTES = 3 << 20;
 
   /** A chunk, whose bytes are still in the spool. */
   record Planned(Position position, Packet.Part part, long offset, int length) {}

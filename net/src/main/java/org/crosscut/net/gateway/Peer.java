@@ -156,10 +156,6 @@ final class Peer {
     }
   }
 
-  int porterLanes() {
-    return (int) porters.stream().filter(PorterLane::ready).count();
-  }
-
   /** Asks the site to send a body to this node, since its porter has failed. It may not hear. */
   synchronized void askFor(long round, Packet.Fingerprint body) {
     if (leader != null) send(leader, new Packet.Lost(round, body));

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * simply sends all by the leader.
  */
 final class Porter {
-  /** As many as the leader has, so that TCP shares the link evenly between them. */
+  /** As many as the leader has, so that one porter alone can fill a link. */
   static final int LANES = Connector.BULK_LANES_TO_HUB;
 
   private static final Logger LOG = LoggerFactory.getLogger(Porter.class);

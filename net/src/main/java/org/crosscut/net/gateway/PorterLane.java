@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 final class PorterLane {
   private static final Logger LOG = LoggerFactory.getLogger(PorterLane.class);
 
-  /** With six lanes, more than 200 Mbps has in flight at 250 ms. */
-  private static final int WINDOW_BYTES = 3 << 19;
+  /** For all lanes together: a third more than 200 Mbps has in flight at 250 ms. */
+  private static final int WINDOW_BYTES = 8 << 20;
 
   private static final int STALL_TICKS = 5_000 / Peer.TICK_MILLIS;
 
@@ -33,7 +33,6 @@ final class PorterLane {
   private final Deque<Label> unacknowledged = new ArrayDeque<>();
   private int silentTicks;
   private boolean closed;
-  private volatile boolean ready;
 
   PorterLane(String porter, Connection connection, Mail mail) {
     this.porter = porter;
@@ -45,8 +44,7 @@ final class PorterLane {
   void run() throws IOException {
     Holding first = read();
     long round = first.round();
-    mail.heldAt(porter, first);
-    ready = true;
+    mail.join(porter, first);
     Future<?> writer = Threads.POOL.submit(() -> writeAll(round));
     try {
       while (true) {
@@ -57,10 +55,6 @@ final class PorterLane {
       writer.cancel(true);
       giveUp(round);
     }
-  }
-
-  boolean ready() {
-    return ready;
   }
 
   synchronized void tick() {
@@ -95,14 +89,14 @@ final class PorterLane {
       undelivered = List.copyOf(unacknowledged);
       stalled = silentTicks >= STALL_TICKS;
     }
-    if (stalled) mail.noteStall(round, porter);
+    mail.leave(round, porter, stalled);
     mail.giveBack(round, undelivered);
   }
 
   private void writeAll(long round) {
     try {
       while (true) {
-        awaitRoom();
+        awaitRoom(WINDOW_BYTES / Math.max(1, mail.porterLanes()));
         Parcel parcel = mail.nextParcel(round, porter);
         if (!entrust(parcel.label())) {
           mail.giveBack(round, List.of(parcel.label()));
@@ -117,8 +111,8 @@ final class PorterLane {
     }
   }
 
-  private synchronized void awaitRoom() throws InterruptedException {
-    while (unacknowledged.stream().mapToInt(label -> label.body().length()).sum() >= WINDOW_BYTES) {
+  private synchronized void awaitRoom(int bytes) throws InterruptedException {
+    while (unacknowledged.stream().mapToInt(label -> label.body().length()).sum() >= bytes) {
       wait();
     }
   }

@@ -82,7 +82,7 @@ final class Session {
 
   /** Reads and writes one lane until the session ends. */
   void run(int lane, Connection connection) throws IOException {
-    BulkLane bulk = new BulkLane(this, peer.mail());
+    BulkLane bulk = new BulkLane(this, lane, peer.mail());
     Source source = lane == CONTROL_LANE ? control::take : bulk::next;
     var writer = Threads.POOL.submit(() -> writeAll(lane, source, connection));
     onClose(connection::close);

@@ -80,6 +80,7 @@ final class Appender extends LogAppenderBase {
         // Nothing may escape: Ratis would demote the follower to one that is still being added.
         LOG.debug("{} failed", this, e);
         probeFrom(Long.MAX_VALUE);
+        vouch();
         Thread.sleep(config.heartbeat());
       }
     }
@@ -197,6 +198,7 @@ final class Appender extends LogAppenderBase {
         } catch (TimeoutException slow) {
           long limitNanos = System.nanoTime() - config.leadTimeout().toNanos();
           if (sentNanos - limitNanos < 0 && !acceptedSince(limitNanos)) throw slow;
+          vouch();
           if (sideBeat.isDone()) sideBeat = beat();
         }
       }
@@ -205,11 +207,22 @@ final class Appender extends LogAppenderBase {
     }
   }
 
+  /**
+   * Ratis unseats a leader after one election timeout without answers, so a patient one tells it
+   * that they come. Nothing that must be safe goes by Ratis's record of them.
+   */
+  private void vouch() {
+    if (config.patient().getAsBoolean()
+        && acceptedSince(System.nanoTime() - config.leadTimeout().toNanos())) {
+      getFollower().updateLastRpcResponseTime();
+    }
+  }
+
   private CompletableFuture<?> beat() {
     long sentNanos = System.nanoTime();
     byte[] request = request(List.of(), null, RaftLog.INVALID_LOG_INDEX).toByteArray();
     return transport
-        .send(getFollowerId(), Transport.ENTRIES, request, config.electionTimeout())
+        .send(getFollowerId(), Transport.ENTRIES, request, config.leadTimeout().dividedBy(2))
         .thenAccept(reply -> {
           try {
             onReply(reply, sentNanos);

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -16,6 +17,7 @@ import java.util.function.LongSupplier;
  * @param checkpointIdle how long the log must be idle before a checkpoint empties it
  * @param floorBytes the free space below which only control entries are accepted
  * @param freeBytes measures the free space under {@code folder}
+ * @param patient whether the voters are so loaded just now that silence seldom means a death
  */
 public record LogConfig(
     Path folder,
@@ -25,7 +27,8 @@ public record LogConfig(
     long checkpointBytes,
     Duration checkpointIdle,
     long floorBytes,
-    LongSupplier freeBytes) {
+    LongSupplier freeBytes,
+    BooleanSupplier patient) {
 
   public static final long DEFAULT_FLOOR_BYTES = 512L << 20;
 
@@ -52,21 +55,52 @@ public record LogConfig(
         64L << 20,
         Duration.ofSeconds(5),
         DEFAULT_FLOOR_BYTES,
-        folder.toFile()::getUsableSpace);
+        folder.toFile()::getUsableSpace,
+        () -> false);
   }
 
   public LogConfig withElectionTimeout(Duration timeout) {
     return new LogConfig(
-        folder, self, voters, timeout, checkpointBytes, checkpointIdle, floorBytes, freeBytes);
+        folder,
+        self,
+        voters,
+        timeout,
+        checkpointBytes,
+        checkpointIdle,
+        floorBytes,
+        freeBytes,
+        patient);
   }
 
   public LogConfig withCheckpoints(long bytes, Duration idle) {
-    return new LogConfig(folder, self, voters, electionTimeout, bytes, idle, floorBytes, freeBytes);
+    return new LogConfig(
+        folder, self, voters, electionTimeout, bytes, idle, floorBytes, freeBytes, patient);
   }
 
   public LogConfig withFreeBytes(LongSupplier gauge) {
     return new LogConfig(
-        folder, self, voters, electionTimeout, checkpointBytes, checkpointIdle, floorBytes, gauge);
+        folder,
+        self,
+        voters,
+        electionTimeout,
+        checkpointBytes,
+        checkpointIdle,
+        floorBytes,
+        gauge,
+        patient);
+  }
+
+  public LogConfig withPatience(BooleanSupplier when) {
+    return new LogConfig(
+        folder,
+        self,
+        voters,
+        electionTimeout,
+        checkpointBytes,
+        checkpointIdle,
+        floorBytes,
+        freeBytes,
+        when);
   }
 
   List<String> others() {
@@ -87,9 +121,9 @@ public record LogConfig(
     return electionTimeout.multipliedBy(3).dividedBy(4);
   }
 
-  /** The silence after which a leader stops counting on a follower. */
+  /** The silence after which a leader stops counting on a follower, or a patient follower on it. */
   Duration leadTimeout() {
-    return electionTimeout.multipliedBy(2);
+    return electionTimeout.multipliedBy(patient.getAsBoolean() ? 6 : 2);
   }
 
   /** Longer than any election. After this much silence a follower may have fallen behind. */

@@ -28,7 +28,11 @@ final class Pledge {
   }
 
   synchronized boolean binds(long nowNanos) {
-    return given && nowNanos - givenNanos <= lengthNanos;
+    return givenWithin(lengthNanos, nowNanos);
+  }
+
+  synchronized boolean givenWithin(long nanos, long nowNanos) {
+    return given && nowNanos - givenNanos <= nanos;
   }
 
   /** Whether this voter may vote. If so, {@link #endVote} must follow. */

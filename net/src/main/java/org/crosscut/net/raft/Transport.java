@@ -88,8 +88,8 @@ final class Transport implements ServerFactory, RaftServerRpc {
 
   /**
    * Refuses a candidate, this voter included, that may lack an entry which it acknowledged, and any
-   * while its {@link Pledge} binds it. With a hung disk it refuses all, since Ratis would save the
-   * vote while it holds the server's lock.
+   * while its {@link Pledge} binds it or its patience lasts. With a hung disk it refuses all, since
+   * Ratis would save the vote while it holds the server's lock.
    */
   void checkCandidate(RequestVoteRequestProto request) throws IOException {
     if (disk.hung()) throw new IOException("the disk of " + config.self() + " hangs");
@@ -97,7 +97,11 @@ final class Transport implements ServerFactory, RaftServerRpc {
     if (!Positions.reaches(last, floor)) {
       throw new IOException("the candidate's log ends at " + last + ", before " + floor);
     }
-    if (pledge.binds(System.nanoTime())) throw new IOException("it has a leader");
+    long nowNanos = System.nanoTime();
+    boolean waits =
+        config.patient().getAsBoolean()
+            && pledge.givenWithin(config.leadTimeout().toNanos(), nowNanos);
+    if (waits || pledge.binds(nowNanos)) throw new IOException("it has a leader");
   }
 
   /** Keeps this voter from standing for as long as the others may need to elect one of them. */

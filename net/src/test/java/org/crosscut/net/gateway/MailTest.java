@@ -107,6 +107,17 @@ class MailTest {
   }
 
   @Test
+  void aMessageThatClaimsMoreThanTheHeapTakesNoneOfIt() {
+    Mail receiver = opened(FIRST, 1);
+    for (int stream = 1; stream <= 100; stream++) {
+      Label huge = new Label(1, "upload" + stream, new Fingerprint(Integer.MAX_VALUE, 0, stream));
+      Position start = new Position(7, 3, stream, 0);
+      receiver.accept(new Chunk(start, new Packet.Opening(huge), new byte[1]));
+      assertEquals(start.withSequence(1), receiver.lacks());
+    }
+  }
+
+  @Test
   void chunksThatWaitForALostOneCannotFillTheHeap() {
     Mail receiver = opened(FIRST, 1);
     assertThrows(

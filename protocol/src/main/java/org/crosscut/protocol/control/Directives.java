@@ -30,7 +30,9 @@ final class Directives {
     for (int bank = 0; bank < pacers.size(); bank++) {
       Optional<Report> report = banks.report(bank);
       long heldAt = report.filter(Report::held).map(Report::wantedBytes).orElse(0L);
-      Object gist = List.of(state.version(), health.unreachable(), shares.bound(), heldAt);
+      long deafMillis = silence.millisBySite().getOrDefault(bank, 0L);
+      boolean deaf = deafMillis > Hearing.USUAL_DEAFNESS_MILLIS;
+      Object gist = List.of(state.version(), health.unreachable(), shares.bound(), heldAt, deaf);
       if (pacers.get(bank).due(gist, nowMillis)) {
         effects.signal(
             bank,
@@ -46,7 +48,7 @@ final class Directives {
                 report.flatMap(has -> commitFor(has, state)).orElse(null),
                 health.stale(),
                 health.unreachable(),
-                silence.millisBySite().getOrDefault(bank, 0L)));
+                deafMillis));
       }
     }
   }

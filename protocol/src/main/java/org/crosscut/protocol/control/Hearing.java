@@ -12,17 +12,17 @@ import java.util.stream.IntStream;
  */
 final class Hearing {
   /** A site that hears well may still have had nothing for a heartbeat or two. */
-  private static final long USUAL_DEAFNESS_MILLIS = 2 * Timing.HEARTBEAT_MILLIS;
+  static final long USUAL_DEAFNESS_MILLIS = 2 * Timing.HEARTBEAT_MILLIS;
 
   private final long beganMillis;
   private final long[] lastMillis;
-  private final long[] unheardMillis;
+  private final long[] deafMillis;
   private final boolean[] heard;
 
   Hearing(int sites, long nowMillis) {
     beganMillis = nowMillis;
     lastMillis = new long[sites];
-    unheardMillis = new long[sites];
+    deafMillis = new long[sites];
     heard = new boolean[sites];
     Arrays.fill(lastMillis, nowMillis);
   }
@@ -35,7 +35,7 @@ final class Hearing {
    */
   void heard(int site, long deafMillis, long nowMillis) {
     lastMillis[site] = nowMillis;
-    unheardMillis[site] = Math.max(0, deafMillis - USUAL_DEAFNESS_MILLIS);
+    this.deafMillis[site] = deafMillis > USUAL_DEAFNESS_MILLIS ? deafMillis : 0;
     heard[site] = true;
   }
 
@@ -55,13 +55,14 @@ final class Hearing {
     return Math.min(nowMillis - lastMillis[site], millisSinceData.applyAsLong(site));
   }
 
-  /** Since signals last passed both ways. */
+  /** Since signals last passed both ways, less the time that a healed link needs to say so. */
   long silentMillis(int site, long nowMillis) {
-    return nowMillis - lastMillis[site] + unheardMillis[site];
+    return nowMillis - lastMillis[site] + Math.max(0, deafMillis[site] - USUAL_DEAFNESS_MILLIS);
   }
 
   boolean unreachable(int site, long nowMillis) {
-    return !heard[site] || silentMillis(site, nowMillis) > Timing.UNREACHABLE_MILLIS;
+    return !heard[site]
+        || nowMillis - lastMillis[site] + deafMillis[site] > Timing.UNREACHABLE_MILLIS;
   }
 
   /** Whether a site that works has had time to connect to this leader. */

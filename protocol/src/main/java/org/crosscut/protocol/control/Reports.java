@@ -50,6 +50,7 @@ final class Reports {
     if (!hearing.hasListened(nowMillis)) {
       silent.replaceAll((_, millis) -> Math.min(millis, Timing.OUTAGE_MILLIS));
     }
+    long deafMillis = hearing.silence(hub, effects::millisSinceData, nowMillis);
     Traffic traffic = effects.tally().traffic();
     long unsentBytes = effects.unsentBytes();
     long wantedBytes = traffic.sentBy(bank) + unsentBytes;
@@ -62,7 +63,7 @@ final class Reports {
             shared.version(),
             standing.gist(),
             silent.keySet(),
-            hearing.unreachable(hub, nowMillis),
+            deafMillis > Hearing.USUAL_DEAFNESS_MILLIS,
             held ? unsentBytes : 0,
             lateBytes / NEWSWORTHY_BYTES);
     if (!pacer.due(gist, nowMillis)) {
@@ -81,7 +82,7 @@ final class Reports {
             shared.latestAttempt(),
             shared.latest().map(Clustering::finished).orElse(false),
             silent,
-            hearing.silence(hub, effects::millisSinceData, nowMillis),
+            deafMillis,
             wantedBytes,
             held,
             countToTell(state, nowMillis)));

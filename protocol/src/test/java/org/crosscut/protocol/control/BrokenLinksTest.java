@@ -17,7 +17,7 @@ class BrokenLinksTest {
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aStallInOneDirectionMarksBothEndsStaleInTime(boolean towardsTheHub) {
+  void aStallInOneDirectionMarksBothEndsStaleAsSoonAsACutWould(boolean towardsTheHub) {
     world.hub.request();
     world.time.runFor(10_000);
     if (towardsTheHub) {
@@ -28,7 +28,7 @@ class BrokenLinksTest {
     world.time.runFor(5_000);
     world.muted = 0;
     world.deaf = 0;
-    world.time.runFor(4_000);
+    world.time.runFor(1_500);
     assertTrue(world.hub.stale() && world.site(0).stale());
   }
 

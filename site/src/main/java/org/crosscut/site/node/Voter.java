@@ -23,7 +23,6 @@ import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.DryRun;
-import org.crosscut.protocol.control.HubState;
 import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.control.Silence;
 import org.crosscut.protocol.control.SiteState;
@@ -59,6 +58,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final Gateway gateway;
   private final ServedState<S> servedState;
   private final Tally tally;
+  private final Porterage porterage;
   private final LastBulletin lastBulletin = new LastBulletin();
   private final Lease lease = new Lease();
   private final BlockingQueue<Heard> heard = new ArrayBlockingQueue<>(MOST_WAITING_SIGNALS);
@@ -76,7 +76,8 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     gateway = node.own(new Gateway(gatewayConfig(node), node.credentials()));
     tally = new Tally(gateway.meter()::since);
     LogConfig logConfig = LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), voters);
-    log = node.own(ReplicatedLog.start(logConfig, role, node.rpc()));
+    porterage = new Porterage(node.rpc(), gateway, tally);
+    log = node.own(ReplicatedLog.start(logConfig.withPatience(porterage::heavy), role, node.rpc()));
     servedState = node.own(new ServedState<>(role.rounds()::get, log::caughtUp, files));
   }
 
@@ -87,7 +88,6 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     Voter<S, E, R> voter = node.own(new Voter<>(node, role));
     role.rounds().onChange(voter::onChange);
     voter.gateway.onSignal(voter::receive);
-    Porters.serve(node.rpc(), voter.gateway);
     node.rpc()
         .handle(Bulletin.METHOD, (_, body) -> voter.follow(Json.read(body, Bulletin.Sent.class)));
     worker.serveBeside(new VoterDuties(voter));
@@ -301,8 +301,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     S state = state();
     tally.end(state.newestRoundOver());
     gateway.release(state.newestRoundOver());
-    boolean porter = leader == null && state instanceof HubState && inTouch();
-    gateway.carry(porter ? Porters.roundToCarry(tally.count(nowMillis)) : 0);
+    porterage.step(state, leader != null, nowMillis - lastSilence.atMillis, nowMillis);
     if (leader != null) {
       gateway.admitBanks(leader.decider.admitsBanks(state));
       gateway.setActive(true, leader.tenure.term());

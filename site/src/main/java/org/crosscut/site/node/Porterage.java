@@ -1,0 +1,45 @@
+package org.crosscut.site.node;
+
+import java.util.Objects;
+import org.crosscut.net.gateway.Gateway;
+import org.crosscut.net.gateway.Ticket;
+import org.crosscut.net.rpc.Rpc;
+import org.crosscut.protocol.Json;
+import org.crosscut.protocol.control.HubState;
+import org.crosscut.protocol.control.SiteState;
+import org.crosscut.protocol.control.Tally;
+
+/**
+ * What a voter of the hub does in a large round. As a follower it carries a share of the uploads.
+ * Those can hold up its heartbeats for seconds, so it is also slow to give up on its leader: an
+ * election would restart the hub's work, and the hub has no ingest that waits for one.
+ */
+final class Porterage {
+  /** Below this the leader carries all in about a second, and handshakes would be wasted. */
+  private static final long LEAST_ACCOUNTS = 20_000_000;
+
+  /** Outlasts an election. A voter that hears no leader for longer is out of its ranks' reach. */
+  private static final long OUT_OF_TOUCH_MILLIS = 10_000;
+
+  private final Gateway gateway;
+  private final Tally tally;
+  private volatile boolean heavy;
+
+  Porterage(Rpc rpc, Gateway gateway, Tally tally) {
+    this.gateway = gateway;
+    this.tally = tally;
+    rpc.handle(Porters.FETCH, (_, ticket) -> gateway.fetch(Json.read(ticket, Ticket.class)));
+  }
+
+  /** Whether such a round is running. */
+  boolean heavy() {
+    return heavy;
+  }
+
+  void step(SiteState state, boolean leads, long leaderSilentMillis, long nowMillis) {
+    Tally.Count count = state instanceof HubState ? tally.count(nowMillis) : null;
+    heavy = count != null && Objects.requireNonNullElse(count.mostVertices(), 0L) >= LEAST_ACCOUNTS;
+    boolean carries = heavy && !leads && leaderSilentMillis < OUT_OF_TOUCH_MILLIS;
+    gateway.carry(carries ? Objects.requireNonNull(count).round() : 0);
+  }
+}
