@@ -58,6 +58,17 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     return recut(community, Core.of(graph, core.trees(), label, 0), goal, seed);
   }
 
+  /** The same communities with straighter borders. Rings stay as they are. */
+  Draft smoothed(Draft draft, long seed) {
+    progress.stage("smooth");
+    int[] open = bySlot(draft);
+    Arrays.setAll(open, v -> core.label()[v] == Regions.FREE ? open[v] : Regions.OUT);
+    int[] label = Smoothing.of(votes.graph(), accounts, open, draft.communities(), seed);
+    return new Draft(
+        Vertices.map(graph.owned(), v -> label[v] < 0 ? draft.community()[v] : label[v]),
+        draft.verdict());
+  }
+
   /** The communities by slot, but for trees. */
   int[] bySlot(Draft draft) {
     int[] community = Arrays.copyOf(draft.community(), graph.slots());

@@ -48,6 +48,9 @@ public record Multilevel(int[] label, int weak, boolean sketched) {
       }
       draft = next;
     }
+    if (draft.verdict().unclear() > tolerated) {
+      draft = drafts.smoothed(draft, seed);
+    }
     progress.stage("refine");
     int[] label = new SpareLabels(graph, accounts, degree, core, drafts, k).filled(draft, seed);
     return new Multilevel(

@@ -41,8 +41,6 @@ final class Regions {
   /** A graph that would need more of its vertices as seeds starts from single vertices. */
   private static final double MOST_SEED_SHARE = 0.5;
 
-  /** Merging leaves this many more nodes, so that a small k has some choice too. */
-  private static final int SPARE_NODES = 16;
 
   private static final int RESEEDING_FACTOR = 4;
   private static final int GRAIN = 1 << 16;
@@ -56,8 +54,6 @@ final class Regions {
   private record Series(int mostSweeps, double calmShare, double fewestRegionsACluster) {}
 
   private static final Series START = new Series(2, 0, TUNING.nodesACluster());
-  private static final Series GROW =
-      new Series(TUNING.growingSweeps(), TUNING.calmGrowing(), TUNING.nodesACluster());
   private static final Series FILL = new Series(2, 0, Double.POSITIVE_INFINITY);
   private static final Series PURIFY =
       new Series(TUNING.purifyingSweeps(), TUNING.calmPurifying(), TUNING.nodesACluster() / 2.0);
@@ -126,7 +122,7 @@ final class Regions {
       mark(processors, OUT);
       plant(seedShare);
       vote(START);
-      voteWithoutProcessors(GROW);
+      voteWithoutProcessors(growth());
       vote(FILL);
     }
     // Labels spread slowly along chains and across geography, so what is left is seeded again.
@@ -149,7 +145,7 @@ final class Regions {
     }
     size = Collectives.sum(graph.team(), own);
     graph.refresh(label);
-    voteAgain(GROW);
+    voteAgain(growth());
   }
 
   /**
@@ -162,7 +158,7 @@ final class Regions {
     Aggregates nodes = Aggregates.of(graph, region, count(), v -> accounts[v]);
     int[] number =
         graph.team().rank() == 0
-            ? Merging.toAbout(nodes, closed, TUNING.nodesACluster() * k + SPARE_NODES, k + k / 4)
+            ? Merging.toAbout(nodes, closed, TUNING.nodesACluster() * k + TUNING.spareNodes(), k + k / 4)
                 .number()
             : new int[0];
     renumber(Collectives.broadcast(graph.team(), number));
@@ -189,6 +185,12 @@ final class Regions {
   /** Votes until nearly all have settled. After merging, neighbours agree far more often. */
   void purify() {
     voteAgain(PURIFY);
+  }
+
+  /** The smaller a community, the sooner after they have met its regions are pure enough to merge. */
+  private Series growth() {
+    double calm = Math.clamp(TUNING.calmMovesACluster() * k / vertices, TUNING.calmGrowing(), 0.5);
+    return new Series(TUNING.growingSweeps(), calm, TUNING.nodesACluster());
   }
 
   private void voteAgain(Series series) {

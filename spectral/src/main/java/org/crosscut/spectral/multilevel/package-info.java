@@ -13,6 +13,7 @@
  *   <li>{@code Drafts} clusters the aggregates by their eigenvectors, and hands the result to the
  *       {@link org.crosscut.spectral.search.Search}. A weak {@code Draft} is made again from a
  *       {@link org.crosscut.spectral.sketch.Sketch}, and an unclear one is cut into new aggregates.
+ *       {@code Smoothing} then straightens its borders.
  *   <li>{@code SpareLabels} gives the labels that no community needs to pieces, by a {@code
  *       PiecePlan}, or to {@code TightPairs}.
  *   <li>{@link org.crosscut.spectral.refine.Refinement} moves single vertices.

@@ -6,8 +6,7 @@ package org.crosscut.spectral.tuning;
  *
  * @param dampedShare an edge is cut down to this share of the other weight at its lighter end
  * @param mostDamping but by no more than this factor
- * @param processorInMeanDegrees a processor has this many times the mean number of neighbours, and
- *     more than a mean cluster has members
+ * @param processorInMeanDegrees a processor has this many times the mean number of neighbours, and more than a mean cluster has members
  * @param chainShare what a chain's edges and accounts count for
  * @param fewestInRing accounts
  * @param mostInRing accounts
@@ -20,29 +19,29 @@ package org.crosscut.spectral.tuning;
  * @param firmShare a vertex whose region has this share of its votes stops voting
  * @param growingSweeps at most
  * @param calmGrowing growth ends when a sweep would move less than this share of the vertices
+ * @param calmMovesACluster or fewer than this many for each cluster, up to half of the vertices
  * @param purifyingSweeps at most
  * @param calmPurifying the same for the votes after merging
  * @param nodesACluster the aggregates that merging leaves; voting leaves at least half as many
+ * @param spareNodes and this many more, so that a small k has some choice too
  * @param recutClusters a recut makes aggregates as for at least this k
- * @param scrapCharge added to a region's conductance, over its accounts, to decide which joins
- *     first
+ * @param scrapCharge added to a region's conductance, over its accounts, to decide which joins first
  * @param mostUnevenness an aggregate holds at most this many times the mean accounts
- * @param patience a region waits if its closest neighbour with room is less than this share as
- *     close as a full one
+ * @param patience a region waits if its closest neighbour with room is less than this share as close as a full one
  * @param moneyShare of a cluster's retention; the rest is by votes
  * @param ringWorth a ring's worth in usual clusters, where labels are plenty
  * @param scarceLabels at this k a ring is worth half of that
  * @param tightWorth the same for any other set that cuts nothing
  * @param leastPrice a label is left spare unless it gains this much, in usual clusters
- * @param welcomeShare an aggregate moves only to a cluster to which it has this share of its most
- *     votes
+ * @param welcomeShare an aggregate moves only to a cluster to which it has this share of its most votes
  * @param doubtfulShare a draft is done again if more of its k labels are in doubt
  * @param blurredShare a cluster is blurred if one neighbour takes this share of its cut
  * @param cellsACluster made from the sketch
  * @param mostRecuts of one draft
  * @param leastRecutGain as a share of the objective
- * @param pieceRetention the share of a community's inner weight that each of many pieces is
- *     expected to keep
+ * @param mostSmoothingSweeps on a lattice
+ * @param leastSmoothingGain as a share of the conductances, in four sweeps
+ * @param pieceRetention the share of a community's inner weight that each of many pieces is expected to keep
  * @param grainSlack pieces are cut until the grain is within this share of the best
  * @param fewSpare this many spare labels go to pieces if pairs are loose
  * @param loosePair the conductance from which they are
@@ -63,9 +62,11 @@ public record Tuning(
     double firmShare,
     int growingSweeps,
     double calmGrowing,
+    double calmMovesACluster,
     int purifyingSweeps,
     double calmPurifying,
     int nodesACluster,
+    int spareNodes,
     int recutClusters,
     double scrapCharge,
     double mostUnevenness,
@@ -81,6 +82,8 @@ public record Tuning(
     int cellsACluster,
     int mostRecuts,
     double leastRecutGain,
+    int mostSmoothingSweeps,
+    double leastSmoothingGain,
     double pieceRetention,
     double grainSlack,
     int fewSpare,
@@ -98,13 +101,15 @@ public record Tuning(
           /* ringGap= */ 5,
           /* seedsACluster= */ 24,
           /* fewestSeeds= */ 10_000,
-          /* mostVerticesASeed= */ 1024,
+          /* mostVerticesASeed= */ 4096,
           /* firmShare= */ 0.6,
           /* growingSweeps= */ 8,
           /* calmGrowing= */ 0.1,
+          /* calmMovesACluster= */ 1000,
           /* purifyingSweeps= */ 10,
           /* calmPurifying= */ 0.01,
           /* nodesACluster= */ 3,
+          /* spareNodes= */ 96,
           /* recutClusters= */ 340,
           /* scrapCharge= */ 3,
           /* mostUnevenness= */ 3,
@@ -120,6 +125,8 @@ public record Tuning(
           /* cellsACluster= */ 8,
           /* mostRecuts= */ 3,
           /* leastRecutGain= */ 0.005,
+          /* mostSmoothingSweeps= */ 512,
+          /* leastSmoothingGain= */ 0.001,
           /* pieceRetention= */ 0.35,
           /* grainSlack= */ 0.08,
           /* fewSpare= */ 3,
