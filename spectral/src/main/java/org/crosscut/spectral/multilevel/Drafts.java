@@ -84,6 +84,8 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     regions.merge(core.trees().inherit(label), accounts);
     progress.stage("purify");
     regions.purify();
+    // A chain is too quiet to be voted out of a region, and would follow it to any cluster.
+    regions.separate(v -> votes.inChain()[v]);
     progress.stage("eigenvectors");
     return search(
         label,

@@ -187,6 +187,23 @@ final class Regions {
     voteAgain(PURIFY);
   }
 
+  /** Parts each open region into its owned vertices that pass a test and those that do not. */
+  void separate(IntPredicate test) {
+    int[] apart = Indices.where(graph.owned(), v -> label[v] >= closed && test.test(v));
+    int before = count();
+    long[] change = new long[2 * before];
+    for (int v : apart) {
+      change[label[v]]--;
+      label[v] += before;
+      change[label[v]]++;
+    }
+    long[] all = Collectives.sum(graph.team(), change);
+    size = Arrays.copyOf(size, all.length);
+    Arrays.setAll(size, region -> size[region] + all[region]);
+    graph.refreshChanged(label, Arrays.stream(apart)::forEach);
+    dropEmpty();
+  }
+
   /** The smaller a community, the sooner after they have met its regions are pure enough to merge. */
   private Series growth() {
     double calm = Math.clamp(TUNING.calmMovesACluster() * k / vertices, TUNING.calmGrowing(), 0.5);

@@ -82,7 +82,6 @@ record Votes(Graph graph, boolean[] inChain, double noiseRetention) {
           for (int v = from; v < to; v++) {
             double sum = 0;
             double squares = 0;
-            inChain[v] = kind[v] == LINK;
             for (int e = start[v]; e < start[v + 1]; e++) {
               int theirs = kind[graph.target()[e]];
               int busier = Math.max(kind[v], theirs);
@@ -90,8 +89,8 @@ record Votes(Graph graph, boolean[] inChain, double noiseRetention) {
                 vote[e] *= (float) (most / busier * most / busier);
               } else if (kind[v] == LINK && theirs == LINK) {
                 vote[e] *= TUNING.chainShare();
+                inChain[v] = true;
               }
-              inChain[v] &= theirs == LINK;
               sum += vote[e];
               squares += (double) vote[e] * vote[e];
             }
