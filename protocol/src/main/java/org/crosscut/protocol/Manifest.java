@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cuts by bank
  * @param errors by bank: the sparsifier's error, and which part of it was measured
+ * @param solver absent for the textbook method, and from the clusterings of earlier releases
  * @param attempts how often the round was begun; more than once if a node failed
  * @param finishedAt when the result was readable at every bank; absent until then
  */
@@ -29,6 +30,7 @@ public record Manifest(
     boolean stale,
     Map<String, Cut> cuts,
     Map<String, Map<String, Double>> errors,
+    @Nullable Solver solver,
     int attempts,
     Bytes bytes,
     Seconds seconds,
@@ -51,6 +53,14 @@ public record Manifest(
           position, transfers, coarse.setScale(Math.max(coarse.scale(), 0)), windowStart);
     }
   }
+
+  /**
+   * The default method's test of its own result.
+   *
+   * @param weakClusters those that keep no more inside than a cut through a random graph would
+   * @param sketched whether so many were weak at first that it began again from a spectral sketch
+   */
+  public record Solver(int weakClusters, boolean sketched) {}
 
   /**
    * Traffic between sites during the round.
@@ -100,6 +110,7 @@ public record Manifest(
         mark,
         newCuts,
         errors,
+        solver,
         attempts,
         newBytes,
         time,

@@ -133,6 +133,7 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
         figures.vertices(),
         figures.cutPositions(),
         figures.errors(),
+        figures.solver(),
         figures.stageSeconds(),
         result.outcome().length,
         voter.store(result.outcome(), null, List.of(), result.auditGraph()));

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.protocol.Json;
+import org.crosscut.protocol.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ public record HubResult(Figures figures, byte[] outcome, byte @Nullable [] audit
       long vertices,
       List<Long> cutPositions,
       Map<String, Map<String, Double>> errors,
+      Manifest.@Nullable Solver solver,
       Map<String, Double> stageSeconds) {}
 
   /** As it goes from rank 0 to the leader: the figures as JSON, the outcome, and any audit. */

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.Kept;
 import org.crosscut.bsp.LastingTeam;
@@ -15,6 +16,7 @@ import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
 import org.crosscut.hub.analysis.Succession;
 import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.ClusterTable;
@@ -128,7 +130,8 @@ public final class HubRound {
             previous != null && previous.round() == lineage.since() ? previous : null,
             fromEachBank(courier, RingOverlaps.TOPIC).stream().map(RingOverlaps::decode).toList());
     Outcome outcome = new Outcome(spec.round(), k, table, candidates, lineage, trails);
-    return Optional.of(conclude(courier, merged.layout(), sizes.total(), outcome, progress));
+    return Optional.of(
+        conclude(courier, merged.layout(), sizes.total(), solution, outcome, progress));
   }
 
   private Merged merge(
@@ -163,7 +166,12 @@ public final class HubRound {
   }
 
   private HubResult conclude(
-      Courier courier, Layout layout, int accounts, Outcome outcome, StageClock clock) {
+      Courier courier,
+      Layout layout,
+      int accounts,
+      Solution solution,
+      Outcome outcome,
+      StageClock clock) {
     byte[] encoded = outcome.encode();
     Map<String, Map<String, Double>> errors = new LinkedHashMap<>();
     for (int bank = 0; bank < layout.banks(); bank++) {
@@ -171,8 +179,12 @@ public final class HubRound {
       errors.put(spec.banks().get(bank), layout.upload(bank).header().errors());
     }
     List<Long> cuts = layout.stamps().stream().map(Upload.Stamp::cut).toList();
+    Manifest.Solver solver =
+        spec.method() == Method.TEXTBOOK
+            ? null
+            : new Manifest.Solver(solution.weakClusters(), solution.sketched());
     return new HubResult(
-        new HubResult.Figures(accounts, cuts, errors, clock.stop()),
+        new HubResult.Figures(accounts, cuts, errors, solver, clock.stop()),
         encoded,
         spec.audit() ? AuditGraph.encode(spec, layout, courier) : null);
   }

@@ -33,6 +33,7 @@ public record Clustering(Manifest manifest, Stored files) {
             false,
             cuts,
             result.errors(),
+            result.solver(),
             attempt.number(),
             bytes,
             seconds(round.requestedAt(), now, result.stageSeconds()),

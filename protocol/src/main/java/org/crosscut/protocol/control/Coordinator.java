@@ -16,6 +16,7 @@ import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.HubState.Current;
 import org.crosscut.protocol.control.Survey.Setback;
+import org.jspecify.annotations.Nullable;
 
 /** The hub leader's side of the round: it decides when to try again, publish or refuse. */
 public final class Coordinator implements Decider<HubState> {
@@ -31,6 +32,7 @@ public final class Coordinator implements Decider<HubState> {
       long vertices,
       List<Long> cutPositions,
       Map<String, Map<String, Double>> errors,
+      Manifest.@Nullable Solver solver,
       Map<String, Double> stageSeconds,
       long outcomeBytes,
       Stored files) {}

@@ -119,7 +119,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
       Stored files = new Stored(merged, null, null);
       work =
           new Work.Done<>(
-              new Coordinator.Result(world.vertices, cuts, Map.of(), Map.of(), 0, files));
+              new Coordinator.Result(world.vertices, cuts, Map.of(), null, Map.of(), 0, files));
     }
   }
 }

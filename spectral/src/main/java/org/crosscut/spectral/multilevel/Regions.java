@@ -41,7 +41,6 @@ final class Regions {
   /** A graph that would need more of its vertices as seeds starts from single vertices. */
   private static final double MOST_SEED_SHARE = 0.5;
 
-
   private static final int RESEEDING_FACTOR = 4;
   private static final int GRAIN = 1 << 16;
 
@@ -158,7 +157,8 @@ final class Regions {
     Aggregates nodes = Aggregates.of(graph, region, count(), v -> accounts[v]);
     int[] number =
         graph.team().rank() == 0
-            ? Merging.toAbout(nodes, closed, TUNING.nodesACluster() * k + TUNING.spareNodes(), k + k / 4)
+            ? Merging.toAbout(
+                    nodes, closed, TUNING.nodesACluster() * k + TUNING.spareNodes(), k + k / 4)
                 .number()
             : new int[0];
     renumber(Collectives.broadcast(graph.team(), number));
@@ -204,7 +204,9 @@ final class Regions {
     dropEmpty();
   }
 
-  /** The smaller a community, the sooner after they have met its regions are pure enough to merge. */
+  /**
+   * The smaller a community, the sooner after they have met its regions are pure enough to merge.
+   */
   private Series growth() {
     double calm = Math.clamp(TUNING.calmMovesACluster() * k / vertices, TUNING.calmGrowing(), 0.5);
     return new Series(TUNING.growingSweeps(), calm, TUNING.nodesACluster());

@@ -19,7 +19,9 @@ final class Smoothing {
   /** So many steps in a row may gain too little. */
   private static final int PATIENCE = 16;
 
-  /** If a turn moves a smaller share of the vertices, there are few ties and nothing to wait for. */
+  /**
+   * If a turn moves a smaller share of the vertices, there are few ties and nothing to wait for.
+   */
   private static final double RESTLESS_SHARE = 0.0005;
 
   /** Nor is there once the conductances have risen by this factor. */
@@ -47,7 +49,8 @@ final class Smoothing {
         }
       }
       double sum = conductances(ClusterTotals.measure(votes, accounts, label, count), first);
-      boolean hopeful = moved > RESTLESS_SHARE * votes.partition().total() && sum < MOST_RISE * lowest;
+      boolean hopeful =
+          moved > RESTLESS_SHARE * votes.partition().total() && sum < MOST_RISE * lowest;
       boolean gained = sum < (1 - TUNING.leastSmoothingGain()) * lowest;
       idle = gained ? 0 : idle + (hopeful ? 1 : PATIENCE);
       if (sum < lowest) {

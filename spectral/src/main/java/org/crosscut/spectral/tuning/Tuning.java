@@ -6,7 +6,8 @@ package org.crosscut.spectral.tuning;
  *
  * @param dampedShare an edge is cut down to this share of the other weight at its lighter end
  * @param mostDamping but by no more than this factor
- * @param processorInMeanDegrees a processor has this many times the mean number of neighbours, and more than a mean cluster has members
+ * @param processorInMeanDegrees a processor has this many times the mean number of neighbours, and
+ *     more than a mean cluster has members
  * @param chainShare what a chain's edges and accounts count for
  * @param fewestInRing accounts
  * @param mostInRing accounts
@@ -25,15 +26,18 @@ package org.crosscut.spectral.tuning;
  * @param nodesACluster the aggregates that merging leaves; voting leaves at least half as many
  * @param spareNodes and this many more, so that a small k has some choice too
  * @param recutClusters a recut makes aggregates as for at least this k
- * @param scrapCharge added to a region's conductance, over its accounts, to decide which joins first
+ * @param scrapCharge added to a region's conductance, over its accounts, to decide which joins
+ *     first
  * @param mostUnevenness an aggregate holds at most this many times the mean accounts
- * @param patience a region waits if its closest neighbour with room is less than this share as close as a full one
+ * @param patience a region waits if its closest neighbour with room is less than this share as
+ *     close as a full one
  * @param moneyShare of a cluster's retention; the rest is by votes
  * @param ringWorth a ring's worth in usual clusters, where labels are plenty
  * @param scarceLabels at this k a ring is worth half of that
  * @param tightWorth the same for any other set that cuts nothing
  * @param leastPrice a label is left spare unless it gains this much, in usual clusters
- * @param welcomeShare an aggregate moves only to a cluster to which it has this share of its most votes
+ * @param welcomeShare an aggregate moves only to a cluster to which it has this share of its most
+ *     votes
  * @param doubtfulShare a draft is done again if more of its k labels are in doubt
  * @param blurredShare a cluster is blurred if one neighbour takes this share of its cut
  * @param cellsACluster made from the sketch
@@ -41,7 +45,8 @@ package org.crosscut.spectral.tuning;
  * @param leastRecutGain as a share of the objective
  * @param mostSmoothingSweeps on a lattice
  * @param leastSmoothingGain as a share of the conductances, in four sweeps
- * @param pieceRetention the share of a community's inner weight that each of many pieces is expected to keep
+ * @param pieceRetention the share of a community's inner weight that each of many pieces is
+ *     expected to keep
  * @param grainSlack pieces are cut until the grain is within this share of the best
  * @param fewSpare this many spare labels go to pieces if pairs are loose
  * @param loosePair the conductance from which they are
