@@ -1,7 +1,9 @@
 package org.crosscut.spectral.components;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
@@ -12,16 +14,23 @@ import org.crosscut.graph.Graph;
  * Joins the components that the ranks have found among their own vertices.
  *
  * <p>Nearly all vertices are in their rank's giant, and the giants touch each other. One bit for
- * each halo vertex shows that, and makes them the <em>core</em>, which is not looked at again.
- * Every other component then hooks onto its lowest neighbour, the core being lowest of all, and the
- * trees are flattened by pointer jumping (Shiloach and Vishkin). So a long chain takes a
- * logarithmic number of exchanges.
+ * each halo vertex shows that, and makes them the <em>core</em>, which is not looked at again. It
+ * absorbs what lies beside it. The few edges that are then left go to every rank, and each finishes
+ * alone. While they are many, every other component hooks onto its lowest neighbour, the core being
+ * lowest of all, and the trees are flattened by pointer jumping (Shiloach and Vishkin). So a long
+ * chain takes a logarithmic number of exchanges.
  */
 final class AcrossRanks {
   private static final int CORE = -1;
 
   /** A contact that the sample misses is found by hooking, which only takes longer. */
   private static final int SAMPLED_VERTICES = 1 << 12;
+
+  /** Each takes one exchange, and leaves few of a payments graph's open vertices. */
+  private static final int ABSORPTIONS = 2;
+
+  /** So few edges are cheaper to send to every rank than to hook in several exchanges. */
+  static final int FEW_EDGES = 1 << 16;
 
   private static final int GRAIN = 1 << 13;
 
@@ -47,12 +56,61 @@ final class AcrossRanks {
   static int joinInPlace(Graph graph, int[] root, int giant) {
     AcrossRanks search = new AcrossRanks(graph, root);
     search.markCore(giant);
-    search.absorbNeighboursOfCore();
-    do {
-      graph.refreshChanged(root, mark -> Arrays.stream(search.open).forEach(mark));
-      search.open = search.unsettled();
-    } while (search.hook());
+    for (int i = 0; i < ABSORPTIONS; i++) {
+      search.absorbNeighboursOfCore();
+      search.tellHalos();
+    }
+    while (!search.finishIfFew()) {
+      search.hook();
+      search.tellHalos();
+    }
     return search.nameCore();
+  }
+
+  private void tellHalos() {
+    graph.refreshChanged(root, mark -> Arrays.stream(open).forEach(mark));
+    open = unsettled();
+  }
+
+  /** Joins all components at once, if few edges lie between them. */
+  private boolean finishIfFew() {
+    IntArrayList ends = new IntArrayList();
+    for (int i = 0; i < open.length && ends.size() <= 2 * FEW_EDGES; i++) {
+      int v = open[i];
+      for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {
+        if (graph.weight()[e] > 0 && root[graph.target()[e]] < root[v]) {
+          ends.add(root[v]);
+          ends.add(root[graph.target()[e]]);
+        }
+      }
+    }
+    if (Collectives.sum(team, (long) ends.size()) > 2 * FEW_EDGES) {
+      return false;
+    }
+    Int2IntMap joined = lowestRoots(Collectives.allGather(team, ends.toIntArray()));
+    Parallel.forRange(
+        root.length,
+        GRAIN,
+        (from, to) -> {
+          for (int slot = from; slot < to; slot++) {
+            root[slot] = root[slot] == CORE ? CORE : joined.getOrDefault(root[slot], root[slot]);
+          }
+        });
+    return true;
+  }
+
+  /** For each end of these edges, the lowest one that they connect it to. */
+  private static Int2IntMap lowestRoots(int[] ends) {
+    int[] roots = Arrays.stream(ends).sorted().distinct().toArray();
+    DisjointSets sets = new DisjointSets(roots.length);
+    for (int i = 0; i < ends.length; i += 2) {
+      sets.union(Arrays.binarySearch(roots, ends[i]), Arrays.binarySearch(roots, ends[i + 1]));
+    }
+    Int2IntMap lowest = new Int2IntOpenHashMap(roots.length);
+    for (int i = 0; i < roots.length; i++) {
+      lowest.put(roots[i], roots[sets.find(i)]);
+    }
+    return lowest;
   }
 
   private void markCore(int giant) {
@@ -115,7 +173,7 @@ final class AcrossRanks {
     return isCore;
   }
 
-  /** Every root is still this rank's own, so this first hook needs no exchange. */
+  /** Every root is still this rank's own, so this hook needs no exchange of its own. */
   private void absorbNeighboursOfCore() {
     int[] lowest = lowestNeighbours();
     boolean[] joins = new boolean[graph.owned()];
@@ -148,12 +206,9 @@ final class AcrossRanks {
     return lowest;
   }
 
-  /** Points each component at the lowest root beside it; false if none had a lower one. */
-  private boolean hook() {
+  /** Points each component at the lowest root beside it. */
+  private void hook() {
     int[] lowest = lowestNeighbours();
-    if (!anywhere(IntStream.range(0, open.length).anyMatch(i -> lowest[i] < root[open[i]]))) {
-      return false;
-    }
     Roots roots = Roots.of(graph, root, open);
     roots.combineIntoRoots(root, lowest, Integer.MAX_VALUE, Math::min);
     roots.copyFromRootsInPlace(root);
@@ -161,7 +216,6 @@ final class AcrossRanks {
     while (jumped) {
       jumped = anywhere(Roots.of(graph, root, outsideCore(open)).copyFromRootsInPlace(root));
     }
-    return true;
   }
 
   /**

@@ -75,7 +75,8 @@ class ComponentsTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
   void joinsALongShuffledChain(int ranks) {
-    List<Integer> order = new ArrayList<>(IntStream.range(0, 100_000).boxed().toList());
+    List<Integer> order =
+        new ArrayList<>(IntStream.range(0, 6 * AcrossRanks.FEW_EDGES).boxed().toList());
     Collections.shuffle(order, new Random(1));
     EdgeList edges = new EdgeList();
     for (int at = 1; at < order.size(); at++) {

@@ -25,6 +25,22 @@ final class Pages {
   private Pages() {}
 
   /**
+   * The pages of each rank. Rows and vertices both go block by block, so a rank gets the pages of
+   * about its own accounts, and most edges need not travel. Collective.
+   */
+  static Partition coders(RowMap map) {
+    int rows = map.seats().rows();
+    int own = (int) Arrays.stream(map.seatOfVertex()).filter(seat -> seat < rows).count();
+    Partition accounts = Partition.ofCounts(map.team(), own);
+    int[] starts = new int[accounts.ranks() + 1];
+    for (int rank = 1; rank < starts.length; rank++) {
+      // The rows that are no vertex come first.
+      starts[rank] = EdgePage.count(rows - accounts.total() + accounts.first(rank));
+    }
+    return new Partition(starts);
+  }
+
+  /**
    * Adds a layer to each page in this rank's range. Collective.
    *
    * @param edges between the share's slots, with every pair of the earlier layers; they are used up

@@ -15,7 +15,6 @@ import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.protocol.RoundSpec;
-import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.RowCount;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
@@ -43,12 +42,12 @@ final class Uploading implements AutoCloseable {
   /** The last layer on its way to the gateway, which takes all ranks' and so needs some time. */
   private @Nullable Aside<Boolean> sending;
 
-  /** Sends what no sample changes. */
+  /** Sends what no sample changes. Collective. */
   Uploading(Post post) {
     this.post = post;
     this.team = post.map().team();
     this.roster = post.map().roster();
-    this.coders = Partition.even(EdgePage.count(rows()), team.size());
+    this.coders = Pages.coders(post.map());
     this.layersOfPage =
         Stream.<List<byte[]>>generate(ArrayList::new).limit(coders.count(team.rank())).toList();
     post.tellHub(RowCount.TOPIC, () -> RowCount.encode(rows()));

@@ -56,7 +56,7 @@ class ShareCostTest {
   void exchangesAreFew() {
     assertEquals(0, costs.getFirst().repairs);
     int exchanges = costs.getFirst().tape.exchanges;
-    assertTrue(exchanges <= 120, exchanges + " exchanges");
+    assertTrue(exchanges <= 100, exchanges + " exchanges");
   }
 
   @Test

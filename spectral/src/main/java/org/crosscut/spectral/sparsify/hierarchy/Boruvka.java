@@ -82,7 +82,7 @@ public final class Boruvka {
       forest.addAll(
           Parallel.map(
               leaders.size(), i -> markTakenEdges(leaders.get(i), choice, joined.taken())));
-      growing = Collectives.sum(share.team(), (long) joined.growing());
+      growing = joined.growing();
       int[] parent = joined.root();
       rounds.add(sets);
       parents.add(parent);
@@ -120,7 +120,8 @@ public final class Boruvka {
                     : share.globalId(share.target()[(int) best[v]]);
           }
         });
-    System.arraycopy(pointers.roots(members, partners), 0, set, 0, share.owned());
+    System.arraycopy(
+        pointers.roots(members, partners, share.partition().total()), 0, set, 0, share.owned());
     forest.addAll(Sweep.map(share, this::markFirstEdges));
     share.refresh(set);
     return Sets.numberInPlace(share, set);

@@ -15,7 +15,7 @@ import org.crosscut.graph.Distinct;
  */
 final class Pointers {
   /** So few pointers are cheaper to send to every rank than to follow in several supersteps. */
-  private static final int FEW = 1 << 15;
+  private static final int FEW = 1 << 17;
 
   private static final int GRAIN = 1 << 14;
 
@@ -39,9 +39,10 @@ final class Pointers {
    *
    * @param members the global ids of this rank's vertices that take part, ascending
    * @param partners the member that each points to
+   * @param allMembers their number on all ranks
    */
-  int[] roots(int[] members, int[] partners) {
-    boolean few = team.size() > 1 && Collectives.sum(team, (long) members.length) <= FEW;
+  int[] roots(int[] members, int[] partners, long allMembers) {
+    boolean few = team.size() > 1 && allMembers <= FEW;
     return few ? rootsOfAll(members, partners) : follow(members, partners);
   }
 

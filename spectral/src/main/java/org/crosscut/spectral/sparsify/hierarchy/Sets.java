@@ -44,9 +44,9 @@ public final class Sets {
    *
    * @param root by set, the name of the next round's set that holds it
    * @param taken by set, whether this rank's choice joins it to another
-   * @param growing how many of the next round's sets, of those named here, have been joined
+   * @param growing how many of the next round's sets, on all ranks, have been joined
    */
-  record Joined(int[] root, boolean[] taken, int growing) {}
+  record Joined(int[] root, boolean[] taken, long growing) {}
 
   private Sets(Graph graph, int[] names) {
     this.graph = graph;
@@ -120,30 +120,34 @@ public final class Sets {
                 : choice[set] - (int) choice[set] + names[(int) choice[set]]);
     long[] best = own.clone();
     long[][] offered = new long[seenBy.length][];
+    int first = firstOfRank[graph.team().rank()];
+    int[] members = Arrays.copyOfRange(names, first, firstOfRank[graph.team().rank() + 1]);
+    long[] allMembers = {members.length};
     exchange(
         graph.team(),
+        allMembers,
         (out, rank) -> offer(own, rank, out),
         (in, rank) -> offered[rank] = hearOffers(in, rank, best));
 
-    int first = firstOfRank[graph.team().rank()];
-    int[] members = Arrays.copyOfRange(names, first, firstOfRank[graph.team().rank() + 1]);
     int[] partners = new int[members.length];
     Arrays.setAll(partners, i -> best[first + i] == NO_CHOICE ? members[i] : (int) best[first + i]);
     int[] root = new int[count()];
-    System.arraycopy(pointers.roots(members, partners), 0, root, first, members.length);
+    System.arraycopy(
+        pointers.roots(members, partners, allMembers[0]), 0, root, first, members.length);
 
     // A root's choice is not taken, as its partner has chosen an edge back.
     boolean[] taken = new boolean[count()];
-    int growing = 0;
+    long[] growing = {0};
     for (int set = first; set < first + members.length; set++) {
       taken[set] = root[set] != names[set] && own[set] == best[set];
-      growing += root[set] == names[set] && best[set] != NO_CHOICE ? 1 : 0;
+      growing[0] += root[set] == names[set] && best[set] != NO_CHOICE ? 1 : 0;
     }
     exchange(
         graph.team(),
+        growing,
         (out, rank) -> answer(root, best, offered[rank], rank, out),
         (in, rank) -> hearAnswers(in, rank, root, taken));
-    return new Joined(root, taken, growing);
+    return new Joined(root, taken, growing[0]);
   }
 
   private void offer(long[] own, int rank, ByteWriter out) {
@@ -188,11 +192,13 @@ public final class Sets {
   static void total(Team team, List<Sets> rounds) {
     exchange(
         team,
+        new long[0],
         (out, rank) -> rounds.forEach(sets -> sets.handOver(rank, out)),
         (in, rank) -> rounds.forEach(sets -> sets.read(sets.seenBy[rank], in)));
     rounds.forEach(Sets::round);
     exchange(
         team,
+        new long[0],
         (out, rank) -> rounds.forEach(sets -> sets.write(sets.seenBy[rank], out)),
         (in, rank) -> rounds.forEach(sets -> sets.read(sets.namedBy(rank), in)));
   }
@@ -241,9 +247,12 @@ public final class Sets {
     return Double.longBitsToDouble((long) bits << DROPPED_BITS);
   }
 
-  /** One superstep, in which this rank writes to each other rank and reads them in order. */
+  /**
+   * One superstep, in which this rank writes to each other rank and reads them in order. It also
+   * adds up the sums.
+   */
   private static void exchange(
-      Team team, ObjIntConsumer<ByteWriter> write, ObjIntConsumer<ByteReader> read) {
+      Team team, long[] sums, ObjIntConsumer<ByteWriter> write, ObjIntConsumer<ByteReader> read) {
     byte[][] messages = new byte[team.size()][];
     for (int rank = 0; rank < messages.length; rank++) {
       ByteWriter out = new ByteWriter();
@@ -252,7 +261,7 @@ public final class Sets {
       }
       messages[rank] = out.toArray();
     }
-    byte[][] arrived = team.exchange(messages);
+    byte[][] arrived = team.exchange(messages, sums);
     for (int rank = 0; rank < arrived.length; rank++) {
       if (rank != team.rank()) {
         read.accept(new ByteReader(arrived[rank]), rank);

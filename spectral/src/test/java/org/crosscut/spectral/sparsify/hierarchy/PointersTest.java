@@ -36,7 +36,7 @@ class PointersTest {
           int[] partners = Arrays.stream(members).map(v -> partner[v]).toArray();
           int[] expected = Arrays.stream(members).map(v -> root[v]).toArray();
           Pointers pointers = new Pointers(team, partition);
-          assertArrayEquals(expected, pointers.roots(members, partners));
+          assertArrayEquals(expected, pointers.roots(members, partners, order.length));
           assertArrayEquals(expected, pointers.follow(members, partners));
           return members;
         });
