@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.net.http.HttpHeaders;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +18,9 @@ import org.crosscut.lab.faults.history.HistoryWriter;
 final class Caller {
   /** Without wandering, all callers would end up at the node that failed least recently. */
   private static final double WANDER_SHARE = 0.02;
+
+  /** The hub waits 3 s for a silent bank before it names it, and that reply must be seen. */
+  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(5);
 
   private final Wire wire;
   private final HistoryWriter history;
@@ -51,7 +55,11 @@ final class Caller {
     long sent = history.nowMillis();
     Reply reply;
     try {
-      reply = wire.ask(site, node, request.withTimeout(Call.TIMEOUT));
+      reply =
+          wire.ask(
+              site,
+              node,
+              request.withTimeout(kind == Call.Kind.ASK_ROUND ? ASK_TIMEOUT : Call.TIMEOUT));
     } catch (IOException e) {
       reply =
           new Reply(
