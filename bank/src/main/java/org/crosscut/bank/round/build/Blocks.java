@@ -21,8 +21,8 @@ final class Blocks {
   /** Naming a smaller block costs more bits than it saves. */
   private static final int SMALLEST_BLOCK = 16;
 
-  /** Dealing out this part of the accounts costs each pair within a block 0.07 bits. */
-  private static final double LARGEST_REST_DEALT = 0.05;
+  /** Dealing out this part of the accounts costs each pair within a block 0.23 bits. */
+  private static final double LARGEST_REST_DEALT = 0.15;
 
   private final Int2IntOpenHashMap blockOfLabel = new Int2IntOpenHashMap();
 

@@ -25,13 +25,12 @@ class NumberingTest {
   private final int[] degree = random.ints(PLACES, 0, 20).toArray();
 
   /**
-   * A tenth of the accounts have labels of their own. Each other label has about half the accounts
+   * A fifth of the accounts have labels of their own. Each other label has about half the accounts
    * of the one before, so some are too small for a block.
    */
   private final int[] label =
       IntStream.range(0, PLACES)
-          .map(
-              p -> p % 10 == 0 ? Integer.SIZE + p : Integer.numberOfTrailingZeros(random.nextInt()))
+          .map(p -> p % 5 == 0 ? Integer.SIZE + p : Integer.numberOfTrailingZeros(random.nextInt()))
           .toArray();
 
   @Test
