@@ -21,6 +21,10 @@ three orders. On a real cluster, at a load near 190 on 32 cores, the first page 
 Ranks belong to one clustering. A page resolves `latest` once and names that id in every further call
 and link. Only the overview moves on by itself; a candidate that is being read gets a banner instead.
 
+A page reached by a tab had no id in its address, so Back resolved `latest` again. Writing the id into every
+address would make a bookmark of the overview expire. Each history entry now holds its clustering and its
+scroll position instead.
+
 ## A written description, held by tests
 
 Generating OpenAPI from the routes would make the two agree by construction, and so check nothing. It

@@ -9,6 +9,7 @@ import com.microsoft.playwright.Page;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.crosscut.base.Weighting;
 import org.crosscut.client.Reporter;
@@ -177,6 +178,27 @@ class CaseTest {
     Consortium.await(
         "the bank knows why",
         () -> fields(north.json("/v1/status"), "stale_because").equals("refused"));
+  }
+
+  /** With south paused, north's part of the round cannot end by itself. */
+  @Test
+  @Order(5)
+  void aBankThatIsCutOffShowsNoRoundAsRunning() {
+    try (Chromium browser = new Chromium(consortium.entry("north"))) {
+      browser.open("#token=" + consortium.token("north", "admin"), "Kept clusterings");
+      String south = consortium.at("south").client().nodes().getFirst();
+      consortium.cluster().pause(south);
+      try {
+        hub.expect(202, Request.postJson("/v1/rounds", Map.of("k", 1)));
+        Consortium.await(
+            "north computes", () -> !fields(north.json("/v1/status"), "stage").isEmpty());
+        consortium.cluster().link().cut("north");
+        assertThat(browser.notices()).containsText(Pattern.compile("Cannot reach .*hub"));
+        assertThat(browser.notices()).not().containsText("running");
+      } finally {
+        consortium.cluster().resume(south);
+      }
+    }
   }
 
   private void pay(String key, String... rows) {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.crosscut.base.Weighting;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
@@ -28,6 +29,7 @@ import org.crosscut.protocol.Manifest;
 import org.crosscut.site.NodeConfig.Policy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /**
  * What a release stored opens, whole, today. Each archive was made by its release, with three banks
@@ -58,7 +60,7 @@ class ReleasedDataTest {
       startOn(zip, scene, SPEC);
       assertExportsAsBefore(zip, scene, 2);
       assertSavedBefore(zip, scene, "night2");
-      assertNextRoundHoldsAll(zip, scene);
+      assertTheTopRingCarriesOver(scene, 2, assertNextRoundHoldsAll(zip, scene).id());
     }
   }
 
@@ -81,6 +83,23 @@ class ReleasedDataTest {
       Manifest next = assertNextRoundHoldsAll(zip, scene);
       next.cuts().forEach((bank, cut) -> assertEquals(7, cut.windowStart(), bank));
     }
+  }
+
+  /** The old clustering has no ids and no amounts, and its rings get ids in the next. */
+  private static void assertTheTopRingCarriesOver(Scene scene, long old, long next) {
+    Function<String, JsonNode> read =
+        path ->
+            scene
+                .client()
+                .site("bank0")
+                .send(Request.get("/v1/clusterings/" + path))
+                .orFail()
+                .json();
+    JsonNode before = read.apply(old + "/candidates/1/members");
+    JsonNode now = read.apply(next + "/candidates/R" + old + "-1/members");
+    assertEquals(8, before.path("accounts").size());
+    assertEquals(before.path("accounts"), now.path("accounts"));
+    assertEquals(List.of(false, true), List.of(before.has("totals"), now.has("totals")));
   }
 
   private static FileSystem archive(String release) throws IOException {

@@ -135,7 +135,7 @@ function reason(view, candidate) {
 }
 
 function past({ change, since, first_clustering, first_at, earlier_rank, joined, left }) {
-  if (change === 'new') return 'It is listed here for the first time.';
+  if (change === 'new') return 'Its id is new: no candidate of the round before is known to match it.';
   return [
     `It was first listed in clustering ${first_clustering}`,
     first_at && `, of ${moment(first_at)}`,

@@ -41,7 +41,10 @@ export async function evidence(view, candidate) {
         part.payments && save('payments'),
         payments.length === 0
           ? empty('This bank has no record of a payment between them, or with its other banks.')
-          : el('div', { class: 'tall', tabindex: 0 }, paymentTable(view, payments, !part.payments)),
+          : [
+              el('p', {}, `${plural(payments.length, 'total')}, the largest first.`),
+              el('div', { class: 'tall', tabindex: 0 }, paymentTable(view, payments, !part.payments)),
+            ],
       ),
     ),
   ];

@@ -30,6 +30,7 @@ export async function overviewPage(view) {
       `weighted by ${manifest.weights === 'log' ? 'log of amount' : manifest.weights}.`,
     ),
     headline(manifest, summary),
+    manifest.solver && soundness(manifest),
     columns(topCandidates(view, rings, summary), plot(view, clusters, rings.candidates)),
     changes(view, summary),
     columns(cuts(view), traffic(view)),
@@ -47,6 +48,21 @@ function headline(manifest, summary) {
     ['Transfers', count(transfers), 'in the snapshot'],
     ['Clusters', count(summary.clusters.count), `and ${plural(summary.islands.count, 'island')}`],
     ['Sent between sites', bytes(manifest.bytes.total), `${percent(used)} of the bound`],
+  );
+}
+
+function soundness({ k, solver }) {
+  const weak = solver.weak_clusters;
+  return el(
+    'p',
+    { class: weak > 0 ? 'caution' : 'note' },
+    weak === 0
+      ? 'No cluster is weak. '
+      : `${count(weak)} of ${plural(k, 'cluster')} ${weak === 1 ? 'is' : 'are'} weak: ` +
+          'no better than a cut through random payments. ',
+    solver.sketched
+      ? 'The first draft was doubtful, so the spectral sketch ran.'
+      : 'The spectral sketch did not run.',
   );
 }
 
