@@ -61,11 +61,6 @@ public final class Halo {
     return ids;
   }
 
-  /** How many rows this rank sends in a refresh. */
-  public long served() {
-    return Arrays.stream(served).mapToLong(vertices -> vertices.length).sum();
-  }
-
   /** Fills the halo from rows of so many bytes. Several threads pack and unpack. */
   public void refresh(int rowBytes, Pack pack, Unpack unpack) {
     byte[][] arrived =

@@ -71,7 +71,7 @@ final class Delivery {
     List<Feed.Source<Part>> sources = new ArrayList<>();
     for (int bank : IntStream.range(0, spec.hub()).toArray()) {
       BlockingQueue<Upload> index = new ArrayBlockingQueue<>(1);
-      // A thread of its own, as parts may wait for the hub's word, which waits for all indexes.
+      // A thread of its own: an upload too large for the bound is held up, but must be refused.
       sources.add(_ -> index.add(upload(bank)));
       sources.add(sink -> receiveFromBank(bank, index, sink));
     }

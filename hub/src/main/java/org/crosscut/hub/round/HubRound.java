@@ -29,7 +29,6 @@ import org.crosscut.protocol.wire.RingOverlaps;
 import org.crosscut.protocol.wire.RosterPage;
 import org.crosscut.protocol.wire.RowCount;
 import org.crosscut.protocol.wire.Upload;
-import org.crosscut.protocol.wire.UploadFlow;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.Solver;
 import org.crosscut.spectral.lasting.Overlaps;
@@ -141,9 +140,6 @@ public final class HubRound {
           Promises.checkUploads(spec, layout, accounts);
           Solver.checkFeasible(
               tiling.banks().total(), spec.k(), spec.method(), roomBytes * team.size());
-          if (team.rank() == 0) {
-            layout.uploads().forEach(upload -> UploadFlow.admit(spec, courier, upload));
-          }
           progress.stage("merge");
         };
     Delivery delivery = new Delivery(spec, team.rank(), courier, tiling, RosterPage::count, admit);

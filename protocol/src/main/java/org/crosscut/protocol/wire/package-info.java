@@ -7,8 +7,7 @@
  *   <li>{@link org.crosscut.protocol.wire.Upload}, with its {@link
  *       org.crosscut.protocol.wire.UploadHeader}, {@link org.crosscut.protocol.wire.RosterPage}s
  *       and {@link org.crosscut.protocol.wire.EdgePage}s, in {@link
- *       org.crosscut.protocol.wire.EdgeLayers}: bank to hub, paced by {@link
- *       org.crosscut.protocol.wire.UploadFlow}.
+ *       org.crosscut.protocol.wire.EdgeLayers}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.EarlierLabels}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.Assignment} and {@link
  *       org.crosscut.protocol.wire.GhostLabels}: hub to bank.

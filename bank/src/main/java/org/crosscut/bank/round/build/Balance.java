@@ -27,7 +27,7 @@ record Balance(Partition partition, long[] bytes) {
   static Balance of(Team team, Runs runs, Payments payments) {
     int vertices = runs.vertices();
     if (team.size() == 1) {
-      long bytes = ShareMemory.bytes(vertices, 0, 2.0 * payments.payee().length);
+      long bytes = ShareMemory.peakBytes(vertices, 0, 2.0 * payments.payee().length);
       return new Balance(Partition.even(vertices, 1), new long[] {bytes});
     }
     int binWidth = vertices / (BINS_A_RANK * team.size()) + 1;

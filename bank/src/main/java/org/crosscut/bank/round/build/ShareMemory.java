@@ -14,8 +14,11 @@ public final class ShareMemory {
   private static final double BYTES_A_HALO_VERTEX = 60;
   private static final double BYTES_AN_ENTRY = 14.5;
 
-  /** For the pairs with their directions, as they were read, and for the coded pages. */
-  private static final double BYTES_A_PAIR_READ = 11;
+  /** While the rows are sorted. That is the peak instead in a share with many pairs a vertex. */
+  private static final double BYTES_AN_ENTRY_SORTED = 26;
+
+  /** For the coded pages. */
+  private static final double BYTES_A_PAIR = 3;
 
   /** For an id as long as a UUID, and its places in the lists. */
   private static final double BYTES_A_NAME = 60;
@@ -41,7 +44,7 @@ public final class ShareMemory {
     double vertices = Math.min(names, 2.0 * pairs);
     double halo = Math.min(HALO_AN_ENTRY * entries, vertices - vertices / ranks);
     long mean =
-        bytes(vertices / ranks, halo, entries)
+        peakBytes(vertices / ranks, halo, entries)
             + besideShare((double) names / ranks, (double) pairs / ranks);
     return (long) (mean * (ranks == 1 ? 1 : IMBALANCE));
   }
@@ -51,10 +54,15 @@ public final class ShareMemory {
     return (long) (BYTES_A_VERTEX * owned + BYTES_A_HALO_VERTEX * halo + BYTES_AN_ENTRY * entries);
   }
 
+  /** The same, unless sorting the rows needs more. */
+  static long peakBytes(double owned, double halo, double entries) {
+    return Math.max(bytes(owned, halo, entries), (long) (BYTES_AN_ENTRY_SORTED * entries));
+  }
+
   /** For what a rank has read, and what the balance leaves out. */
   static long besideShare(double names, double pairs) {
     double region = Math.min(MOST_BYTES_OF_REGION, 2 * BYTES_AN_ENTRY * pairs);
-    return (long) (BYTES_A_NAME * names + BYTES_A_PAIR_READ * pairs + region);
+    return (long) (BYTES_A_NAME * names + BYTES_A_PAIR * pairs + region);
   }
 
   /**

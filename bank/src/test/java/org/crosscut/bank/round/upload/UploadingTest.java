@@ -36,6 +36,7 @@ class UploadingTest {
   private static final int ROWS = 1000;
 
   private final Map<String, byte[]> unread = new HashMap<>();
+  private final Map<String, byte[]> ahead = new HashMap<>();
   private final Courier courier =
       new Courier() {
         @Override
@@ -77,6 +78,8 @@ class UploadingTest {
     int first = bytesOfPage(layered, () -> layered.sendEarly(early));
     int second = bytesOfPage(layered, () -> layered.sendAhead(randomEdges(0.00995, 3)));
     int third = bytesOfPage(layered, () -> layered.conclude(sample(randomEdges(0.01, 0), 1)));
+    ahead.putAll(Upload.receiveAhead(courier, 0, new int[] {0, 1}));
+    assertEquals(Set.of("upload/0", "upload/1", "upload/1/1"), ahead.keySet());
     EdgePage page = hubReads();
     assertEquals(Set.of("row-count"), unread.keySet());
     assertArrayEquals(expected.start(), page.start());
@@ -112,8 +115,8 @@ class UploadingTest {
   private EdgePage hubReads() {
     Upload upload = Upload.open(courier.receive(0, Upload.TOPIC), 1, 0);
     assertEquals(0.25, upload.header().errors().get(UploadHeader.MEASURED));
-    upload.roster(0, upload.receive(courier, 0));
-    return upload.page(1, upload.receive(courier, 1), _ -> {});
+    upload.roster(0, upload.receive(courier, 0, ahead));
+    return upload.page(1, upload.receive(courier, 1, ahead), _ -> {});
   }
 
   private static Sample sample(List<EdgeList> edges, int repairs) {
