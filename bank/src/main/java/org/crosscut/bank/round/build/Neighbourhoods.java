@@ -51,6 +51,8 @@ final class Neighbourhoods {
   private static final int FEWEST_TAG_BITS = 12;
   private static final int MOST_TAG_BITS = 24;
 
+  private static final int ABOVE_ALL_BLOCKS = 1 << 30;
+
   private static final int GRAIN = 1 << 14;
 
   private final Graph rows;
@@ -106,6 +108,12 @@ final class Neighbourhoods {
       return Optional.empty();
     }
     search.move(1);
+    // As in a first round, one that got no vote has a label of its own, which its ghosts can join.
+    for (int v = 0; v < rows.owned(); v++) {
+      if (label[v] == NONE && degree[v] > 0 && AccountHashes.side(hash[v]) == 0) {
+        label[v] = ABOVE_ALL_BLOCKS | AccountHashes.tag(hash[v]);
+      }
+    }
     search.join(payers.highestPayer(label));
     return Optional.of(label);
   }

@@ -24,6 +24,9 @@ class KeptBlocksTest {
   private static final int COMMUNITIES = 20;
   private static final int PAYEES = 12;
 
+  /** From here on accounts are in pairs, and in no community. */
+  private static final int FIRST_LONER = ACCOUNTS + 300;
+
   /**
    * Accounts 0 to {@code accounts - 1} of one bank, in communities that {@code layout} draws. Each
    * night has other pairs, of which a tenth leave their community.
@@ -37,8 +40,12 @@ class KeptBlocksTest {
       EdgeList pairs = new EdgeList();
       for (int payer = shard; payer < accounts; payer += Snapshot.SHARDS) {
         int self = payer;
+        if (payer >= FIRST_LONER) {
+          if (payer % 2 == 0) pairs.add(payer, payer + 1, 1);
+          continue;
+        }
         SplittableRandom random = new SplittableRandom(Hashing.mix(round, payer));
-        IntStream.generate(() -> random.nextInt(accounts))
+        IntStream.generate(() -> random.nextInt(Math.min(accounts, FIRST_LONER)))
             .filter(p -> p != self && (community(p) == community(self) || random.nextInt(170) == 0))
             .distinct()
             .limit(PAYEES)
@@ -67,11 +74,18 @@ class KeptBlocksTest {
   }
 
   @Test
+  void newAccountsThatPayNoBlockAreDealtAmongAll() {
+    Built built = build(new Night(2, FIRST_LONER + 600, 0), 3, first.files);
+    assertEquals(List.of(), built.files);
+    assertTrue(Arrays.stream(built.block).skip(FIRST_LONER).distinct().count() > COMMUNITIES / 2);
+  }
+
+  @Test
   void blocksThatNoLongerFitOrAreOldAreSoughtAnew() {
     for (Night later :
         List.of(
             new Night(2, ACCOUNTS, 1),
-            new Night(2, 24_000, 0),
+            new Night(2, 60_000, 0),
             new Night(2, 9_000, 1),
             new Night(9, ACCOUNTS, 0))) {
       Built built = build(later, 3, first.files);
