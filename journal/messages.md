@@ -1,7 +1,7 @@
 # The order of a round's messages
 
 A one-way trip on the slowest link takes 125 ms, and the whole round should take 6 or 7 s. The data path
-has seven trips ([the list](../docs/round.md#messages)). The choices below were made by counting trips, and
+has seven trips ([the messages](../docs/round.md#messages)). The choices below were made by counting trips, and
 the losing orders were not built.
 
 | Choice | Instead of | Effect |
@@ -83,3 +83,22 @@ A floor between the two settings is untried.
 
 In the second shipped round, banks took 4.3 s until their uploads, the merge 0.5, the solve 1.7, labels 0.2,
 refinement 0.6 and publication 0.8.
+
+## Time on the links, as of release 0.2.0
+
+With the hub 125 ms from the farthest banks and 40 ms from the nearest:
+
+| Wait | ms | Hidden behind |
+|---|--:|---|
+| News of the round | 125 | The nearer banks' work, if they share the cores |
+| Alignment | 0 | Resistances, if the mirrors are whole |
+| Classes | 40 | Sampling the inner edges |
+| Upload | 125, and its size | Its size, behind the measurement |
+| Labels | 125 | |
+| Changes | 40 | Rings and the label table |
+| Sums | 125 | |
+| Commit | 125 | |
+| The banks' word that they serve | 125 | The clustering is already readable, but `seconds.total` includes it |
+
+A trip between banks adds only 40 ms, since the far banks hear from the near ones, which began earlier. No step waits
+for a heartbeat or a tick.
