@@ -43,7 +43,7 @@ then resumes by itself.
 
 | Fault | Cause | Now |
 |---|---|---|
-| A stall in one direction was marked after 10.9 s | The deaf end closes the session after 5 s, and only then did the other end begin its 6 s. | Each signal says for how long its sender has heard nothing. Once that passes 2 s it counts as silence. At first only the excess did, which marked at 8 s; the fault test then added an election, and found 11.7 s. |
+| A stall in one direction was marked after 10.9 s | The deaf end closes the session after 5 s, and only then did the other end begin its 6 s. | Each signal says for how long its sender has heard nothing. Once that passes 2 s it counts as silence. At first only the excess did, which marked at 8 s; the fault test then added an election, and found 11.7 s, and a refusal after 16.9 s. |
 | A round was refused 2 s after a heal, just after an election | Not reproduced with real processes. By reading, a new leader inherits the silence and can give up before any site has connected; and a request gets 503 while it has yet to hear them. | A new leader listens for 2 s first, and a request waits up to 3 s. |
 | A bank that was cut off showed a refused round as running | It cannot hear of the refusal. | It shows a stage only while it hears the hub. |
 

@@ -55,14 +55,13 @@ final class Hearing {
     return Math.min(nowMillis - lastMillis[site], millisSinceData.applyAsLong(site));
   }
 
-  /** Since signals last passed both ways, less the time that a healed link needs to say so. */
+  /** Since signals last passed both ways. */
   long silentMillis(int site, long nowMillis) {
-    return nowMillis - lastMillis[site] + Math.max(0, deafMillis[site] - USUAL_DEAFNESS_MILLIS);
+    return nowMillis - lastMillis[site] + deafMillis[site];
   }
 
   boolean unreachable(int site, long nowMillis) {
-    return !heard[site]
-        || nowMillis - lastMillis[site] + deafMillis[site] > Timing.UNREACHABLE_MILLIS;
+    return !heard[site] || silentMillis(site, nowMillis) > Timing.UNREACHABLE_MILLIS;
   }
 
   /** Whether a site that works has had time to connect to this leader. */

@@ -33,6 +33,16 @@ class BrokenLinksTest {
   }
 
   @Test
+  void aStallTowardsABankRefusesARoundAsSoonAsACutWould() {
+    world.deaf = 0;
+    world.hub.request();
+    world.time.runFor(Timing.OUTAGE_MILLIS + 500);
+    assertEquals(
+        List.of("cannot reach bank0"),
+        world.hub.state.ended().stream().map(HubState.Ended::refusal).toList());
+  }
+
+  @Test
   void aNewLeaderListensBeforeItGivesUpOnABankThatHasJustHealed() {
     world.hub.request();
     world.time.runFor(300);

@@ -16,6 +16,8 @@
  *       org.crosscut.site.node.Job}.
  *   <li>The leader's {@code Roll} calls every node. {@code Staffing} gives what it hears to the
  *       machines of {@code site.team}, which pick a team and keep its ranks running.
+ *   <li>In a large round {@code Porterage} has the hub's followers carry uploads, which ranks fetch
+ *       through {@code Porters}.
  *   <li>{@link org.crosscut.site.node.Heap} maps a round's memory ahead of it.
  * </ul>
  *
