@@ -32,8 +32,8 @@ final class Copies {
   private Copies() {}
 
   /**
-   * A spreadsheet drops leading zeros even inside quotes, rounds long numbers, and runs what begins
-   * with "=". A formula that is one string literal prevents all three.
+   * A spreadsheet drops leading zeros even inside quotes, and rounds long numbers. A cell that is one
+   * string literal prevents both, and computes nothing.
    */
   static void writeForSpreadsheets(Path csv, Path guarded) throws IOException {
     try (CsvReader<CsvRecord> reader = CsvReader.builder().ofCsvRecord(csv);
@@ -45,10 +45,13 @@ final class Copies {
     }
   }
 
-  /** Inside a literal the id's first character is harmless, but not a later cell's. */
+  /** An id that could begin a formula, or end the literal or its cell, is never put in one. */
   private static String literal(String cell) {
-    String text = Cells.inert("x" + Cells.exact(cell)).substring(1);
-    return "=\"" + text.replace("\"", "\"\"") + '"';
+    String id = Cells.exact(cell);
+    String inert = Cells.inert(id);
+    boolean harmless =
+        inert.equals(id) && id.chars().noneMatch(each -> each == '"' || each == ';' || each < ' ');
+    return harmless ? "=\"" + id + '"' : inert;
   }
 
   static void writeParquet(Path csv, Path parquet) throws IOException {

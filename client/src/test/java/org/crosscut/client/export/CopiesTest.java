@@ -1,5 +1,8 @@
 package org.crosscut.client.export;
 
+import org.crosscut.ledger.rows.Cells;
+import java.util.SplittableRandom;
+import java.util.ArrayList;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import blue.strategic.parquet.ParquetReader;
@@ -23,12 +26,39 @@ class CopiesTest {
   }
 
   @Test
-  void spreadsheetsGetEachIdAsOneStringLiteral() throws IOException {
+  void spreadsheetsGetAnIdAsOneStringLiteralOrAsInertText() throws IOException {
     Copies.writeForSpreadsheets(folder.resolve("labels.csv"), folder.resolve("guarded"));
     try (var rows = CsvFiles.rows(folder.resolve("guarded"))) {
       assertEquals(
-          List.of("=\"007\"", "=\"=\"\"x\"\"&1\""),
+          List.of("=\"007\"", "'=\"x\"&1"),
           rows.stream().map(row -> row.getField(1)).toList());
+    }
+  }
+
+  @Test
+  void noIdBreaksOutOfItsLiteral() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    String characters = "=+-@\"';,\t\r\n &(a1";
+    List<String> ids = new ArrayList<>();
+    try (var labels = CsvFiles.writer(folder.resolve("labels.csv"))) {
+      labels.writeRecord("bank", "account", "cluster");
+      while (ids.size() < 5000) {
+        StringBuilder id = new StringBuilder();
+        random.ints(random.nextInt(1, 6), 0, characters.length()).forEach(at -> id.append(characters.charAt(at)));
+        ids.add(id.toString());
+        labels.writeRecord("a", Cells.inert(ids.getLast()), "1");
+      }
+    }
+    Copies.writeForSpreadsheets(folder.resolve("labels.csv"), folder.resolve("guarded"));
+    try (var rows = CsvFiles.rows(folder.resolve("guarded"))) {
+      List<String> cells = rows.stream().map(row -> row.getField(1)).toList();
+      assertEquals(ids.size(), cells.size());
+      for (int row = 0; row < ids.size(); row++) {
+        String cell = cells.get(row);
+        boolean literal = cell.matches("=\"[^\";\\p{Cntrl}]*\"");
+        String id = ids.get(row);
+        assertEquals(literal ? "=\"" + id + '"' : Cells.inert(id), cell);
+      }
     }
   }
 
