@@ -1,5 +1,6 @@
 package org.crosscut.site.audit;
 
+import java.util.NoSuchElementException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileOutputStream;
@@ -48,6 +49,7 @@ public final class AuditTrail implements AutoCloseable {
   private final int filesKept;
   private final AtomicBoolean syncDue = new AtomicBoolean();
   private volatile @Nullable FileOutputStream out;
+  private volatile @Nullable String syncFailure;
   private long written;
   private volatile long last;
 
@@ -80,6 +82,15 @@ public final class AuditTrail implements AutoCloseable {
     }
     written += line.length;
     last = last + 1;
+    syncShortly();
+  }
+
+  /** Why the newest lines may not be on the disk, from a failed sync until one succeeds. */
+  public Optional<String> trouble() {
+    return Optional.ofNullable(syncFailure).map(cause -> "cannot sync the audit log: " + cause);
+  }
+
+  private void syncShortly() {
     if (syncDue.compareAndSet(false, true)) {
       SHORTLY.execute(this::sync);
     }
@@ -144,13 +155,19 @@ public final class AuditTrail implements AutoCloseable {
   private void sync() {
     syncDue.set(false);
     if (out == null) {
+      syncFailure = null;
       return;
     }
     try {
       // Through a handle of its own, so that appends do not wait. Closing syncs the older files.
       Disk.sync(files().getLast());
-    } catch (IOException e) {
-      LOG.warn("cannot sync the audit log in {}: {}", folder, e.toString());
+      syncFailure = null;
+    } catch (IOException | NoSuchElementException e) {
+      if (syncFailure == null) {
+        LOG.error("cannot sync the audit log in {}: {}", folder, e.toString());
+      }
+      syncFailure = e.toString();
+      syncShortly();
     }
   }
 

@@ -45,6 +45,7 @@ public final class Auditor {
     main = node.own(new AuditTrail(node.path("audit/" + MAIN), FILE_BYTES, MAIN_FILES));
     anonymous =
         node.own(new AuditTrail(node.path("audit/" + ANONYMOUS), FILE_BYTES, ANONYMOUS_FILES));
+    node.troubles().watch("disk", () -> main.trouble().or(anonymous::trouble));
     failures = metrics.counter("audit_failures_total", "Audit lines that could not be written.");
   }
 

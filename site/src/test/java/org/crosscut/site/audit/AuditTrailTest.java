@@ -1,5 +1,6 @@
 package org.crosscut.site.audit;
 
+import org.junit.jupiter.api.Timeout;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -60,6 +61,22 @@ class AuditTrailTest {
             LongStream.rangeClosed(after + 1, 100).limit(7).boxed().toList(),
             numbers(trail.read(after, 7)));
       }
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aFailingSyncIsATroubleUntilOneSucceeds() throws IOException, InterruptedException {
+    try (AuditTrail trail = open()) {
+      trail.append(lookUp("a"));
+      Path file = Disk.list(folder).getLast();
+      Path aside = Files.move(file, folder.resolve("aside"));
+      trail.append(lookUp("b"));
+      while (trail.trouble().isEmpty()) Thread.sleep(10);
+      assertTrue(trail.trouble().orElseThrow().startsWith("cannot sync the audit log"));
+      Files.move(aside, file);
+      while (trail.trouble().isPresent()) Thread.sleep(10);
+      assertEquals(List.of("a", "b"), accounts(trail.read(0, 9)));
     }
   }
 
