@@ -120,6 +120,60 @@ class FilesTest {
   }
 
   @Test
+  void smallExportsWithNoTellingNameCountOnce() throws IOException {
+    String shared = "west,s1,east,s2,1";
+    succeed(
+        "ingest", cluster, write("p.csv", ",day", shared + ",2026-03-01", "east,s2,east,s3,2,"));
+    Path peer = write("q.csv", ",booked", "west,s1,west,s4,4,1.3.2026", shared + ",1.3.2026");
+    refuse("leave those rows out", "ingest", cluster, peer);
+    refuse("leave those rows out", "ingest", cluster, peer, "--bank", "west");
+    assertAdded(3);
+    Path nextDay = write("r.csv", ",day", "west,s1,west,s4,4,2026-03-02", shared + ",2026-03-02");
+    succeed("ingest", cluster, nextDay);
+    assertAdded(8);
+
+    String paid = "west,s5,east,s6,16";
+    succeed("ingest", cluster, write("west.csv", "", "west,s5,west,s7,1\n".repeat(20) + paid));
+    Path small = write("s.csv", "", paid, "east,s6,east,s8,32");
+    refuse("--bank", "ingest", cluster, small);
+    succeed("ingest", cluster, small, "--bank", "east");
+    assertAdded(76);
+  }
+
+  @Test
+  void aFileThatOverlapsTheMiddleOfALoadIsRefused() throws IOException {
+    for (String day : List.of("", "2026-03-01")) {
+      succeed("ingest", cluster, stretch(1000, 2000, day));
+      for (int[] rows : new int[][] {{1997, 3000}, {0, 1003}, {900, 2100}, {1400, 1480}}) {
+        refuse("shares rows", "ingest", cluster, stretch(rows[0], rows[1], day));
+      }
+      succeed("ingest", cluster, stretch(2000, 2100, day));
+      succeed("ingest", cluster, stretch(1400, 1480, day), "--load-id", "new");
+    }
+    assertAdded(2 * 1180);
+  }
+
+  @Test
+  void undatedPaymentsThatRecurAmongNewOnesAreNew() throws IOException {
+    String orders = "east,n1,east,n2,1\neast,n1,east,n3,1\neast,n1,east,n4,1\neast,n1,east,n5,1";
+    succeed(
+        "ingest", cluster, write("n1.csv", "", "east,n6,east,n7,1", orders, "east,n6,east,n8,1"));
+    succeed(
+        "ingest", cluster, write("n2.csv", "", "east,n7,east,n6,1", orders, "east,n8,east,n6,1"));
+    assertAdded(12);
+  }
+
+  private Path stretch(int from, int to, String day) throws IOException {
+    return write(
+        from + "-" + to + ".csv",
+        day.isEmpty() ? "" : ",day",
+        IntStream.range(from, to)
+            .mapToObj(
+                row -> "east,m" + row + ",east,m" + day + (day.isEmpty() ? ",1" : ",1," + day))
+            .toArray(String[]::new));
+  }
+
+  @Test
   void undatedRowsUnderAnotherPathAreInDoubt() throws IOException {
     String rent = "east,u1,west,u2,1";
     succeed("ingest", cluster, write("march/orders.csv", "", rent));

@@ -56,6 +56,16 @@ final class DatedKeys {
     generations.getLast().keys.intern(record.toArray(), 0, record.size());
   }
 
+  /** Where the newest key's batch is in the log, or 0. */
+  long lastPosition() {
+    if (generations.isEmpty()) {
+      return 0;
+    }
+    Dictionary keys = generations.getLast().keys;
+    byte[] verdict = keys.get(keys.size() - 1, Batch.KEY_DIGEST_BYTES);
+    return Verdict.read(new ByteReader(verdict)).receipt().position();
+  }
+
   void clear() throws IOException {
     while (!generations.isEmpty()) {
       generations.removeFirst().keys.deleteFiles();

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.store.Decimal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes clients' batches into a bank's log. Any number of threads may submit at once, and each does
@@ -30,6 +32,7 @@ public final class Intake {
   private final Members members;
   private final GroupCommit log;
   private final Semaphore room = new Semaphore(ROOM_BYTES);
+  private volatile Function<Batch, @Nullable Verdict> withoutLog = _ -> null;
 
   /** {@code append} commits an entry and yields what {@link Ledger#apply} returned for it. */
   public Intake(List<String> banks, int bank, Function<byte[], CompletableFuture<byte[]>> append) {
@@ -44,6 +47,11 @@ public final class Intake {
       Supplier<Stamp> clock) {
     members = new Members(banks, bank);
     log = new GroupCommit(append, clock);
+  }
+
+  /** While the log is too {@code full} for data, a batch that is saved still gets its receipt. */
+  public void replayFrom(Ledger ledger, BooleanSupplier full) {
+    withoutLog = batch -> full.getAsBoolean() ? ledger.find(batch) : null;
   }
 
   /** Why an account id would be refused, as the end of a sentence about it; empty if it is fine. */
@@ -86,8 +94,8 @@ public final class Intake {
     }
     try {
       Batch batch = BatchParser.parse(members, key, csv, terms);
-
-      Verdict verdict = log.commit(batch.encode());
+      Verdict known = withoutLog.apply(batch);
+      Verdict verdict = known != null ? known : log.commit(batch.encode());
       if (!verdict.objection().isEmpty()) {
         throw new BadBatch(verdict.objection());
       }

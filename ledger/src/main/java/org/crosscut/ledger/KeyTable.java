@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The idempotency keys of recent batches. They are on disk, and are forgotten by {@link Ages}.
+ * Those of release 0.2 are all that is known of its loads. After their week they answer only parts
+ * of a {@link Load}, and do so for as long as their transfers are in the graph.
  *
  * <pre>
  * KeyTable = DatedKeys DigestTable           in a checkpoint; version 1 has only the first
@@ -24,17 +26,23 @@ final class KeyTable implements AutoCloseable {
 
   private final DatedKeys dated;
   private final DigestTable table;
+  private final Ages ages;
+  private final Window window;
 
-  KeyTable(Scratch scratch, int memtableKeys) {
+  KeyTable(Scratch scratch, int memtableKeys, Ages ages, Window window) {
+    this.ages = ages;
+    this.window = window;
     dated = new DatedKeys(scratch);
     table = new DigestTable(scratch, memtableKeys);
   }
 
   /** What later batches with this key are told, if it has saved one. */
-  @Nullable Verdict find(byte[] keyDigest) throws IOException {
+  @Nullable Verdict find(byte[] keyDigest, boolean ofLoad) throws IOException {
     DigestRecord found = table.find(keyDigest);
     if (found == null) {
-      return dated.find(keyDigest);
+      Verdict old = dated.find(keyDigest);
+      boolean needed = ofLoad && old != null && old.receipt().position() >= window.erasedBefore();
+      return needed || !datedAreOld() ? old : null;
     }
     ByteReader in = new ByteReader(found.value());
     return new Verdict(
@@ -52,12 +60,20 @@ final class KeyTable implements AutoCloseable {
     table.add(DigestRecord.of(keyDigest, receipt.position(), value.toArray()));
   }
 
-  void forgetOld(Ages ages) throws IOException {
+  void forgetOld() throws IOException {
     table.forgetUpTo(ages.olderThan(KEPT_MILLIS));
-    // All dated keys were logged before any time was proven.
-    if (ages.totalMillis() > KEPT_MILLIS) {
+    if (datedAreOld() && dated.lastPosition() < window.erasedBefore()) {
       dated.clear();
     }
+  }
+
+  /** All dated keys were logged before any time was proven. */
+  private boolean datedAreOld() {
+    return ages.totalMillis() > KEPT_MILLIS;
+  }
+
+  boolean hasDated() {
+    return dated.lastPosition() > 0;
   }
 
   long heapBytes() {

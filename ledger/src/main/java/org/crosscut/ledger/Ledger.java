@@ -65,6 +65,20 @@ public final class Ledger implements AutoCloseable {
     return reply.toArray();
   }
 
+  /** What {@link #apply} would answer, if the batch is saved already or its key is used. */
+  synchronized @Nullable Verdict find(Batch batch) {
+    try {
+      return state.find(batch, Origin.of(batch));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Whether it still has idempotency keys that release 0.2 saved. */
+  public synchronized boolean hasOldKeys() {
+    return state.hasOldKeys();
+  }
+
   /**
    * Holds the present state as the round's snapshot, across checkpoints and restarts, until {@link
    * #release}. A round that is already held keeps its first cut. All arguments must come from the

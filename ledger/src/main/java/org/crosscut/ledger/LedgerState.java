@@ -50,7 +50,7 @@ final class LedgerState implements AutoCloseable {
   LedgerState(Members members, Scratch scratch, int memtableRows) {
     this.members = members;
     this.scratch = scratch;
-    keys = new KeyTable(scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY));
+    keys = new KeyTable(scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY), ages, window);
     pairs = new PairStore(scratch, memtableRows);
     loader = new RowLoader(members.self(), accounts, pairs);
     totals = IntStream.range(0, members.names().size()).mapToObj(PeerTotals::zero).toList();
@@ -59,7 +59,7 @@ final class LedgerState implements AutoCloseable {
   /** Takes in the time that an entry proves. This comes before the entry's other effects. */
   void age(long position, Stamp stamp) throws IOException {
     ages.apply(position, stamp);
-    keys.forgetOld(ages);
+    keys.forgetOld();
   }
 
   long provenUpTo() {
@@ -69,17 +69,12 @@ final class LedgerState implements AutoCloseable {
   /** Saves the batch unless its key or its rows are known, or there is an objection. */
   Verdict apply(long position, Stamp stamp, Batch batch) throws IOException {
     Origin origin = Origin.of(batch);
-    Verdict earlier = keys.find(batch.keyDigest());
+    Verdict earlier = find(batch, origin);
     if (earlier != null) {
       if (earlier.bodyDigest() == batch.bodyDigest()) {
         provenance.addKnown(origin, earlier.receipt().position(), stamp.dateMillis());
       }
       return earlier;
-    }
-    Load holder = provenance.holder(origin);
-    if (holder != null) {
-      Receipt again = new Receipt(holder.position(), batch.ownedRows(), batch.mirroredRows(), true);
-      return new Verdict(batch.bodyDigest(), again);
     }
     String objection = provenance.objection(origin);
     if (!objection.isEmpty()) {
@@ -87,6 +82,21 @@ final class LedgerState implements AutoCloseable {
     }
     provenance.add(origin, position, stamp.dateMillis());
     return save(position, stamp, batch);
+  }
+
+  /** What is saved under the batch's key, or as its rows of a load. */
+  @Nullable Verdict find(Batch batch, Origin origin) throws IOException {
+    Verdict earlier = keys.find(batch.keyDigest(), origin.part() != null);
+    Load holder = provenance.holder(origin);
+    if (earlier != null || holder == null) {
+      return earlier;
+    }
+    Receipt again = new Receipt(holder.position(), batch.ownedRows(), batch.mirroredRows(), true);
+    return new Verdict(batch.bodyDigest(), again);
+  }
+
+  boolean hasOldKeys() {
+    return keys.hasDated();
   }
 
   private Verdict save(long position, Stamp stamp, Batch batch) throws IOException {

@@ -30,7 +30,7 @@ public final class Provenance {
   private static final String FILE = "ledger.provenance";
   private static final String FORMAT = "crosscut.provenance";
   private static final int VERSION = 1;
-  private static final int HEAP_BYTES_A_LOAD = 1000;
+  private static final int HEAP_BYTES_A_LOAD = 1500;
 
   private final Map<Integer, Payees> payees = new TreeMap<>();
   private final Map<String, Load> loads = new LinkedHashMap<>();

@@ -13,6 +13,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.crosscut.base.Unavailable;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
@@ -49,6 +51,40 @@ class ProvenanceTest {
 
     passDays(22, 30);
     assertEquals(List.of(), bank.ledger.provenance().holdings().loads());
+  }
+
+  @Test
+  void aLoadOfTheLastReleaseIsKnownByItsKeysUntilItsTransfersEnd() throws IOException {
+    for (String key : List.of("first", "reused", "last")) {
+      byte[] csv = (Replica.HEADER + "a,x,a,y,1").getBytes(UTF_8);
+      Batch batch = BatchParser.parse(new Members(Replica.BANKS, 0), key, csv, Terms.NONE);
+      ByteWriter entry = new ByteWriter().writeSignedVarLong(bank.nowMillis);
+      entry.writeRaw(batch.keyDigest(), 0, Batch.KEY_DIGEST_BYTES).writeLong(batch.bodyDigest());
+      PeerTotals.write(batch.totals(), entry);
+      entry.writeBytes(batch.rows());
+      bank.ledger.apply(++bank.position, Envelope.seal("crosscut.transfers", 1, entry.toArray()));
+    }
+    passDays(12, 30);
+    bank.restart();
+    assertTrue(submit("first", part(1, 1), "a,x,a,y,1").replayed());
+    assertFalse(bank.submit("reused", "a,x,a,z,2").replayed());
+    assertEquals(4, bank.ledger.ownedRows());
+
+    passDays(22, 30);
+    assertFalse(bank.ledger.hasOldKeys());
+  }
+
+  @Test
+  void aSavedBatchGetsItsReceiptFromAFullLog() {
+    long position = submit("key", part(1, 1), "a,x,a,y,1").position();
+    Intake full =
+        new Intake(Replica.BANKS, 0, _ -> CompletableFuture.failedFuture(new Unavailable("full")));
+    full.replayFrom(bank.ledger, () -> true);
+    byte[] csv = (Replica.HEADER + "a,x,a,y,1").getBytes(UTF_8);
+    assertEquals(new Receipt(position, 1, 0, true), full.submit("key", csv));
+    assertTrue(full.submit("other key", csv, part(1, 1)).replayed());
+    assertThrows(KeyConflict.class, () -> full.submit("key", Replica.HEADER.getBytes(UTF_8)));
+    assertThrows(Unavailable.class, () -> full.submit("new key", csv));
   }
 
   @Test

@@ -43,7 +43,7 @@ public final class BankNode {
           node.own(new Ledger(node.path("ledger"), config.banks(), config.siteNumber()));
       // Release 0.2 kept a round's ids here, and may have been stopped during one.
       Disk.deleteTree(node.path("spill"));
-      SharedCurrency currency = new SharedCurrency(ledger);
+      SharedCurrency currency = new SharedCurrency(config, ledger);
       BankRole role = new BankRole(config, ledger, currency);
       var voter = Voter.start(node, worker, role);
       node.repeat("tidy", TIDY_EVERY, () -> tidy(voter));
@@ -62,10 +62,11 @@ public final class BankNode {
       Api api = new Api(voter);
       ServedClusterings servedClusterings = new ServedClusterings(voter);
       StatusRoutes.add(api, voter);
-      HeapRoom.guard(node, voter.log(), ledger::heapBytes, api.metrics());
+      HeapRoom room = HeapRoom.guard(node, voter.log(), ledger::heapBytes, api.metrics());
       ClusteringRoutes.add(api, servedClusterings);
       Intake intake =
           new Intake(config.banks(), config.siteNumber(), voter.log()::append, ledger::stamp);
+      intake.replayFrom(ledger, () -> room.refusal().isPresent());
       currency.start(node, intake);
       TransferRoutes.add(api, intake);
       new AccountRoutes(voter, servedClusterings, tables).add(api);

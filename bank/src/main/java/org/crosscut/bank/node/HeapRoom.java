@@ -37,7 +37,7 @@ final class HeapRoom {
     learn(self, heapBytes);
   }
 
-  static void guard(Node node, ReplicatedLog log, LongSupplier ledgerBytes, Metrics metrics) {
+  static HeapRoom guard(Node node, ReplicatedLog log, LongSupplier ledgerBytes, Metrics metrics) {
     long heapBytes = Runtime.getRuntime().maxMemory();
     HeapRoom room = new HeapRoom(ledgerBytes, node.config().name(), heapBytes);
     node.rpc().handle(METHOD, (_, _) -> new ByteWriter().writeVarLong(heapBytes).toArray());
@@ -52,6 +52,7 @@ final class HeapRoom {
         "ledger_heap_limit_bytes",
         "The size of the ledger in the heap at which ingest is refused.",
         () -> Optional.of(room.limitBytes()));
+    return room;
   }
 
   void learn(String voter, long heapBytes) {

@@ -13,6 +13,7 @@ import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Terms;
 import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.protocol.control.Participant;
+import org.crosscut.site.NodeConfig;
 import org.crosscut.site.node.Node;
 import org.jspecify.annotations.Nullable;
 
@@ -25,16 +26,18 @@ final class SharedCurrency implements Participant.Currency {
   private static final byte[] NO_ROWS =
       "from_bank,from_account,to_bank,to_account,amount\n".getBytes(UTF_8);
 
+  private final NodeConfig config;
   private final Ledger ledger;
   private final Map<Integer, String> ofPeers = new ConcurrentSkipListMap<>();
 
-  SharedCurrency(Ledger ledger) {
+  SharedCurrency(NodeConfig config, Ledger ledger) {
+    this.config = config;
     this.ledger = ledger;
   }
 
   void start(Node node, Intake intake) {
     node.repeat("currency", ADOPT_EVERY, () -> adopt(intake));
-    node.troubles().watch("currency", () -> clash(node));
+    node.troubles().watch("currency", this::clash);
   }
 
   @Override
@@ -60,13 +63,14 @@ final class SharedCurrency implements Participant.Currency {
     }
   }
 
-  private Optional<String> clash(Node node) {
+  @Override
+  public Optional<String> clash() {
     String own = ledger.provenance().currency();
     return ofPeers.entrySet().stream()
         .filter(peer -> !own.isEmpty() && !own.equals(peer.getValue()))
         .findFirst()
         .map(peer ->
-            "this bank's amounts are in %s, but %s's are in %s"
-                .formatted(own, node.config().siteName(peer.getKey()), peer.getValue()));
+            "this bank's amounts are in %s, but %s's are in %s; empty one bank's voters, and ingest its files again with --rates"
+                .formatted(own, config.siteName(peer.getKey()), peer.getValue()));
   }
 }

@@ -32,8 +32,8 @@ final class Copies {
   private Copies() {}
 
   /**
-   * A spreadsheet drops leading zeros even inside quotes, and rounds long numbers. A cell that is one
-   * string literal prevents both, and computes nothing.
+   * A spreadsheet drops leading zeros even inside quotes, and rounds long numbers. A cell that is
+   * one string literal prevents both, and computes nothing.
    */
   static void writeForSpreadsheets(Path csv, Path guarded) throws IOException {
     try (CsvReader<CsvRecord> reader = CsvReader.builder().ofCsvRecord(csv);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Keys make a retry harmless. They are also all that a bank has of a load from before banks kept
  * {@link Load}s, so they must not change.
  */
-final class Filling {
+final class Filling implements AutoCloseable {
   private static final int KEY_DIGITS = 32;
   private static final int MAX_PATH_CHARS = 300;
 
@@ -44,6 +44,9 @@ final class Filling {
   private final Sha256 content;
   private final List<Batcher> batchers;
   private final Fingerprint fingerprint;
+  private final RowDigests digests = new RowDigests();
+  private final Exporter.Tally dealings;
+  private boolean guessed;
   private long owned;
   private long spelling;
 
@@ -63,6 +66,7 @@ final class Filling {
     this.spools = spools;
     content = new Sha256().add(loadId);
     fingerprint = new Fingerprint(banks, List.of());
+    dealings = new Exporter.Tally(banks.size());
     batchers =
         spools.stream()
             .map(spool -> new Batcher(banks, batch -> keep(batch, spool, onRows)))
@@ -112,6 +116,8 @@ final class Filling {
   }
 
   private void count(int fromBank, int toBank) {
+    digests.add(fingerprint.lastWholeRow());
+    dealings.add(fromBank, toBank, fingerprint.lastRow(), fingerprint.lastDay());
     owned += file.owns(fromBank) ? 1 : 0;
     inEveryRow &= 1L << fromBank | 1L << toBank;
     paidByOthers |= fromBank == toBank ? 0 : 1L << toBank;
@@ -145,6 +151,7 @@ final class Filling {
 
   /** Refuses a file for all banks whose name or rows say that it may be one bank's own. */
   void refuseIfOneBanks() {
+    guessed = file.holder().isEmpty();
     long rows = fingerprint.sums().rows();
     boolean byRows = rows >= ROWS_THAT_SHOW_AN_OWNER && Long.bitCount(inEveryRow) == 1;
     for (int bank = 0; bank < banks.size() && rows > 0 && file.holder().isEmpty(); bank++) {
@@ -160,8 +167,16 @@ final class Filling {
   }
 
   Planner planner(List<Load> loads, boolean resume) {
-    return new Planner(
-        fingerprint.known(realPath(), loadId, spelling), resume, loads, this::reread);
+    long own = file.holder().isPresent() ? 1L << file.holder().getAsInt() : 0;
+    Exporter exporter = dealings.of(guessed ? inEveryRow : own, guessed);
+    KnownFile known =
+        fingerprint.known(realPath(), loadId, spelling, digests.landmarks(), exporter);
+    return new Planner(known, resume, loads, digests, this::reread);
+  }
+
+  @Override
+  public void close() {
+    digests.close();
   }
 
   private String realPath() {

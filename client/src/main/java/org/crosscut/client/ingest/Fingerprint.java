@@ -3,18 +3,16 @@ package org.crosscut.client.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.math.BigDecimal;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.Transfer;
@@ -26,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * its canonical form. Banks store them, so they must never change.
  */
 final class Fingerprint {
-  private static final int SAMPLED_ROWS = 16;
+  private static final int DAY_CHARS = "2026-03-01".length();
   private static final Predicate<String> DATE =
       Pattern.compile("\\d{1,4}([-/. ])\\w{1,3}\\1\\d{2,4}|^(19|20)\\d\\d[01]\\d[0-3]\\d")
           .asPredicate();
@@ -58,7 +56,6 @@ final class Fingerprint {
   private final Map<Long, Sums> atStops = new HashMap<>();
   private final Digests digests = new Digests();
   private final IntArrayList openings = new IntArrayList();
-  private final LongSortedSet sample = new LongAVLTreeSet();
   private long rows;
   private long transfers;
   private long order;
@@ -66,7 +63,10 @@ final class Fingerprint {
   private long form;
   private long firstRow;
   private long lastRow;
-  private boolean dated;
+  private long lastOthers;
+  private long lastDay;
+  private int dateField = -1;
+  private long dateForm;
 
   /** It keeps its sums as they are after each of these numbers of rows. */
   Fingerprint(List<String> banks, Collection<Long> stops) {
@@ -102,7 +102,10 @@ final class Fingerprint {
                 usual ? amount : new BigDecimal(amount).toPlainString())
             .getBytes(UTF_8);
     long row = digestOfLine(line, 0, line.length);
-    dated |= rows == 0 && Arrays.stream(otherValues).anyMatch(DATE);
+    if (rows == 0) {
+      findDate(otherValues);
+    }
+    lastDay = dateField < 0 ? 0 : Hashing.mix(row, dayOf(otherValues[dateField]).hashCode());
     long othersBefore = others;
     for (String value : otherValues) {
       if (!value.isEmpty()) {
@@ -114,20 +117,39 @@ final class Fingerprint {
         form += digests.of(text, 0, text.length);
       }
     }
-    if (dated) {
-      sample(others - othersBefore);
-    }
+    lastOthers = others - othersBefore;
     addRow(row);
   }
 
-  /** Keeps the least digests, so two files sample the same ones among the rows that they share. */
-  private void sample(long wholeRow) {
-    if (sample.size() < SAMPLED_ROWS || wholeRow < sample.lastLong()) {
-      sample.add(wholeRow);
+  private void findDate(String[] values) {
+    dateField =
+        IntStream.range(0, values.length)
+            .filter(at -> DATE.test(values[at]))
+            .findFirst()
+            .orElse(-1);
+    if (dateField >= 0) {
+      dateForm = Hashing.mix(1, dayOf(values[dateField]).replaceAll("\\w+", "0").hashCode());
     }
-    if (sample.size() > SAMPLED_ROWS) {
-      sample.remove(sample.lastLong());
-    }
+  }
+
+  /** Two banks book a transfer at different times of day. */
+  private static String dayOf(String date) {
+    return date.substring(0, Math.min(date.length(), DAY_CHARS));
+  }
+
+  /** A digest of the last row's five columns. */
+  long lastRow() {
+    return lastRow;
+  }
+
+  /** The same, with its other columns. */
+  long lastWholeRow() {
+    return lastRow + lastOthers;
+  }
+
+  /** The same, with only its day; 0 if rows have none. */
+  long lastDay() {
+    return lastDay;
   }
 
   /** Adds one of {@link org.crosscut.client.input.PlainLines}. */
@@ -182,7 +204,8 @@ final class Fingerprint {
   }
 
   /** What the file is known by from now on. */
-  KnownFile known(String path, String loadId, long spelling) {
+  KnownFile known(
+      String path, String loadId, long spelling, List<Long> landmarks, Exporter exporter) {
     byte[] id = loadId.getBytes(UTF_8);
     return new KnownFile(
         path,
@@ -192,6 +215,8 @@ final class Fingerprint {
         firstRow,
         lastRow,
         List.copyOf(openings),
-        List.copyOf(sample));
+        landmarks,
+        dateForm,
+        exporter);
   }
 }

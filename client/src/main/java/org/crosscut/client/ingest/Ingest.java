@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
@@ -28,6 +30,7 @@ public final class Ingest implements AutoCloseable {
   private final List<Spool> spools;
   private final Reporter reporter;
   private final AtomicLong rows = new AtomicLong();
+  private final Queue<Filling> fillings = new ConcurrentLinkedQueue<>();
   private List<Checked> files = List.of();
   private String currency = "";
 
@@ -68,15 +71,21 @@ public final class Ingest implements AutoCloseable {
   }
 
   private Checked spool(InputFile file, String loadId) {
-    Filling filling = new Filling(file, loadId, banks, spools, this::checked);
+    Filling filling = filling(file, loadId);
     Optional<InputFile.Summary> plain = filling.readIfPlain(gone -> rows.addAndGet(-gone));
     if (plain.isPresent()) {
       return new Checked(filling, plain.get());
     }
-    filling = new Filling(file, loadId, banks, spools, this::checked);
+    filling = filling(file, loadId);
     InputFile.Summary summary = filling.read();
     summary.noteSkipped(file.path(), reporter);
     return new Checked(filling, summary);
+  }
+
+  private Filling filling(InputFile file, String loadId) {
+    Filling filling = new Filling(file, loadId, banks, spools, this::checked);
+    fillings.add(filling);
+    return filling;
   }
 
   private void checked(int more) {
@@ -186,5 +195,6 @@ public final class Ingest implements AutoCloseable {
   @Override
   public void close() {
     spools.forEach(Spool::close);
+    fillings.forEach(Filling::close);
   }
 }

@@ -14,7 +14,8 @@ import org.crosscut.client.ingest.Fingerprint.Sums;
  * @param firstRow a digest of its first transfer
  * @param lastRow and of its last
  * @param openings digests of its first 1, 2, 4... rows, with their other columns
- * @param sample digests of a few whole rows, if the first has a date; otherwise empty
+ * @param landmarks see {@link RowDigests}
+ * @param dateForm a digest of how its first row writes its date; 0 if it has none
  */
 record KnownFile(
     String path,
@@ -24,7 +25,9 @@ record KnownFile(
     long firstRow,
     long lastRow,
     List<Integer> openings,
-    List<Long> sample) {
+    List<Long> landmarks,
+    long dateForm,
+    Exporter exporter) {
 
   long rows() {
     return sums.rows();
@@ -32,12 +35,14 @@ record KnownFile(
 
   /** Whether its rows have dates, so that equal rows cannot be of another night. */
   boolean dated() {
-    return !sample.isEmpty();
+    return dateForm != 0;
   }
 
-  /** Whether both have the same dated rows. One alone may be a payment made twice in a day. */
-  boolean overlaps(KnownFile other) {
-    return sample.stream().filter(other.sample::contains).count() > 1;
+  /** Whether the two may be two banks' views of the same transfers, and not two nights'. */
+  boolean isPeerOf(KnownFile other) {
+    boolean anotherNight =
+        !dated() && sums.transfers() == other.sums.transfers() && sums.form() == other.sums.form();
+    return !anotherNight && exporter.doubles(other.exporter, dated() && dateForm == other.dateForm);
   }
 
   /** Compressing a file, or saving it in another format, does not move it. */

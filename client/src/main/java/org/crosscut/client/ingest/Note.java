@@ -16,8 +16,10 @@ import org.crosscut.ledger.Load;
  *
  * <pre>
  * Note = "file1:" base64url(path:string loadId:u64 spelling:u64 Sums firstRow:u64 lastRow:u64
- *                           openings:ints sample:longs bankRows:varint first:varint last:varint)
+ *                           openings:ints landmarks:longs dateForm:u64 Exporter
+ *                           bankRows:varint first:varint last:varint)
  * Sums = rows:varint transfers:u64 order:u64 others:u64 form:u64
+ * Exporter = banks:u64 guessed:u8 dealings:longs
  * </pre>
  *
  * @param bankRows how many of the file's rows are for this bank, which numbers only those
@@ -41,7 +43,9 @@ record Note(KnownFile file, long bankRows, Load.Rows own) {
             in.readLong(),
             in.readLong(),
             Arrays.stream(in.readInts()).boxed().toList(),
-            Arrays.stream(in.readLongs()).boxed().toList());
+            readLongs(in),
+            in.readLong(),
+            new Exporter(in.readLong(), in.readBoolean(), readLongs(in)));
     return Optional.of(
         new Note(file, in.readVarLong(), new Load.Rows(in.readVarLong(), in.readVarLong())));
   }
@@ -55,7 +59,10 @@ record Note(KnownFile file, long bankRows, Load.Rows own) {
     out.writeLong(sums.others()).writeLong(sums.form());
     out.writeLong(file.firstRow()).writeLong(file.lastRow());
     out.writeInts(file.openings().stream().mapToInt(Integer::intValue).toArray());
-    out.writeLongs(file.sample().stream().mapToLong(Long::longValue).toArray());
+    writeLongs(out, file.landmarks());
+    Exporter exporter = file.exporter();
+    out.writeLong(file.dateForm()).writeLong(exporter.banks()).writeBoolean(exporter.guessed());
+    writeLongs(out, exporter.dealings());
     out.writeVarLong(bankRows).writeVarLong(own.first()).writeVarLong(own.last());
     HexFormat hex = HexFormat.of();
     String id =
@@ -63,5 +70,13 @@ record Note(KnownFile file, long bankRows, Load.Rows own) {
             + hex.toHexDigits(Hashing.mix(file.loadId(), sums.transfers(), sums.others()));
     return new Load(
         id, PREFIX + Base64.getUrlEncoder().encodeToString(out.toArray()), 0, 0, List.of());
+  }
+
+  private static List<Long> readLongs(ByteReader in) {
+    return Arrays.stream(in.readLongs()).boxed().toList();
+  }
+
+  private static void writeLongs(ByteWriter out, List<Long> values) {
+    out.writeLongs(values.stream().mapToLong(Long::longValue).toArray());
   }
 }

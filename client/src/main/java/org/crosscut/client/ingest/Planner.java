@@ -64,6 +64,7 @@ final class Planner {
   private final KnownFile file;
   private final boolean resume;
   private final Map<Long, Sums> openings;
+  private final Set<KnownFile> overlapping;
 
   /**
    * @param loads all that the file's banks know
@@ -73,6 +74,7 @@ final class Planner {
       KnownFile file,
       boolean resume,
       List<Load> loads,
+      RowDigests rows,
       Function<Set<Long>, Map<Long, Sums>> reread) {
     this.file = file;
     this.resume = resume;
@@ -86,6 +88,7 @@ final class Planner {
       }
     }
     openings = stops.isEmpty() ? Map.of() : reread.apply(stops);
+    overlapping = rows.overlapping(comparable(loads).stream().map(Earlier::file).toList());
   }
 
   /**
@@ -107,8 +110,11 @@ final class Planner {
         if (file.opens(earlier.file())) {
           throw overlapping("begins with the same rows as the longer", bank, earlier);
         }
-        if (best.isEmpty() && file.overlaps(earlier.file())) {
-          throw overlapping("shares rows, dates and all, with", bank, earlier);
+        if (best.isEmpty() && file.isPeerOf(earlier.file())) {
+          throw twoExports(bank, earlier);
+        }
+        if (best.isEmpty() && overlapping.contains(earlier.file())) {
+          throw overlapping("shares rows with", bank, earlier);
         }
       }
     }
@@ -162,6 +168,18 @@ final class Planner {
     return new Failure(
         "%s %s %s. Leave out the rows that are saved. %s"
             .formatted(file.path(), how, describe(bank, earlier), IF_NEW));
+  }
+
+  private Failure twoExports(String bank, Earlier earlier) {
+    String remedy =
+        earlier.file().exporter().guessed()
+            ? "That one went to all its banks, so leave those rows out of this one, and add"
+                + " --all-banks."
+            : "If this is a bank's own export, name the bank with --bank.";
+    return new Failure(
+        ("%s has the same transfers between two banks as %s. If the files are those banks'"
+                + " exports, they would count twice. %s %s")
+            .formatted(file.path(), describe(bank, earlier), remedy, IF_NEW));
   }
 
   private Plan continuing(String bank, long bankRows, Match match) {

@@ -21,7 +21,7 @@ import org.crosscut.ledger.Load.Rows;
  */
 final class Spool implements AutoCloseable {
   private final List<Place> places = new ArrayList<>();
-  private final FileChannel file;
+  private final FileChannel file = namelessFile();
   private String prefix = "";
 
   private record Place(long firstRow, int rows, long offset, int bytes) {}
@@ -29,29 +29,34 @@ final class Spool implements AutoCloseable {
   /** Some or all of the rows of one batch. */
   record Piece(int batch, Rows rows) {}
 
-  Spool() {
+  static FileChannel namelessFile() {
     try {
-      file =
-          FileChannel.open(
-              Files.createTempFile("crosscut-", ".spool"),
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.DELETE_ON_CLOSE);
+      return FileChannel.open(
+          Files.createTempFile("crosscut-", ".spool"),
+          StandardOpenOption.READ,
+          StandardOpenOption.WRITE,
+          StandardOpenOption.DELETE_ON_CLOSE);
+    } catch (IOException e) {
+      throw noRoom(e);
+    }
+  }
+
+  /** Returns the offset at which the bytes begin. */
+  static long append(FileChannel file, ByteBuffer bytes) {
+    try {
+      long offset = file.position();
+      while (bytes.hasRemaining()) {
+        file.write(bytes);
+      }
+      return offset;
     } catch (IOException e) {
       throw noRoom(e);
     }
   }
 
   void add(Batch batch) {
-    try {
-      places.add(new Place(batch.firstRow(), batch.rows(), file.position(), batch.csv().length));
-      ByteBuffer bytes = ByteBuffer.wrap(batch.csv());
-      while (bytes.hasRemaining()) {
-        file.write(bytes);
-      }
-    } catch (IOException e) {
-      throw noRoom(e);
-    }
+    long offset = append(file, ByteBuffer.wrap(batch.csv()));
+    places.add(new Place(batch.firstRow(), batch.rows(), offset, batch.csv().length));
   }
 
   /** Empties the spool, and tells {@code onDiscarded} how many rows it had. */

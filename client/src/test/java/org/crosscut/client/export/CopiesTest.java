@@ -1,16 +1,16 @@
 package org.crosscut.client.export;
 
-import org.crosscut.ledger.rows.Cells;
-import java.util.SplittableRandom;
-import java.util.ArrayList;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import blue.strategic.parquet.ParquetReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.crosscut.ledger.rows.Cells;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,8 +30,7 @@ class CopiesTest {
     Copies.writeForSpreadsheets(folder.resolve("labels.csv"), folder.resolve("guarded"));
     try (var rows = CsvFiles.rows(folder.resolve("guarded"))) {
       assertEquals(
-          List.of("=\"007\"", "'=\"x\"&1"),
-          rows.stream().map(row -> row.getField(1)).toList());
+          List.of("=\"007\"", "'=\"x\"&1"), rows.stream().map(row -> row.getField(1)).toList());
     }
   }
 
@@ -44,7 +43,9 @@ class CopiesTest {
       labels.writeRecord("bank", "account", "cluster");
       while (ids.size() < 5000) {
         StringBuilder id = new StringBuilder();
-        random.ints(random.nextInt(1, 6), 0, characters.length()).forEach(at -> id.append(characters.charAt(at)));
+        random
+            .ints(random.nextInt(1, 6), 0, characters.length())
+            .forEach(at -> id.append(characters.charAt(at)));
         ids.add(id.toString());
         labels.writeRecord("a", Cells.inert(ids.getLast()), "1");
       }

@@ -35,6 +35,9 @@ public final class Participant implements Decider<BankState> {
     @Nullable String own();
 
     void heard(int bank, String code);
+
+    /** Why this bank's amounts cannot be added to another's, if they cannot. */
+    Optional<String> clash();
   }
 
   private final int bank;
@@ -171,7 +174,7 @@ public final class Participant implements Decider<BankState> {
     } else if (state.tenure() == tenure
         && state.attempt().equals(wanted.attempt())
         && state.prepared() == null
-        && state.unacceptedLoss().isEmpty()
+        && objection(state).isEmpty()
         && effects.work(state.attempt()) instanceof Work.Idle) {
       effects.start(spec, state.attempt(), wanted.since(), accountsAtCut.applyAsLong(spec.round()));
       outcomes.expect();
@@ -224,12 +227,21 @@ public final class Participant implements Decider<BankState> {
         commit.manifest(), keptClusterings, commit.outcome(), wanted.published());
   }
 
+  /** Why the bank's data would make any clustering wrong. */
+  private Optional<String> objection(BankState state) {
+    return state
+        .unacceptedLoss()
+        .map(BankState.Loss::detail)
+        .or(() -> Optional.ofNullable(currency).flatMap(Currency::clash));
+  }
+
   private Standing standing(BankState state, long nowMillis) {
     if (!state.open()) {
       return Standing.CLOSED;
     }
-    if (state.unacceptedLoss().isPresent()) {
-      return Standing.refused(state.unacceptedLoss().get().detail());
+    Optional<String> objection = objection(state);
+    if (objection.isPresent()) {
+      return Standing.refused(objection.get());
     }
     AttemptId attempt = state.attempt();
     if (effects.work(attempt) instanceof Work.Done

@@ -1,6 +1,5 @@
 package org.crosscut.site.audit;
 
-import org.junit.jupiter.api.Timeout;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -19,6 +18,7 @@ import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.Disk;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class AuditTrailTest {
