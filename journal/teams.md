@@ -29,14 +29,14 @@ after any replay the leader checks that the hashes of all that was sent and rece
 check alone is not enough: a replay could differ in its last message to one peer, and go on to feed
 another.
 
-The log is cheap. In a profile of a one-core worker through full-size rounds, the slowest writes that
-I read took 1 to 6 ms, and all network threads together had 7% of the samples of Java code.
+The log is cheap. In a profile of a one-core worker through full-size rounds, the first twenty
+writes recorded took 1 to 6 ms each, and all network threads together had 7% of the samples of Java code.
 
 ## What real machines corrected
 
 One full-size bank on 44 one-core ranks, with alarms at 1.5 s:
 
-- Four healthy workers stalled within 2 s of each other while their heaps grew. No attempt was lost,
+- Four healthy workers stalled within 2 s of each other, perhaps on first touching memory. No attempt was lost,
   and each spare was let go after 3 to 4 s. But three of the spares were voters, the leader among them.
   Voters now stand in only after 5 s, silence counts from 2.5 s, and one stall, however long, no longer
   counts as being "stopped most of the time". Time in which the process used its core does not count.
@@ -49,6 +49,21 @@ With nine banks, the hub's 131 ranks each waited for up to 18 messages, on a con
 change of leader then cost over a thousand handshakes, and the hub lost eleven leaders in 40 s. A rank
 now waits with one call, and uses at most six connections to its leader. This was one of several
 changes against that storm, and was not measured by itself.
+
+The first two published full-size rounds, on 527 ranks, raised no alarm.
+
+## Slow machines
+
+In those rounds a stage's slowest hub rank was busy twice as long as the middle one, and the tenth
+slowest 1.5 times. A node's busy time in one round had a correlation of 0.66 with the next, and the
+slowest node was among the slowest in both.
+
+| Option | By arithmetic, on the hub's `regions` | Verdict |
+|---|---|---|
+| Replay a slow rank at a spare | At twice the speed it only draws level as the round ends | Not built |
+| Shares in proportion to speed | The slowest at perhaps 1.3 times | Not built: every partition would need weights, and the fast ranks more heap than they have |
+| Leave out the slowest tenth | About 1.55 times, on 11% more work each | Not built, for the same lack of heap |
+| **Make the slowest the spares** | From 2.0 to between 1.6 and 1.8, for nothing | Chosen. It needs an earlier round, and slows a replay. Its gain has not been measured. |
 
 ## What the simulation found
 
@@ -115,6 +130,3 @@ election after one by 0.64 s.
   their messages to its gateway again. The site starts again, and keeps only finished stages.
 - **A replay in such a later attempt fails** if the team reused a stage that the spare never had. The
   step numbers and hashes catch that, and it costs one more attempt.
-- **A machine that is merely slow is not replaced.** Of 44 real workers the slower ones were busy about
-  1.4 times as long as the middle one, and the order changed from round to round. A replay at that ratio
-  does not catch up within a round.

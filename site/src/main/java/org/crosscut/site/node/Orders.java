@@ -50,6 +50,7 @@ record Orders(
    * @param roomBytes the heap that it can give to ranks
    * @param prepared whether it has been chosen before, by any leader, and so is ready to compute
    * @param behind whether it is a voter that has yet to catch up, or has a bad disk
+   * @param slowness by its last large round
    * @param round the last in which it heard of a team, so that a new leader can keep its size
    * @param ranks of that team
    * @param team the one that {@code seats} are in
@@ -59,6 +60,7 @@ record Orders(
       long roomBytes,
       boolean prepared,
       boolean behind,
+      long slowness,
       long round,
       int ranks,
       String team,

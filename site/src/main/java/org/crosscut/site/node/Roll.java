@@ -259,7 +259,8 @@ final class Roll {
     List<Candidate> found = new ArrayList<>();
     for (Mate mate : mates.values()) {
       long roomBytes = mate.answer == null ? Long.MAX_VALUE : mate.answer.roomBytes();
-      if (wanted.test(mate)) found.add(new Candidate(mate.member, roomBytes, mate.prepared));
+      long slowness = mate.answer == null ? 0 : mate.answer.slowness();
+      if (wanted.test(mate)) found.add(new Candidate(mate.member, roomBytes, mate.prepared, slowness));
     }
     return found;
   }

@@ -1,5 +1,6 @@
 package org.crosscut.site.node;
 
+import org.crosscut.site.team.Slowness;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ public final class Worker {
   private final Node node;
   private final Function<RoundSpec, Computation> begin;
   private final long process = new SecureRandom().nextLong();
+  private final Slowness slowness = new Slowness();
   private final Map<Seat, RankRun> runs = new HashMap<>();
   private final Map<Integer, Computation> byRank = new HashMap<>();
   private final List<RankRun> stopping = new ArrayList<>();
@@ -88,6 +90,7 @@ public final class Worker {
         roomBytes(),
         node.computes(),
         own.map(Duties::behind).orElse(voter),
+        slowness.millis(),
         round,
         ranks,
         team,
@@ -116,6 +119,7 @@ public final class Worker {
     if (node.inRound() && heard.over() >= round) {
       leaveTeam("the round is over");
       byRank.clear();
+      slowness.endRound();
       node.leaveRound();
     }
     stopping.removeIf(RankRun::over);
@@ -149,7 +153,14 @@ public final class Worker {
           earlier.clear();
           if (own != null) own.prepare(plan);
         };
-    return new RankRun(node, leader, plan, seat, roomBytes()).start(preparation, computation);
+    Computation timed =
+        rank -> {
+          long beganMillis = Gauges.cpuMillis();
+          byte[] result = computation.run(rank);
+          slowness.finished(seat.rank(), Gauges.cpuMillis() - beganMillis);
+          return result;
+        };
+    return new RankRun(node, leader, plan, seat, roomBytes()).start(preparation, timed);
   }
 
   private synchronized void leaveTeam(String reason) {

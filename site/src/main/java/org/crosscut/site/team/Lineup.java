@@ -14,7 +14,7 @@ import org.crosscut.site.NodeConfig.Member;
  * Which of a site's nodes compute, as {@code self} arranges it when it leads. No node is given a
  * rank that its heap cannot hold.
  *
- * <p>Where there are enough workers, only they compute, and a few are kept as spares. Otherwise
+ * <p>Where there are enough workers, only they compute, and the slowest few are kept as spares. Otherwise
  * voters do too, but of those on one machine only one. With all the cores it is faster than they
  * would be together, and the others need neither its heap nor its compiled code.
  *
@@ -38,8 +38,9 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
    *
    * @param roomBytes the heap that it can give a rank
    * @param prepared whether it has been chosen before, and so has its code compiled
+   * @param slowness its {@link Slowness}
    */
-  public record Candidate(Member member, long roomBytes, boolean prepared) {}
+  public record Candidate(Member member, long roomBytes, boolean prepared, long slowness) {}
 
   /** The size of a team when all nodes are up and have room. */
   public int ranks(int useful) {
@@ -105,7 +106,7 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
         .sorted(
             Comparator.<Candidate, Boolean>comparing(node -> node.member.voter())
                 .thenComparing(node -> node.member.equals(self))
-                .thenComparing(node -> !node.prepared))
+                .thenComparing(node -> !node.prepared).thenComparingLong(Candidate::slowness))
         .toList();
   }
 
@@ -167,7 +168,7 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
   }
 
   private List<Candidate> everyone() {
-    return members.stream().map(node -> new Candidate(node, Long.MAX_VALUE, false)).toList();
+    return members.stream().map(node -> new Candidate(node, Long.MAX_VALUE, false, 0)).toList();
   }
 
   private static boolean enoughWorkers(Collection<Candidate> available, int useful) {
@@ -175,7 +176,7 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
   }
 
   private static Stream<Member> workers(Collection<Candidate> available) {
-    return available.stream().map(Candidate::member).filter(node -> !node.voter());
+    return available.stream().filter(node -> !node.member.voter()).sorted(Comparator.comparingLong(Candidate::slowness)).map(Candidate::member);
   }
 
   private static List<Candidate> withRoom(Collection<Candidate> available, Needs needs, int ranks) {

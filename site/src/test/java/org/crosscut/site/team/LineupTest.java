@@ -1,5 +1,6 @@
 package org.crosscut.site.team;
 
+import java.util.ArrayList;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -33,7 +34,7 @@ class LineupTest {
 
   private static List<Candidate> up(List<Member> nodes, Member... prepared) {
     return nodes.stream()
-        .map(node -> new Candidate(node, ROOM, List.of(prepared).contains(node)))
+        .map(node -> new Candidate(node, ROOM, List.of(prepared).contains(node), 0))
         .toList();
   }
 
@@ -99,6 +100,27 @@ class LineupTest {
             .map(spare -> spare.member().name())
             .filter(name -> !full.contains(name))
             .toList());
+  }
+
+  @Test
+  void theWorkerThatWasSlowestIsTheNextRoundsSpareUntilItsRecordHasFaded() {
+    List<Member> all = withWorkers(4, A);
+    List<Slowness> records = Stream.generate(Slowness::new).limit(4).toList();
+    long[] cpuMillis = {20_000, 30_000, 21_000, 28_000};
+    List<String> spares = new ArrayList<>();
+    for (int round = 0; round < 5; round++) {
+      List<Candidate> available =
+          IntStream.range(0, 4)
+              .mapToObj(n -> new Candidate(all.get(n + 1), ROOM, true, records.get(n).millis()))
+              .toList();
+      List<String> team = team(new Lineup(all, A, true), available, 3);
+      for (int n = 0; n < 4; n++) {
+        if (team.contains("w" + n)) records.get(n).finished(team.indexOf("w" + n), cpuMillis[n]);
+        else spares.add("w" + n);
+        records.get(n).endRound();
+      }
+    }
+    assertEquals(List.of("w3", "w1", "w1", "w3", "w1"), spares);
   }
 
   @Test
