@@ -57,8 +57,7 @@ class WorkersTest {
     PARTED
   }
 
-  /** {@code other} is the node that it is parted from. */
-  private record Blow(String site, String stage, Fault fault, String victim, String other) {}
+  private record Blow(String site, String stage, Fault fault, int rank) {}
 
   private static HostFaults hosts;
   private static Scene scene;
@@ -92,7 +91,7 @@ class WorkersTest {
     for (String site : SITES) {
       assertEquals(RANKS, leaderOf(site).team().size());
       assertFalse(leaderOf(site).team().contains(leaderOf(site).node()));
-      assertTrue(log(worker(site, 1)).contains("rank=1/3 stage="));
+      assertTrue(log(leaderOf(site).team().get(1)).contains("/3 stage="));
     }
   }
 
@@ -103,7 +102,7 @@ class WorkersTest {
     List<Blow> blows =
         IntStream.range(0, SITES.size()).mapToObj(at -> blow(row, at, turn.getLast())).toList();
     List<Integer> logged = SITES.stream().map(site -> leadersLog(site).length()).toList();
-    blows.forEach(blow -> hosts.holdAtStage(blow.victim, blow.stage));
+    blows.forEach(blow -> workers(blow.site).forEach(node -> hosts.holdAtStage(node, blow.stage)));
     long round = scene.client().startRound(RoundRequest.of(Scene.K));
     Manifest published;
     try {
@@ -138,37 +137,48 @@ class WorkersTest {
       rank = 0;
       fault = fault == Fault.PARTED ? Fault.KILLED : fault;
     }
-    // Rank 0 takes part in every reduction, so every stage has a message between these two.
-    String other = worker(site, rank == 0 ? 1 : 0);
-    return new Blow(site, STAGES.get(row).get(place), fault, worker(site, rank), other);
+    return new Blow(site, STAGES.get(row).get(place), fault, rank);
   }
 
+  /** The team is known only once it runs, so all workers are held until then. */
   private static Blow strike(Blow blow) {
-    assertTrue(Tasks.await(PATIENCE, () -> hosts.isHeldAt(blow.victim, blow.stage)), "" + blow);
+    List<String> workers = workers(blow.site);
+    awaitHeld(workers, blow);
+    List<String> team = leaderOf(blow.site).team();
+    String victim = team.get(blow.rank % team.size());
+    // Rank 0 takes part in every reduction, so every stage has a message between these two.
+    String other = team.get(victim.equals(team.getFirst()) ? 1 : 0);
+    awaitHeld(List.of(victim), blow);
     switch (blow.fault) {
-      case KILLED -> cluster.kill(blow.victim);
-      case PAUSED -> cluster.pause(blow.victim);
+      case KILLED -> cluster.kill(victim);
+      case PAUSED -> cluster.pause(victim);
       case PARTED -> {
-        hosts.cutFromPort(blow.victim, rpcPort(blow.other));
-        hosts.cutFromPort(blow.other, rpcPort(blow.victim));
+        hosts.cutFromPort(victim, rpcPort(other));
+        hosts.cutFromPort(other, rpcPort(victim));
       }
     }
-    hosts.holdAtStage(blow.victim, "");
-    if (blow.fault == Fault.KILLED) cluster.launch(blow.victim);
+    workers.forEach(node -> hosts.holdAtStage(node, ""));
+    if (blow.fault == Fault.KILLED) cluster.launch(victim);
     return blow;
+  }
+
+  private static void awaitHeld(List<String> anyOf, Blow blow) {
+    assertTrue(
+        Tasks.await(PATIENCE, () -> anyOf.stream().anyMatch(n -> hosts.isHeldAt(n, blow.stage))),
+        blow + leadersLog(blow.site));
   }
 
   private static Blow heal(Blow blow) {
-    hosts.holdAtStage(blow.victim, "");
-    hosts.cutFromPort(blow.victim, 0);
-    hosts.cutFromPort(blow.other, 0);
-    if (blow.fault == Fault.PAUSED) cluster.resume(blow.victim);
+    for (String node : workers(blow.site)) {
+      hosts.holdAtStage(node, "");
+      hosts.cutFromPort(node, 0);
+      if (blow.fault == Fault.PAUSED) cluster.resume(node);
+    }
     return blow;
   }
 
-  /** Workers take ranks in the order of their names. */
-  private static String worker(String site, int rank) {
-    return site + "-" + (rank + 2);
+  private static List<String> workers(String site) {
+    return IntStream.rangeClosed(0, RANKS).mapToObj(n -> site + "-" + (n + 2)).toList();
   }
 
   private static int rpcPort(String node) {

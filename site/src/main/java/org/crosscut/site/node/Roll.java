@@ -260,7 +260,8 @@ final class Roll {
     for (Mate mate : mates.values()) {
       long roomBytes = mate.answer == null ? Long.MAX_VALUE : mate.answer.roomBytes();
       long slowness = mate.answer == null ? 0 : mate.answer.slowness();
-      if (wanted.test(mate)) found.add(new Candidate(mate.member, roomBytes, mate.prepared, slowness));
+      if (wanted.test(mate))
+        found.add(new Candidate(mate.member, roomBytes, mate.prepared, slowness));
     }
     return found;
   }

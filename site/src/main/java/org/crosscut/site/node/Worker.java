@@ -1,6 +1,5 @@
 package org.crosscut.site.node;
 
-import org.crosscut.site.team.Slowness;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.node.Orders.Plan;
 import org.crosscut.site.team.Shortfall;
+import org.crosscut.site.team.Slowness;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -14,9 +14,9 @@ import org.crosscut.site.NodeConfig.Member;
  * Which of a site's nodes compute, as {@code self} arranges it when it leads. No node is given a
  * rank that its heap cannot hold.
  *
- * <p>Where there are enough workers, only they compute, and the slowest few are kept as spares. Otherwise
- * voters do too, but of those on one machine only one. With all the cores it is faster than they
- * would be together, and the others need neither its heap nor its compiled code.
+ * <p>Where there are enough workers, only they compute, and the slowest few are kept as spares.
+ * Otherwise voters do too, but of those on one machine only one. With all the cores it is faster
+ * than they would be together, and the others need neither its heap nor its compiled code.
  *
  * <p>A round's pauses hold up every client of the node that runs it. So the leader leaves its place
  * to a follower on its machine. If it has clients, it also leaves it empty while followers compute
@@ -106,7 +106,8 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
         .sorted(
             Comparator.<Candidate, Boolean>comparing(node -> node.member.voter())
                 .thenComparing(node -> node.member.equals(self))
-                .thenComparing(node -> !node.prepared).thenComparingLong(Candidate::slowness))
+                .thenComparing(node -> !node.prepared)
+                .thenComparingLong(Candidate::slowness))
         .toList();
   }
 
@@ -176,7 +177,10 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
   }
 
   private static Stream<Member> workers(Collection<Candidate> available) {
-    return available.stream().filter(node -> !node.member.voter()).sorted(Comparator.comparingLong(Candidate::slowness)).map(Candidate::member);
+    return available.stream()
+        .filter(node -> !node.member.voter())
+        .sorted(Comparator.comparingLong(Candidate::slowness))
+        .map(Candidate::member);
   }
 
   private static List<Candidate> withRoom(Collection<Candidate> available, Needs needs, int ranks) {
