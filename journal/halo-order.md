@@ -29,3 +29,5 @@ went from 40, 41 and 24 s to 34, 27 and 18 s.
 
 The filter's nine refreshes (76 MB) and the probe's three (45 MB) remain, as fewer or coarser ones would change the error. The hub could merge an unmeasured sample while the banks measure,
 for about 7 s, but a repair would then cost it the merge again.
+
+A bank on one rank gains nothing from all this, as its blocks fit the cache. Side by side on a share of the stand-in's size, building and sampling took 3% more CPU than as released, which is within the noise.
