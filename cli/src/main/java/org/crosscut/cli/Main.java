@@ -54,6 +54,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RotateTokenCommand.class,
       RenewCommand.class,
       AddWorkersCommand.class,
+      RetireCommand.class,
       HostsCommand.class,
       TrustCommand.class,
       NodeCommand.class,

@@ -169,6 +169,13 @@ class OwnSiteTest {
       assertTrue(Tasks.await(PATIENCE, () -> reportsExpiry(node, Instant.parse(until))), node);
     }
     awaitHealthy("north");
+
+    refuse("still running", "retire", north, "north-4");
+    assertContains(succeed("add-workers", north, "north", "localhost"), "north-5");
+    succeed("retire", north, "north-5");
+    assertContains(succeed("add-workers", north, "north", "localhost"), "north-6");
+    succeed("retire", north, "north-6");
+    assertContains(awaitHealthy("north"), "4 of 4 nodes");
   }
 
   @Test

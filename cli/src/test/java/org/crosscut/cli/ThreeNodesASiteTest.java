@@ -195,6 +195,13 @@ class ThreeNodesASiteTest {
 
       assertTrue(succeed("status", folder()).matches("(?s).*bank1-4 +worker +ready.*"));
       assertEquals(before, old.stream().map(cluster::process).toList());
+
+      refuse("is a voter", "retire", folder(), "bank1-1");
+      assertContains(succeed("add-workers", folder(), "bank1"), "bank1-5 joined");
+      cluster.kill("bank1-5");
+      refuse("not healthy", "status", folder(), "--check");
+      succeed("retire", folder(), "bank1-5");
+      assertFalse(succeed("status", folder(), "--check").contains("bank1-5"));
     }
   }
 

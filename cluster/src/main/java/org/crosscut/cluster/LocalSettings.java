@@ -1,5 +1,6 @@
 package org.crosscut.cluster;
 
+import java.util.stream.Stream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,9 +22,10 @@ import org.crosscut.site.Tokens;
  * @param basePort the start of its {@link PortBlock}
  * @param linkToken the secret that commands the link process
  * @param added the workers that joined later, in order
+ * @param retired the workers that have left for good; their numbers and ports stay taken
  */
 record LocalSettings(
-    int version, ClusterSpec spec, int basePort, String linkToken, List<Added> added) {
+    int version, ClusterSpec spec, int basePort, String linkToken, List<Added> added, List<String> retired) {
   private static final int VERSION = 1;
   private static final String NAME = "local.json";
 
@@ -32,6 +34,7 @@ record LocalSettings(
 
   LocalSettings {
     added = List.copyOf(Objects.requireNonNullElse(added, List.of()));
+    retired = List.copyOf(Objects.requireNonNullElse(retired, List.of()));
     if (version != VERSION) {
       throw new IllegalArgumentException("expected version " + VERSION + ", found " + version);
     }
@@ -41,7 +44,7 @@ record LocalSettings(
   static PortBlock makeCluster(ClusterFolder folder, ClusterSpec spec) {
     PortBlock block = PortBlock.claimAny(spec.nodes());
     LocalSettings settings =
-        new LocalSettings(VERSION, spec, block.base(), Tokens.draw(), List.of());
+        new LocalSettings(VERSION, spec, block.base(), Tokens.draw(), List.of(), List.of());
     folder.make(settings.topology(), settings.shared());
     settings.write(folder.path());
     return block;
@@ -77,7 +80,13 @@ record LocalSettings(
           Topology.member(
               worker.site, members.size() + 1, Topology.LOOPBACK, worker.firstPort, false, apart));
     }
+    sites.values().forEach(members -> members.removeIf(node -> retired.contains(node.name())));
     return new Topology(sites);
+  }
+
+  LocalSettings retiring(String worker) {
+    List<String> all = Stream.concat(retired.stream(), Stream.of(worker)).distinct().toList();
+    return new LocalSettings(version, spec, basePort, linkToken, added, all);
   }
 
   /** With a further worker at each of these sites, on the block's ports. */
@@ -88,7 +97,7 @@ record LocalSettings(
       all.add(new Added(site, port));
       port += Topology.PORTS_A_NODE;
     }
-    return new LocalSettings(version, spec, basePort, linkToken, all);
+    return new LocalSettings(version, spec, basePort, linkToken, all, retired);
   }
 
   /** For a new start, on the same ports where they are free. Adds its claims to {@code claims}. */
@@ -97,10 +106,10 @@ record LocalSettings(
     int base = claims.getLast().base();
     if (base == basePort
         && added.stream().allMatch(worker -> PortBlock.isFreeFrom(worker.firstPort))) {
-      return new LocalSettings(version, wanted, base, linkToken, added);
+      return new LocalSettings(version, wanted, base, linkToken, added, retired);
     }
     claims.add(PortBlock.claimAny(added.size()));
-    return new LocalSettings(version, wanted, base, linkToken, List.of())
+    return new LocalSettings(version, wanted, base, linkToken, List.of(), retired)
         .adding(added.stream().map(Added::site).toList(), claims.getLast());
   }
 

@@ -31,7 +31,7 @@ public final class NewWorkers {
       NodeConfig voter = voterConfig(folder, site);
       Map<String, Integer> lastPorts = lastPortsTaken(folder);
       int firstPort = voter.voters().stream().mapToInt(Member::httpPort).min().orElseThrow();
-      long before = ClusterFile.read(folder.path()).site(site).all().count();
+      long before = lastNumber(folder, site);
       for (String host : hosts) {
         int port = lastPorts.getOrDefault(host, firstPort - 1) + 1;
         added.add(Topology.member(site, before + added.size() + 1, host, port, false, false));
@@ -41,6 +41,18 @@ public final class NewWorkers {
       write(folder, site, added);
     });
     return added;
+  }
+
+  /** A retired worker's folder stays, so that its name, which it has a key for, is not reused. */
+  private static long lastNumber(ClusterFolder folder, String site) {
+    List<String> listed =
+        ClusterFile.read(folder.path()).site(site).all().map(ClusterFile.Node::name).toList();
+    long last = listed.size();
+    while (listed.contains(site + "-" + (last + 1))
+        || Files.exists(folder.node(site + "-" + (last + 1)))) {
+      last++;
+    }
+    return last;
   }
 
   /** Workers of a local cluster, on the block's ports. The lock must be held. */
@@ -78,20 +90,29 @@ public final class NewWorkers {
 
   private static NodeConfig configOf(Member worker, NodeConfig voter) {
     Path data = Path.of(voter.data());
-    return new NodeConfig(
-        NodeConfig.VERSION,
-        voter.site(),
+    return configOf(
+        voter,
         worker.name(),
         (data.endsWith(voter.name()) ? data.resolveSibling(worker.name()) : data).toString(),
-        voter.keys(),
-        voter.bind(),
-        voter.banks(),
-        Stream.concat(voter.voters().stream(), Stream.of(worker)).toList(),
-        voter.gateways(),
-        voter.link(),
-        voter.audit(),
-        voter.capture(),
-        voter.policy());
+        Stream.concat(voter.voters().stream(), Stream.of(worker)).toList());
+  }
+
+  /** The settings that a site's nodes share, with those in which they differ. */
+  static NodeConfig configOf(NodeConfig shared, String name, String data, List<Member> members) {
+    return new NodeConfig(
+        NodeConfig.VERSION,
+        shared.site(),
+        name,
+        data,
+        shared.keys(),
+        shared.bind(),
+        shared.banks(),
+        members,
+        shared.gateways(),
+        shared.link(),
+        shared.audit(),
+        shared.capture(),
+        shared.policy());
   }
 
   private static void requireReachable(NodeConfig voter, List<Member> workers) {

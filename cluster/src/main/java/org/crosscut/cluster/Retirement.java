@@ -1,0 +1,71 @@
+package org.crosscut.cluster;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Folders;
+import org.crosscut.client.http.ClusterClient;
+import org.crosscut.client.http.ClusterFile;
+import org.crosscut.site.NodeConfig;
+
+/** Takes a worker out of a cluster's folder. It holds no data, and rounds already do without it. */
+public final class Retirement {
+  private Retirement() {}
+
+  /**
+   * Stops a local worker first. One on a real host must have been stopped there.
+   *
+   * @return the nodes whose configuration here named the worker, and no longer does
+   */
+  public static List<String> retire(LocalCluster cluster, String worker) {
+    ClusterFolder folder = cluster.folder();
+    ClusterClient client = cluster.client();
+    String site = client.file().siteOf(worker);
+    if (client.site(site).nodes().contains(worker)) {
+      throw new Failure(worker + " is a voter, and a site's voters are fixed. See 'replace'.");
+    }
+    if (client.file().link() != null) {
+      cluster.stop(worker);
+    } else if (client.site(site).nodes().stream()
+        .flatMap(voter -> client.site(site).status(voter).stream())
+        .anyMatch(status -> status.vouchesFor(worker))) {
+      throw new Failure(worker + " is still running. Stop it on its host first.");
+    }
+    List<String> changed = new ArrayList<>();
+    folder.locked(() -> changed.addAll(unlist(folder, site, worker)));
+    return changed;
+  }
+
+  /** cluster.json goes last, so that a retirement that was cut short can be run again. */
+  private static List<String> unlist(ClusterFolder folder, String site, String worker) {
+    if (LocalSettings.exist(folder.path())) {
+      LocalSettings.read(folder.path()).retiring(worker).write(folder.path());
+    }
+    ClusterFile file = ClusterFile.read(folder.path());
+    ClusterFile.Site old = file.site(site);
+    var workers = old.workers().stream().filter(node -> !node.name().equals(worker)).toList();
+    var rest = new ClusterFile.Site(old.ca(), old.token(), old.roleTokens(), old.nodes(), workers);
+    List<String> changed =
+        rest.all()
+            .map(ClusterFile.Node::name)
+            .filter(node -> dropMember(folder.config(node), worker))
+            .toList();
+    file.withSite(site, rest).write(folder.path());
+    return changed;
+  }
+
+  private static boolean dropMember(Path file, String worker) {
+    if (!Files.exists(file)) {
+      return false;
+    }
+    NodeConfig config = Folders.readJson(file, NodeConfig.class);
+    var members = config.members().stream().filter(node -> !node.name().equals(worker)).toList();
+    if (members.equals(config.members())) {
+      return false;
+    }
+    Folders.writeJson(file, NewWorkers.configOf(config, config.name(), config.data(), members));
+    return true;
+  }
+}
