@@ -1,0 +1,29 @@
+package org.crosscut.net.raft;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class VoterFolderTest {
+  /** An order from the future was given under a wrong clock, and must not last until that date. */
+  @ParameterizedTest
+  @CsvSource({"0,true", "5,true", "-5,true", "11,false", "-11,false", "-525600,false"})
+  void anOverrulingHoldsOnlyNearItsOwnTime(int minutesAgo, boolean holds, @TempDir Path folder)
+      throws IOException {
+    VoterFolder.overrule(folder);
+    Instant ordered = Instant.now().minus(Duration.ofMinutes(minutesAgo));
+    Files.setLastModifiedTime(folder.resolve("overrule"), FileTime.from(ordered));
+    try (VoterFolder voter = new VoterFolder(LogConfig.of(folder, "a", List.of("a")))) {
+      assertEquals(holds, voter.overruled());
+    }
+  }
+}
