@@ -33,14 +33,14 @@ question for the user. Swapping day and month in the same form still passes as a
 
 **Overlaps.** Exports of "the last seven days" are neither a prefix nor a suffix of each other. The 16 least digests of
 each file's whole rows find them with no second reading, if rows have dates. Two shared samples refuse the file. The
-client cannot tell which rows are shared, so it cannot add the rest.
+client cannot tell which rows are shared, so it cannot add the rest. [Landmarks](#what-still-counted-twice) have since replaced the samples.
 
 **A wrong guess.** I recorded a load only at banks that it sent rows to. A test that grew a file twice then failed: a bank
 with no new rows on the second day could not place the third day's file. Now it gets an empty batch.
 
 **Whose file.** Refusing every single file in which one bank is at an end of each row would refuse most three-line
 examples. Refusing at the second bank's file is too late, since the first has already sent its mirrors to their payers. So
-the first is refused if its name says so, or if it has ten rows or more. Smaller ones with no telling name still double.
+the first is refused if its name says so, or if it has ten rows or more. Smaller ones are [caught at the second file](#what-still-counted-twice).
 
 ## One set of rules
 
@@ -86,3 +86,35 @@ a test. The last row also lets ids with inner spaces take the short cut for plai
 An apostrophe before `= + - @` is the usual guard. It is not enough where a spreadsheet splits at semicolons, so it also goes
 after those, tabs and line breaks. It can be undone, which Parquet and `verify` need. `*.spreadsheet.csv` still has
 `="007"`: a formula in form, but one constant, and the only way to keep leading zeros there.
+
+## What still counted twice
+
+Four cases were left by the above, and each has since been narrowed.
+
+**Small exports.** The second file is not too late after all: nothing has doubled until it is sent. A note now has,
+for each bank that may have exported the file, the sum of its rows with each peer. Two files are refused if such a sum
+is equal, they may be different banks', and one was only guessed to be for all banks. Days written in the same form
+tell two nights apart. Lowering the ten rows would have refused small files that are for all banks. Two undated
+exports with exactly the same transfers, and references of the same form, still pass as two nights.
+
+**Overlaps.** Comparing two samples of 16 missed overlaps below a third, and all undated ones.
+
+| Option | Finds | Cost |
+|---|---|---|
+| A digest of every row at the bank | All | 8 bytes a row, for ever |
+| Any run of equal rows | All but short ones | Refuses undated standing orders every month |
+| **48 landmarks a load, against every row of the new file** | Three rows at either end; about 7% inside | 384 bytes a load, and 8 bytes a row of temporary file |
+
+Undated rows must also line up: every landmark that would fall inside the new file must be there. So orders that recur
+among new rows pass. A short excerpt from the inside of a load cannot be known from anything that a bank keeps.
+
+**Keys of release 0.2** were dropped a week after the upgrade. They never grow, so they now stay until their transfers are
+erased. After the week they answer only batches that are part of a load, so a feed may still reuse a key. Keys that
+0.2 had itself forgotten are gone, and those loads still double.
+
+**Hexadecimal ids.** If a bank has such keys and a Parquet file has unmarked ids, the client reads it again as 0.2 did
+and asks for its first keys. Tried with the real release: loaded, upgraded, and refused. Resuming under the old ids
+was rejected, as it would add accounts that no later file can name.
+
+**Two currencies** now refuse a round as well, by the path that a restored bank uses. **The spreadsheet literal** is
+kept only for ids that cannot end it or its cell; others are inert text. No spreadsheet program was run on these files.

@@ -1,6 +1,5 @@
 package org.crosscut.cluster;
 
-import java.util.stream.Stream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
 import org.crosscut.client.http.ClusterFile;
@@ -25,7 +25,12 @@ import org.crosscut.site.Tokens;
  * @param retired the workers that have left for good; their numbers and ports stay taken
  */
 record LocalSettings(
-    int version, ClusterSpec spec, int basePort, String linkToken, List<Added> added, List<String> retired) {
+    int version,
+    ClusterSpec spec,
+    int basePort,
+    String linkToken,
+    List<Added> added,
+    List<String> retired) {
   private static final int VERSION = 1;
   private static final String NAME = "local.json";
 

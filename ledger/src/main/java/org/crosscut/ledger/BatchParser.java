@@ -86,7 +86,7 @@ final class BatchParser {
       throw new BadBatch(misread.line(), misread.getMessage() + remedy(misread.doubt()));
     }
     return new Batch(
-        Arrays.copyOf(sha256(key.getBytes(UTF_8)), Batch.KEY_DIGEST_BYTES),
+        keyDigest(key),
         new ByteReader(sha256(csv)).readLong(),
         parser.totals(),
         parser.rows.toArray(),
@@ -270,6 +270,10 @@ final class BatchParser {
           "the batch has " + count + " rows, which do not fill its place in the load");
     }
     return new Origin(currencies.one(), currencies.firstLine(), part, payees);
+  }
+
+  static byte[] keyDigest(String key) {
+    return Arrays.copyOf(sha256(key.getBytes(UTF_8)), Batch.KEY_DIGEST_BYTES);
   }
 
   private static byte[] sha256(byte[] bytes) {

@@ -3,6 +3,7 @@ package org.crosscut.ledger;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.store.DigestRecord;
@@ -72,8 +73,11 @@ final class KeyTable implements AutoCloseable {
     return ages.totalMillis() > KEPT_MILLIS;
   }
 
-  boolean hasDated() {
-    return dated.lastPosition() > 0;
+  /** Null if there is no dated key at all. */
+  @Nullable List<String> datedAmong(List<String> keys) {
+    return dated.lastPosition() == 0
+        ? null
+        : keys.stream().filter(key -> dated.find(BatchParser.keyDigest(key)) != null).toList();
   }
 
   long heapBytes() {

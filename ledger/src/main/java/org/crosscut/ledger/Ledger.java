@@ -74,9 +74,9 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
-  /** Whether it still has idempotency keys that release 0.2 saved. */
-  public synchronized boolean hasOldKeys() {
-    return state.hasOldKeys();
+  /** What a sender should know, and which of its keys release 0.2 saved. */
+  public synchronized Holdings holdings(List<String> keys) {
+    return new Holdings(provenance().currency(), provenance().loads(), state.oldKeys(keys));
   }
 
   /**

@@ -95,8 +95,8 @@ final class LedgerState implements AutoCloseable {
     return new Verdict(batch.bodyDigest(), again);
   }
 
-  boolean hasOldKeys() {
-    return keys.hasDated();
+  @Nullable List<String> oldKeys(List<String> asked) {
+    return keys.datedAmong(asked);
   }
 
   private Verdict save(long position, Stamp stamp, Batch batch) throws IOException {

@@ -43,8 +43,8 @@ public final class Provenance {
     return currency;
   }
 
-  public synchronized Holdings holdings() {
-    return new Holdings(currency, List.copyOf(loads.values()));
+  public synchronized List<Load> loads() {
+    return List.copyOf(loads.values());
   }
 
   public synchronized Payees payees(int bank) {

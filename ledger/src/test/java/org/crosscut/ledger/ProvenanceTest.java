@@ -3,6 +3,7 @@ package org.crosscut.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -50,7 +51,7 @@ class ProvenanceTest {
     assertEquals(2, bank.ledger.ownedRows());
 
     passDays(22, 30);
-    assertEquals(List.of(), bank.ledger.provenance().holdings().loads());
+    assertEquals(List.of(), bank.ledger.provenance().loads());
   }
 
   @Test
@@ -69,9 +70,10 @@ class ProvenanceTest {
     assertTrue(submit("first", part(1, 1), "a,x,a,y,1").replayed());
     assertFalse(bank.submit("reused", "a,x,a,z,2").replayed());
     assertEquals(4, bank.ledger.ownedRows());
+    assertEquals(List.of("last"), bank.ledger.holdings(List.of("last", "other")).oldKeys());
 
     passDays(22, 30);
-    assertFalse(bank.ledger.hasOldKeys());
+    assertNull(bank.ledger.holdings(List.of("first")).oldKeys());
   }
 
   @Test

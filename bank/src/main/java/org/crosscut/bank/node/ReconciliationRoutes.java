@@ -1,6 +1,7 @@
 package org.crosscut.bank.node;
 
 import java.util.List;
+import java.util.Objects;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Payees;
 import org.crosscut.ledger.PeerTotals;
@@ -32,7 +33,8 @@ final class ReconciliationRoutes {
         Api.INGEST,
         request -> {
           voter.log().awaitCurrent();
-          Api.json(request, ledger.provenance().holdings());
+          String keys = Objects.requireNonNullElse(request.queryParam("old_keys"), "");
+          Api.json(request, ledger.holdings(List.of(keys.split(","))));
         });
   }
 

@@ -1,5 +1,7 @@
 package org.crosscut.client.ingest;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
@@ -7,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -143,6 +146,40 @@ final class Filling implements AutoCloseable {
         .filter(bank -> file.holder().orElse(bank) == bank && spools.get(bank).rows() > 0)
         .boxed()
         .toList();
+  }
+
+  /**
+   * Refuses a file that release 0.2 loaded under other ids, and so under other keys.
+   *
+   * @param hasAny whether a bank has any of these keys from that release
+   */
+  void refuseIfLoadedAsHex(BiPredicate<Integer, List<String>> hasAny) {
+    Map<Integer, List<String>> keys = file.asRelease02().map(this::firstKeys).orElse(Map.of());
+    if (keys.entrySet().stream().anyMatch(bank -> hasAny.test(bank.getKey(), bank.getValue()))) {
+      throw new Failure(
+          ("%s was loaded, wholly or in part, by release 0.2, which read its ids as hexadecimal"
+                  + " (0x...). They are now read as text, so its transfers would count twice. To"
+                  + " load it all the same, give a new --load-id.")
+              .formatted(file.path()));
+    }
+  }
+
+  /** A load that saved anything at a bank saved one of the batches that it first sent at once. */
+  private Map<Integer, List<String>> firstKeys(InputFile old) {
+    List<Spool> own = banks.stream().map(_ -> new Spool()).toList();
+    try (Filling again = new Filling(old, loadId, banks, own, _ -> {})) {
+      again.read();
+      return again.banks().stream()
+          .collect(toMap(bank -> bank, bank -> own.get(bank).firstKeys(Sender.BATCHES_IN_FLIGHT)));
+    } catch (Failure refused) {
+      // That release would have refused it too, unless the fault is this machine's.
+      if (refused.getCause() != null) {
+        throw refused;
+      }
+      return Map.of();
+    } finally {
+      own.forEach(Spool::close);
+    }
   }
 
   long owned() {

@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
@@ -127,6 +128,9 @@ public final class Ingest implements AutoCloseable {
     if (!currency.isEmpty()) {
       checkCurrency(cluster, held);
     }
+    if (held.values().stream().anyMatch(holdings -> holdings.oldKeys() != null)) {
+      refuseIfLoadedAsHex((bank, keys) -> hasOldKey(cluster, bank, keys));
+    }
     List<Sender> senders = new ArrayList<>();
     files.forEach(file -> senders.addAll(plan(file.filling, cluster, held, resume)));
     long unsent = senders.stream().mapToLong(Sender::rows).sum();
@@ -143,6 +147,17 @@ public final class Ingest implements AutoCloseable {
               .formatted(failure.getMessage(), saved.get(), rows()),
           failure);
     }
+  }
+
+  void refuseIfLoadedAsHex(BiPredicate<Integer, List<String>> hasAnyKey) {
+    files.forEach(file -> file.filling.refuseIfLoadedAsHex(hasAnyKey));
+  }
+
+  private boolean hasOldKey(ClusterClient cluster, int bank, List<String> keys) {
+    Request request = Request.get("/v1/loads?old_keys=" + String.join(",", keys));
+    List<String> found =
+        cluster.site(banks.get(bank)).send(request).orFail().as(Holdings.class).oldKeys();
+    return found != null && !found.isEmpty();
   }
 
   private List<Sender> plan(

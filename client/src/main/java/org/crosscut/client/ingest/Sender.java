@@ -22,7 +22,7 @@ import org.crosscut.ledger.Load.Rows;
 /** Sends one bank the rows that it lacks, several batches at a time. */
 record Sender(SiteClient bank, Spool spool, String currency, List<Step> steps) {
   /** Enough for one batch each to be crossing, parsed, replicated and applied, and some spare. */
-  private static final int BATCHES_IN_FLIGHT = 12;
+  static final int BATCHES_IN_FLIGHT = 12;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final Duration PATIENCE = Duration.ofSeconds(60);

@@ -111,7 +111,15 @@ final class Spool implements AutoCloseable {
   }
 
   String key(Batch batch) {
-    return prefix + "-" + batch.firstRow() + "-" + batch.range().last();
+    return key(batch.firstRow(), batch.rows());
+  }
+
+  List<String> firstKeys(int count) {
+    return places.stream().limit(count).map(place -> key(place.firstRow, place.rows)).toList();
+  }
+
+  private String key(long firstRow, int rows) {
+    return prefix + "-" + firstRow + "-" + (firstRow + rows - 1);
   }
 
   @Override

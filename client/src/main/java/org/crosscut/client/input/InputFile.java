@@ -31,6 +31,7 @@ public final class InputFile {
   private final Map<String, Integer> members = new HashMap<>();
   private final List<String> banks;
   private final int holder;
+  private boolean asRelease02;
 
   /**
    * What a file held.
@@ -133,8 +134,22 @@ public final class InputFile {
     return read(bank -> members.getOrDefault(bank, RowReader.OUTSIDER), sink);
   }
 
+  /** The file as release 0.2 read it, if that gave other ids: unmarked bytes were hexadecimal. */
+  public Optional<InputFile> asRelease02() {
+    try (Table table = Table.open(path, options, holderName != null)) {
+      InputFile old = new InputFile(path, options, holderName, banks);
+      old.asRelease02 = true;
+      return table.readAsRelease02() ? Optional.of(old) : Optional.empty();
+    } catch (IOException failure) {
+      throw unreadable(failure);
+    }
+  }
+
   Summary read(ToIntFunction<String> bankIndex, BiConsumer<Transfer, String[]> sink) {
     try (Table table = Table.open(path, options, holderName != null)) {
+      if (asRelease02) {
+        table.readAsRelease02();
+      }
       try {
         RowReader rows = new RowReader(table, options, holderName, bankIndex);
         long transfers = readRows(table, rows, sink);

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReadStore;
@@ -20,6 +21,7 @@ import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.DummyRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -36,6 +38,7 @@ final class ParquetTable implements Table {
   private final MessageType schema;
   private final Layout layout;
   private final int[] flatFields;
+  private boolean unmarkedAsHex;
   private List<ColumnReader> columns = List.of();
   private long leftInGroup;
   private long row;
@@ -99,6 +102,16 @@ final class ParquetTable implements Table {
   }
 
   @Override
+  public boolean readAsRelease02() {
+    unmarkedAsHex = true;
+    return Stream.of(Column.FROM_ACCOUNT, Column.TO_ACCOUNT)
+        .map(column -> schema.getType(layout.field(column)).asPrimitiveType())
+        .anyMatch(type ->
+            type.getPrimitiveTypeName().javaType == Binary.class
+                && type.getLogicalTypeAnnotation() == null);
+  }
+
+  @Override
   public Layout layout() {
     return layout;
   }
@@ -147,7 +160,7 @@ final class ParquetTable implements Table {
     leftInGroup = group.getRowCount();
   }
 
-  private static String textOf(ColumnReader value) {
+  private String textOf(ColumnReader value) {
     ColumnDescriptor column = value.getDescriptor();
     if (value.getCurrentDefinitionLevel() < column.getMaxDefinitionLevel()) {
       return "";
@@ -164,7 +177,7 @@ final class ParquetTable implements Table {
               : String.valueOf(value.getDouble());
       case INT96 -> type.stringifier().stringify(value.getBinary());
       case BINARY, FIXED_LEN_BYTE_ARRAY ->
-          type.getLogicalTypeAnnotation() == null
+          type.getLogicalTypeAnnotation() == null && !unmarkedAsHex
               ? textOf(value.getBinary().getBytes())
               : type.stringifier().stringify(value.getBinary());
     };

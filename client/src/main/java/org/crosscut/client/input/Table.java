@@ -16,6 +16,11 @@ interface Table extends Closeable {
 
   Layout layout();
 
+  /** Reads on as release 0.2 would, and says whether that may give other account ids. */
+  default boolean readAsRelease02() {
+    return false;
+  }
+
   /** The next row, or null at the end. */
   @Nullable TableRow next() throws IOException;
 

@@ -1,7 +1,9 @@
 package org.crosscut.client.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -9,8 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
@@ -78,6 +82,24 @@ class IngestTest {
     assertEquals(
         "4c32652017169d43ca33ee2ee0ed2425-1-2",
         keyAtFirstBank(HEADER + "a,\"x,y\",a,z,1.50,Jan\n".repeat(2), ""));
+  }
+
+  /** The key is the one that release 0.2 sends for this file. */
+  @Test
+  void aFileThatTheLastReleaseLoadedUnderHexadecimalIdsIsRefused() {
+    Path file = Path.of("src/test/resources/unmarked-ids.parquet");
+    Map<String, String> banks = Map.of("0x61", "a", "0x62", "b");
+    var options =
+        new InputOptions(Map.of(), null, banks, null, Map.of(), Set.of(), UTF_8, false, null);
+    TransferInput input = TransferInput.open(file, options, List.of("a", "b"));
+    BiPredicate<Integer, List<String>> saved =
+        (_, keys) -> keys.contains("a0827667ca162efd7f2ff88737aa1acf-1-1");
+    try (Ingest same = Ingest.check(input, "", Reporter.SILENT);
+        Ingest anew = Ingest.check(input, "anew", Reporter.SILENT)) {
+      Failure refusal = assertThrows(Failure.class, () -> same.refuseIfLoadedAsHex(saved));
+      assertTrue(String.valueOf(refusal.getMessage()).contains("--load-id"));
+      anew.refuseIfLoadedAsHex(saved);
+    }
   }
 
   /** A title line keeps a file from the short cut, and changes nothing else. */
