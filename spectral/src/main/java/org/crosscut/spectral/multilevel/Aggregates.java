@@ -31,7 +31,7 @@ record Aggregates(Graph graph, double[] faint, double[] volume, double[] account
   }
 
   Search.Layer layer() {
-    return new Search.Layer(graph, volume, cuts());
+    return new Search.Layer(graph, accounts, volume, cuts());
   }
 
   /**

@@ -44,7 +44,7 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
 
   /** Cuts the communities into new aggregates, and searches on from where the draft was. */
   Draft recut(Draft draft, long seed) {
-    return recut(bySlot(draft), core, new Goal(k, votes.noiseRetention(), false), seed);
+    return recut(bySlot(draft), core, goal(k, false), seed);
   }
 
   /** Cuts the chosen communities into so many pieces in all. Other vertices get no label. */
@@ -54,8 +54,7 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
         Vertices.map(
             community.length,
             v -> community[v] >= 0 && chosen[community[v]] ? Regions.FREE : Regions.OUT);
-    Goal goal = new Goal(pieces, votes.noiseRetention(), true);
-    return recut(community, Core.of(graph, core.trees(), label, 0), goal, seed);
+    return recut(community, Core.of(graph, core.trees(), label, 0), goal(pieces, true), seed);
   }
 
   /** The same communities with straighter borders. Rings stay as they are. */
@@ -76,6 +75,11 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     return community;
   }
 
+  private Goal goal(int clusters, boolean pieces) {
+    double mean = (double) Vertices.sum(graph, v -> accounts[v]) / graph.partition().total();
+    return new Goal(clusters, mean, votes.noiseRetention(), pieces);
+  }
+
   private Draft byEigenvectors(Consumer<Regions> growth, long seed) {
     int[] label = core.label().clone();
     Regions regions = new Regions(votes.graph(), label, core.rings(), core.free(), k, seed);
@@ -90,7 +94,7 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     return search(
         label,
         regions,
-        new Goal(k, votes.noiseRetention(), false),
+        goal(k, false),
         nodes ->
             SpectralClustering.coarse(
                 nodes.graph(), nodes.cuts(), nodes.volume(), Math.min(k, nodes.count())));
@@ -119,17 +123,12 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     int[] node = core.trees().inherit(label);
     IntToDoubleFunction size = v -> accounts[v] * votes.weightOfAccounts(v);
     Aggregates byVotes = Aggregates.of(votes.graph(), node, regions.count(), size);
-    Aggregates byMoney = Aggregates.of(graph, node, regions.count(), size);
+    Aggregates byMoney = Aggregates.of(graph, node, regions.count(), v -> accounts[v]);
     Search.Found found =
         team.rank() > 0
             ? Search.Found.ELSEWHERE
             : Search.run(
-                byVotes.accounts(),
-                byVotes.layer(),
-                byMoney.layer(),
-                regions.closed(),
-                first.apply(byVotes),
-                goal);
+                byVotes.layer(), byMoney.layer(), regions.closed(), first.apply(byVotes), goal);
     int[] ofNode = Collectives.broadcast(team, found.label());
     return new Draft(
         Vertices.map(graph.owned(), v -> label[v] < 0 ? -1 : ofNode[label[v]]),

@@ -69,6 +69,11 @@ final class Regions {
   /** By open region, its vertices on all ranks. */
   private long[] size;
 
+  /**
+   * Whether they began as cells. Votes are then so close that size must weigh more to stop floods.
+   */
+  private boolean sparse;
+
   private int turn;
 
   /**
@@ -133,6 +138,7 @@ final class Regions {
 
   /** The same, from the cells that a function makes of the slots that are offered to it. */
   void growFrom(Function<IntPredicate, Cells> cellsOf) {
+    sparse = true;
     mark(processors, OUT);
     Cells cells = cellsOf.apply(slot -> label[slot] == FREE);
     long[] own = new long[closed + cells.count()];
@@ -298,7 +304,8 @@ final class Regions {
     turn += Math.floorMod(-turn, TURNS_A_SWEEP);
     for (int end = turn + TURNS_A_SWEEP * series.mostSweeps; turn < end; ) {
       for (int region = closed; region < size.length; region++) {
-        ballot.weigh(region, 1 / Math.sqrt(1 + (double) size[region] * k / vertices));
+        double crowding = 1 + (double) size[region] * k / vertices;
+        ballot.weigh(region, 1 / (sparse ? crowding : Math.sqrt(crowding)));
       }
       long[] change = ballot.poll(seed, turn++, everyone);
       long moved = change[count()];

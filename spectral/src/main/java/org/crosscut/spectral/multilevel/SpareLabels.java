@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.refine.ClusterTotals;
 
 /**
  * Makes exactly k clusters of fewer communities. All methods are collective.
@@ -62,8 +63,20 @@ record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Draft
         Vertices.map(piece.length, v -> piece[v] < 0 ? draft.community()[v] : free[piece[v]]));
   }
 
+  /**
+   * Two runs may differ by a few spare labels. That matters little unless their pairs are far
+   * tighter than the communities, as the ends of one vast payment are.
+   */
   private TightPairs pairs(int[] label) {
-    return TightPairs.inCore(graph, accounts, degree, core, label, k);
+    ClusterTotals totals = ClusterTotals.measure(graph, accounts, label, k);
+    double[] conductances =
+        IntStream.range(0, k)
+            .filter(c -> totals.volume(c) > 0)
+            .mapToDouble(c -> totals.cut(c) / totals.volume(c))
+            .sorted()
+            .toArray();
+    double floor = TUNING.pairFloor() * conductances[conductances.length / 2];
+    return TightPairs.inCore(graph, accounts, degree, core, label, k, floor);
   }
 
   private int[] withTrees(int[] owned) {

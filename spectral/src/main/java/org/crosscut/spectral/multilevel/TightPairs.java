@@ -24,6 +24,9 @@ final class TightPairs {
   private final Graph graph;
   private final float[] degree;
 
+  /** Pairs with a lower conductance are taken as if it were higher, the more so the lower it is. */
+  private final double floor;
+
   /** By slot. */
   private final boolean[] mayLeave;
 
@@ -36,7 +39,8 @@ final class TightPairs {
   /** The owned vertices that their partners chose too. */
   private final int[] paired;
 
-  private TightPairs(Graph graph, float[] degree, boolean[] mayLeave) {
+  private TightPairs(Graph graph, float[] degree, boolean[] mayLeave, double floor) {
+    this.floor = floor;
     this.graph = graph;
     this.degree = degree;
     this.mayLeave = mayLeave;
@@ -60,12 +64,12 @@ final class TightPairs {
    * @param label by slot, below k; vertices with a negative one are not taken
    */
   static TightPairs inCore(
-      Graph graph, int[] accounts, float[] degree, Core core, int[] label, int k) {
+      Graph graph, int[] accounts, float[] degree, Core core, int[] label, int k, double floor) {
     boolean[] may = mayLeave(graph, accounts, degree, label, k);
     for (int slot = 0; slot < may.length; slot++) {
       may[slot] &= core.label()[slot] == Regions.FREE;
     }
-    return new TightPairs(graph, degree, may);
+    return new TightPairs(graph, degree, may, floor);
   }
 
   /**
@@ -118,7 +122,7 @@ final class TightPairs {
   static int[] ends(Graph graph, float[] degree, IntPredicate allowed, int count) {
     boolean[] may = new boolean[graph.slots()];
     IntStream.range(0, may.length).forEach(slot -> may[slot] = allowed.test(slot));
-    TightPairs pairs = new TightPairs(graph, degree, may);
+    TightPairs pairs = new TightPairs(graph, degree, may, 0);
     return pairs.endsOf(pairs.tightest(count)).map(graph::globalId).toArray();
   }
 
@@ -176,7 +180,10 @@ final class TightPairs {
   private int[] tightest(int count) {
     return lowest(
         Arrays.stream(paired).filter(v -> graph.globalId(v) < partner[v]),
-        v -> conductance(v, entry[v]),
+        v -> {
+          double own = conductance(v, entry[v]);
+          return Math.max(own, 3 * floor - 2 * own);
+        },
         count);
   }
 

@@ -6,7 +6,7 @@ import org.crosscut.graph.Graph;
 
 /**
  * Finds the accounts that serve all clusters alike. Conductance would gain if their best customers
- * followed them, out of their own communities, so refinement does not hear them.
+ * followed them, out of their own communities, so refinement hardly hears them.
  *
  * <p>They are known by their neighbours' labels, as a bank sees too few of the neighbours to go by
  * their number alone.

@@ -52,8 +52,11 @@ public final class Refinement {
 
   private static final double WEAK_CONDUCTANCE = 0.65;
 
-  /** A processor's label meanwhile. */
-  private static final int UNHEARD = Integer.MIN_VALUE;
+  /** Added to a processor's label meanwhile, which makes it negative. */
+  private static final int QUIET = Integer.MIN_VALUE;
+
+  /** What a processor's edges count for: only those follow it who pay little else. */
+  private static final float QUIET_SHARE = 0.04f;
 
   private static final int TURNS = 2;
   private static final int ROWS_A_BATCH = 64;
@@ -127,10 +130,10 @@ public final class Refinement {
 
   int[] run(int sweeps, long seed) {
     int[] processors = Processors.of(graph, label, totals);
-    Arrays.stream(processors).forEach(v -> label[v] = UNHEARD);
+    Arrays.stream(processors).forEach(v -> label[v] += QUIET);
     graph.refreshChanged(label, Arrays.stream(processors)::forEach);
     sweep(sweeps, seed);
-    Arrays.setAll(label, slot -> label[slot] == UNHEARD ? firstLabel[slot] : label[slot]);
+    Arrays.setAll(label, slot -> label[slot] < 0 ? firstLabel[slot] : label[slot]);
     return label;
   }
 
@@ -294,8 +297,9 @@ public final class Refinement {
       degree = 0;
       allEvidence = 0;
       for (int e = from; e < to; e++) {
-        float weight = heard[e] == UNHEARD ? 0 : neighbours.weights()[e];
-        add(heard[e], weight, (float) Math.sqrt(weight));
+        boolean quiet = heard[e] < QUIET + k;
+        float weight = neighbours.weights()[e] * (quiet ? QUIET_SHARE : 1);
+        add(quiet ? heard[e] - QUIET : heard[e], weight, (float) Math.sqrt(weight));
       }
       double unseen = Holds.ratio(hold[v]);
       add(firstLabel[v], unseen * degree, unseen * allEvidence);

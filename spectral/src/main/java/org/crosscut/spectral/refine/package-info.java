@@ -7,7 +7,7 @@
  *       the edges that it owns or by the centralized run on all.
  *   <li>{@link org.crosscut.spectral.refine.ClusterTotals} and {@link
  *       org.crosscut.spectral.refine.Holds}: what the hub tells a bank about the rest of the graph.
- *   <li>{@code Processors}: the accounts that the sweeps do not hear.
+ *   <li>{@code Processors}: the accounts that the sweeps hardly hear.
  *   <li>{@link org.crosscut.spectral.refine.Tally}: one vertex's edges, summed by neighbours'
  *       label.
  *   <li>{@link org.crosscut.spectral.refine.Neighbours}: the labels around a batch of vertices.

@@ -7,12 +7,19 @@ package org.crosscut.spectral.search;
  * @param ring whether it is one ring and nothing else
  */
 record Body(
-    double size, double votes, double votesCut, double money, double moneyCut, boolean ring) {
-  static final Body EMPTY = new Body(0, 0, 0, 0, 0, false);
+    double accounts,
+    double size,
+    double votes,
+    double votesCut,
+    double money,
+    double moneyCut,
+    boolean ring) {
+  static final Body EMPTY = new Body(0, 0, 0, 0, 0, 0, false);
 
   /** The union with another set, given the weights between the two. */
   Body plus(Body other, double votesBetween, double moneyBetween) {
     return new Body(
+        accounts + other.accounts,
         size + other.size,
         votes + other.votes,
         votesCut + other.votesCut - 2 * votesBetween,
@@ -24,6 +31,7 @@ record Body(
   /** What is left without a part, given the weights between the part and the rest. */
   Body minus(Body part, double votesBetween, double moneyBetween) {
     return new Body(
+        accounts - part.accounts,
         size - part.size,
         votes - part.votes,
         votesCut - part.votesCut + 2 * votesBetween,

@@ -7,16 +7,18 @@ import org.crosscut.graph.Graph;
 @SuppressWarnings("ArrayRecordComponent")
 record Nodes(Body[] body, Links[] links) {
   /** The first {@code rings} nodes are rings. A link may have been kept in one layer only. */
-  static Nodes of(double[] size, Search.Layer votes, Search.Layer money, int rings) {
-    Body[] body = new Body[size.length];
-    Links[] links = new Links[size.length];
-    Links.Summer summer = new Links.Summer(size.length);
+  static Nodes of(Search.Layer votes, Search.Layer money, int rings) {
+    int count = votes.size().length;
+    Body[] body = new Body[count];
+    Links[] links = new Links[count];
+    Links.Summer summer = new Links.Summer(count);
     Graph byVotes = votes.links();
     Graph byMoney = money.links();
-    for (int v = 0; v < size.length; v++) {
+    for (int v = 0; v < count; v++) {
       body[v] =
           new Body(
-              size[v],
+              money.size()[v],
+              votes.size()[v],
               votes.volume()[v],
               votes.cut()[v],
               money.volume()[v],

@@ -16,30 +16,54 @@ import java.util.Arrays;
  * <p>Rings and other tight sets are worth a share of a usual cluster, however small they are.
  */
 final class Objective {
+  /** A cluster that keeps less costs a charge, or processors would get one to relieve the rest. */
+  private static final double JUNK_RETENTION = 0.05;
+
   private final Body all;
   private final Goal goal;
+
+  /** A smaller set owes its retention to one payment, and only some runs would happen on it. */
+  private final double fewestAccounts;
 
   /** The worth of a cluster of the mean size, and of the mean account's retention at the start. */
   private final double usual;
 
+  /** One less the same mean of the retention of money. */
+  private final double usualLoss;
+
   Objective(Body[] start, Goal goal) {
     this.all = Arrays.stream(start).reduce(Body.EMPTY, (sum, body) -> sum.plus(body, 0, 0));
     this.goal = goal;
+    this.fewestAccounts =
+        Math.min(TUNING.fewestVertices() * goal.accountsAVertex(), all.accounts() / goal.k() / 4);
     double sum = Arrays.stream(start).mapToDouble(c -> c.size() * power(retention(c))).sum();
+    this.usualLoss =
+        Arrays.stream(start).mapToDouble(c -> c.size() * (1 - moneyRetention(c))).sum()
+            / all.size();
     this.usual = Math.sqrt(all.size() / goal.k()) * sum / all.size();
   }
 
   double worth(Body body) {
+    boolean scrap = body.accounts() < fewestAccounts;
+    if (scrap && !body.ring()) {
+      return -usual;
+    }
     double retention = retention(body);
+    double bySize = scrap ? 0 : Math.sqrt(fadedSize(body)) * power(retention);
+    double junk = Math.max(0, 1 - retention / JUNK_RETENTION);
+    return Math.max(byTightness(body, retention) * usual, bySize) - junk * usual;
+  }
+
+  /** In usual clusters. It fades for a set that loses more of its money than those do. */
+  private double byTightness(Body body, double retention) {
+    double money = moneyRetention(body);
     double square = retention * retention;
-    double least =
+    double worth =
         body.ring()
-            ? TUNING.ringWorth()
-                * power(moneyRetention(body))
-                * goal.k()
-                / (goal.k() + TUNING.scarceLabels())
+            ? TUNING.ringWorth() * power(money) * goal.k() / (goal.k() + TUNING.scarceLabels())
             : TUNING.tightWorth() * square * square;
-    return Math.max(least * usual, Math.sqrt(fadedSize(body)) * power(retention));
+    double fade = Math.min(1, (usualLoss + TUNING.tightSlack()) / (1 - money));
+    return worth * fade * fade;
   }
 
   /** What a label must gain, or be left spare. */

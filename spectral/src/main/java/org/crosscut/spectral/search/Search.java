@@ -27,10 +27,11 @@ public final class Search {
   /**
    * One weighting of the aggregates.
    *
+   * @param size by node, its accounts, as this weighting counts them
    * @param cut by node, all the weight that leaves it, on links or not
    */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Layer(Graph links, double[] volume, double[] cut) {}
+  public record Layer(Graph links, double[] size, double[] volume, double[] cut) {}
 
   /**
    * How good a search's clusters are.
@@ -73,12 +74,10 @@ public final class Search {
   /**
    * Improves on a first label for each node.
    *
-   * @param size by node, its accounts
    * @param rings this many first nodes are rings
    */
-  public static Found run(
-      double[] size, Layer votes, Layer money, int rings, int[] first, Goal goal) {
-    return new Search(Nodes.of(size, votes, money, rings), first, goal).run();
+  public static Found run(Layer votes, Layer money, int rings, int[] first, Goal goal) {
+    return new Search(Nodes.of(votes, money, rings), first, goal).run();
   }
 
   private Found run() {

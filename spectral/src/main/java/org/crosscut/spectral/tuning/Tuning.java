@@ -35,6 +35,8 @@ package org.crosscut.spectral.tuning;
  * @param ringWorth a ring's worth in usual clusters, where labels are plenty
  * @param scarceLabels at this k a ring is worth half of that
  * @param tightWorth the same for any other set that cuts nothing
+ * @param tightSlack by which such a set's conductance may exceed the usual before its worth fades
+ * @param fewestVertices in a cluster that is no ring, or else a quarter of the mean
  * @param leastPrice a label is left spare unless it gains this much, in usual clusters
  * @param welcomeShare an aggregate moves only to a cluster to which it has this share of its most
  *     votes
@@ -48,6 +50,7 @@ package org.crosscut.spectral.tuning;
  * @param pieceRetention the share of a community's inner weight that each of many pieces is
  *     expected to keep
  * @param grainSlack pieces are cut until the grain is within this share of the best
+ * @param pairFloor pairs with less than this share of the median community's conductance come last
  * @param fewSpare this many spare labels go to pieces if pairs are loose
  * @param loosePair the conductance from which they are
  */
@@ -80,6 +83,8 @@ public record Tuning(
     double ringWorth,
     double scarceLabels,
     double tightWorth,
+    double tightSlack,
+    int fewestVertices,
     double leastPrice,
     double welcomeShare,
     double doubtfulShare,
@@ -91,6 +96,7 @@ public record Tuning(
     double leastSmoothingGain,
     double pieceRetention,
     double grainSlack,
+    double pairFloor,
     int fewSpare,
     double loosePair) {
   public static final Tuning TUNING =
@@ -123,6 +129,8 @@ public record Tuning(
           /* ringWorth= */ 0.5,
           /* scarceLabels= */ 10,
           /* tightWorth= */ 0.25,
+          /* tightSlack= */ 0.02,
+          /* fewestVertices= */ 10,
           /* leastPrice= */ 0.1,
           /* welcomeShare= */ 0.25,
           /* doubtfulShare= */ 0.02,
@@ -134,6 +142,7 @@ public record Tuning(
           /* leastSmoothingGain= */ 0.001,
           /* pieceRetention= */ 0.35,
           /* grainSlack= */ 0.08,
+          /* pairFloor= */ 0.33,
           /* fewSpare= */ 3,
           /* loosePair= */ 0.6);
 }
