@@ -203,8 +203,10 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm}</argLine>
+          <!-- Tests of real processes mostly wait. One runs at a time below 20 cores. -->
+          <forkCount>0.1C</forkCount>
           <systemPropertyVariables>
-            <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
+            <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
             <jqwik.seeds.whenFixed>ALLOW</jqwik.seeds.whenFixed>
           </systemPropertyVariables>
