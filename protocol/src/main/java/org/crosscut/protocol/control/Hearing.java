@@ -44,10 +44,15 @@ final class Hearing {
     silence.millisBySite().forEach((site, millis) -> lastMillis[site] = nowMillis - millis);
   }
 
-  /** Of signals and of data, from each of the sites. */
+  /**
+   * Of signals and of data from each of the sites, or of this one's at a site that is deaf to it.
+   */
   Silence silence(IntStream sites, IntToLongFunction millisSinceData, long nowMillis) {
     Map<Integer, Long> millis = new TreeMap<>();
-    sites.forEach(site -> millis.put(site, silence(site, millisSinceData, nowMillis)));
+    sites.forEach(site -> {
+      long unheard = deafMillis[site] > 0 ? silentMillis(site, nowMillis) : 0;
+      millis.put(site, Math.max(unheard, silence(site, millisSinceData, nowMillis)));
+    });
     return new Silence(millis);
   }
 

@@ -10,8 +10,10 @@ import java.util.TreeMap;
 public record Silence(Map<Integer, Long> millisBySite) {
   public static final Silence NONE = new Silence(Map.of());
 
-  /** About one election. Nobody listened meanwhile, so more could make a healthy site look lost. */
-  private static final long MOST_UNWATCHED_MILLIS = 2000;
+  /**
+   * One patient election. Nobody listened meanwhile, so more could make a healthy site look lost.
+   */
+  private static final long MOST_UNWATCHED_MILLIS = 6500;
 
   /** What a new leader goes on from, if it was told this so long ago. */
   public Silence after(long elapsedMillis) {

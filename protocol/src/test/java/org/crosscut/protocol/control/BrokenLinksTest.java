@@ -42,6 +42,22 @@ class BrokenLinksTest {
         world.hub.state.ended().stream().map(HubState.Ended::refusal).toList());
   }
 
+  /** In a large round the hub's voters wait 5 s before they elect. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 3_000, 6_500})
+  void aPatientElectionDoesNotPutOffTheRefusalOfAStalledRound(long lostAtMillis) {
+    world.deaf = 0;
+    world.hub.request();
+    world.time.runFor(lostAtMillis);
+    world.hub.loseLeader(0, 5_400);
+    // The deaf end closes its session, so the next leader hears nothing from it at all.
+    world.cutSince[0] = world.time.now();
+    world.time.runFor(15_000 - lostAtMillis);
+    assertEquals(
+        List.of("cannot reach bank0"),
+        world.hub.state.ended().stream().map(HubState.Ended::refusal).toList());
+  }
+
   @Test
   void aNewLeaderListensBeforeItGivesUpOnABankThatHasJustHealed() {
     world.hub.request();
