@@ -24,8 +24,8 @@ import org.crosscut.spectral.refine.Tally;
 final class Contraction {
   private static final int FEWEST_LINKS_A_NODE = 24;
 
-  /** Few nodes may keep more, up to this many together. Below 600 nodes, that is all of them. */
-  private static final int AFFORDABLE_LINKS = 360_000;
+  /** Up to this many nodes keep all their links. Beyond, a node's number falls with the square. */
+  private static final double MOST_COMPLETE_NODES = 750;
 
   /**
    * A rank with one in this many of a node's members sends a full row, and others in proportion.
@@ -52,7 +52,8 @@ final class Contraction {
   private Contraction(Graph fine, int count) {
     this.fine = fine;
     this.count = count;
-    this.mostLinks = Math.max(FEWEST_LINKS_A_NODE, AFFORDABLE_LINKS / Math.max(1, count));
+    double excess = Math.max(1, count / MOST_COMPLETE_NODES);
+    this.mostLinks = (int) Math.max(FEWEST_LINKS_A_NODE, MOST_COMPLETE_NODES / (excess * excess));
     this.tallies = new Tally.Pool(count);
   }
 

@@ -204,6 +204,9 @@ final class Regions {
       change[label[v]]++;
     }
     long[] all = Collectives.sum(graph.team(), change);
+    if (Arrays.stream(all).allMatch(moved -> moved == 0)) {
+      return;
+    }
     size = Arrays.copyOf(size, all.length);
     Arrays.setAll(size, region -> size[region] + all[region]);
     graph.refreshChanged(label, Arrays.stream(apart)::forEach);

@@ -68,12 +68,10 @@ record Votes(Graph graph, boolean[] inChain, double noiseRetention) {
             TUNING.processorInMeanDegrees()
                 * Collectives.sum(graph.team(), graph.entries())
                 / vertices);
-    int[] kind = new int[graph.slots()];
-    for (int v = 0; v < graph.owned(); v++) {
-      int neighbours = start[v + 1] - start[v];
-      boolean link = neighbours <= 2 * Math.min(accounts[v], MOST_STRETCHES);
-      kind[v] = link ? LINK : neighbours > most ? neighbours : 0;
-    }
+    int owned = graph.owned();
+    int[] kind =
+        Vertices.map(
+            graph.slots(), v -> v < owned ? kind(start[v + 1] - start[v], accounts[v], most) : 0);
     int[] odd = Indices.where(graph.owned(), v -> kind[v] > 0);
     graph.refreshChanged(kind, Arrays.stream(odd)::forEach);
     boolean[] inChain = new boolean[graph.owned()];
@@ -101,6 +99,14 @@ record Votes(Graph graph, boolean[] inChain, double noiseRetention) {
     double[] sums = Collectives.sum(graph.team(), Parallel.sums(graph.owned(), GRAIN, 2, quiet));
     double spectralEdge = Math.min(1, 2 * Math.sqrt(sums[1] / sums[0]));
     return new Votes(graph.withWeights(vote), inChain, BISECTION_SHARE * spectralEdge);
+  }
+
+  /** {@link #LINK}, a processor's number of neighbours, or 0. */
+  private static int kind(int neighbours, int accounts, double most) {
+    if (neighbours <= 2 * Math.min(accounts, MOST_STRETCHES)) {
+      return LINK;
+    }
+    return neighbours > most ? neighbours : 0;
   }
 
   /** The votes inside the labels, which are by slot. All others are zero. */

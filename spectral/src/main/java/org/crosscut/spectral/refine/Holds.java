@@ -30,6 +30,8 @@ public final class Holds {
   /** An account that other banks pay this often, and mostly from other clusters, is a processor. */
   static final int PAYERS_OF_PROCESSOR = 32;
 
+  private static final int GRAIN = 1 << 16;
+
   private Holds() {}
 
   /**
@@ -93,11 +95,20 @@ public final class Holds {
     // Above an id stands whether it is preferred.
     long[] last = new long[k];
     Arrays.fill(last, -1);
-    for (int v = 0; v < graph.owned(); v++) {
-      if (label[v] >= 0 && label[v] < k) {
-        long key = (preferred.test(v) ? 1L << Integer.SIZE : 0) | (graph.first() + v);
-        last[label[v]] = Math.max(last[label[v]], key);
-      }
+    Parallel.RangeMap<long[]> lastAmong =
+        (from, to) -> {
+          long[] keys = last.clone();
+          for (int v = from; v < to; v++) {
+            if (label[v] >= 0 && label[v] < k) {
+              long key = (preferred.test(v) ? 1L << Integer.SIZE : 0) | (graph.first() + v);
+              keys[label[v]] = Math.max(keys[label[v]], key);
+            }
+          }
+          return keys;
+        };
+    int grain = (int) Math.clamp(16L * k, GRAIN, Integer.MAX_VALUE);
+    for (long[] keys : Parallel.mapRanges(graph.owned(), grain, lastAmong)) {
+      Arrays.setAll(last, cluster -> Math.max(last[cluster], keys[cluster]));
     }
     byte[] hold = new byte[graph.owned()];
     for (long id : Collectives.reduce(graph.team(), last, Math::max)) {

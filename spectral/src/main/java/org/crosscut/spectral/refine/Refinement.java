@@ -133,7 +133,8 @@ public final class Refinement {
     Arrays.stream(processors).forEach(v -> label[v] += QUIET);
     graph.refreshChanged(label, Arrays.stream(processors)::forEach);
     sweep(sweeps, seed);
-    Arrays.setAll(label, slot -> label[slot] < 0 ? firstLabel[slot] : label[slot]);
+    Arrays.stream(processors).forEach(v -> label[v] -= QUIET);
+    graph.refreshChanged(label, Arrays.stream(processors)::forEach);
     return label;
   }
 

@@ -145,7 +145,7 @@ final class Dendrogram {
     leaf[set] = leaf[one];
     parent[one] = parent[other] = above[one] = above[other] = set;
     links[set] = summer.addAll(links[one], this::root).addAll(links[other], this::root).take();
-    links[one] = links[other] = new Links();
+    links[one] = links[other] = Links.NONE;
     return set;
   }
 }

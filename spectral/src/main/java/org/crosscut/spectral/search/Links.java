@@ -3,11 +3,19 @@ package org.crosscut.spectral.search;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
-/** A growing list of links to other nodes, each with its votes and its money. */
+/** A list of links to other nodes, each with its votes and its money. */
 final class Links {
-  private int[] other = new int[4];
-  private double[] weights = new double[2 * other.length];
+  static final Links NONE = new Links(new int[0], new double[0], 0);
+
+  private final int[] other;
+  private final double[] weights;
   private int size;
+
+  private Links(int[] other, double[] weights, int size) {
+    this.other = other;
+    this.weights = weights;
+    this.size = size;
+  }
 
   int size() {
     return size;
@@ -35,10 +43,6 @@ final class Links {
   }
 
   private void add(int node, double votes, double money) {
-    if (size == other.length) {
-      other = Arrays.copyOf(other, 2 * size);
-      weights = Arrays.copyOf(weights, 4 * size);
-    }
     other[size] = node;
     weights[2 * size] = votes;
     weights[2 * size++ + 1] = money;
@@ -49,10 +53,11 @@ final class Links {
     /** By node, its place in {@link #sums}, if that place leads to it. */
     private final int[] place;
 
-    private Links sums = new Links();
+    private final Links sums;
 
     Summer(int nodes) {
       this.place = new int[nodes];
+      this.sums = new Links(new int[nodes], new double[2 * nodes], 0);
     }
 
     void add(int node, double votes, double money) {
@@ -84,8 +89,12 @@ final class Links {
 
     /** The sums so far. The next start from nothing. */
     Links take() {
-      Links taken = sums;
-      sums = new Links();
+      Links taken =
+          new Links(
+              Arrays.copyOf(sums.other, sums.size),
+              Arrays.copyOf(sums.weights, 2 * sums.size),
+              sums.size);
+      sums.size = 0;
       return taken;
     }
   }

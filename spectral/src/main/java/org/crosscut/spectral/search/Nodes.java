@@ -1,37 +1,45 @@
 package org.crosscut.spectral.search;
 
 import java.util.Arrays;
+import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
 
 /** A graph of sets of accounts, which one rank holds whole. A link stands at both of its ends. */
 @SuppressWarnings("ArrayRecordComponent")
 record Nodes(Body[] body, Links[] links) {
+  private static final int GRAIN = 1 << 9;
+
   /** The first {@code rings} nodes are rings. A link may have been kept in one layer only. */
   static Nodes of(Search.Layer votes, Search.Layer money, int rings) {
     int count = votes.size().length;
     Body[] body = new Body[count];
     Links[] links = new Links[count];
-    Links.Summer summer = new Links.Summer(count);
     Graph byVotes = votes.links();
     Graph byMoney = money.links();
-    for (int v = 0; v < count; v++) {
-      body[v] =
-          new Body(
-              money.size()[v],
-              votes.size()[v],
-              votes.volume()[v],
-              votes.cut()[v],
-              money.volume()[v],
-              money.cut()[v],
-              v < rings);
-      for (int e = byVotes.start()[v]; e < byVotes.start()[v + 1]; e++) {
-        summer.add(byVotes.target()[e], byVotes.weight()[e], 0);
-      }
-      for (int e = byMoney.start()[v]; e < byMoney.start()[v + 1]; e++) {
-        summer.add(byMoney.target()[e], 0, byMoney.weight()[e]);
-      }
-      links[v] = summer.take();
-    }
+    Parallel.forRange(
+        count,
+        GRAIN,
+        (from, to) -> {
+          Links.Summer summer = new Links.Summer(count);
+          for (int v = from; v < to; v++) {
+            body[v] =
+                new Body(
+                    money.size()[v],
+                    votes.size()[v],
+                    votes.volume()[v],
+                    votes.cut()[v],
+                    money.volume()[v],
+                    money.cut()[v],
+                    v < rings);
+            for (int e = byVotes.start()[v]; e < byVotes.start()[v + 1]; e++) {
+              summer.add(byVotes.target()[e], byVotes.weight()[e], 0);
+            }
+            for (int e = byMoney.start()[v]; e < byMoney.start()[v + 1]; e++) {
+              summer.add(byMoney.target()[e], 0, byMoney.weight()[e]);
+            }
+            links[v] = summer.take();
+          }
+        });
     return new Nodes(body, links);
   }
 

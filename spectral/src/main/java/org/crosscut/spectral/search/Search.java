@@ -4,6 +4,7 @@ import static org.crosscut.spectral.search.Dendrogram.NONE;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.crosscut.graph.Graph;
 
 /**
@@ -17,7 +18,11 @@ public final class Search {
   private static final int MOST_PASSES = 4;
   private static final int MOST_SWEEPS = 8;
   private static final int ADJACENT_IN_CHANCES = 4;
+  private static final double LAST_PASS_GAIN = 1e-3;
   private static final double LEAST_GAIN = 1e-9;
+
+  /** Clusters that only stray payments link are not worth a place in the tree. */
+  private static final double LEAST_SHARE_TO_JOIN = 0.02;
 
   private final Nodes nodes;
   private final Goal goal;
@@ -85,10 +90,11 @@ public final class Search {
     State best = moved(start);
     for (int pass = 0; pass < MOST_PASSES; pass++) {
       State next = moved(mergedToK(numbered(adopted(regrouped(best.label)))));
-      if (best.clusters.length <= goal.k() && worth(next) <= (1 + LEAST_GAIN) * worth(best)) {
+      double gain = worth(next) / worth(best) - 1;
+      best = worth(next) > worth(best) ? next : best;
+      if (Math.abs(gain) < LAST_PASS_GAIN || !best.equals(next)) {
         break;
       }
-      best = next;
     }
     return new Found(best.label, verdict(best, first));
   }
@@ -152,7 +158,13 @@ public final class Search {
                 : Double.NEGATIVE_INFINITY,
         1,
         0);
-    tree.join(closeness, 1, 0);
+    tree.join(
+        (set, other, votes, money) ->
+            votes >= LEAST_SHARE_TO_JOIN * tree.body(set).votesCut()
+                ? closeness.of(set, other, votes, money)
+                : Double.NEGATIVE_INFINITY,
+        1,
+        0);
     return Arrays.copyOf(BestSets.of(tree, objective, goal.k()), label.length);
   }
 
@@ -190,8 +202,12 @@ public final class Search {
     return numbered(Arrays.stream(label).map(tree::root).toArray());
   }
 
-  /** Moves one node at a time while that gains. No cluster is emptied. */
+  /**
+   * Moves one node at a time while that gains, and then looks at its neighbours again. No cluster
+   * is emptied.
+   */
   private State moved(State state) {
+    boolean[] calm = new boolean[nodes.count()];
     int[] members = new int[state.clusters.length];
     Arrays.stream(state.label).forEach(cluster -> members[cluster]++);
     Links.Summer summer = new Links.Summer(members.length);
@@ -200,7 +216,11 @@ public final class Search {
       any = false;
       for (int node = 0; node < nodes.count(); node++) {
         int own = state.label[node];
-        if (members[own] > 1 && move(node, state, summer)) {
+        boolean due = !calm[node] && members[own] > 1;
+        calm[node] = true;
+        if (due && move(node, state, summer)) {
+          Links links = nodes.links()[node];
+          IntStream.range(0, links.size()).forEach(link -> calm[links.other(link)] = false);
           members[own]--;
           members[state.label[node]]++;
           any = true;
