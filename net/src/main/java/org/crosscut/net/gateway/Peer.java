@@ -116,6 +116,8 @@ final class Peer {
   }
 
   synchronized void setActive(boolean nowActive, long term) {
+    // The site's log may have been rebuilt since this node last led, and its terms begun again.
+    if (nowActive && !active && leader == null) highestTerm = 0;
     active = nowActive;
     ownTerm = term;
     unsentSignal = null;

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.crosscut.base.Aborted;
 import org.crosscut.net.TestNetwork;
 import org.crosscut.net.link.LinkControl;
@@ -257,6 +258,26 @@ class GatewayTest {
       assertArrayEquals(new byte[] {2}, heard.take());
       assertArrayEquals(new byte[] {2}, open(hub, 1, 1).receive(0, "upload"));
       assertTrue(heard.isEmpty());
+    }
+  }
+
+  @Test
+  void aVoterThatLeadsAgainHearsASiteWhoseLogWasRebuiltMeanwhile() throws Exception {
+    try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1)) {
+      Gateway bank = sites.leader(0);
+      BlockingQueue<byte[]> heard = signalsAt(bank);
+      sites.leader(1).setActive(true, 7);
+      sites.leader(1).signal(0, new byte[] {1});
+      assertArrayEquals(new byte[] {1}, heard.take());
+      bank.setActive(false, 1);
+
+      Gateway rebuilt = sites.restart(1, 0);
+      Sites.awaitReachable(bank, 1, false);
+      rebuilt.setActive(true, 1);
+      bank.setActive(true, 3);
+      rebuilt.signal(0, new byte[] {2});
+      // A low term that it had to wait out would take 30 s, and cost a running round.
+      assertArrayEquals(new byte[] {2}, heard.poll(13, TimeUnit.SECONDS));
     }
   }
 
