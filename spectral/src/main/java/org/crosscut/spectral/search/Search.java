@@ -149,7 +149,8 @@ public final class Search {
     Dendrogram.Affinity closeness =
         (set, other, votes, _) -> {
           double root = Math.sqrt(tree.body(set).votes() * tree.body(other).votes());
-          return votes / (root * Math.sqrt(root));
+          // Pieces must be even, and only the power 1 keeps the tree from growing as one trunk.
+          return votes / (root * (goal.pieces() ? root : Math.sqrt(root)));
         };
     tree.join(
         (set, other, votes, money) ->
