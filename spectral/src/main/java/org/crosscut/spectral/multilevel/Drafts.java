@@ -76,8 +76,7 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
   }
 
   private Goal goal(int clusters, boolean pieces) {
-    double mean = (double) Vertices.sum(graph, v -> accounts[v]) / graph.partition().total();
-    return new Goal(clusters, mean, votes.noiseRetention(), pieces);
+    return new Goal(clusters, votes.noiseRetention(), pieces);
   }
 
   private Draft byEigenvectors(Consumer<Regions> growth, long seed) {

@@ -4,8 +4,7 @@ package org.crosscut.spectral.search;
  * What a {@link Search} looks for.
  *
  * @param k the most clusters
- * @param accountsAVertex the mean, which is above 1 with groups
  * @param noiseRetention what the best halves of a random graph with such votes would keep
  * @param pieces whether it must cut through communities; size then counts far more than retention
  */
-public record Goal(int k, double accountsAVertex, double noiseRetention, boolean pieces) {}
+public record Goal(int k, double noiseRetention, boolean pieces) {}

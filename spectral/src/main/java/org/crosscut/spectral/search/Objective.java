@@ -34,8 +34,7 @@ final class Objective {
   Objective(Body[] start, Goal goal) {
     this.all = Arrays.stream(start).reduce(Body.EMPTY, (sum, body) -> sum.plus(body, 0, 0));
     this.goal = goal;
-    this.fewestAccounts =
-        Math.min(TUNING.fewestVertices() * goal.accountsAVertex(), all.accounts() / goal.k() / 4);
+    this.fewestAccounts = Math.min(TUNING.fewestAccounts(), all.accounts() / goal.k() / 4);
     double sum = Arrays.stream(start).mapToDouble(c -> c.size() * power(retention(c))).sum();
     this.usualLoss =
         Arrays.stream(start).mapToDouble(c -> c.size() * (1 - moneyRetention(c))).sum()

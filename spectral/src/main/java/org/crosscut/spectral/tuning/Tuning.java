@@ -36,7 +36,7 @@ package org.crosscut.spectral.tuning;
  * @param scarceLabels at this k a ring is worth half of that
  * @param tightWorth the same for any other set that cuts nothing
  * @param tightSlack by which such a set's conductance may exceed the usual before its worth fades
- * @param fewestVertices in a cluster that is no ring, or else a quarter of the mean
+ * @param fewestAccounts in a cluster that is no ring, or else a quarter of the mean
  * @param leastPrice a label is left spare unless it gains this much, in usual clusters
  * @param welcomeShare an aggregate moves only to a cluster to which it has this share of its most
  *     votes
@@ -84,7 +84,7 @@ public record Tuning(
     double scarceLabels,
     double tightWorth,
     double tightSlack,
-    int fewestVertices,
+    int fewestAccounts,
     double leastPrice,
     double welcomeShare,
     double doubtfulShare,
@@ -130,7 +130,7 @@ public record Tuning(
           /* scarceLabels= */ 10,
           /* tightWorth= */ 0.25,
           /* tightSlack= */ 0.02,
-          /* fewestVertices= */ 10,
+          /* fewestAccounts= */ 10,
           /* leastPrice= */ 0.1,
           /* welcomeShare= */ 0.25,
           /* doubtfulShare= */ 0.02,
