@@ -1,5 +1,7 @@
 # The multilevel method
 
+The choice among aggregates that this page describes has since been replaced: see [one objective](one-objective.md).
+
 The hub must cluster 3.3 million vertices at k = 2,000 in about two seconds, find the planted
 communities and rings, and give nearly the same answer on the sparsifier as on the whole graph.
 

@@ -1,5 +1,7 @@
 # The factor of 2 on small graphs
 
+The choice among aggregates that this page describes has since been replaced: see [one objective](one-objective.md).
+
 We believed that Quality broke in about one round in a thousand. A sweep that added 3,000 accounts, a k above the planted number and
 groups of 8 found 53 breaks in 3,696 rounds. *Rounds* are whole in-process rounds at ε = 0.5, with one to three hub workers. φ is mean
 conductance and ARI the adjusted Rand index. Variants that lost were switches in a scratch build.

@@ -1,5 +1,7 @@
 # Spare labels, fused communities and the textbook
 
+The choice among aggregates that this page describes has since been replaced: see [one objective](one-objective.md).
+
 φ is mean conductance on the raw graph, ARI the adjusted Rand index, and *worst rank* the factor that
 the Quality promise holds to 2. To try ideas quickly we saved real merged sparsifiers, solved those,
 and refined on the whole graph in place of the banks. *Rounds* are whole in-process rounds. The

@@ -46,6 +46,7 @@ class SpareClustersTest {
     "PROCESSORS, 10, 8, 1002",
     "MANY_RINGS, 16, 1, 1113",
     "MANY_RINGS, 16, 8, 1000",
+    "EQUAL_AMOUNTS, 10, 8, 201",
     "EQUAL_AMOUNTS, 16, 8, 1001"
   })
   void soIsARoundOnThreeThousandAccounts(HardGraph graph, int k, int groupSize, long seed) {
