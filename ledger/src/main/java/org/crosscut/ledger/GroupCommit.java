@@ -21,7 +21,7 @@ import org.crosscut.base.codec.ByteReader;
 final class GroupCommit {
   static final int MAX_ENTRIES_IN_FLIGHT = 4;
 
-  /** Under the log's 4 MiB, and over the largest batch. */
+  /** Under the log's limit for an entry, and over the largest batch. */
   private static final int MAX_GROUP_BYTES = 4_100_000;
 
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
