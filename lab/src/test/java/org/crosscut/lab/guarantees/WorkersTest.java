@@ -89,9 +89,11 @@ class WorkersTest {
   @Test
   void onlyWorkersComputeAndEachLogsItsStages() {
     for (String site : SITES) {
-      assertEquals(RANKS, leaderOf(site).team().size());
-      assertFalse(leaderOf(site).team().contains(leaderOf(site).node()));
-      assertTrue(log(leaderOf(site).team().get(1)).contains("/3 stage="));
+      String first = leadersLog(site).split("runs on \\[|], and expects", 3)[1];
+      List<String> team = List.of(first.split(", "));
+      assertEquals(RANKS, team.size());
+      assertTrue(workers(site).containsAll(team), first);
+      assertTrue(log(team.get(1)).contains("rank=1/3 stage="));
     }
   }
 
