@@ -132,3 +132,12 @@ for separate machines, where an upload takes 2 s and the gateway has no edges to
 - **Ranks are balanced by rows.** Those with a bank's first rows have halos up to 1.5 times the others', though the same number of
   entries. The hub learns that only from the pages, after it has dealt them out.
 - **An audit** is still one array of at most 2 GiB.
+
+## A merge that was right, but not repeatable
+
+The fault test (seed 500410) paused a hub's rank, and its replay "sent other messages". That was one replay in 21 at the hub, and it cost an attempt.
+The solver sent the same bytes in ten repeats. I first suspected sums whose order the compiler may choose, but there are none.
+
+The rosters are decoded by several threads, and their pieces were sent on in the order in which they were finished. The table was the same in any
+order, and so no test of results could see it. `Tables.assemble` now sorts its pieces, and a test compares the bytes that it sends. That this
+was the cause in that run is inferred: the logs hold only the messages' sizes, which were equal.

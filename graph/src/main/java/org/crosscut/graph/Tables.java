@@ -1,6 +1,7 @@
 package org.crosscut.graph;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
@@ -19,12 +20,15 @@ public final class Tables {
   /** Consecutive entries of a table, from this id on. */
   public record Piece(int first, int[] values) {}
 
-  /** This rank's range of a table whose pieces lie on any ranks. */
+  /**
+   * This rank's range of a table whose pieces lie on any ranks. Their order changes no message,
+   * since a rank that is run again must send the same bytes.
+   */
   public static int[] assemble(Team team, Partition partition, List<Piece> pieces) {
     int[] owned = new int[partition.count(team.rank())];
     ByteWriter[] messages = new ByteWriter[team.size()];
     Arrays.setAll(messages, _ -> new ByteWriter());
-    for (Piece piece : pieces) {
+    for (Piece piece : pieces.stream().sorted(Comparator.comparingInt(Piece::first)).toList()) {
       for (int from = 0, to; from < piece.values.length; from = to) {
         int rank = partition.owner(piece.first + from);
         int place = piece.first + from - partition.first(rank);
