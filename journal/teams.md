@@ -82,7 +82,8 @@ runs found four faults in a design that I had thought through.
 ## With real processes
 
 `WorkersTest` kills, pauses or parts a worker at each of three sites in one round. With
-`-Dcrosscut.allFaults=true` that is 15 rounds and 45 faults, and none cost an attempt.
+`-Dcrosscut.allFaults=true` that is 15 rounds and 45 faults, and none cost an attempt. The fault test
+later met one replay in about 95 whose messages differed. The hashes caught it, at the cost of one attempt.
 
 600,000 accounts, two banks of five one-core ranks and no spare, one run each on a machine at load 130:
 
