@@ -94,9 +94,10 @@ later met one replay in about 95 whose messages differed. The hashes caught it, 
 | A pause of 4 s | 10.1 | No alarm |
 | A worker killed | 5.9 | |
 
-A million accounts on nine banks with `-Xmx400m` now publish. With 200 MB the round was refused within
+A million accounts on nine banks with `-Xmx400m` published. With 200 MB the round was refused within
 1.7 s, and no node died. A bank's voter there was still given its rank, which is why 64 MB of a voter's
-heap now count as taken.
+heap now count as taken. By arithmetic that also refuses the first case, for the hub's sake, although it
+fitted: it expects 291 MB and now has room for 264. Neither case was run again.
 
 ## Exchanges
 
