@@ -42,8 +42,15 @@ record Budget(List<String> banks, Tally tally) {
     }
   }
 
-  /** How long ago the count of the current round began. None reaches back into the last round. */
-  static long ageMillis(HubState state, HubState.Current round, Instant now) {
+  /**
+   * How long ago the count of the current round began. None reaches back into the last round. The
+   * time of day only begins a count, since it may jump.
+   */
+  long ageMillis(HubState state, HubState.Current round, Instant now, long nowMillis) {
+    Tally.Count running = tally.count(nowMillis);
+    if (running != null && running.round() == round.spec().round()) {
+      return running.ageMillis();
+    }
     Instant began = round.requestedAt().minusMillis(HEAD_START_MILLIS);
     if (!state.ended().isEmpty() && state.ended().getLast().endedAt().isAfter(began)) {
       began = state.ended().getLast().endedAt();

@@ -117,7 +117,7 @@ public final class Coordinator implements Decider<HubState> {
     if (event.isPresent() && proposals.due(state.version(), nowMillis)) {
       effects.propose(event.get());
     }
-    Tally.Count count = round == null ? null : count(state, round, Traffic.NONE);
+    Tally.Count count = round == null ? null : count(state, round, Traffic.NONE, nowMillis);
     directives.send(state, health(state, nowMillis), count, shares, nowMillis);
     if (!budget.isSpent(state)) {
       state.latest().ifPresent(this::supply);
@@ -171,7 +171,7 @@ public final class Coordinator implements Decider<HubState> {
 
   private void follow(HubState state, Current round, long nowMillis) {
     long id = round.spec().round();
-    effects.tally().learn(count(state, round, round.traffic()), nowMillis);
+    effects.tally().learn(count(state, round, round.traffic(), nowMillis), nowMillis);
     banks.accounts(id).ifPresent(accounts -> effects.tally().limitVertices(id, accounts));
     if (state.version() != seenVersion) {
       seenVersion = state.version();
@@ -179,8 +179,8 @@ public final class Coordinator implements Decider<HubState> {
     }
   }
 
-  private Tally.Count count(HubState state, Current round, Traffic traffic) {
-    long ageMillis = Budget.ageMillis(state, round, clock.instant());
+  private Tally.Count count(HubState state, Current round, Traffic traffic, long nowMillis) {
+    long ageMillis = budget.ageMillis(state, round, clock.instant(), nowMillis);
     long id = round.spec().round();
     return new Tally.Count(id, ageMillis, traffic, effects.tally().mostVertices(id));
   }

@@ -28,15 +28,26 @@ class BudgetTest {
 
   @Test
   void aCountBeginsBeforeItsRequestButNotBeforeTheLastRoundEnded() {
+    Budget idle = new Budget(BANKS, new Tally(_ -> Traffic.NONE));
     HubState first = HubState.EMPTY.apply(new HubEvent.Requested(spec(1), START, "test", 1));
-    assertEquals(250, Budget.ageMillis(first, first.open().orElseThrow(), START));
+    assertEquals(250, idle.ageMillis(first, first.open().orElseThrow(), START, 0));
 
     Instant soon = START.plusMillis(40);
     HubState second =
         first
             .apply(new HubEvent.Refused(1, "test", START))
             .apply(new HubEvent.Requested(spec(2), soon, "test", 1));
-    assertEquals(40, Budget.ageMillis(second, second.open().orElseThrow(), soon));
+    assertEquals(40, idle.ageMillis(second, second.open().orElseThrow(), soon, 0));
+  }
+
+  @Test
+  void aJumpOfTheClockDoesNotMoveTheStartOfARunningCount() {
+    HubState state = HubState.EMPTY.apply(new HubEvent.Requested(spec(1), START, "test", 1));
+    Tally tally = new Tally(_ -> Traffic.NONE);
+    tally.learn(new Tally.Count(1, 250, Traffic.NONE, null), 1000);
+    Instant jumped = START.plusSeconds(86_400);
+    assertEquals(
+        750, new Budget(BANKS, tally).ageMillis(state, state.open().orElseThrow(), jumped, 1500));
   }
 
   private static RoundSpec spec(long round) {
