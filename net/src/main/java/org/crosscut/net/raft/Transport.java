@@ -106,7 +106,8 @@ final class Transport implements ServerFactory, RaftServerRpc {
 
   /** Keeps this voter from standing for as long as the others may need to elect one of them. */
   void abstain() {
-    abstainUntilNanos = System.nanoTime() + config.contactTimeout().multipliedBy(2).toNanos();
+    long electionNanos = Math.max(config.contactTimeout().toNanos(), config.leadTimeout().toNanos());
+    abstainUntilNanos = System.nanoTime() + 2 * electionNanos;
   }
 
   CompletableFuture<byte[]> send(RaftPeerId to, String method, byte[] body, Duration timeout) {
