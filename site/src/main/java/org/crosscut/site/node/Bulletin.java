@@ -32,7 +32,8 @@ public record Bulletin(
   /**
    * A voter's reply.
    *
-   * @param version of the state that it serves; the greatest possible if it serves nothing yet
+   * @param version of the state that it serves. If there is none yet, the bulletin's: it may begin
+   *     to serve at any moment, and would know only of what it has been told.
    * @param count of the round's bytes: a standby's handshakes cross links too
    */
   record Answer(long version, long ticket, Tally.@Nullable Count count) {}

@@ -267,7 +267,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     }
     return Json.write(
         new Bulletin.Answer(
-            served().map(SiteState::version).orElse(Long.MAX_VALUE),
+            served().map(SiteState::version).orElse(bulletin.version()),
             lease.ticket(nowMillis),
             tally.count(nowMillis)));
   }
