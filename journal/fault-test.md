@@ -330,3 +330,21 @@ On real hosts a fault counts from just before its command, or from its victim's 
 same rule as before. One round there took 15.3 s against 10.8. Its first `merge`, the first with a hub voter that had just restarted, had
 run for 5 s when the busy bank's leader lost power; we did not trace why. That bank's voters took 20 to 30 s to be ready after a power cut, and
 the slowest restart of the last such run took 23. The machines differ, so that is no comparison of the code.
+
+## Separate machines, with power cuts
+
+Forty-four one-core nodes at five sites took 10,000 transfers a second through 16 faults (seed 539366, ef48af7): power cuts of workers, voters, a whole bank and
+the whole hub, pauses, and partitions in one direction and both. Of 62 published rounds none was wrong, and no transfer was lost. One read in 64,190 broke a promise:
+a voter served clustering 11 without the stale mark, 230 ms after 12 was published.
+
+Its answers went 11, 10, 11, and I first took that for a log that had gone backwards. In fact it had restarted half a minute before, served nothing, and was passing reads to
+its leader. A voter that served nothing told the leader not to wait for it, by the greatest possible version, and still had its lease renewed. It then began to serve an older
+state before the next bulletin had been heard. It now answers with the version of the bulletin that it heard, so the leader waits for it as for any other.
+One machine never showed this: there a voter gets its files in far less time than a round takes. No automated test covers it.
+
+Two more faults came from the last runs on one machine:
+
+| Seed | Fault | Mend |
+|---|---|---|
+| 324149 | The hub leader's clock jumped ahead, and a round was charged with earlier rounds' bytes: 1,075,002 for 367,117 | The time of day only begins a count |
+| 911396 | In a large round, a leader that resigned for a full disk won the next election, since patient voters were no quicker to stand | It stays out for twice their patience |
