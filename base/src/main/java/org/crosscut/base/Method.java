@@ -4,7 +4,7 @@ import java.util.Locale;
 
 /** How the bottom k eigenvectors are found. */
 public enum Method {
-  /** Rayleigh-Ritz on aggregates of accounts. Reaches any size. */
+  /** Rayleigh-Ritz on aggregates of accounts. Its memory follows the edges. */
   MULTILEVEL,
   /** The true eigenvectors, to a checked residual. Needs n × k numbers of memory. */
   TEXTBOOK;

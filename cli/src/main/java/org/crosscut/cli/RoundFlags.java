@@ -25,7 +25,7 @@ final class RoundFlags {
   @Option(
       names = "--method",
       paramLabel = "METHOD",
-      description = "multilevel (the default) reaches any size; textbook needs n x k numbers.")
+      description = "multilevel (the default), or textbook, which needs n x k numbers.")
   private Method method = Method.MULTILEVEL;
 
   @Option(

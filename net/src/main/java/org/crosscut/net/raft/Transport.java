@@ -106,7 +106,8 @@ final class Transport implements ServerFactory, RaftServerRpc {
 
   /** Keeps this voter from standing for as long as the others may need to elect one of them. */
   void abstain() {
-    long electionNanos = Math.max(config.contactTimeout().toNanos(), config.leadTimeout().toNanos());
+    long electionNanos =
+        Math.max(config.contactTimeout().toNanos(), config.leadTimeout().toNanos());
     abstainUntilNanos = System.nanoTime() + 2 * electionNanos;
   }
 
