@@ -342,6 +342,9 @@ its leader. A voter that served nothing told the leader not to wait for it, by t
 state before the next bulletin had been heard. It now answers with the version of the bulletin that it heard, so the leader waits for it as for any other.
 One machine never showed this: there a voter gets its files in far less time than a round takes. No automated test covers it.
 
+With the mend, the same seed and faults kept all eleven promises over 52 rounds and 4.5 million transfers. The race is rare, so one clean run is weak evidence.
+The check was not given the nodes' logs, which it needs to see whether other sites repeated work. A round that lost a bank's worker took 13.3 s, against 3.7 undisturbed and an aim of 10.6.
+
 Two more faults came from the last runs on one machine:
 
 | Seed | Fault | Mend |
