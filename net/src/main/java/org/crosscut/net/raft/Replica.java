@@ -47,6 +47,8 @@ final class Replica implements AutoCloseable {
   private final LogConfig config;
   private final TermIndex floor;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private long stoodNanos;
+  private int idleLooks;
   private final Followers followers;
   private final Applier applier;
   private final Transport transport;
@@ -131,6 +133,19 @@ final class Replica implements AutoCloseable {
     Throwable cause = failure.get();
     if (cause != null) throw new IOException(cause.toString(), cause);
     if (!running()) throw new IOException("Ratis has stopped");
+  }
+
+  /**
+   * Throws if this is a candidate that has asked for no vote in ten election timeouts, given one
+   * call a heartbeat. Ratis's election ends for good if it cannot save a term.
+   */
+  void checkElection() throws IOException {
+    long stood = transport.stoodNanos();
+    idleLooks = division.getInfo().isCandidate() && stood == stoodNanos ? idleLooks + 1 : 0;
+    stoodNanos = stood;
+    if (idleLooks > config.electionTimeout().multipliedBy(10).dividedBy(config.heartbeat())) {
+      throw new IOException("its election has stopped");
+    }
   }
 
   boolean isLeader() {

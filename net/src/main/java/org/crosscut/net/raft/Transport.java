@@ -64,6 +64,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private final Followers followers;
   private final DiskWatch disk;
   private volatile long abstainUntilNanos = System.nanoTime();
+  private volatile long stoodNanos;
 
   Transport(
       LogConfig config,
@@ -111,12 +112,18 @@ final class Transport implements ServerFactory, RaftServerRpc {
     abstainUntilNanos = System.nanoTime() + 2 * electionNanos;
   }
 
+  /** When this voter last tried to ask for a vote. */
+  long stoodNanos() {
+    return stoodNanos;
+  }
+
   CompletableFuture<byte[]> send(RaftPeerId to, String method, byte[] body, Duration timeout) {
     return peers.call(to.toString(), method, body, timeout);
   }
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    stoodNanos = System.nanoTime();
     checkCandidate(request);
     if (System.nanoTime() - abstainUntilNanos < 0) throw new IOException("it has just resigned");
     String voter = request.getServerRequest().getReplyId().toStringUtf8();

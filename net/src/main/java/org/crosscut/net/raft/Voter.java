@@ -241,6 +241,7 @@ final class Voter implements AutoCloseable {
       replica = current;
       for (; !isClosed(); pause(config.heartbeat())) {
         current.checkHealth();
+        current.checkElection();
         onTick.accept(current);
         if (isOverruled(current) || copiedCheckpoint(current)) return;
         compactor.step(current);
