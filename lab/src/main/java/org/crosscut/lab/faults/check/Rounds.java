@@ -74,12 +74,11 @@ final class Rounds {
             .collect(Collectors.groupingBy(Call::subject, TreeMap::new, Collectors.toList()));
     List<Call> asks = history.calls(Call.Kind.ASK_ROUND).toList();
     polls.forEach((id, all) -> {
-      // Only one client asks, and only once the round before is over.
+      // Only one client asks, and only once the round before is over or the hub denies it.
       long since = byId.isEmpty() ? 0 : byId.lastEntry().getValue().endedMillis();
       // A new hub gives a number out again if no bank had heard of it.
       Optional<Call> accepted =
           asks.stream()
-              .filter(ask -> ask.sentMillis() >= since)
               .filter(ask -> ask.succeeded() && history.json(ask).path("id").asInt() == id)
               .filter(ask -> ask.answeredMillis() <= all.getLast().sentMillis())
               .reduce((earlier, later) ->
