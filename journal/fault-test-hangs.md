@@ -27,7 +27,7 @@ ways, since a round under a wrong clock leaves transfers out and the next has th
 the round was seen running, which can only be too little.
 
 **Porters need 20 million accounts.** Runs marked *shrunk* used a build that is not committed. In it porters, the hub's patient elections and
-early pairs begin at any size, and a chunk has 2 KiB. Its logs show 160 to 200 fetches from porters a run.
+early pairs begin at any size, and a chunk has 2 KiB. Its logs show 160 to 260 fetches from porters a run.
 
 ## What it found
 
@@ -52,12 +52,48 @@ that holds proves less than the fix's own test.
 4. **After a lost hub, one election at a bank cost a round.** Only the voter that led just then learnt that the hub's term had gone back. An earlier leader, elected again,
    distrusted the new hub for 30 s. It would have done so months later too. A voter now forgets the terms that it knew when it comes to lead.
 5. **A replayed rank sent other messages.** The hub's rank 0 was paused for 3.8 s, and its spare's hashes differed, so the hub began again. That is safe, but a brief pause should cost no
-   attempt. **The cause is not known.** The solver sent the same bytes in ten repeats in one process, on that run's sparsifiers.
+   attempt. The solver sent the same bytes in ten repeats in one process. The likely cause was that the hub passed on rosters in their order of
+   arrival, and they are now sorted. It showed in one of 103 replays, so the seed's next run, which had no such fault, proves little.
 
 None of the five came from load. Each has a timeline in the recorded statuses that adds up from the product's own constants, or fell on a machine with cores to spare.
 
+## The last runs
+
+Each was made once, two or three at a time. The table gives the checks that hold, and in bold those that do not.
+
+| | 59073 | 324149 | 911396 | 500410 |
+|---|--:|--:|--:|--:|
+| Commit | ef48af7 | ef48af7 | ef48af7 | 0444734 |
+| Run | Nine banks | Workers everywhere, no outages | Three banks, shrunk | Nine banks |
+| Load | 171 | 160 | 174 | 120 |
+| Faults | 145 | 110 | 90 | 54 |
+| Transfers | 28.0 M | 2.6 M | 4.4 M | 15.7 M |
+| Published | 13 | 38 | 11 | 15 |
+| Ranks replayed | 20 | 25 | 16 | 20 |
+| Saved | 112,375 | 52,942 | 87,283 | 63,064, **3** |
+| Same key, same reply | 121,032 | 56,965 | 94,275 | 67,968 |
+| One snapshot | 46,413 | 22,628 | 9,693 | 26,862 |
+| Sparsifier | 39 | 114 | 33 | 45 |
+| Quality | 13 | 38 | 11 | 15 |
+| Stale, never partial | 102,787 | 57,546 | 32,220, **1** | 66,338 |
+| Never stuck | 1,119 | 284 | 572, **10** | 587 |
+| A failure stays in its site | 113 | 68 | 24 | 124 |
+| Traffic | 57 | 147, **1** | 48 | 63 |
+| Rounds survive | 181 | 152 | 64 | 160 |
+| Recovery | 191 | 163 | 117 | 102 |
+
+6. **Traffic.** The hub leader's clock jumped ahead during a round, whose manifest then stated 1,075,002 bytes against the link's 367,117. The count's age came from the date, so it
+   reached back over earlier rounds.
+7. **Never stuck.** In a large round a hub leader with a full disk gave way, and was elected again: it abstained for less time than its patient followers waited. The round stood still until the disk had room.
+8. **Stale.** A refusal came after 15 s while all of the hub's disks failed, so nothing could log it. That is now a stated limit, and the rule has no exception for it.
+9. **The hub never elected a leader again,** in a fifth run: seed 32686 on 0444734, with four banks. All three of its disks failed for 14 s. Each voter stood for election, and Ratis's election thread ended
+   when it could not save the term. The disks were then sound, but the round was still running 22 minutes later, when the run was stopped. The status said only "waiting for a leader". Any site could do the same.
+
+Findings 6 and 7 are mended by d3301ff, on which their seeds were not run again. Finding 9 was open when this was written. The three under Saved are the checker's fault, as follows.
+
 ## Where the checker was wrong
 
+- A new hub accepted round 7 before the client had seen round 6 end. The checker then dated the request 2 s late, and missed in its cuts three batches that were acknowledged after it.
 - The hub now waits 3 s for a silent bank before it turns a round away, and the clients gave up after 3 s. So the rule on those replies had nothing to check. With 5 s it caught
   finding 4. The refusal itself had been excused, since the hub's loss had only just healed.
 - With few sites and long faults, blows queue up at each site and become a steady hail: 122 faults left 12 published rounds. Runs without outages make up for that.
