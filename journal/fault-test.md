@@ -351,3 +351,9 @@ Two more faults came from the last runs on one machine:
 |---|---|---|
 | 324149 | The hub leader's clock jumped ahead, and a round was charged with earlier rounds' bytes: 1,075,002 for 367,117 | The time of day only begins a count |
 | 911396 | In a large round, a leader that resigned for a full disk won the next election, since patient voters were no quicker to stand | It stays out for twice their patience |
+
+## The hang of seed 32686 is mended
+
+Ratis's election thread ends for good when it cannot save a term, and the voter stays a candidate. Not standing while the disk is known to fail would only narrow the window,
+since the probe runs every 1.5 s. So a candidate that has asked for no vote in ten election timeouts now restarts its replica, as after any other failure. `UnsavedTermTest` hangs
+without that. Seeds 32686, 324149 and 911396 have not been run again since their mends.
