@@ -67,7 +67,8 @@ final class PolicyFlags {
         requireNonNullElse(keep, old.keptClusterings()),
         requireNonNullElse(weights, old.weights()),
         window(old.window()),
-        noSchedule ? null : schedule(old.schedule()));
+        noSchedule ? null : schedule(old.schedule()),
+        old.largeRoundAccounts());
   }
 
   private @Nullable String window(@Nullable String old) {

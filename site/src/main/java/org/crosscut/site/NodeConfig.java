@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.crosscut.base.Weighting;
 import org.crosscut.protocol.Json;
 import org.jspecify.annotations.Nullable;
@@ -91,13 +92,32 @@ public record NodeConfig(
    *     log}
    * @param window at a bank, how long a transfer stays, as an ISO-8601 duration such as P30D
    * @param schedule at the hub, the nightly round
+   * @param largeRoundAccounts at the hub, the size from which a round has porters and patient
+   *     elections. By default it is 20 million: below that the leader carries all in about a
+   *     second, and the porters' handshakes would be wasted. Lower it if the hub's voters are weak,
+   *     or to rehearse faults on a small graph (journal/porters.md).
    */
   public record Policy(
       int keptClusterings,
       Weighting weights,
       @Nullable String window,
-      @Nullable Schedule schedule) {
+      @Nullable Schedule schedule,
+      @Nullable Long largeRoundAccounts) {
+    private static final long LARGE_ROUND_ACCOUNTS = 20_000_000;
+
     public static final Policy DEFAULT = new Policy(7, Weighting.AMOUNT, null, null);
+
+    public Policy(
+        int keptClusterings,
+        Weighting weights,
+        @Nullable String window,
+        @Nullable Schedule schedule) {
+      this(keptClusterings, weights, window, schedule, null);
+    }
+
+    public boolean callsLarge(long accounts) {
+      return accounts >= Objects.requireNonNullElse(largeRoundAccounts, LARGE_ROUND_ACCOUNTS);
+    }
 
     /** The window in days, or 0 for none. */
     public int windowDays() {
@@ -108,6 +128,9 @@ public record NodeConfig(
       if (window != null && !window.matches("P[1-9]\\d{0,4}D")) {
         throw new IllegalArgumentException(
             "window must be whole days, such as P30D, got " + window);
+      }
+      if (largeRoundAccounts != null && largeRoundAccounts < 1) {
+        throw new IllegalArgumentException("large_round_accounts must be at least 1");
       }
       if (keptClusterings < 1) {
         throw new IllegalArgumentException("kept_clusterings must be at least 1");

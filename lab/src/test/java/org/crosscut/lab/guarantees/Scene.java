@@ -12,6 +12,7 @@ import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
+import org.crosscut.client.http.SiteClient;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.TemporaryCluster;
@@ -19,6 +20,7 @@ import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.DatasetFiles;
 import org.crosscut.lab.generate.Payments;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.site.http.NodeStatus;
 
 /** A real cluster of three small banks, for one test class. */
 final class Scene implements AutoCloseable {
@@ -63,6 +65,19 @@ final class Scene implements AutoCloseable {
 
   Manifest round() {
     return client().round(RoundRequest.of(K), Reporter.SILENT);
+  }
+
+  NodeStatus leaderOf(String site) {
+    SiteClient client = client().site(site);
+    return client.findLeader().flatMap(client::status).orElseThrow();
+  }
+
+  String log(String node) {
+    try {
+      return Files.readString(cluster().log(node));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Every file of a running node, which may delete some meanwhile. */

@@ -19,7 +19,6 @@ import org.crosscut.client.http.SiteClient;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.lab.generate.Dataset;
-import org.crosscut.site.http.NodeStatus;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -78,17 +77,17 @@ class SurvivalTest {
   @Test
   void aFollowerComputesForItsMachineAndAnotherTakesOverFromIt() {
     scene.round();
-    List<String> before = leaderOf("bank1").team();
+    List<String> before = scene.leaderOf("bank1").team();
     assertEquals(1, before.size());
-    assertNotEquals(leaderOf("bank1").node(), before.getFirst());
-    assertEquals(2, leaderOf("bank0").team().size());
-    assertEquals(3, leaderOf("hub").team().size());
+    assertNotEquals(scene.leaderOf("bank1").node(), before.getFirst());
+    assertEquals(2, scene.leaderOf("bank0").team().size());
+    assertEquals(3, scene.leaderOf("hub").team().size());
 
     // With its bank cut off from a peer, the round cannot end before the captain is paused.
     cluster.link().cut("bank0");
     long round = scene.client().startRound(RoundRequest.of(Scene.K));
     try {
-      assertTrue(Tasks.await(PATIENCE, () -> leaderOf("bank1").stage().equals("names")));
+      assertTrue(Tasks.await(PATIENCE, () -> scene.leaderOf("bank1").stage().equals("names")));
       cluster.pause(before.getFirst());
     } finally {
       cluster.link().heal("bank0");
@@ -98,13 +97,8 @@ class SurvivalTest {
     } finally {
       cluster.resume(before.getFirst());
     }
-    assertNotEquals(before, leaderOf("bank1").team());
+    assertNotEquals(before, scene.leaderOf("bank1").team());
     cluster.awaitHealthy(PATIENCE);
-  }
-
-  private static NodeStatus leaderOf(String site) {
-    SiteClient client = scene.client().site(site);
-    return client.findLeader().flatMap(client::status).orElseThrow();
   }
 
   @Test

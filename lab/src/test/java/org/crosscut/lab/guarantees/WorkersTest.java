@@ -4,10 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.BigDecimal;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -16,14 +13,12 @@ import java.util.stream.Stream;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.RoundRequest;
-import org.crosscut.client.http.SiteClient;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.lab.faults.host.HostFaults;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.site.NodeConfig;
-import org.crosscut.site.http.NodeStatus;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -93,7 +88,7 @@ class WorkersTest {
       List<String> team = List.of(first.split(", "));
       assertEquals(RANKS, team.size());
       assertTrue(workers(site).containsAll(team), first);
-      assertTrue(log(team.get(1)).contains("rank=1/3 stage="));
+      assertTrue(scene.log(team.get(1)).contains("rank=1/3 stage="));
     }
   }
 
@@ -123,7 +118,8 @@ class WorkersTest {
     assertEquals(amounts(clean), amounts(published));
     assertTrue(
         Tasks.await(
-            PATIENCE, () -> SITES.stream().allMatch(site -> leaderOf(site).down().isEmpty())));
+            PATIENCE,
+            () -> SITES.stream().allMatch(site -> scene.leaderOf(site).down().isEmpty())));
   }
 
   private static List<BigDecimal> amounts(Manifest manifest) {
@@ -146,7 +142,7 @@ class WorkersTest {
   private static Blow strike(Blow blow) {
     List<String> workers = workers(blow.site);
     awaitHeld(workers, blow);
-    List<String> team = leaderOf(blow.site).team();
+    List<String> team = scene.leaderOf(blow.site).team();
     String victim = team.get(blow.rank % team.size());
     // Rank 0 takes part in every reduction, so every stage has a message between these two.
     String other = team.get(victim.equals(team.getFirst()) ? 1 : 0);
@@ -187,20 +183,7 @@ class WorkersTest {
     return NodeConfig.read(cluster.folder().config(node)).self().rpcPort();
   }
 
-  private static NodeStatus leaderOf(String site) {
-    SiteClient client = scene.client().site(site);
-    return client.findLeader().flatMap(client::status).orElseThrow();
-  }
-
   private static String leadersLog(String site) {
-    return log(site + "-1");
-  }
-
-  private static String log(String node) {
-    try {
-      return Files.readString(cluster.log(node));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return scene.log(site + "-1");
   }
 }

@@ -184,12 +184,14 @@ public final class Gateway implements AutoCloseable {
   /**
    * At a follower of the hub: says of which round's uploads it should take a share, or 0 for none.
    * Saying the same again costs nothing.
+   *
+   * @param accounts the round's size, by which the banks tell its bulk from the rest
    */
-  public synchronized void carry(long round) {
+  public synchronized void carry(long round, long accounts) {
     Porter known = porter;
     if (round > roundsOver && (known == null || known.round() < round)) {
       if (known != null) known.discard();
-      known = new Porter(round, folder, connector, capture);
+      known = new Porter(round, accounts, folder, connector, capture);
       porter = known;
     }
     if (known != null) known.take(known.round() == round);

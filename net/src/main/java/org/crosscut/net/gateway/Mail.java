@@ -243,14 +243,15 @@ final class Mail {
   }
 
   /** Waits for a message that this porter should take. */
-  Parcel nextParcel(long round, String porter) throws InterruptedException {
+  Parcel nextParcel(long round, String porter, Packet.Terms terms) throws InterruptedException {
     while (true) {
       Outbox open;
       Label label;
       long offset;
       synchronized (this) {
         open = outboxIn(round);
-        label = open != null && route != null && detours.trusts(porter) ? open.peekParcel() : null;
+        label =
+            open != null && route != null && detours.trusts(porter) ? open.peekParcel(terms) : null;
         if (open == null || label == null || !allowance.take(label.body().length())) {
           wait();
           continue;

@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class Outbox {
   static final int CHUNK_BYTES = 64 << 10;
 
-  /** With less than this queued, a porter's acknowledgment would take longer than the rest does. */
-  static final int LEAST_BACKLOG_BYTES = 3 << 20;
-
   /** A chunk, whose bytes are still in the spool. */
   record Planned(Position position, Packet.Part part, long offset, int length) {}
 
@@ -157,21 +154,22 @@ final class Outbox {
   /**
    * The next message for a porter, if there is a backlog. It leaves the queue by {@link #remove}.
    */
-  @Nullable Label peekParcel() {
+  @Nullable Label peekParcel(Packet.Terms terms) {
     Label first = null;
     long backlog = 0;
-    for (Iterator<Label> queued = bulk.iterator(); !unasked && queued.hasNext(); ) {
+    Iterator<Label> queued = Stream.concat(bulk.stream(), brief.stream()).iterator();
+    while (!unasked && queued.hasNext()) {
       Label label = queued.next();
-      if (!isUnsent(label.body())) continue;
+      if (!terms.isBulk(label.body()) || !isUnsent(label.body())) continue;
       if (first == null && detours.mayTake(label.body())) first = label;
       backlog += label.body().length();
-      if (first != null && backlog > LEAST_BACKLOG_BYTES) return first;
+      if (first != null && backlog > terms.leastBacklogBytes()) return first;
     }
     return null;
   }
 
   void remove(Label label) {
-    bulk.remove(label);
+    if (!bulk.remove(label)) brief.remove(label);
   }
 
   /** Takes back a message that went to a porter. If that has it, only its label is left to send. */

@@ -12,11 +12,11 @@ import org.crosscut.base.codec.Sha256;
 import org.crosscut.net.socket.Connection;
 
 /**
- * A frame between two sites, version 4. The fields below are the frame's head. Signals, chunks and
+ * A frame between two sites, version 5. The fields below are the frame's head. Signals, chunks and
  * parcels have a body too, and a {@code Holding} has its fingerprints there.
  *
  * <pre>
- * Packet = Hello | State | Signal | Holding | Chunk | Parcel | Lost
+ * Packet = Hello | State | Signal | Holding | Chunk | Parcel | Lost | Terms
  * Hello   = 0:u8 session:u64 lane:varint               first on each lane, from the dialler
  * State   = 1:u8 active:u8 term:varint probe:u8 Position
  * Signal  = 2:u8 number:varint
@@ -24,6 +24,7 @@ import org.crosscut.net.socket.Connection;
  * Chunk   = 4:u8 Position Part
  * Parcel  = 5:u8 round:varint Label                    a whole message, to a porter
  * Lost    = 6:u8 round:varint Fingerprint
+ * Terms   = 7:u8 leastBacklogBytes:varint
  * Part    = 0:u8 Label                                 a message, and its first bytes
  *         | 1:u8                                       the next bytes of the unfinished message
  *         | 2:u8 Label                                 a message whose body the receiver holds
@@ -37,10 +38,10 @@ import org.crosscut.net.socket.Connection;
  * <p>Lane 0 of a session carries all but chunks, so that nothing waits behind bulk data. Chunks
  * take any other lane and are put back in sequence by the receiver. Signals may come by those lanes
  * too. A {@link Porter}'s lanes belong to no session. They carry parcels one way, and the other way
- * a {@code Holding} at first and one for each parcel.
+ * the {@code Terms}, a {@code Holding} at first and one for each parcel.
  */
 sealed interface Packet {
-  String PROTOCOL = "crosscut-gateway/4";
+  String PROTOCOL = "crosscut-gateway/5";
   int MAX_BODY_BYTES = 1 << 20;
 
   int MAX_PARCEL_BYTES = 8 << 20;
@@ -111,6 +112,15 @@ sealed interface Packet {
   /** A body that cannot be had from its porter, and is wanted by the leader itself. */
   record Lost(long round, Fingerprint body) implements Packet {}
 
+  /** A porter takes bulk only while the bank has more than this of it queued. */
+  record Terms(int leastBacklogBytes) implements Packet {
+    private static final int PARCELS_A_BACKLOG = 48;
+
+    boolean isBulk(Fingerprint body) {
+      return body.length() > leastBacklogBytes / PARCELS_A_BACKLOG;
+    }
+  }
+
   /** What a chunk's bytes are. */
   sealed interface Part {}
 
@@ -140,7 +150,7 @@ sealed interface Packet {
         holding.bodies().forEach(body -> write(out, body));
         yield out.toArray();
       }
-      case Hello _, State _, Lost _ -> new byte[0];
+      case Hello _, State _, Lost _, Terms _ -> new byte[0];
     };
   }
 
@@ -156,6 +166,7 @@ sealed interface Packet {
       case Holding holding -> out.writeByte(3).writeVarLong(holding.round());
       case Parcel parcel -> write(out.writeByte(5).writeVarLong(parcel.round()), parcel.label());
       case Lost lost -> write(out.writeByte(6).writeVarLong(lost.round()), lost.body());
+      case Terms terms -> out.writeByte(7).writeVarInt(terms.leastBacklogBytes());
       case Chunk chunk -> {
         write(out.writeByte(4), chunk.position());
         switch (chunk.part()) {
@@ -189,7 +200,8 @@ sealed interface Packet {
           case 4 -> new Chunk(position(in), part(in), body);
           case 5 -> new Parcel(in.readVarLong(), label(in), body);
           case 6 -> new Lost(in.readVarLong(), fingerprint(in));
-          default -> throw new FormatException("expected a packet kind below 7, found " + kind);
+          case 7 -> new Terms(in.readVarInt());
+          default -> throw new FormatException("expected a packet kind below 8, found " + kind);
         };
     in.expectEnd();
     return packet;

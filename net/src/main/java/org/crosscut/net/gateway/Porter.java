@@ -38,7 +38,14 @@ final class Porter {
   private static final Logger LOG = LoggerFactory.getLogger(Porter.class);
   private static final int REDIAL_MILLIS = 1000;
 
+  /** With less than this queued at full rate, an acknowledgment takes longer than the rest does. */
+  private static final int LEAST_BACKLOG_BYTES = 3 << 20;
+
+  /** In a small round it is less: under a tenth of what each of nine banks uploads. */
+  private static final int ACCOUNTS_A_BACKLOG_BYTE = 6;
+
   private final long round;
+  private final Packet.Terms terms;
   private final Spool spool;
   private final Connector connector;
   private final Capture capture;
@@ -48,8 +55,10 @@ final class Porter {
   private final List<Future<?>> callers = new CopyOnWriteArrayList<>();
   private volatile boolean taking;
 
-  Porter(long round, Path folder, Connector connector, Capture capture) {
+  Porter(long round, long accounts, Path folder, Connector connector, Capture capture) {
     this.round = round;
+    this.terms =
+        new Packet.Terms(Math.clamp(accounts / ACCOUNTS_A_BACKLOG_BYTE, 0, LEAST_BACKLOG_BYTES));
     this.spool = new Spool(folder);
     this.connector = connector;
     this.capture = capture;
@@ -108,6 +117,7 @@ final class Porter {
       if (!taking) return;
       Connection connection = connector.dial(route, socket, session);
       new Packet.Hello(session, Packet.PORTER_LANE).writeTo(connection);
+      terms.writeTo(connection);
       Stream<Fingerprint> held = offsets(route.to()).keySet().stream();
       new Holding(round, held.limit(lists ? Packet.MOST_HELD_BODIES : 0).toList())
           .writeTo(connection);

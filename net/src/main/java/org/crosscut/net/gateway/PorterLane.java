@@ -42,10 +42,13 @@ final class PorterLane {
 
   /** Reads and writes until the connection ends. */
   void run() throws IOException {
+    if (!(Packet.readFrom(connection) instanceof Packet.Terms terms)) {
+      throw new ProtocolException(porter + " did not name its terms");
+    }
     Holding first = read();
     long round = first.round();
     mail.join(porter, first);
-    Future<?> writer = Threads.POOL.submit(() -> writeAll(round));
+    Future<?> writer = Threads.POOL.submit(() -> writeAll(round, terms));
     try {
       while (true) {
         List<Fingerprint> stored = read().bodies();
@@ -93,11 +96,11 @@ final class PorterLane {
     mail.giveBack(round, undelivered);
   }
 
-  private void writeAll(long round) {
+  private void writeAll(long round, Packet.Terms terms) {
     try {
       while (true) {
         awaitRoom(WINDOW_BYTES / Math.max(1, mail.porterLanes()));
-        Parcel parcel = mail.nextParcel(round, porter);
+        Parcel parcel = mail.nextParcel(round, porter, terms);
         if (!entrust(parcel.label())) {
           mail.giveBack(round, List.of(parcel.label()));
           return;

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PorterTest {
   private static final int HUB = 1;
+  private static final long ACCOUNTS = 20_000_000;
   private static final int PART_BYTES = 500_000;
   private static final List<byte[]> PARTS =
       IntStream.range(0, 80).mapToObj(part -> randomBytes(PART_BYTES, part)).toList();
@@ -38,8 +39,8 @@ class PorterTest {
   @BeforeEach
   void connect() throws IOException {
     sites = new Sites(folder, 400, 2, 3);
-    sites.voter(HUB, 1).carry(1);
-    sites.voter(HUB, 2).carry(1);
+    sites.voter(HUB, 1).carry(1, ACCOUNTS);
+    sites.voter(HUB, 2).carry(1, ACCOUNTS);
     await("all six lanes are up", () -> sites.leader(0).porterLanes(HUB) == 2 * Porter.LANES);
   }
 
@@ -76,7 +77,7 @@ class PorterTest {
     readAll(open(sites.leader(HUB), 1, 1));
     sites.leader(HUB).close();
     Gateway successor = sites.voter(HUB, 1);
-    successor.carry(0);
+    successor.carry(0, ACCOUNTS);
     successor.setActive(true, 2);
     readAll(open(successor, 1, 2));
     assertEquals(UPLOAD_BYTES, receivedInAll() - received(0), 0.01 * UPLOAD_BYTES);

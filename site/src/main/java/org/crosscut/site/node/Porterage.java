@@ -3,11 +3,11 @@ package org.crosscut.site.node;
 import java.util.Objects;
 import org.crosscut.net.gateway.Gateway;
 import org.crosscut.net.gateway.Ticket;
-import org.crosscut.net.rpc.Rpc;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.HubState;
 import org.crosscut.protocol.control.SiteState;
 import org.crosscut.protocol.control.Tally;
+import org.crosscut.site.NodeConfig;
 
 /**
  * What a voter of the hub does in a large round. As a follower it carries a share of the uploads.
@@ -15,20 +15,19 @@ import org.crosscut.protocol.control.Tally;
  * election would restart the hub's work, and the hub has no ingest that waits for one.
  */
 final class Porterage {
-  /** Below this the leader carries all in about a second, and handshakes would be wasted. */
-  private static final long LEAST_ACCOUNTS = 20_000_000;
-
   /** Outlasts an election. A voter that hears no leader for longer is out of its ranks' reach. */
   private static final long OUT_OF_TOUCH_MILLIS = 10_000;
 
+  private final NodeConfig.Policy policy;
   private final Gateway gateway;
   private final Tally tally;
   private volatile boolean heavy;
 
-  Porterage(Rpc rpc, Gateway gateway, Tally tally) {
+  Porterage(Node node, Gateway gateway, Tally tally) {
+    this.policy = node.config().policy();
     this.gateway = gateway;
     this.tally = tally;
-    rpc.handle(Porters.FETCH, (_, ticket) -> gateway.fetch(Json.read(ticket, Ticket.class)));
+    node.rpc().handle(Porters.FETCH, (_, ticket) -> gateway.fetch(Json.read(ticket, Ticket.class)));
   }
 
   /** Whether such a round is running. */
@@ -38,8 +37,9 @@ final class Porterage {
 
   void step(SiteState state, boolean leads, long leaderSilentMillis, long nowMillis) {
     Tally.Count count = state instanceof HubState ? tally.count(nowMillis) : null;
-    heavy = count != null && Objects.requireNonNullElse(count.mostVertices(), 0L) >= LEAST_ACCOUNTS;
+    long accounts = count == null ? 0 : Objects.requireNonNullElse(count.mostVertices(), 0L);
+    heavy = policy.callsLarge(accounts);
     boolean carries = heavy && !leads && leaderSilentMillis < OUT_OF_TOUCH_MILLIS;
-    gateway.carry(carries ? Objects.requireNonNull(count).round() : 0);
+    gateway.carry(carries ? Objects.requireNonNull(count).round() : 0, accounts);
   }
 }

@@ -3,10 +3,12 @@ package org.crosscut.site.node;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.crosscut.net.gateway.Ticket;
+import org.crosscut.net.rpc.RpcException;
 import org.crosscut.protocol.Json;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +36,7 @@ final class Porters {
   private static final Duration PAUSE = Duration.ofMillis(250);
 
   private final Node node;
+  private final Set<String> used = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> givenUpMillis = new ConcurrentHashMap<>();
 
   Porters(Node node) {
@@ -46,9 +49,12 @@ final class Porters {
     long beganMillis = Node.monotonicMillis();
     while (!isShunned(porter)) {
       try {
-        return Optional.of(node.callUnlessDown(porter, FETCH, ticket, FETCH_LIMIT).join());
+        byte[] body = node.callUnlessDown(porter, FETCH, ticket, FETCH_LIMIT).join();
+        if (used.add(porter)) LOG.info("fetching uploads from the porter {}", porter);
+        return Optional.of(body);
       } catch (CompletionException e) {
-        if (Node.monotonicMillis() - beganMillis < GRACE_MILLIS) {
+        boolean dead = e.getCause() instanceof RpcException failure && failure.refused();
+        if (!dead && Node.monotonicMillis() - beganMillis < GRACE_MILLIS) {
           LockSupport.parkNanos(PAUSE.toNanos());
         } else {
           LOG.info("{} cannot give what it has carried: {}", porter, e.getMessage());

@@ -76,7 +76,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     gateway = node.own(new Gateway(gatewayConfig(node), node.credentials()));
     tally = new Tally(gateway.meter()::since);
     LogConfig logConfig = LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), voters);
-    porterage = new Porterage(node.rpc(), gateway, tally);
+    porterage = new Porterage(node, gateway, tally);
     log = node.own(ReplicatedLog.start(logConfig.withPatience(porterage::heavy), role, node.rpc()));
     servedState = node.own(new ServedState<>(role.rounds()::get, log::caughtUp, files));
   }
