@@ -1,5 +1,6 @@
 package org.crosscut.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.crosscut.cli.Commands.assertContains;
 import static org.crosscut.cli.Commands.awaitRefusal;
 import static org.crosscut.cli.Commands.awaitSuccess;
@@ -7,14 +8,23 @@ import static org.crosscut.cli.Commands.refuse;
 import static org.crosscut.cli.Commands.succeed;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
+import org.crosscut.client.input.PlainLines;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.TemporaryCluster;
@@ -61,6 +71,8 @@ class RestoredSitesTest {
       assertEquals(
           cut(cluster, 2).transfers(), cut(cluster, cluster.client().latestId()).transfers());
 
+      restoreFromAfterTheLastCut(cluster);
+
       refuse("no round is running", "cancel", dir);
       succeed("link", dir, "bank1", "--cut");
       long id = cluster.client().startRound(RoundRequest.of(K));
@@ -71,6 +83,50 @@ class RestoredSitesTest {
       succeed("link", dir, "bank1", "--heal");
       succeed("round", dir, "--k", K);
       awaitSuccess("status", dir, "--check");
+    }
+  }
+
+  /** The hub restarts too, and the bank has more rows than it lost by the time that they talk. */
+  private void restoreFromAfterTheLastCut(LocalCluster cluster) throws IOException {
+    Path dir = cluster.folder().path();
+    Path backup = scratch.resolve("backup");
+    cluster.stop("bank1-1");
+    copy(cluster.data("bank1-1"), backup);
+    cluster.start("bank1-1", Reporter.SILENT);
+    post(cluster, "lost", "bank1,p,bank1,q,5");
+    awaitWitness(cluster.data("hub-1").resolve("watermarks"));
+
+    cluster.kill("bank1-1", "hub-1");
+    Folders.delete(cluster.data("bank1-1"));
+    copy(backup, cluster.data("bank1-1"));
+    cluster.start("bank1-1", Reporter.SILENT);
+    post(cluster, "later", "bank1,p,bank1,r,1\nbank1,p,bank1,s,1");
+    cluster.start("hub-1", Reporter.SILENT);
+    awaitRefusal("bank1: its data is an old copy", "round", dir, "--k", K);
+    awaitRefusal("It had at least", "status", dir, "--check");
+    succeed("accept-loss", dir, "bank1");
+    succeed("round", dir, "--k", K);
+  }
+
+  /** Each of the two banks may have had a watermark under way, and another one unsaved. */
+  private static void awaitWitness(Path book) {
+    Set<Long> versions = new HashSet<>();
+    assertTrue(
+        Tasks.await(
+            Duration.ofSeconds(60),
+            () -> versions.add(book.toFile().lastModified()) && versions.size() > 5));
+  }
+
+  private static void post(LocalCluster cluster, String key, String rows) {
+    byte[] csv = (PlainLines.HEADER + "\n" + rows).getBytes(UTF_8);
+    cluster.client().site("bank1").send(Request.transfers(key, csv)).orFail();
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)));
+      }
     }
   }
 

@@ -42,6 +42,7 @@ class TwoCurrenciesTest {
       Folders.delete(cluster.data("west-1"));
       succeed("start", dir, "west-1");
       succeed("ingest", dir, yen, "--rates", "EUR=1,JPY=0.00625");
+      awaitSuccess("accept-loss", dir, "west");
       awaitSuccess("round", dir, "--k", 1);
     }
   }

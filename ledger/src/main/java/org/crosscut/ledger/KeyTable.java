@@ -61,6 +61,18 @@ final class KeyTable implements AutoCloseable {
     table.add(DigestRecord.of(keyDigest, receipt.position(), value.toArray()));
   }
 
+  /** Whether the key saved a batch at that position, as far as that can still be told. */
+  boolean savedAt(byte[] keyDigest, long position) throws IOException {
+    DigestRecord found = table.find(keyDigest);
+    return position <= ages.olderThan(KEPT_MILLIS)
+        || (found != null && found.position() == position);
+  }
+
+  /** Whether any transfer that release 0.2 saved is still in the graph. */
+  boolean hasDatedTransfers() {
+    return dated.lastPosition() >= Math.max(1, window.erasedBefore());
+  }
+
   void forgetOld() throws IOException {
     table.forgetUpTo(ages.olderThan(KEPT_MILLIS));
     if (datedAreOld() && dated.lastPosition() < window.erasedBefore()) {

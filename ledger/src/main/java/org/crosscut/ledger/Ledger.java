@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.function.Supplier;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.store.Scratch;
@@ -77,6 +78,34 @@ public final class Ledger implements AutoCloseable {
   /** What a sender should know, and which of its keys release 0.2 saved. */
   public synchronized Holdings holdings(List<String> keys) {
     return new Holdings(provenance().currency(), provenance().loads(), state.oldKeys(keys));
+  }
+
+  /**
+   * Where a batch's transfers were seen before. It saves nothing, and does not hold up the log.
+   *
+   * @throws BadBatch if a row is wrong
+   */
+  public Sightings search(byte[] csv) {
+    Batch batch = BatchParser.parse(members, "", csv, new Terms("", true, null));
+    Supplier<Sightings> search;
+    synchronized (this) {
+      search = state.search(batch);
+    }
+    return search.get();
+  }
+
+  /** As of the last applied batch. It never waits. */
+  public Watermark watermark() {
+    return state.watermark();
+  }
+
+  /** Whether this ledger's history goes through that watermark. */
+  public synchronized boolean holds(Watermark earlier) {
+    try {
+      return state.holds(earlier);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -18,17 +19,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All that a {@link Ledger} holds, so that a restore can replace it in one step. A checkpoint is
- * the file {@code ledger.manifest}, version 2, beside the pages and segments that it names:
+ * the file {@code ledger.manifest}, version 3, beside the pages and segments that it names:
  *
  * <pre>
  * Manifest = Envelope(members:string totals:List Window accounts:Dictionary KeyTable Store
- *                     count:varint Cut{count} Ages spelledAsSent:varint)   version 1 ends before Ages
+ *                     count:varint Cut{count} Ages spelledAsSent:varint Watermark loadedRows:Store)
  * </pre>
+ *
+ * <p>Version 1 ends before {@code Ages}, and version 2 before {@code Watermark}.
  */
 final class LedgerState implements AutoCloseable {
   private static final String MANIFEST_FILE = "ledger.manifest";
   private static final String FORMAT = "crosscut.ledger";
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   /** A key takes several times the heap of a row. */
   private static final int ROWS_A_KEY = 8;
@@ -42,16 +45,19 @@ final class LedgerState implements AutoCloseable {
   private final Spellings spellings = new Spellings(accounts);
   private final KeyTable keys;
   private final PairStore pairs;
+  private final PairStore loadedRows;
   private final RowLoader loader;
   private final Map<Long, Cut> cuts = new ConcurrentSkipListMap<>();
   private volatile List<PeerTotals> totals;
   private volatile long heapBytes;
+  private volatile Watermark watermark = Watermark.ofRowsAlone(0);
 
   LedgerState(Members members, Scratch scratch, int memtableRows) {
     this.members = members;
     this.scratch = scratch;
     keys = new KeyTable(scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY), ages, window);
     pairs = new PairStore(scratch, memtableRows);
+    loadedRows = new PairStore(scratch, memtableRows);
     loader = new RowLoader(members.self(), accounts, pairs);
     totals = IntStream.range(0, members.names().size()).mapToObj(PeerTotals::zero).toList();
   }
@@ -81,7 +87,11 @@ final class LedgerState implements AutoCloseable {
       return Verdict.refusal(objection);
     }
     provenance.add(origin, position, stamp.dateMillis());
-    return save(position, stamp, batch);
+    Verdict verdict = save(position, stamp, batch);
+    if (origin.part() != null) {
+      LoadedRows.add(loadedRows, origin.part().id(), new OwnedRows(batch.rows(), members.self()));
+    }
+    return verdict;
   }
 
   /** What is saved under the batch's key, or as its rows of a load. */
@@ -99,9 +109,33 @@ final class LedgerState implements AutoCloseable {
     return keys.datedAmong(asked);
   }
 
+  /** A search for the batch's rows among all that are saved by now, for any thread to run. */
+  Supplier<Sightings> search(Batch batch) {
+    List<Load> loads = provenance.loads();
+    Accounts old = new Accounts(spellings, keys.hasDatedTransfers() ? spellings.covered() : 0);
+    compact();
+    return () -> {
+      OldPairs sums = OldPairs.find(pairs, old, new OwnedRows(batch.rows(), members.self()));
+      return new Sightings(
+          LoadedRows.find(loadedRows, loads, new OwnedRows(batch.rows(), members.self())),
+          sums.alone(),
+          sums.among());
+    };
+  }
+
+  Watermark watermark() {
+    return watermark;
+  }
+
+  boolean holds(Watermark earlier) throws IOException {
+    return watermark.rows() >= earlier.rows()
+        && (earlier.position() == 0 || keys.savedAt(earlier.key(), earlier.position()));
+  }
+
   private Verdict save(long position, Stamp stamp, Batch batch) throws IOException {
     if (window.add(position, stamp.dateMillis(), batch.ownedRows(), batch.ownedAmount())) {
       pairs.startEpoch(position);
+      loadedRows.startEpoch(position);
     }
     boolean asSent = batch.origin().length == 0;
     loader.load(asSent ? batch.rows() : spellings.asStored(batch.rows()));
@@ -114,6 +148,7 @@ final class LedgerState implements AutoCloseable {
     Receipt receipt = new Receipt(position, batch.ownedRows(), batch.mirroredRows(), false);
     Verdict verdict = new Verdict(batch.bodyDigest(), receipt);
     keys.add(batch.keyDigest(), verdict, stamp);
+    watermark = watermark.after(batch, position, stamp);
     measureHeap();
     return verdict;
   }
@@ -124,6 +159,7 @@ final class LedgerState implements AutoCloseable {
     }
     Window.View view = window.cut(round, position, stamp, windowDays);
     pairs.keepEpochs(window.epochIds());
+    loadedRows.keepEpochs(window.epochIds());
     provenance.forgetBefore(window.erasedBefore());
     pairs.pin(round, view.start());
     Cut.Header header =
@@ -166,7 +202,8 @@ final class LedgerState implements AutoCloseable {
   }
 
   boolean compact() {
-    return pairs.compact() && keys.isTidy();
+    boolean rowsAreTidy = loadedRows.compact();
+    return pairs.compact() && rowsAreTidy && keys.isTidy();
   }
 
   void checkpoint(Path folder) throws IOException {
@@ -180,6 +217,7 @@ final class LedgerState implements AutoCloseable {
     cuts.values().forEach(cut -> cut.write(manifest));
     ages.write(manifest);
     manifest.writeVarInt(spellings.covered());
+    loadedRows.checkpoint(folder, watermark.write(manifest));
     provenance.checkpoint(folder);
     Files.write(folder.resolve(MANIFEST_FILE), Envelope.seal(FORMAT, VERSION, manifest.toArray()));
   }
@@ -187,7 +225,7 @@ final class LedgerState implements AutoCloseable {
   /** Fills a new state from a checkpoint. */
   void restore(Path folder) throws IOException {
     byte[] sealed = Files.readAllBytes(folder.resolve(MANIFEST_FILE));
-    int version = Envelope.version(sealed) == 1 ? 1 : VERSION;
+    int version = Math.clamp(Envelope.version(sealed), 1, VERSION);
     ByteReader manifest = Envelope.read(FORMAT, version, sealed);
     String saved = manifest.readString();
     if (!saved.equals(members.toString())) {
@@ -208,6 +246,15 @@ final class LedgerState implements AutoCloseable {
       provenance.restore(folder);
     }
     spellings.cover(version == 1 ? accounts.size() : manifest.readVarInt());
+    if (version > 2) {
+      watermark = Watermark.read(manifest);
+      loadedRows.restore(folder, manifest);
+    } else {
+      watermark =
+          Watermark.ofRowsAlone(
+              totals.stream().mapToLong(peer -> peer.ownedRows() + peer.mirroredRows()).sum());
+      window.epochIds().forEach(loadedRows::startEpoch);
+    }
     manifest.expectEnd();
     measureHeap();
   }
@@ -215,6 +262,7 @@ final class LedgerState implements AutoCloseable {
   @Override
   public void close() {
     pairs.close();
+    loadedRows.close();
     keys.close();
   }
 

@@ -14,7 +14,11 @@
  * Stamper} measures. {@code DatedKeys} holds the keys of entries from before there were such
  * stamps. {@link org.crosscut.ledger.Provenance} learns from each batch's {@code Origin} the
  * currency, the {@link org.crosscut.ledger.Load}s and the {@link org.crosscut.ledger.Payees}.
- * {@code Spellings} joins new rows to IBANs that were stored in another spelling.
+ * {@code Spellings} joins new rows to IBANs that were stored in another spelling. The {@link
+ * org.crosscut.ledger.Watermark} tells this history from an older copy's.
+ *
+ * <p><b>Before a load.</b> A sender asks for {@link org.crosscut.ledger.Sightings} of some of its
+ * {@code OwnedRows}, which come from {@code LoadedRows} and {@code OldPairs}.
  *
  * <p><b>In a round.</b> A {@link org.crosscut.ledger.Snapshot} is the ledger at one cut: {@link
  * org.crosscut.ledger.Accounts}, which a worker reads by {@link org.crosscut.ledger.NamePage}, and

@@ -77,6 +77,57 @@ class ProvenanceTest {
   }
 
   @Test
+  void anOldCopyLacksALaterWatermarkWhateverItTakesAfterwards() throws IOException {
+    bank.submit("kept", "a,x,a,y,1");
+    Watermark kept = bank.ledger.watermark();
+    Path backup = bank.checkpoint();
+    bank.submit("lost", "a,x,a,y,2");
+    Watermark lost = bank.ledger.watermark();
+    bank.restart();
+    assertEquals(lost, bank.ledger.watermark());
+    assertTrue(bank.ledger.holds(kept) && bank.ledger.holds(lost));
+
+    bank.ledger.restore(backup);
+    bank.position = kept.position();
+    assertFalse(bank.ledger.holds(lost));
+    bank.submit("other", "a,x,a,y,2", "a,x,a,y,3");
+    assertFalse(bank.ledger.holds(lost));
+    passDays(12, 0);
+    assertTrue(bank.ledger.holds(kept));
+  }
+
+  @Test
+  void eachOwnedRowOfALoadIsFoundUntilItLeavesTheGraph() throws IOException {
+    submit("key", part(1, 4), "a,x,a,y,1.50", "b,p,a,y,2", "a,x,b," + IBAN + ",-3", "a,x,a,z,4");
+    bank.add("a,x,a,w,5");
+    String[] sought = {
+      "a,x,a,w,5", "a,x,b," + SPACED + ",-3.0", "a,x,a,z,4.01", "a,x,a,y,15e-1", "a,x,a,y,1.5"
+    };
+    assertEquals(Map.of("load", List.of(1, 3, 4)), search(sought).byLoad());
+    passDays(12, 30);
+    bank.restart();
+    assertEquals(Map.of("load", List.of(1, 3, 4)), search(sought).byLoad());
+    passDays(22, 30);
+    assertEquals(Map.of(), search(sought).byLoad());
+  }
+
+  @Test
+  void aTransferOfTheLastReleaseShowsInItsPairsSum() {
+    applyAsFirstVersion("x", "once");
+    applyAsFirstVersion("x", "twice");
+    applyAsFirstVersion("x", "twice");
+    bank.add("a,x,b,new,1");
+    assertEquals(
+        new Sightings(Map.of(), List.of(0), List.of(2)),
+        search(
+            "a,x,b,once,1.0", "a,x,b,once,0.5", "a,x,b,twice,1", "a,x,b,twice,2", "a,x,b,new,1"));
+  }
+
+  private Sightings search(String... rows) {
+    return bank.ledger.search((Replica.HEADER + String.join("\n", rows)).getBytes(UTF_8));
+  }
+
+  @Test
   void aSavedBatchGetsItsReceiptFromAFullLog() {
     long position = submit("key", part(1, 1), "a,x,a,y,1").position();
     Intake full =

@@ -46,6 +46,7 @@ public final class BankNode {
       SharedCurrency currency = new SharedCurrency(config, ledger);
       BankRole role = new BankRole(config, ledger, currency);
       var voter = Voter.start(node, worker, role);
+      role.servedBy(voter.log());
       node.repeat("tidy", TIDY_EVERY, () -> tidy(voter));
       Opened<String, LabelTable> tables = new Opened<>(name -> BankRole.open(voter, name));
       VoterService service =

@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.BankRound;
 import org.crosscut.bank.round.Brief;
@@ -14,6 +17,7 @@ import org.crosscut.base.codec.FormatException;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Snapshot;
+import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
@@ -43,6 +47,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   private final Ledger ledger;
   private final SharedCurrency currency;
   private final byte[] secret;
+  private final WatermarkSeal seal;
+  private final CompletableFuture<ReplicatedLog> log = new CompletableFuture<>();
   private final RoundState<BankState> rounds = new RoundState<>(BankState.class, BankState.EMPTY);
   private @Nullable Briefed briefed;
 
@@ -53,6 +59,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     this.config = config;
     this.ledger = ledger;
     this.secret = Files.readAllBytes(Path.of(config.keys(), NodeConfig.SECRET_FILE));
+    this.seal = new WatermarkSeal(secret);
   }
 
   @Override
@@ -117,7 +124,27 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
             new Handover(files, tenure, config.banks().size()),
             round -> ledger.snapshot(round).accounts().size(),
             nowMillis)
-        .sharing(currency);
+        .sharing(currency)
+        .witnessed(new LedgerMarks(ledger, seal, () -> log.join().awaitCurrent(), tenure::wake));
+  }
+
+  /** Says which log applies its entries here, once that has started. */
+  void servedBy(ReplicatedLog started) {
+    log.complete(started);
+  }
+
+  /** For the bank's own status: the loss, with how many rows it had and has, if that is known. */
+  String describe(BankState.Loss loss) {
+    return loss.detail()
+        + Optional.ofNullable(loss.mark())
+            .flatMap(seal::open)
+            .map(mark ->
+                String.format(
+                    Locale.ROOT,
+                    ". It had at least %,d rows, and has %,d",
+                    mark.rows(),
+                    ledger.watermark().rows()))
+            .orElse("");
   }
 
   @Override

@@ -12,7 +12,7 @@ import org.crosscut.site.http.ApiError;
 import org.crosscut.site.http.Call;
 import org.crosscut.site.node.Voter;
 
-/** Tells operators that the bank's log lacks a published cut, and takes their word to go on. */
+/** Tells operators that the bank's log is an old copy, and takes their word to go on. */
 final class LossRoutes {
   private LossRoutes() {}
 
@@ -20,7 +20,7 @@ final class LossRoutes {
     voter
         .node()
         .troubles()
-        .watch("lost_data", () -> voter.state().unacceptedLoss().map(BankState.Loss::detail));
+        .watch("lost_data", () -> voter.state().unacceptedLoss().map(role::describe));
     api.post(
         "/v1/accept-loss", Api.ADMIN, Action.ACCEPT_LOSS, request -> accept(voter, role, request));
   }

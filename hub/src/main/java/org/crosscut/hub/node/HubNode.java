@@ -18,7 +18,9 @@ public final class HubNode {
     Node node = new Node(config);
     Worker worker = new Worker(node, HubRole::computation);
     if (config.self().voter()) {
-      var voter = Voter.start(node, worker, new HubRole(config));
+      MarkBook marks = new MarkBook(node.path("watermarks"));
+      marks.start(node);
+      var voter = Voter.start(node, worker, new HubRole(config, marks));
       Api api = new Api(voter);
       ServedClusterings servedClusterings = new ServedClusterings(voter);
       RoundDesk desk = new RoundDesk(voter);

@@ -34,9 +34,11 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   private static final int ACCOUNTS_A_WORKER = 400_000;
 
   private final NodeConfig config;
+  private final MarkBook marks;
   private final RoundState<HubState> rounds = new RoundState<>(HubState.class, HubState.EMPTY);
 
-  HubRole(NodeConfig config) {
+  HubRole(NodeConfig config, MarkBook marks) {
+    this.marks = marks;
     this.config = config;
   }
 
@@ -75,13 +77,14 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
     // There is no round 0. A first entry loads the log's code, which a request would wait for.
     tenure.propose(new HubEvent.Refused(0, "", Instant.EPOCH));
     return new Coordinator(
-        config.banks(),
-        tenure.id(),
-        config.policy().keptClusterings(),
-        tenure,
-        new HubErrands(files, tenure),
-        InstantSource.system(),
-        nowMillis);
+            config.banks(),
+            tenure.id(),
+            config.policy().keptClusterings(),
+            tenure,
+            new HubErrands(files, tenure),
+            InstantSource.system(),
+            nowMillis)
+        .witnessing(marks);
   }
 
   @Override

@@ -125,6 +125,28 @@ public final class PairStore implements AutoCloseable {
     }
   }
 
+  /**
+   * The runs of one partition in all epochs, with every row from before the last {@link #compact}.
+   */
+  public List<byte[]> runs(int partition) {
+    for (List<Segment> segments = current(); !closed; ) {
+      try {
+        return Segment.runs(segments, partition);
+      } catch (IllegalStateException unmapped) {
+        List<Segment> merged = current();
+        if (merged.equals(segments)) {
+          throw unmapped;
+        }
+        segments = merged;
+      }
+    }
+    throw new Aborted("the ledger is being restored or closed");
+  }
+
+  private synchronized List<Segment> current() {
+    return epochs.values().stream().flatMap(List::stream).toList();
+  }
+
   /** Hands the memtable to the background threads, and says whether they have nothing to do. */
   public boolean compact() {
     if (!closed) {

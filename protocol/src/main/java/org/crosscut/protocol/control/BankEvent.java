@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(BankEvent.Served.class),
   @JsonSubTypes.Type(BankEvent.Closed.class),
   @JsonSubTypes.Type(BankEvent.Missed.class),
+  @JsonSubTypes.Type(BankEvent.Lost.class),
   @JsonSubTypes.Type(BankEvent.LossAccepted.class)
 })
 public sealed interface BankEvent {
@@ -41,6 +42,9 @@ public sealed interface BankEvent {
   /** This round was published with a cut that this log lacks: the log is an old copy, or new. */
   record Missed(long round) implements BankEvent {}
 
-  /** An operator lets rounds go on from a log that missed this round. */
+  /** The {@link Witness} has this sealed watermark, and this log does not go through it. */
+  record Lost(String mark) implements BankEvent {}
+
+  /** An operator lets rounds go on from a log whose loss names this round. */
   record LossAccepted(long round) implements BankEvent {}
 }

@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
  * prepared         → closed    Served, for the prepared attempt
  * joined, prepared → closed    Closed, for this round, unless what is prepared was published
  * any              → the same  Served, which appends times and bytes to the newest clustering
- * any              → the same  Missed, for a round after the newest joined; then LossAccepted
+ * any              → the same  Missed, for a round after the newest joined, or Lost; then LossAccepted
  * </pre>
  *
  * @param attempt the newest that was joined
  * @param tenure the one that may compute it
  * @param open whether its round's cut is still pinned
- * @param loss if the log has ever been found to lack a published cut
+ * @param loss if the log has ever been found to lack a published cut, or a watermark
  */
 public record BankState(
     long version,
@@ -37,13 +37,21 @@ public record BankState(
   public static final BankState EMPTY =
       new BankState(0, AttemptId.NONE, 0, false, null, List.of(), null);
 
-  /** The log lacked this round's cut, and so may lack transfers that were acknowledged. */
-  public record Loss(long round, boolean accepted) {
+  /**
+   * The log is an old copy, or new, and so lacks transfers that were acknowledged.
+   *
+   * @param round a published one whose cut it lacked, or 0
+   * @param mark the last sealed watermark that it was found to lack
+   */
+  public record Loss(long round, boolean accepted, @Nullable String mark) {
     /** For the bank's status, and as the reason for refusing a round. */
     public String detail() {
-      return ("its data is older than clustering %d, so it may lack transfers that were acknowledged."
-              + " Load them again, then run 'crosscut accept-loss'")
-          .formatted(round);
+      String cause =
+          round == 0
+              ? "an old copy, which lacks"
+              : "older than clustering " + round + ", so it may lack";
+      return "its data is %s transfers that were acknowledged. Load them again, then run 'crosscut accept-loss'"
+          .formatted(cause);
     }
   }
 
@@ -55,6 +63,11 @@ public record BankState(
   /** Whether it is news that this log lacks the cut of a round that was published. */
   boolean missed(long round) {
     return round > attempt.round() && (loss == null || loss.round < round);
+  }
+
+  /** Whether this log knows that it lacks that sealed watermark. */
+  boolean hasLost(String mark) {
+    return loss != null && mark.equals(loss.mark);
   }
 
   @Override
@@ -87,9 +100,13 @@ public record BankState(
       case BankEvent.Served e -> served(e, bank);
       case BankEvent.Closed e when open && e.round() == attempt.round() && !owes(e.published()) ->
           closed(clusterings);
-      case BankEvent.Missed e when missed(e.round()) -> with(new Loss(e.round(), false));
-      case BankEvent.LossAccepted e when new Loss(e.round(), false).equals(loss) ->
-          with(new Loss(e.round(), true));
+      case BankEvent.Missed e when missed(e.round()) ->
+          with(new Loss(e.round(), false, lostMark()));
+      case BankEvent.Lost e when !hasLost(e.mark()) ->
+          with(new Loss(unacceptedLoss().map(Loss::round).orElse(0L), false, e.mark()));
+      case BankEvent.LossAccepted e
+          when loss != null && !loss.accepted && loss.round == e.round() ->
+          with(new Loss(e.round(), true, loss.mark));
       default -> this;
     };
   }
@@ -121,6 +138,10 @@ public record BankState(
 
   private BankState closed(List<Clustering> kept) {
     return new BankState(version + 1, attempt, tenure, false, null, kept, loss);
+  }
+
+  private @Nullable String lostMark() {
+    return loss == null ? null : loss.mark;
   }
 
   private BankState with(Loss found) {

@@ -61,6 +61,7 @@ public final class Coordinator implements Decider<HubState> {
   private final Map<Integer, Signal.Fetch> fetches = new TreeMap<>();
   private final Spell allPrepared = new Spell();
   private final Spell allWaiting = new Spell();
+  private Witness.@Nullable Book book;
   private long seenVersion = -1;
   private long versionSeenMillis;
 
@@ -86,10 +87,18 @@ public final class Coordinator implements Decider<HubState> {
     this.directives = new Directives(names.size(), banks, effects);
   }
 
+  /** Makes the hub each bank's {@link Witness}. */
+  public Coordinator witnessing(Witness.Book marks) {
+    book = marks;
+    return this;
+  }
+
   @Override
   public void hear(int site, Signal message, long nowMillis) {
     if (message instanceof Signal.Fetch fetch) {
       fetches.put(site, fetch);
+    } else if (message instanceof Signal.Mark mark && book != null) {
+      book.answer(site, mark).ifPresent(kept -> effects.signal(site, kept));
     } else if (message instanceof Report report) {
       banks.hear(site, report, nowMillis);
       effects.tally().learn(report.count(), nowMillis);

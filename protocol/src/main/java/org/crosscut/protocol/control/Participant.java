@@ -54,6 +54,7 @@ public final class Participant implements Decider<BankState> {
   private final Download download = new Download();
   private @Nullable Directive directive;
   private @Nullable Currency currency;
+  private @Nullable Witness witness;
   private long loggedMillis;
 
   /** {@code accountsAtCut} gives the number of accounts known at an open round's cut. */
@@ -83,8 +84,17 @@ public final class Participant implements Decider<BankState> {
     return this;
   }
 
+  /** Has the hub be the {@link Witness} of the bank's log. */
+  public Participant witnessed(Witness.Marks marks) {
+    witness = new Witness(marks, message -> effects.signal(hub, message));
+    return this;
+  }
+
   @Override
   public void hear(int site, Signal message, long nowMillis) {
+    if (site == hub && witness != null) {
+      witness.hear(message);
+    }
     if (site != hub) {
       hearing.heard(site, 0, nowMillis);
       if (currency != null && message instanceof Signal.Ping(String code) && code != null) {
@@ -112,6 +122,9 @@ public final class Participant implements Decider<BankState> {
       if (event.filter(BankEvent.Prepared.class::isInstance).isEmpty()) {
         loggedMillis = nowMillis;
       }
+    }
+    if (witness != null) {
+      witness.step(state, nowMillis);
     }
     reports.send(state, standing(state, nowMillis), directive, nowMillis);
     Signal.Ping ping = new Signal.Ping(currency == null ? null : currency.own());
@@ -206,6 +219,9 @@ public final class Participant implements Decider<BankState> {
     long newest = wanted.attempt().round();
     if (state.open() && (newest > round || (newest == round && wanted.running() == null))) {
       return Optional.of(new BankEvent.Closed(round, wanted.published()));
+    }
+    if (witness != null && !witness.isSettled(state)) {
+      return witness.loss(state);
     }
     if (wanted.running() != null && wanted.attempt().isAfter(state.attempt())) {
       return Optional.of(new BankEvent.Joined(wanted.attempt(), tenure));

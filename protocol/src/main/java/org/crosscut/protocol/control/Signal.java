@@ -2,6 +2,7 @@ package org.crosscut.protocol.control;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A control message between sites. */
@@ -11,9 +12,18 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Report.class),
   @JsonSubTypes.Type(Signal.Ping.class),
   @JsonSubTypes.Type(Signal.Fetch.class),
-  @JsonSubTypes.Type(Signal.Piece.class)
+  @JsonSubTypes.Type(Signal.Piece.class),
+  @JsonSubTypes.Type(Signal.Mark.class),
+  @JsonSubTypes.Type(Signal.Retired.class)
 })
-public sealed interface Signal permits Directive, Report, Signal.Ping, Signal.Fetch, Signal.Piece {
+public sealed interface Signal
+    permits Directive,
+        Report,
+        Signal.Ping,
+        Signal.Fetch,
+        Signal.Piece,
+        Signal.Mark,
+        Signal.Retired {
   /**
    * From bank to bank, so that a broken link between two of them shows.
    *
@@ -24,6 +34,16 @@ public sealed interface Signal permits Directive, Report, Signal.Ping, Signal.Fe
       this(null);
     }
   }
+
+  /**
+   * A bank's sealed watermark, on its way to its {@link Witness} or back.
+   *
+   * @param sealed absent if the bank asks for the one that the hub keeps; empty if there is none
+   */
+  record Mark(@Nullable String sealed) implements Signal {}
+
+  /** The sender's nodes whose certificates no longer speak for it. */
+  record Retired(List<String> nodes) implements Signal {}
 
   /** From a bank that missed a committed outcome: it asks for that file from this offset on. */
   record Fetch(String outcome, int offset) implements Signal {}

@@ -22,6 +22,9 @@
  * may also receive events from a deposed leader, so every event is guarded and otherwise ignored. A
  * new tenure goes on from the last one's {@link org.crosscut.protocol.control.Silence}.
  *
+ * <p>The hub is also each bank's {@link org.crosscut.protocol.control.Witness}, by which a log that
+ * was restored from a backup learns what it lacks.
+ *
  * <p>{@link org.crosscut.protocol.control.DryRun} takes all of this through one round in memory.
  */
 package org.crosscut.protocol.control;

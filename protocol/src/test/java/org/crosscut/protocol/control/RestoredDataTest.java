@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +80,48 @@ class RestoredDataTest {
     bank.restore(backup);
     world.time.runFor(5_000);
     assertPublishes(world, 3);
+  }
+
+  @Test
+  void aBankFromAfterThePublishedCutIsRefusedEachTimeThatItLacksWhatTheHubSaw() {
+    Simulation world = new Simulation(3);
+    SimulatedBank bank = world.banks.getFirst();
+    List<String> history = new ArrayList<>(List.of("backed up"));
+    bank.history = history;
+    world.runCalmly();
+    assertPublishes(world, 1);
+    BankState backup = bank.state;
+    history.add("acknowledged");
+    world.time.runFor(2_000);
+
+    for (int restores = 0; restores < 2; restores++) {
+      history.set(1, "sent after restore " + restores);
+      bank.restore(backup);
+      world.hub.request();
+      world.time.runFor(10_000);
+      String detail = bank.state.unacceptedLoss().orElseThrow().detail();
+      assertEquals("bank0: " + detail, world.hub.state.ended().getLast().refusal());
+    }
+
+    bank.commit(new BankEvent.LossAccepted(0));
+    assertPublishes(world, 4);
+    bank.restore(bank.state);
+    assertPublishes(world, 5);
+  }
+
+  @Test
+  void noFaultMakesAWholeLogSeemOld() {
+    for (long seed = 0; seed < 40; seed++) {
+      Simulation world = new Simulation(seed);
+      for (SimulatedBank bank : world.banks) {
+        List<String> history = new ArrayList<>(List.of("first"));
+        bank.history = history;
+        world.time.every(700, () -> history.add("at " + world.time.now()));
+      }
+      world.run();
+      assertEquals(world.banks.size(), world.hub.marks.size());
+      world.banks.forEach(bank -> assertNull(bank.state.loss()));
+    }
   }
 
   private static Simulation afterRounds(long seed, int rounds) {

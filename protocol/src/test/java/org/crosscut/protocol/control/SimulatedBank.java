@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.crosscut.protocol.Manifest;
+import org.jspecify.annotations.Nullable;
 
 /** A bank whose upload says who made it from what, and whose labels repeat what the hub merged. */
 final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participant.Result> {
@@ -15,6 +17,10 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
 
   final Map<Long, Long> cuts = new HashMap<>();
   boolean logIsStuck;
+
+  /** What it has acknowledged, oldest first, if the hub is to be its witness. */
+  @Nullable List<String> history;
+
   long position;
   long acknowledged;
 
@@ -49,11 +55,27 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
     return new BankLeader();
   }
 
+  private record HistoryMarks(List<String> history) implements Witness.Marks {
+    @Override
+    public String seal() {
+      return history.getLast();
+    }
+
+    @Override
+    public Optional<Boolean> holds(String sealed) {
+      return Optional.of(sealed.isEmpty() || history.contains(sealed));
+    }
+  }
+
   private final class BankLeader extends Leader implements Participant.Outcomes {
     private final Map<String, Custody> outcomes = new HashMap<>();
     private final Participant participant =
         new Participant(
             site, world.names.size(), tenure, 3, this, this, _ -> world.accounts, time.now());
+
+    BankLeader() {
+      if (history != null) participant.witnessed(new HistoryMarks(history));
+    }
 
     @Override
     Decider<BankState> decider() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -17,6 +18,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
   static final String MIXED = "the sums do not fit the labels";
 
   final List<HubEvent.Retried> retries = new ArrayList<>();
+  final Map<Integer, String> marks = new HashMap<>();
   int piecesSupplied;
 
   SimulatedHub(Simulation world) {
@@ -54,17 +56,28 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     return new HubLeader();
   }
 
-  private final class HubLeader extends Leader implements Coordinator.Errands {
+  private final class HubLeader extends Leader implements Coordinator.Errands, Witness.Book {
     private String merged = "";
     private final Coordinator coordinator =
         new Coordinator(
-            world.names,
-            tenure,
-            Integer.MAX_VALUE,
-            this,
-            this,
-            () -> Instant.ofEpochMilli(time.now()),
-            time.now());
+                world.names,
+                tenure,
+                Integer.MAX_VALUE,
+                this,
+                this,
+                () -> Instant.ofEpochMilli(time.now()),
+                time.now())
+            .witnessing(this);
+
+    @Override
+    public void keep(int bank, String sealed) {
+      marks.put(bank, sealed);
+    }
+
+    @Override
+    public String kept(int bank) {
+      return marks.getOrDefault(bank, "");
+    }
 
     @Override
     Decider<HubState> decider() {

@@ -1,0 +1,92 @@
+package org.crosscut.protocol.control;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bank leader's dealings with the hub as the witness of how far its log had got, which a log that
+ * is restored from a backup cannot know. The hub keeps a watermark that only the bank can read.
+ *
+ * <p>A tenure first asks for it, and joins no round until it has compared it with the log. Only
+ * then, and only while no loss awaits an operator, does it send newer ones in its place. It does so
+ * whether or not there are new transfers, so the hub learns nothing from them.
+ */
+public final class Witness {
+  /** Under a heartbeat, so that one goes with each of the hub's. */
+  private static final long BETWEEN_ROUNDS_MILLIS = Timing.HEARTBEAT_MILLIS / 2;
+
+  /** In a round they count against its bytes. */
+  private static final long IN_A_ROUND_MILLIS = 10_000;
+
+  /** The bank's watermarks. No method blocks. */
+  public interface Marks {
+    /** The log's present one, which looks unlike any other and is as long. */
+    String seal();
+
+    /** Whether the log goes through this one; empty until that is known. */
+    Optional<Boolean> holds(String sealed);
+  }
+
+  /** Where the hub keeps each bank's newest. No method blocks. */
+  public interface Book {
+    void keep(int bank, String sealed);
+
+    /** Empty if it has none. */
+    String kept(int bank);
+
+    /** Keeps a bank's watermark, or gives back the one that it asks for. */
+    default Optional<Signal> answer(int bank, Signal.Mark mark) {
+      if (mark.sealed() == null) {
+        return Optional.of(new Signal.Mark(kept(bank)));
+      }
+      keep(bank, mark.sealed());
+      return Optional.empty();
+    }
+  }
+
+  private final Marks marks;
+  private final Consumer<Signal> toHub;
+  private final Pacer betweenRounds = new Pacer(BETWEEN_ROUNDS_MILLIS);
+  private final Pacer inRound = new Pacer(IN_A_ROUND_MILLIS);
+  private @Nullable String testimony;
+  private boolean prompted;
+
+  Witness(Marks marks, Consumer<Signal> toHub) {
+    this.marks = marks;
+    this.toHub = toHub;
+  }
+
+  /** Takes any message from the hub. */
+  void hear(Signal message) {
+    prompted = true;
+    if (testimony == null && message instanceof Signal.Mark mark) {
+      testimony = mark.sealed();
+    }
+  }
+
+  /** It speaks only to a hub that has just spoken, lest it displace a report that waits for one. */
+  void step(BankState state, long nowMillis) {
+    if (prompted && testimony == null && betweenRounds.due("ask", nowMillis)) {
+      toHub.accept(new Signal.Mark(null));
+    } else if (prompted
+        && isSettled(state)
+        && state.unacceptedLoss().isEmpty()
+        && (state.open() ? inRound : betweenRounds).due(state.attempt().round(), nowMillis)) {
+      toHub.accept(new Signal.Mark(marks.seal()));
+    }
+    prompted = false;
+  }
+
+  /** What the log must learn, if it lacks what the hub saw. */
+  Optional<BankEvent> loss(BankState state) {
+    return Optional.ofNullable(testimony)
+        .filter(mark -> !state.hasLost(mark) && !marks.holds(mark).orElse(true))
+        .map(BankEvent.Lost::new);
+  }
+
+  /** Whether the log is known to be whole, or knows that it is not. */
+  boolean isSettled(BankState state) {
+    return testimony != null && (state.hasLost(testimony) || marks.holds(testimony).orElse(false));
+  }
+}
