@@ -12,7 +12,7 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Coordinator;
 import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.wire.GroupNumbers;
-import org.crosscut.protocol.wire.RowCount;
+import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.site.node.Tenure;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +57,6 @@ record HubErrands(FileStore files, Tenure<?, ?, ?> tenure) implements Coordinato
         ? IntStream.of(GroupNumbers.decode(courier.receive(bank, GroupNumbers.SIZES_TOPIC)))
             .asLongStream()
             .sum()
-        : RowCount.decode(courier.receive(bank, RowCount.TOPIC));
+        : UploadHeader.decode(courier.receive(bank, UploadHeader.TOPIC)).vertices();
   }
 }

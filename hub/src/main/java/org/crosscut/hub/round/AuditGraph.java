@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
@@ -33,12 +34,12 @@ public final class AuditGraph {
 
   private AuditGraph() {}
 
-  static byte[] encode(RoundSpec spec, Layout layout, Courier courier) {
+  static byte[] encode(RoundSpec spec, List<Upload> uploads, Courier courier) {
     ByteWriter out = new ByteWriter().writeVarLong(spec.round());
     out.writeVarInt(spec.banks().size());
     spec.banks().forEach(out::writeString);
-    layout.indexes().forEach(out::writeBytes);
-    forEachPart(layout, (upload, number) -> out.writeBytes(upload.receive(courier, number)));
+    uploads.forEach(upload -> out.writeBytes(courier.receive(upload.stamp().bank(), Upload.TOPIC)));
+    forEachPart(uploads, (upload, number) -> out.writeBytes(upload.receive(courier, number)));
     return Envelope.seal(NAME, 1, out.toArray());
   }
 
@@ -50,14 +51,24 @@ public final class AuditGraph {
     ByteReader in = Envelope.read(NAME, 1, encoded);
     long round = in.readVarLong();
     List<String> banks = Stream.generate(in::readString).limit(in.readVarInt()).toList();
-    Layout layout = Layout.of(round, Stream.generate(in::readBytes).limit(banks.size()).toList());
-    int[] rows = layout.uploads().stream().mapToInt(upload -> upload.header().vertices()).toArray();
-    Tiling tiling = new Tiling(rows, 1);
-    List<Delivery.Part> parts = new ArrayList<>();
-    forEachPart(layout, (upload, n) -> parts.add(new Delivery.Part(upload, n, in.readBytes())));
-    Decoded decoded = new Decoded(Team.SOLO, tiling, Long.MAX_VALUE);
-    Parallel.forEach(parts.size(), i -> decoded.read(parts.get(i)));
-    List<StripEdges> strips = decoded.edges(layout, decoded.tickets(layout));
+    List<Upload> uploads =
+        IntStream.range(0, banks.size())
+            .mapToObj(b -> Upload.open(in.readBytes(), round, b))
+            .toList();
+    Layout layout =
+        Layout.of(uploads.stream().map(Upload::header).toList(), b -> uploads.get(b).rosterPages());
+    Tiling tiling = new Tiling(layout.rows(), 1);
+    Decoded decoded = new Decoded(Team.SOLO, layout, tiling, Long.MAX_VALUE);
+    List<Runnable> readings = new ArrayList<>();
+    forEachPart(
+        uploads,
+        (upload, number) -> {
+          Delivery.Part part = new Delivery.Part(upload.stamp().bank(), number);
+          List<byte[]> layers = upload.layersOf(number, in.readBytes());
+          readings.add(() -> layers.forEach(body -> decoded.read(new Delivery.Layer(part, body))));
+        });
+    Parallel.forEach(readings.size(), i -> readings.get(i).run());
+    List<StripEdges> strips = decoded.edges(decoded.tickets());
     out.write("from_bank,from_pseudonym,to_bank,to_pseudonym,weight\n".getBytes(UTF_8));
     for (int from = 0; from < strips.size(); from += Parallel.threads()) {
       List<StripEdges> batch =
@@ -69,10 +80,10 @@ public final class AuditGraph {
     }
   }
 
-  private static void forEachPart(Layout layout, ObjIntConsumer<Upload> action) {
-    int most = layout.uploads().stream().mapToInt(Upload::parts).max().orElse(0);
+  private static void forEachPart(List<Upload> uploads, ObjIntConsumer<Upload> action) {
+    int most = uploads.stream().mapToInt(Upload::parts).max().orElse(0);
     for (int number = 0; number < most; number++) {
-      for (Upload upload : layout.uploads()) {
+      for (Upload upload : uploads) {
         if (number < upload.parts()) {
           action.accept(upload, number);
         }

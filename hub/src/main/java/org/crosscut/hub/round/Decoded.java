@@ -8,11 +8,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Team;
 import org.crosscut.hub.round.Tiling.Strip;
+import org.crosscut.protocol.wire.EdgeLayers;
 import org.crosscut.protocol.wire.EdgePage;
 
 /** The parts of the uploads that one rank has read: its strips' pages, and some of rosters. */
 final class Decoded {
   private final Team team;
+  private final Layout layout;
   private final Tiling tiling;
   private final EdgePage[] pages;
   private final int[][] blockStarts;
@@ -22,41 +24,50 @@ final class Decoded {
   private final HubMemory.Watch memory;
 
   /** {@code roomBytes} is the heap that the rank may use for the whole round. */
-  Decoded(Team team, Tiling tiling, long roomBytes) {
+  Decoded(Team team, Layout layout, Tiling tiling, long roomBytes) {
     this.memory = new HubMemory.Watch(tiling.vertices(), team.rank(), roomBytes);
     this.team = team;
+    this.layout = layout;
     this.tiling = tiling;
     this.pages = new EdgePage[tiling.strips(team.rank()).size()];
     this.blockStarts = new int[pages.length][];
   }
 
-  /** May be called from several threads. */
-  void read(Delivery.Part part) {
-    if (part.number() < part.upload().rosterPages()) {
-      readRoster(part);
+  /** May be called from several threads, for different parts. */
+  void read(Delivery.Layer layer) {
+    int bank = layer.part().bank();
+    int number = layer.part().number();
+    if (number < layout.rosterPages(bank)) {
+      readRoster(bank, number, layer.body());
     } else {
-      readPage(part);
+      readPage(bank, number - layout.rosterPages(bank), layer.body());
     }
   }
 
-  private void readRoster(Delivery.Part part) {
-    int[][] paid = part.upload().roster(part.number(), part.bytes()).paidRows();
-    int first = tiling.banks().first(part.bank());
+  private void readRoster(int bank, int number, byte[] body) {
+    int[][] paid = layout.header(bank).roster(body).paidRows();
+    int first = tiling.banks().first(bank);
     for (int[] list : paid) {
       Arrays.setAll(list, i -> first + list[i]);
     }
-    rosters.add(new GhostVertices.Page(part.bank(), part.number(), paid));
+    rosters.add(new GhostVertices.Page(bank, number, paid));
   }
 
-  private void readPage(Delivery.Part part) {
-    IntArrayList blocks = new IntArrayList();
-    EdgePage page = part.upload().page(part.number(), part.bytes(), blocks::add);
-    memory.count(page.rows(), page.target().length);
-    int pageVertex = tiling.banks().first(part.bank()) + page.firstRow();
+  private void readPage(int bank, int index, byte[] layer) {
     int first = tiling.stripsByRank().first(team.rank());
-    int strip = Math.max(tiling.stripOf(pageVertex), first) - first;
-    pages[strip] = page;
-    blockStarts[strip] = blocks.toIntArray();
+    int strip =
+        Math.max(tiling.stripOf(tiling.banks().first(bank) + index * EdgePage.ROWS), first) - first;
+    EdgeLayers coder = layout.header(bank).page(index);
+    EdgePage before = pages[strip];
+    if (before == null) {
+      IntArrayList blocks = new IntArrayList();
+      pages[strip] = coder.decode(List.of(layer), blocks::add);
+      blockStarts[strip] = blocks.toIntArray();
+      memory.count(pages[strip].rows(), pages[strip].target().length);
+    } else {
+      pages[strip] = coder.add(before, layer);
+      memory.count(0, pages[strip].target().length - before.target().length);
+    }
   }
 
   /** For each of this rank's strips, the rows on its page at which a block begins. */
@@ -64,13 +75,15 @@ final class Decoded {
     return List.of(blockStarts);
   }
 
-  /** Once all is read. Collective. */
-  GhostVertices tickets(Layout layout) {
-    return GhostVertices.spread(team, layout, List.copyOf(rosters));
+  /** Once the rosters are read, which it uses up. Collective. */
+  GhostVertices tickets() {
+    List<GhostVertices.Page> read = List.copyOf(rosters);
+    rosters.clear();
+    return GhostVertices.spread(team, layout, read);
   }
 
   /** Once all is read, the edges of this rank's strips. Collective. */
-  List<StripEdges> edges(Layout layout, GhostVertices tickets) {
+  List<StripEdges> edges(GhostVertices tickets) {
     List<Strip> strips = tiling.strips(team.rank());
     List<StripEdges> edges =
         Parallel.map(strips.size(), i -> StripEdges.of(layout, strips.get(i), pages[i]));

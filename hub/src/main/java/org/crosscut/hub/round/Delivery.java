@@ -1,121 +1,131 @@
 package org.crosscut.hub.round;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.crosscut.base.Aborted;
 import org.crosscut.base.Parallel;
-import org.crosscut.base.codec.FormatException;
 import org.crosscut.protocol.Courier;
-import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.Upload;
 
 /**
  * Fetches the parts of the uploads that one rank reads, from all banks at once, so that no bank
- * waits for a slower one. Nothing here is collective.
+ * waits for a slower one. It needs no index, so each layer can be decoded while the next travels.
+ * Nothing here is collective.
  */
 final class Delivery {
-  /** One part of an upload, still sealed. */
-  @SuppressWarnings("ArrayRecordComponent")
-  record Part(Upload upload, int number, byte[] bytes) {
-    int bank() {
-      return upload.stamp().bank();
-    }
-  }
+  /** A part of one bank's upload. */
+  record Part(int bank, int number) {}
 
-  private final RoundSpec spec;
+  /** One layer of a part. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Layer(Part part, byte[] body) {}
+
+  private final long round;
   private final int rank;
   private final Courier courier;
+  private final Layout layout;
   private final Tiling tiling;
-  private final IntUnaryOperator rosterPages;
-  private final Consumer<Layout> admit;
-  private final byte[][] indexes;
-  private final AtomicInteger indexesMissing;
+  private final Supplier<List<Upload>> indexes;
+  private final boolean withRepairs;
+  private final Map<Part, byte[]> entries = new ConcurrentHashMap<>();
 
   /**
-   * @param rosterPages from a bank's rows, how many parts come before its edges
-   * @param admit is called once, as soon as the last index has come
+   * @param indexes waits for all of them. Its failure ends a delivery, since an upload that is too
+   *     large for the bound is held up, but must be refused.
+   * @param withRepairs whether to fetch all the layers that the indexes name. Otherwise a page ends
+   *     with its first layer that has weights, which its bank may still be measuring.
    */
   Delivery(
-      RoundSpec spec,
+      long round,
       int rank,
       Courier courier,
+      Layout layout,
       Tiling tiling,
-      IntUnaryOperator rosterPages,
-      Consumer<Layout> admit) {
-    this.spec = spec;
+      Supplier<List<Upload>> indexes,
+      boolean withRepairs) {
+    this.round = round;
     this.rank = rank;
     this.courier = courier;
+    this.layout = layout;
     this.tiling = tiling;
-    this.rosterPages = rosterPages;
-    this.admit = admit;
-    this.indexes = new byte[spec.hub()][];
-    this.indexesMissing = new AtomicInteger(spec.hub());
+    this.indexes = indexes;
+    this.withRepairs = withRepairs;
   }
 
-  /** Waits for all the indexes, the first time. */
   Layout layout() {
-    IntStream.range(0, spec.hub()).filter(bank -> indexes[bank] == null).forEach(this::upload);
-    return Layout.of(spec.round(), Arrays.asList(indexes));
+    return layout;
   }
 
-  /** Gives {@code reader} each part that this rank reads, from several threads. */
-  void deliver(Consumer<Part> reader) {
-    List<Feed.Source<Part>> sources = new ArrayList<>();
-    for (int bank : IntStream.range(0, spec.hub()).toArray()) {
-      BlockingQueue<Upload> index = new ArrayBlockingQueue<>(1);
-      // A thread of its own: an upload too large for the bound is held up, but must be refused.
-      sources.add(_ -> index.add(upload(bank)));
-      sources.add(sink -> receiveFromBank(bank, index, sink));
-    }
-    Feed.drain(sources, parts -> Parallel.forEach(parts.size(), i -> reader.accept(parts.get(i))));
+  Tiling tiling() {
+    return tiling;
   }
 
-  /** Most of an upload comes long before its index, and is taken off the gateway meanwhile. */
-  private void receiveFromBank(int bank, BlockingQueue<Upload> index, Consumer<Part> sink) {
-    int[] numbers = tiling.partsOf(rank, bank, rosterPages.applyAsInt(tiling.banks().count(bank)));
-    Map<String, byte[]> ahead = Upload.receiveAhead(courier, bank, numbers);
-    Upload upload = await(index);
-    for (int number : numbers) {
-      sink.accept(new Part(upload, number, upload.receive(courier, number, ahead)));
-    }
+  /** Gives {@code reader} this rank's pages of rosters, from several threads. */
+  void rosters(Consumer<Layer> reader) {
+    deliver(
+        bank -> IntStream.of(tiling.rosterPagesOf(rank, bank, layout.rosterPages(bank))), reader);
   }
 
-  /** If the index cannot be had, its own thread says why, and this one is interrupted. */
-  private static Upload await(BlockingQueue<Upload> index) {
-    try {
-      return index.take();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new Aborted("interrupted", e);
-    }
+  /** The same for its pages of edges. Each page's layers come one after the other. */
+  void pages(Consumer<Layer> reader) {
+    deliver(
+        bank ->
+            IntStream.of(tiling.pagesOf(rank, bank)).map(page -> layout.rosterPages(bank) + page),
+        reader);
   }
 
-  /** From one thread for each bank at a time. */
-  private Upload upload(int bank) {
-    if (indexes[bank] == null) {
-      indexes[bank] = courier.receive(bank, Upload.TOPIC);
-      if (indexesMissing.decrementAndGet() == 0) {
-        admit.accept(layout());
+  /** The {@link Upload#entry} of each part that has been delivered. */
+  Map<Part, byte[]> entries() {
+    return Map.copyOf(entries);
+  }
+
+  private void deliver(IntFunction<IntStream> numbersOfBank, Consumer<Layer> reader) {
+    List<Feed.Source<Layer>> sources = new ArrayList<>();
+    for (int bank : IntStream.range(0, layout.banks()).toArray()) {
+      List<Part> parts = numbersOfBank.apply(bank).mapToObj(n -> new Part(bank, n)).toList();
+      if (!parts.isEmpty()) {
+        sources.add(sink -> receive(parts, sink));
       }
     }
-    Upload upload = Upload.open(indexes[bank], spec.round(), bank);
-    if (upload.header().vertices() != tiling.banks().count(bank)) {
-      throw new FormatException(
-          "bank %d announced %d rows, but uploaded %d"
-              .formatted(bank, tiling.banks().count(bank), upload.header().vertices()));
+    Feed.drain(
+        sources,
+        () -> {
+          var _ = indexes.get();
+        },
+        layers -> {
+          List<List<Layer>> byPart =
+              List.copyOf(layers.stream().collect(Collectors.groupingBy(Layer::part)).values());
+          Parallel.forEach(byPart.size(), i -> byPart.get(i).forEach(reader));
+        });
+  }
+
+  /** In the order in which they travel: each part's first layer, and then each one's next. */
+  private void receive(List<Part> parts, Consumer<Layer> sink) {
+    Map<Part, List<byte[]>> bodiesOfPart = new HashMap<>();
+    for (Queue<Part> due = new ArrayDeque<>(parts); !due.isEmpty(); ) {
+      Part part = due.remove();
+      List<byte[]> bodies = bodiesOfPart.computeIfAbsent(part, _ -> new ArrayList<>());
+      byte[] sealed = courier.receive(part.bank, Upload.partTopic(part.number, bodies.size()));
+      Upload.Layer layer =
+          Upload.Layer.open(round, part.bank, layout.cut(part.bank), part.number, sealed);
+      bodies.add(layer.body());
+      sink.accept(new Layer(part, layer.body()));
+      if (withRepairs
+          ? bodies.size() < indexes.get().get(part.bank).layers(part.number)
+          : layer.early() && bodies.size() == 1) {
+        due.add(part);
+      } else {
+        entries.put(part, Upload.entry(bodiesOfPart.remove(part)));
+      }
     }
-    if (upload.rosterPages() != rosterPages.applyAsInt(upload.header().vertices())) {
-      throw new FormatException(
-          "bank %d's roster has %d pages".formatted(bank, upload.rosterPages()));
-    }
-    return upload;
   }
 }

@@ -29,11 +29,19 @@ final class Feed<T> implements AutoCloseable {
     this.running = sources;
   }
 
-  /** Gives all items to {@code batches}, on this thread. A source's failure is thrown here. */
-  static <T> void drain(List<Source<T>> sources, Consumer<List<T>> batches) {
+  /**
+   * Gives all items to {@code batches}, on this thread. A source's failure is thrown here.
+   *
+   * @param guard fails as a source may, but is not waited for; it must end if it is interrupted
+   */
+  static <T> void drain(List<Source<T>> sources, Runnable guard, Consumer<List<T>> batches) {
     try (Feed<T> feed = new Feed<>(sources.size())) {
+      feed.start(guard);
       for (Source<T> source : sources) {
-        feed.threads.add(Background.start("feed", () -> feed.run(source)));
+        feed.start(() -> {
+          source.run(feed::put);
+          feed.end();
+        });
       }
       for (List<T> batch = feed.take(); !batch.isEmpty(); batch = feed.take()) {
         batches.accept(batch);
@@ -41,13 +49,16 @@ final class Feed<T> implements AutoCloseable {
     }
   }
 
-  private void run(Source<T> source) {
-    try {
-      source.run(this::put);
-      end(null);
-    } catch (RuntimeException | Error e) {
-      end(e);
-    }
+  private void start(Runnable work) {
+    Runnable reporting =
+        () -> {
+          try {
+            work.run();
+          } catch (RuntimeException | Error e) {
+            fail(e);
+          }
+        };
+    threads.add(Background.start("feed", reporting));
   }
 
   private synchronized void put(T item) {
@@ -58,8 +69,12 @@ final class Feed<T> implements AutoCloseable {
     notifyAll();
   }
 
-  private synchronized void end(@Nullable Throwable cause) {
+  private synchronized void end() {
     running--;
+    notifyAll();
+  }
+
+  private synchronized void fail(Throwable cause) {
     failure = failure == null ? cause : failure;
     notifyAll();
   }

@@ -3,6 +3,7 @@ package org.crosscut.hub.round;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.crosscut.base.Counts;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Collectives;
@@ -10,7 +11,6 @@ import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Tables;
 import org.crosscut.protocol.wire.GhostLabels;
-import org.crosscut.protocol.wire.Upload;
 
 /**
  * The vertex that each ghost stands for. The ranks that read that from the rosters hand it out, so
@@ -58,7 +58,7 @@ record GhostVertices(Team team, List<Stretch> stretches, Partition partition, in
   /** Finds each page's first ticket on each list, from the lengths of the pages before it. */
   private static List<Tables.Piece> pieces(Team team, Layout layout, List<Page> pages) {
     int banks = layout.banks();
-    int most = layout.uploads().stream().mapToInt(Upload::rosterPages).max().orElse(0);
+    int most = IntStream.range(0, banks).map(layout::rosterPages).max().orElse(0);
     long[] own = new long[banks * banks * most];
     for (Page page : pages) {
       for (int payer = 0; payer < banks; payer++) {

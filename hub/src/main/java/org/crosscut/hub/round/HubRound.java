@@ -5,12 +5,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
-import org.crosscut.bsp.Kept;
 import org.crosscut.bsp.LastingTeam;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
@@ -26,11 +24,8 @@ import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.protocol.wire.RingOverlaps;
-import org.crosscut.protocol.wire.RosterPage;
-import org.crosscut.protocol.wire.RowCount;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.spectral.Solution;
-import org.crosscut.spectral.Solver;
 import org.crosscut.spectral.lasting.Overlaps;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.refine.Holds;
@@ -46,11 +41,11 @@ import org.jspecify.annotations.Nullable;
 public final class HubRound {
   private final RoundSpec spec;
   private final LastingTeam team = new LastingTeam();
-  private final Kept<Merged> keptMerged = new Kept<>();
-  private final Kept<Solution> keptSolution = new Kept<>();
+  private final Solving solving;
 
   public HubRound(RoundSpec spec) {
     this.spec = spec;
+    this.solving = new Solving(spec, team);
   }
 
   /**
@@ -70,25 +65,15 @@ public final class HubRound {
       Progress listener) {
     team.renew(attemptTeam);
     StageClock progress = new StageClock(listener);
-    progress.stage("sparsify");
-    int[] rows =
-        fromEachBank(courier, RowCount.TOPIC).stream().mapToInt(RowCount::decode).toArray();
-    Tiling tiling = new Tiling(rows, team.size());
-    GroupSizes sizes =
-        spec.hasGroups()
-            ? GroupSizes.receive(team, tiling, courier)
-            : GroupSizes.ones(team, tiling);
-    Merged merged = merge(courier, tiling, sizes.total(), roomBytes, progress);
+    Solving.Solved solved = solving.run(courier, roomBytes, progress);
+    Merged merged = solved.merged();
+    History history = solved.history();
+    GroupSizes sizes = solved.sizes();
     Graph graph = merged.graph();
     int[] accounts = sizes.owned();
     int k = spec.k();
-    Solution fresh =
-        keptSolution.get(
-            team,
-            merged.layout().stamps(),
-            () -> Solver.solve(graph, accounts, k, spec.method(), spec.seed(), progress));
-    History history = new History(merged, courier);
-    Solution solution = history.carryOn(fresh, accounts, spec);
+    progress.stage("lasting ids");
+    Solution solution = history.carryOn(solved.fresh(), accounts, spec);
     int limit = k + solution.islands();
 
     progress.stage("labels");
@@ -130,29 +115,7 @@ public final class HubRound {
             fromEachBank(courier, RingOverlaps.TOPIC).stream().map(RingOverlaps::decode).toList());
     Outcome outcome = new Outcome(spec.round(), k, table, candidates, lineage, trails);
     return Optional.of(
-        conclude(courier, merged.layout(), sizes.total(), solution, outcome, progress));
-  }
-
-  private Merged merge(
-      Courier courier, Tiling tiling, int accounts, long roomBytes, Progress progress) {
-    Consumer<Layout> admit =
-        layout -> {
-          Promises.checkUploads(spec, layout, accounts);
-          Solver.checkFeasible(
-              tiling.banks().total(), spec.k(), spec.method(), roomBytes * team.size());
-          progress.stage("merge");
-        };
-    Delivery delivery = new Delivery(spec, team.rank(), courier, tiling, RosterPage::count, admit);
-    Supplier<Merged> merge =
-        () -> {
-          keptSolution.drop();
-          return Merged.of(team, tiling, delivery, roomBytes);
-        };
-    // A first attempt merges while indexes are still missing, so a kept graph is judged afterwards.
-    if (!keptMerged.get(team, null, merge).layout().stamps().equals(delivery.layout().stamps())) {
-      keptMerged.drop();
-    }
-    return keptMerged.get(team, null, merge);
+        conclude(courier, solved.uploads(), sizes.total(), solution, outcome, progress));
   }
 
   private ClusterTable receiveSums(Courier courier, String topic, int limit) {
@@ -163,18 +126,18 @@ public final class HubRound {
 
   private HubResult conclude(
       Courier courier,
-      Layout layout,
+      List<Upload> uploads,
       int accounts,
       Solution solution,
       Outcome outcome,
       StageClock clock) {
     byte[] encoded = outcome.encode();
     Map<String, Map<String, Double>> errors = new LinkedHashMap<>();
-    for (int bank = 0; bank < layout.banks(); bank++) {
+    for (int bank = 0; bank < uploads.size(); bank++) {
       courier.send(bank, Outcome.TOPIC, encoded);
-      errors.put(spec.banks().get(bank), layout.upload(bank).header().errors());
+      errors.put(spec.banks().get(bank), uploads.get(bank).header().errors());
     }
-    List<Long> cuts = layout.stamps().stream().map(Upload.Stamp::cut).toList();
+    List<Long> cuts = uploads.stream().map(upload -> upload.stamp().cut()).toList();
     Manifest.Solver solver =
         spec.method() == Method.TEXTBOOK
             ? null
@@ -182,7 +145,7 @@ public final class HubRound {
     return new HubResult(
         new HubResult.Figures(accounts, cuts, errors, solver, clock.stop()),
         encoded,
-        spec.audit() ? AuditGraph.encode(spec, layout, courier) : null);
+        spec.audit() ? AuditGraph.encode(spec, uploads, courier) : null);
   }
 
   private List<byte[]> fromEachBank(Courier courier, String topic) {

@@ -2,15 +2,17 @@ package org.crosscut.hub.round;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Partition;
 import org.crosscut.protocol.wire.Upload;
+import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.protocol.wire.UploadHeader.Peer;
 
 /**
- * How the banks' uploads fit together. Every rank derives the same layout from their indexes.
+ * How the banks' uploads fit together. Every rank derives the same layout from their headers.
  *
  * <p>A <em>ticket</em> numbers a ghost: all lists of ghosts stand end to end, by the payee's bank
  * and then the payer's.
@@ -18,26 +20,28 @@ import org.crosscut.protocol.wire.UploadHeader.Peer;
 final class Layout {
   private static final int MOST_IDS = Integer.MAX_VALUE - 8;
 
-  private final List<byte[]> indexes;
-  private final List<Upload> uploads;
+  private final List<UploadHeader> headers;
+  private final int[] rosterPages;
   private final Partition tickets;
 
-  private Layout(long round, List<byte[]> indexes) {
-    int banks = indexes.size();
-    this.indexes = indexes;
-    this.uploads =
-        IntStream.range(0, banks)
-            .mapToObj(bank -> Upload.open(indexes.get(bank), round, bank))
-            .toList();
+  private Layout(List<UploadHeader> headers, int[] rosterPages) {
+    int banks = headers.size();
+    this.headers = headers;
+    this.rosterPages = rosterPages;
     this.tickets =
         ranges(
             "accounts paid from other banks",
             IntStream.range(0, banks * banks).map(list -> peer(list / banks, list % banks).paid()));
   }
 
-  /** Throws {@link FormatException} unless all uploads were made against the same cuts. */
-  static Layout of(long round, List<byte[]> indexes) {
-    Layout layout = new Layout(round, indexes);
+  /**
+   * Throws {@link FormatException} unless all uploads were made against the same cuts.
+   *
+   * @param rosterPages from a bank, how many parts come before its edges
+   */
+  static Layout of(List<UploadHeader> headers, IntUnaryOperator rosterPages) {
+    Layout layout =
+        new Layout(headers, IntStream.range(0, headers.size()).map(rosterPages).toArray());
     for (int payer = 0; payer < layout.banks(); payer++) {
       for (int payee = 0; payee < layout.banks(); payee++) {
         layout.requireAgreement(payer, payee);
@@ -48,7 +52,7 @@ final class Layout {
 
   private void requireAgreement(int payer, int payee) {
     Peer seen = peer(payer, payee);
-    long cut = upload(payee).stamp().cut();
+    long cut = cut(payee);
     int paid = peer(payee, payer).paid();
     if (seen.cut() != cut || seen.ghosts() != paid || (payer == payee && paid > 0)) {
       throw new FormatException(
@@ -71,28 +75,44 @@ final class Layout {
   }
 
   private Peer peer(int sender, int about) {
-    return upload(sender).header().peers().get(about);
+    return header(sender).peers().get(about);
   }
 
   int banks() {
-    return uploads.size();
+    return headers.size();
   }
 
-  Upload upload(int bank) {
-    return uploads.get(bank);
+  UploadHeader header(int bank) {
+    return headers.get(bank);
   }
 
-  List<Upload> uploads() {
-    return uploads;
+  List<UploadHeader> headers() {
+    return headers;
   }
 
-  List<Upload.Stamp> stamps() {
-    return uploads.stream().map(Upload::stamp).toList();
+  long cut(int bank) {
+    return peer(bank, bank).cut();
   }
 
-  /** The uploads' indexes, as they arrived. */
-  List<byte[]> indexes() {
-    return indexes;
+  int rosterPages(int bank) {
+    return rosterPages[bank];
+  }
+
+  /** By bank. */
+  int[] rows() {
+    return headers.stream().mapToInt(UploadHeader::vertices).toArray();
+  }
+
+  /** Throws {@link FormatException} unless the index is of the upload that was announced. */
+  Upload open(byte[] index, long round, int bank) {
+    Upload upload = Upload.open(index, round, bank);
+    UploadHeader found = upload.header().withoutErrors();
+    if (!found.equals(header(bank)) || upload.rosterPages() != rosterPages[bank]) {
+      throw new FormatException(
+          "bank %d announced %s with %d pages of roster, but uploaded %s with %d"
+              .formatted(bank, header(bank), rosterPages[bank], found, upload.rosterPages()));
+    }
+    return upload;
   }
 
   int firstTicket(int payee, int payer) {

@@ -1,36 +1,45 @@
 package org.crosscut.hub.round;
 
 import java.util.List;
+import java.util.Map;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Progress;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.hub.round.Tiling.Strip;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.LabelRuns;
+import org.crosscut.protocol.wire.Upload;
 
 /**
  * One rank's part of the merged sparsifier: the sum of the banks' Laplacians.
  *
+ * @param entries the {@link Upload#entry} of each part that this rank has read
  * @param blockStarts for each of this rank's strips, the rows on its page at which a block begins
  * @param paid for each strip, the edges by which other banks pay it, between slots and by payee
  */
 record Merged(
     Layout layout,
     Tiling tiling,
+    Map<Delivery.Part, byte[]> entries,
     Graph graph,
     GhostVertices tickets,
     List<int[]> blockStarts,
     List<EdgeList> paid) {
 
   /** Decodes the uploads as they arrive, and builds the graph once the last has. Collective. */
-  static Merged of(Team team, Tiling tiling, Delivery delivery, long roomBytes) {
-    Decoded decoded = new Decoded(team, tiling, roomBytes);
-    delivery.deliver(decoded::read);
+  static Merged of(Team team, Delivery delivery, long roomBytes, Progress progress) {
     Layout layout = delivery.layout();
-    GhostVertices tickets = decoded.tickets(layout);
-    List<StripRows> rows = rows(team, tiling, decoded.edges(layout, tickets));
+    Tiling tiling = delivery.tiling();
+    Decoded decoded = new Decoded(team, layout, tiling, roomBytes);
+    delivery.rosters(decoded::read);
+    GhostVertices tickets = decoded.tickets();
+    delivery.pages(decoded::read);
+    progress.stage("merge");
+    List<StripRows> rows = rows(team, tiling, decoded.edges(tickets));
     int[] firstEntry = new int[rows.size() + 1];
     for (int i = 0; i < rows.size(); i++) {
       firstEntry[i + 1] = Math.addExact(firstEntry[i], rows.get(i).entries());
@@ -55,7 +64,8 @@ record Merged(
                         strips.get(i).firstVertex() - first, firstEntry[i], start, target, weight));
     Graph graph = Graph.ofRows(team, tiling.vertices(), start, target, weight);
     Parallel.forEach(paid.size(), i -> entriesToSlots(graph, paid.get(i)));
-    return new Merged(layout, tiling, graph, tickets, decoded.blockStarts(), paid);
+    return new Merged(
+        layout, tiling, delivery.entries(), graph, tickets, decoded.blockStarts(), paid);
   }
 
   private static List<StripRows> rows(Team team, Tiling tiling, List<StripEdges> edges) {
@@ -70,6 +80,16 @@ record Merged(
     for (int i = 0; i < paid.size(); i++) {
       paid.from()[i] = graph.target()[paid.from()[i]];
     }
+  }
+
+  /** Whether all ranks have read just the parts that these indexes name. Collective. */
+  boolean isOf(List<Upload> indexes) {
+    long others =
+        entries.entrySet().stream()
+            .filter(read ->
+                !indexes.get(read.getKey().bank()).names(read.getKey().number(), read.getValue()))
+            .count();
+    return Collectives.sum(graph.team(), others) == 0;
   }
 
   /** This rank's strips. */

@@ -1,5 +1,6 @@
 package org.crosscut.hub.round;
 
+import java.util.List;
 import java.util.Locale;
 import org.crosscut.base.Refusal;
 import org.crosscut.protocol.RoundSpec;
@@ -19,24 +20,27 @@ final class Promises {
 
   private Promises() {}
 
-  /** What can be judged from the uploads' indexes, before their edges are read. */
-  static void checkUploads(RoundSpec spec, Layout layout, int accounts) {
+  static void checkGroupSize(RoundSpec spec, int accounts) {
     long largestGroupSize = Math.max(1, accounts / ((long) FEWEST_GROUPS_A_CLUSTER * spec.k()));
     if (spec.groupSize() > largestGroupSize) {
       throw refusal(
           "a group size of %d is too large for %d accounts in %d clusters; the most is %d",
           spec.groupSize(), accounts, spec.k(), largestGroupSize);
     }
-    long bytes = layout.uploads().stream().mapToLong(Upload::bytes).sum();
+  }
+
+  /** What can be judged from the uploads' indexes, which are by bank. */
+  static void checkUploads(RoundSpec spec, List<Upload> uploads, int accounts) {
+    long bytes = uploads.stream().mapToLong(Upload::bytes).sum();
     long bound = spec.boundBytes(accounts);
     if (bytes > bound) {
       throw refusal(
           "the sparsifiers take %d bytes, above the bound of %d for %d vertices at epsilon %s",
           bytes, bound, accounts, spec.epsilon());
     }
-    for (int bank = 0; bank < layout.banks(); bank++) {
+    for (int bank = 0; bank < uploads.size(); bank++) {
       double error =
-          layout.upload(bank).header().errors().getOrDefault(UploadHeader.MEASURED, Double.NaN);
+          uploads.get(bank).header().errors().getOrDefault(UploadHeader.MEASURED, Double.NaN);
       if (!(error <= spec.epsilon())) {
         throw refusal(
             "%s measured an error of %.3f in its sparsifier, above epsilon %s",

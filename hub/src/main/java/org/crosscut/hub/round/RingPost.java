@@ -113,7 +113,7 @@ final class RingPost {
 
   /** Where the payer's list of ghosts at the payee's bank begins among its seats. */
   private int firstGhostSeat(int payer, int payee) {
-    UploadHeader header = layout.upload(payer).header();
+    UploadHeader header = layout.header(payer);
     return header.vertices()
         + header.peers().subList(0, payee).stream().mapToInt(UploadHeader.Peer::ghosts).sum();
   }

@@ -21,7 +21,7 @@ record StripEdges(Strip strip, EdgePage page, int bankRows, int[] payees) {
   }
 
   static StripEdges of(Layout layout, Strip strip, EdgePage page) {
-    int[] ghostStarts = layout.upload(strip.bank()).header().ghostStarts();
+    int[] ghostStarts = layout.header(strip.bank()).ghostStarts();
     int[] target = page.target();
     int from = page.start()[strip.firstRow() - page.firstRow()];
     int to = page.start()[strip.firstRow() - page.firstRow() + strip.rows()];

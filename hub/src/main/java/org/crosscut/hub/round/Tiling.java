@@ -126,17 +126,20 @@ final class Tiling {
     return strip;
   }
 
-  /** The parts of an upload that a rank reads. Rosters' pages go round the ranks, from the last. */
-  int[] partsOf(int rank, int bank, int rosterPages) {
+  /** The pages of a bank's roster that a rank reads. They go round the ranks, from the last. */
+  int[] rosterPagesOf(int rank, int bank, int rosterPages) {
     int ranks = vertices.ranks();
-    IntStream rosters =
-        IntStream.range(0, rosterPages)
-            .filter(page ->
-                rank == ranks - 1 - (page * banks.ranks() + bank) % (ranks - firstWorker(ranks)));
-    IntStream pages =
-        strips(rank).stream()
-            .filter(strip -> strip.bank == bank)
-            .mapToInt(strip -> rosterPages + strip.page());
-    return IntStream.concat(rosters, pages).toArray();
+    return IntStream.range(0, rosterPages)
+        .filter(page ->
+            rank == ranks - 1 - (page * banks.ranks() + bank) % (ranks - firstWorker(ranks)))
+        .toArray();
+  }
+
+  /** The pages of a bank's edges that a rank reads. */
+  int[] pagesOf(int rank, int bank) {
+    return strips(rank).stream()
+        .filter(strip -> strip.bank == bank)
+        .mapToInt(Strip::page)
+        .toArray();
   }
 }

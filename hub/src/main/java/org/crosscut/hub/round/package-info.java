@@ -3,13 +3,13 @@
  * the stages:
  *
  * <ol>
- *   <li>{@code Tiling} numbers the vertices and cuts them into strips, from the banks' sizes.
+ *   <li>From the uploads' headers, {@code Layout} numbers the ghosts, and {@code Tiling} numbers
+ *       the vertices and cuts them into strips.
  *   <li>{@code Delivery} fetches a rank's parts of the uploads as they arrive, through a {@code
- *       Feed}, and {@code Decoded} reads them.
- *   <li>{@code Layout} numbers the ghosts from the uploads' indexes, and {@code GhostVertices}
- *       finds their vertices. {@code StripEdges} and {@code FarEntries} then give {@code
- *       StripRows}.
- *   <li>The solver clusters the {@code Merged} graph.
+ *       Feed}, and {@code Decoded} reads them. {@code GhostVertices} finds the ghosts' vertices.
+ *   <li>{@code StripEdges} and {@code FarEntries} then give {@code StripRows}.
+ *   <li>The solver clusters the {@code Merged} graph. {@code Solving} runs all of this, and once
+ *       more if the indexes name a repair.
  *   <li>{@code History} names the clusters after the last round's.
  *   <li>{@code LabelPost} sends labels down and takes the banks' changes back.
  *   <li>{@code RingPost} has the banks score ring candidates.

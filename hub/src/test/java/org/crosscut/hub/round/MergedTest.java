@@ -14,11 +14,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
-import org.crosscut.base.Method;
+import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
-import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.LocalTeams;
@@ -26,7 +26,6 @@ import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.protocol.Courier;
-import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Roster;
 import org.crosscut.protocol.wire.RosterPage;
@@ -42,9 +41,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MergedTest {
   private static final int[] ROWS = {2 * EdgePage.ROWS + 9, 0, 40, EdgePage.ROWS};
   private static final int BANKS = ROWS.length;
-  private static final RoundSpec SPEC =
-      new RoundSpec(
-          1, 2, 0.5, 1, Method.MULTILEVEL, 1, List.of("a", "b", "c", "d"), false, Weighting.AMOUNT);
 
   /** So few that many pairs pay each other, and that each has a long row. */
   private static final int BUSY_ROWS = 20;
@@ -79,8 +75,9 @@ class MergedTest {
     LocalTeams.run(
         ranks,
         team -> {
-          Tiling tiling = new Tiling(ROWS, ranks);
-          Merged merged = Merged.of(team, tiling, delivery(team, tiling, () -> {}), Long.MAX_VALUE);
+          Merged merged = merge(team, Long.MAX_VALUE);
+          Tiling tiling = merged.tiling();
+          assertTrue(merged.isOf(indexes(merged.layout())));
           Graph found = merged.graph();
           Graph expected =
               Graph.build(team, tiling.vertices(), team.rank() == 0 ? List.of(all) : List.of());
@@ -96,15 +93,15 @@ class MergedTest {
   @Test
   void earlyBanksAreReadBeforeTheSlowestHasSentAnything() {
     IntStream.range(1, BANKS).forEach(this::post);
-    int earlyParts = uploads.stream().skip(1).mapToInt(upload -> upload.parts().size()).sum();
+    int earlyPages = IntStream.of(ROWS).skip(1).map(EdgePage::count).sum();
     AtomicInteger read = new AtomicInteger();
-    delivery(Team.SOLO, new Tiling(ROWS, 1), () -> {})
-        .deliver(_ -> {
-          if (read.incrementAndGet() == earlyParts) {
+    delivery(Team.SOLO, () -> {})
+        .pages(_ -> {
+          if (read.incrementAndGet() == earlyPages) {
             post(0);
           }
         });
-    assertEquals(earlyParts + uploads.getFirst().parts().size(), read.get());
+    assertEquals(earlyPages + EdgePage.count(ROWS[0]), read.get());
   }
 
   @Test
@@ -115,17 +112,15 @@ class MergedTest {
           throw new Refusal("too large");
         };
     LocalTeams.run(
-        3,
-        team ->
-            assertThrows(
-                Refusal.class, () -> delivery(team, new Tiling(ROWS, 3), refuse).deliver(_ -> {})));
+        3, team -> assertThrows(Refusal.class, () -> delivery(team, refuse).pages(_ -> {})));
   }
 
   @Test
   void anUploadOfAnotherSizeThanAnnouncedFails() {
     IntStream.range(0, BANKS).forEach(this::post);
-    Delivery delivery = delivery(Team.SOLO, new Tiling(new int[] {9, 0, 40, 9}, 1), () -> {});
-    assertThrows(FormatException.class, () -> delivery.deliver(_ -> {}));
+    List<UploadHeader> headers = new ArrayList<>(layout().headers());
+    headers.set(0, new UploadHeader(9, headers.getFirst().peers(), Map.of()));
+    assertThrows(FormatException.class, () -> indexes(Layout.of(headers, layout()::rosterPages)));
   }
 
   @Test
@@ -135,10 +130,7 @@ class MergedTest {
     List<byte[]> pages = pages(0, header, none);
     uploads.set(0, Sealed.of(0, header, inPages(none), pages));
     IntStream.range(0, BANKS).forEach(this::post);
-    Tiling tiling = new Tiling(ROWS, 1);
-    Delivery delivery = delivery(Team.SOLO, tiling, () -> {});
-    assertThrows(
-        FormatException.class, () -> Merged.of(Team.SOLO, tiling, delivery, Long.MAX_VALUE));
+    assertThrows(FormatException.class, () -> merge(Team.SOLO, Long.MAX_VALUE));
   }
 
   @Test
@@ -148,7 +140,8 @@ class MergedTest {
     LocalTeams.run(
         7,
         team -> {
-          delivery(team, new Tiling(ROWS, 7), () -> {}).deliver(_ -> fetched.incrementAndGet());
+          delivery(team, () -> {}).rosters(_ -> fetched.incrementAndGet());
+          delivery(team, () -> {}).pages(_ -> fetched.incrementAndGet());
           return true;
         });
     int parts = uploads.stream().mapToInt(upload -> upload.parts().size()).sum();
@@ -160,18 +153,13 @@ class MergedTest {
   void aFailedFetchIsNotTakenForDamage() {
     IntStream.range(0, BANKS).forEach(b -> slot(b, Upload.TOPIC).complete(uploads.get(b).index()));
     slot(0, Upload.partTopic(0, 0)).completeExceptionally(new Aborted("the read failed"));
-    Tiling tiling = new Tiling(ROWS, 1);
-    Delivery delivery = delivery(Team.SOLO, tiling, () -> {});
-    assertThrows(Aborted.class, () -> Merged.of(Team.SOLO, tiling, delivery, Long.MAX_VALUE));
+    assertThrows(Aborted.class, () -> merge(Team.SOLO, Long.MAX_VALUE));
   }
 
   @Test
   void aGraphTooDenseForTheHeapIsRefusedWithWhatItNeeds() {
     IntStream.range(0, BANKS).forEach(this::post);
-    Tiling tiling = new Tiling(ROWS, 1);
-    Delivery delivery = delivery(Team.SOLO, tiling, () -> {});
-    Refusal refusal =
-        assertThrows(Refusal.class, () -> Merged.of(Team.SOLO, tiling, delivery, 16 << 20));
+    Refusal refusal = assertThrows(Refusal.class, () -> merge(Team.SOLO, 16 << 20));
     assertTrue(String.valueOf(refusal.getMessage()).matches(".*needs \\d+ more workers.*MiB.*"));
   }
 
@@ -189,9 +177,34 @@ class MergedTest {
         Arrays.copyOfRange(paidEdges, graph.first(), graph.first() + graph.owned()), counts);
   }
 
-  private Delivery delivery(Team team, Tiling tiling, Runnable admit) {
+  private Merged merge(Team team, long roomBytes) {
+    return Merged.of(team, delivery(team, () -> {}), roomBytes, Progress.NONE);
+  }
+
+  private Delivery delivery(Team team, Runnable admit) {
+    Layout layout = layout();
+    Supplier<List<Upload>> admitted =
+        () -> {
+          List<Upload> indexes = indexes(layout);
+          admit.run();
+          return indexes;
+        };
     return new Delivery(
-        SPEC, team.rank(), courier, tiling, rows -> rows / ROSTER_PAGE + 1, _ -> admit.run());
+        1, team.rank(), courier, layout, new Tiling(ROWS, team.size()), admitted, false);
+  }
+
+  private Layout layout() {
+    return Layout.of(
+        IntStream.range(0, BANKS)
+            .mapToObj(b -> Upload.open(uploads.get(b).index(), 1, b).header())
+            .toList(),
+        bank -> ROWS[bank] / ROSTER_PAGE + 1);
+  }
+
+  private List<Upload> indexes(Layout layout) {
+    return IntStream.range(0, BANKS)
+        .mapToObj(bank -> layout.open(courier.receive(bank, Upload.TOPIC), 1, bank))
+        .toList();
   }
 
   private CompletableFuture<byte[]> slot(int bank, String topic) {

@@ -15,6 +15,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.ClusterTable;
 import org.crosscut.protocol.wire.ClusterSums;
+import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.junit.jupiter.api.Test;
@@ -52,7 +53,7 @@ class PromisesTest {
   }
 
   private static void checkUpload(Sealed upload) {
-    Promises.checkUploads(SPEC, Layout.of(1, List.of(upload.index())), 4);
+    Promises.checkUploads(SPEC, List.of(Upload.open(upload.index(), 1, 0)), 4);
   }
 
   /** The sparsifier joins the two clusters by a weight of 1. */

@@ -52,7 +52,7 @@ class PrivacyTest {
       Set.of("greeting", "offer", "request", "sketch", "names", "ghost-classes", "label-changes");
   private static final Set<String> TO_THE_HUB =
       Set.of(
-          "row-count",
+          "upload-header",
           "upload",
           "upload-part",
           "earlier-labels",

@@ -66,12 +66,18 @@ public record EdgeLayers(int index, int rows, int targets) {
   public EdgePage decode(List<byte[]> layers, IntConsumer blockStarts) {
     EdgePage page = EdgePage.decode(layers.getFirst(), index, rows, targets, blockStarts);
     for (byte[] layer : layers.subList(1, layers.size())) {
-      ByteReader in = Envelope.read(NAME, 1, layer);
-      page = merged(page, EdgePage.decode(in.readBytes(), index, rows, targets, _ -> {}));
-      boolean anew = in.readBoolean();
-      readSteps(page, anew, new SymbolReader(in));
-      in.expectEnd();
+      page = add(page, layer);
     }
+    return page;
+  }
+
+  /** What a later layer makes of a page. */
+  public EdgePage add(EdgePage before, byte[] layer) {
+    ByteReader in = Envelope.read(NAME, 1, layer);
+    EdgePage page = merged(before, EdgePage.decode(in.readBytes(), index, rows, targets, _ -> {}));
+    boolean anew = in.readBoolean();
+    readSteps(page, anew, new SymbolReader(in));
+    in.expectEnd();
     return page;
   }
 

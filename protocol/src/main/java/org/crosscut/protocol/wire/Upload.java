@@ -3,11 +3,8 @@ package org.crosscut.protocol.wire;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -17,9 +14,9 @@ import org.crosscut.base.codec.Sha256;
 import org.crosscut.protocol.Courier;
 
 /**
- * The index of one bank's sparsifier, and the only way to open its parts. The first parts are
- * {@link RosterPage}s, and the rest are the {@link EdgePage}s in order. Those may each travel in
- * several {@link EdgeLayers}.
+ * The index of one bank's sparsifier, which vouches for its parts. The first parts are {@link
+ * RosterPage}s, and the rest are the {@link EdgePage}s in order. Those may each travel in several
+ * {@link EdgeLayers}.
  *
  * <pre>
  * Index    = Envelope("upload", 3, Stamp contents:bytes {@link UploadHeader Errors} layers:varint)
@@ -32,8 +29,9 @@ import org.crosscut.protocol.Courier;
  * <p>Each layer travels as a Part. The body of a whole page is its only layer, or else {@code
  * layer:bytes} for each.
  *
- * <p>The index has the hash of every whole body. So a part from another round, bank, cut or sample,
- * or in another place, fails on read; and yet a part can leave as soon as it is coded.
+ * <p>A part from another round, bank or cut, or in another place, fails on read. The index has the
+ * hash of every whole body, and so shows one from another sample. A part can thus leave as soon as
+ * it is coded, and be worked on before the index has come.
  *
  * <p>Stored audits may hold earlier versions, whose pages have one layer. A part of version 1 has a
  * whole Stamp before its number. An index of version 2 ends with a bool that no reader needs. In
@@ -66,10 +64,19 @@ public final class Upload {
     }
   }
 
+  /** One layer of a part. An {@code early} one has no weights, and another must follow it. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Layer(byte[] body, boolean early) {
+    /** Opens a layer that must be of this round, bank, cut and part. */
+    public static Layer open(long round, int bank, long cut, int number, byte[] part) {
+      return unseal(new Stamp(round, bank, cut, ""), number, part);
+    }
+  }
+
   private Upload(int version, Stamp stamp, byte[] contents, ByteReader rest) {
     ByteReader in = new ByteReader(contents);
     this.stamp = stamp;
-    this.header = UploadHeader.read(in, version == 1 ? in : rest);
+    this.header = UploadHeader.read(in).withErrorsFrom(version == 1 ? in : rest);
     if (version == 2) rest.readBoolean();
     this.layers = version < VERSION ? 1 : rest.readVarInt();
     if (layers < 1 || layers > MOST_LAYERS) {
@@ -85,7 +92,11 @@ public final class Upload {
   /** What the index says of a part that has these layers. */
   public static byte[] entry(List<byte[]> layers) {
     byte[] body = wholeBody(layers);
-    return new ByteWriter().writeVarInt(body.length).writeBytes(sha256(body)).toArray();
+    return entry(body.length, sha256(body));
+  }
+
+  private static byte[] entry(int length, byte[] hash) {
+    return new ByteWriter().writeVarInt(length).writeBytes(hash).toArray();
   }
 
   /** What the index says of a part that has one layer. */
@@ -148,41 +159,14 @@ public final class Upload {
     return upload;
   }
 
-  /**
-   * Waits for those layers of some parts that must come, which needs no index. Returns them by
-   * topic.
-   */
-  public static Map<String, byte[]> receiveAhead(Courier courier, int bank, int[] numbers) {
-    Map<String, byte[]> ahead = new HashMap<>();
-    List<String> following = new ArrayList<>();
-    for (int number : numbers) {
-      byte[] part = courier.receive(bank, partTopic(number, 0));
-      ahead.put(partTopic(number, 0), part);
-      if (Envelope.read(PART, PART_VERSION, part).readBoolean()) {
-        following.add(partTopic(number, 1));
-      }
-    }
-    following.forEach(topic -> ahead.put(topic, courier.receive(bank, topic)));
-    return ahead;
-  }
-
   /** Waits for all layers of a part, and returns it whole. */
   public byte[] receive(Courier courier, int number) {
-    return receive(courier, number, new HashMap<>());
-  }
-
-  /** The same, but takes what it can out of the result of {@link #receiveAhead}. */
-  public byte[] receive(Courier courier, int number, Map<String, byte[]> ahead) {
-    List<byte[]> sealed =
-        IntStream.range(0, number < rosterPages() ? 1 : layers)
-            .mapToObj(layer -> partTopic(number, layer))
-            .map(t -> ahead.containsKey(t) ? ahead.remove(t) : courier.receive(stamp.bank, t))
+    List<byte[]> bodies =
+        IntStream.range(0, layers(number))
+            .mapToObj(layer -> courier.receive(stamp.bank, partTopic(number, layer)))
+            .map(layer -> unseal(stamp, number, layer).body)
             .toList();
-    if (sealed.size() == 1) {
-      return sealed.getFirst();
-    }
-    byte[] body = wholeBody(sealed.stream().map(layer -> unseal(number, layer)).toList());
-    return part(stamp.round, stamp.bank, stamp.cut, number, body);
+    return part(stamp.round, stamp.bank, stamp.cut, number, wholeBody(bodies));
   }
 
   public Stamp stamp() {
@@ -206,42 +190,36 @@ public final class Upload {
     return lengths.intStream().asLongStream().sum();
   }
 
-  /** Reads one of the first {@link #rosterPages} parts. */
-  public RosterPage roster(int number, byte[] part) {
-    RosterPage page = RosterPage.decode(body(number, part), header.vertices());
-    if (page.paidRows().length != header.peers().size()) {
-      throw new FormatException("the roster of " + stamp + " disagrees with its header");
-    }
-    return page;
+  /** How many layers a part has. */
+  public int layers(int number) {
+    return number < rosterPages() ? 1 : layers;
   }
 
-  /** Reads a later part, as {@link EdgePage#decode} does. */
-  public EdgePage page(int number, byte[] part, IntConsumer blockStarts) {
-    int targets = header.ghostStarts()[header.peers().size()];
-    byte[] body = body(number, part);
-    List<byte[]> bodies = List.of(body);
-    if (layers > 1) {
-      ByteReader in = new ByteReader(body);
-      bodies = IntStream.range(0, layers).mapToObj(_ -> in.readBytes()).toList();
-      in.expectEnd();
-    }
-    return new EdgeLayers(number - rosterPages(), header.vertices(), targets)
-        .decode(bodies, blockStarts);
+  /** Whether a part with this {@link #entry} is the one that belongs in this place. */
+  public boolean names(int number, byte[] entry) {
+    return Arrays.equals(entry(lengths.getInt(number), hashes.get(number)), entry);
   }
 
-  private byte[] body(int number, byte[] part) {
-    byte[] body = unseal(number, part);
-    if (!Arrays.equals(sha256(body), hashes.get(number))) {
+  /** The layers of a whole part, which must be the one that belongs in this place. */
+  public List<byte[]> layersOf(int number, byte[] part) {
+    byte[] body = unseal(stamp, number, part).body;
+    if (!names(number, entry(body))) {
       throw new FormatException(
           "expected part %d of %s, found one with another hash".formatted(number, stamp));
     }
-    return body;
+    if (layers(number) == 1) {
+      return List.of(body);
+    }
+    ByteReader in = new ByteReader(body);
+    List<byte[]> bodies = IntStream.range(0, layers).mapToObj(_ -> in.readBytes()).toList();
+    in.expectEnd();
+    return bodies;
   }
 
-  private byte[] unseal(int number, byte[] part) {
+  private static Layer unseal(Stamp stamp, int number, byte[] part) {
     boolean first = Envelope.version(part) == 1;
     ByteReader in = Envelope.read(PART, first ? 1 : PART_VERSION, part);
-    if (!first) in.readBoolean();
+    boolean early = !first && in.readBoolean();
     requireStamp(
         stamp,
         first
@@ -252,7 +230,7 @@ public final class Upload {
       throw new FormatException(
           "expected part %d of %s, found part %d".formatted(number, stamp, found));
     }
-    return in.readBytes();
+    return new Layer(in.readBytes(), early);
   }
 
   private static void requireStamp(Stamp expected, Stamp found) {

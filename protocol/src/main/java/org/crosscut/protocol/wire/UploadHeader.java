@@ -7,11 +7,15 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.FormatException;
 
 /**
- * What a bank says about its upload.
+ * What a bank says about its upload. It travels first without the errors, so that the hub can read
+ * each part as it comes, and then whole in the index.
  *
  * <pre>
+ * Ahead  = Envelope("upload-header", 1, Header)
  * Header = vertices:varint banks:varint Peer{banks}
  * Peer   = cut:varint ghosts:varint paid:varint
  * Errors = count:varint (name:string value:f64){count}
@@ -21,6 +25,7 @@ import org.crosscut.base.codec.ByteWriter;
  * @param errors the sparsifier's errors by name; {@link #MEASURED} is the one that must be within ε
  */
 public record UploadHeader(int vertices, List<Peer> peers, Map<String, Double> errors) {
+  public static final String TOPIC = "upload-header";
   public static final String MEASURED = "measured";
 
   /**
@@ -40,6 +45,41 @@ public record UploadHeader(int vertices, List<Peer> peers, Map<String, Double> e
     return starts;
   }
 
+  /** Reads a page of this bank's roster. */
+  public RosterPage roster(byte[] body) {
+    RosterPage page = RosterPage.decode(body, vertices);
+    if (page.paidRows().length != peers.size()) {
+      throw new FormatException(
+          "expected a roster of %d banks, found %d"
+              .formatted(peers.size(), page.paidRows().length));
+    }
+    return page;
+  }
+
+  /** The coder of one of this bank's pages of edges. */
+  public EdgeLayers page(int index) {
+    return new EdgeLayers(index, vertices, ghostStarts()[peers.size()]);
+  }
+
+  /** As it travels first. */
+  public UploadHeader withoutErrors() {
+    return new UploadHeader(vertices, peers, Map.of());
+  }
+
+  /** Leaves the errors out. */
+  public byte[] encode() {
+    ByteWriter out = new ByteWriter();
+    write(out);
+    return Envelope.seal(TOPIC, 1, out.toArray());
+  }
+
+  public static UploadHeader decode(byte[] bytes) {
+    ByteReader in = Envelope.read(TOPIC, 1, bytes);
+    UploadHeader header = read(in);
+    in.expectEnd();
+    return header;
+  }
+
   void write(ByteWriter out) {
     out.writeVarInt(vertices).writeVarInt(peers.size());
     peers.forEach(
@@ -52,16 +92,20 @@ public record UploadHeader(int vertices, List<Peer> peers, Map<String, Double> e
     return out;
   }
 
-  static UploadHeader read(ByteReader in, ByteReader errorsIn) {
+  static UploadHeader read(ByteReader in) {
     int vertices = in.readVarInt();
     List<Peer> peers =
         Stream.generate(() -> new Peer(in.readVarLong(), in.readVarInt(), in.readVarInt()))
             .limit(in.readVarInt())
             .toList();
-    Map<String, Double> errors = new TreeMap<>();
-    for (int count = errorsIn.readVarInt(); count > 0; count--) {
-      errors.put(errorsIn.readString(), errorsIn.readDouble());
+    return new UploadHeader(vertices, peers, Map.of());
+  }
+
+  UploadHeader withErrorsFrom(ByteReader in) {
+    Map<String, Double> found = new TreeMap<>();
+    for (int count = in.readVarInt(); count > 0; count--) {
+      found.put(in.readString(), in.readDouble());
     }
-    return new UploadHeader(vertices, peers, errors);
+    return new UploadHeader(vertices, peers, found);
   }
 }

@@ -2,12 +2,11 @@
  * The messages of a round, in the order sent. {@code docs/round.md} says who sends each.
  *
  * <ul>
- *   <li>{@link org.crosscut.protocol.wire.RowCount}: bank to hub.
+ *   <li>{@link org.crosscut.protocol.wire.UploadHeader}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.GhostClasses}: bank to bank.
  *   <li>{@link org.crosscut.protocol.wire.Upload}, with its {@link
- *       org.crosscut.protocol.wire.UploadHeader}, {@link org.crosscut.protocol.wire.RosterPage}s
- *       and {@link org.crosscut.protocol.wire.EdgePage}s, in {@link
- *       org.crosscut.protocol.wire.EdgeLayers}: bank to hub.
+ *       org.crosscut.protocol.wire.RosterPage}s and {@link org.crosscut.protocol.wire.EdgePage}s,
+ *       in {@link org.crosscut.protocol.wire.EdgeLayers}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.EarlierLabels}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.Assignment} and {@link
  *       org.crosscut.protocol.wire.GhostLabels}: hub to bank.

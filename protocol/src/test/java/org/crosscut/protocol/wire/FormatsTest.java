@@ -104,8 +104,10 @@ class FormatsTest {
       }
       assertArrayEquals(new int[][] {labels, holds}, decoded);
 
-      assertEquals(rows, RowCount.decode(RowCount.encode(rows)));
-      assertTruncationRefused(RowCount.encode(rows), RowCount::decode);
+      UploadHeader header =
+          new UploadHeader(rows, List.of(new UploadHeader.Peer(7, 1, 2)), Map.of());
+      assertEquals(header, UploadHeader.decode(header.encode()));
+      assertTruncationRefused(header.encode(), UploadHeader::decode);
 
       byte[] plain = new byte[rows];
       IntStream.range(0, rows).forEach(row -> plain[row] = (byte) small[row]);
@@ -189,7 +191,7 @@ class FormatsTest {
     Upload upload = Upload.open(index, 1, 0);
     assertEquals(Map.of(UploadHeader.MEASURED, 0.25), upload.header().errors());
     assertEquals(1, upload.rosterPages());
-    assertArrayEquals(new int[][] {{}, {3, 1, 2}}, upload.roster(0, roster).paidRows());
+    assertArrayEquals(new int[][] {{}, {3, 1, 2}}, paidRows(upload, roster));
   }
 
   @Test
@@ -197,23 +199,27 @@ class FormatsTest {
     Sealed sealed = upload(5, 100, 1);
     Upload upload = Upload.open(sealed.index(), 5, 0);
     assertEquals(100, upload.stamp().cut());
-    assertArrayEquals(new int[][] {{}}, upload.roster(0, sealed.parts().get(0)).paidRows());
-    assertEquals(30, upload.page(1, sealed.parts().get(1), _ -> {}).rows());
+    assertArrayEquals(new int[][] {{}}, paidRows(upload, sealed.parts().get(0)));
+    assertEquals(
+        30,
+        upload.header().page(0).decode(upload.layersOf(1, sealed.parts().get(1)), _ -> {}).rows());
 
     assertThrows(FormatException.class, () -> Upload.open(sealed.index(), 6, 0), "another round");
     assertThrows(FormatException.class, () -> Upload.open(sealed.index(), 5, 1), "another bank");
     assertThrows(
-        FormatException.class,
-        () -> upload.page(1, sealed.parts().get(0), _ -> {}),
-        "another place");
+        FormatException.class, () -> upload.layersOf(1, sealed.parts().get(0)), "another place");
     for (Sealed other : List.of(upload(4, 100, 1), upload(5, 99, 1), upload(5, 100, 2))) {
-      assertThrows(FormatException.class, () -> upload.page(1, other.parts().get(1), _ -> {}));
+      assertThrows(FormatException.class, () -> upload.layersOf(1, other.parts().get(1)));
     }
     assertTruncationRefused(sealed.index(), bytes -> Upload.open(bytes, 5, 0));
-    assertTruncationRefused(sealed.parts().get(1), bytes -> upload.page(1, bytes, _ -> {}));
+    assertTruncationRefused(sealed.parts().get(1), bytes -> upload.layersOf(1, bytes));
   }
 
   private record Sealed(byte[] index, List<byte[]> parts) {}
+
+  private static int[][] paidRows(Upload upload, byte[] firstPart) {
+    return upload.header().roster(upload.layersOf(0, firstPart).getFirst()).paidRows();
+  }
 
   private static Sealed upload(long round, long cut, long seed) {
     Roster roster = new Roster(1, new int[30], new int[][] {{}});

@@ -15,16 +15,16 @@ import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.protocol.RoundSpec;
-import org.crosscut.protocol.wire.RowCount;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.sparsify.Sample;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Codes and sends a sample as it grows. Each rank sends the parts that it has coded. The roster
- * leaves at once. Early pairs, a sample that has yet to be measured, and its repair are each one
- * more layer on the pages. The hub trusts none of it until the index follows.
+ * Codes and sends a sample as it grows. Each rank sends the parts that it has coded. The header and
+ * the roster leave at once. Early pairs, a sample that has yet to be measured, and its repair are
+ * each one more layer on the pages. The hub works on them as they come, but sends no label until
+ * the index follows.
  */
 final class Uploading implements AutoCloseable {
   private final Post post;
@@ -50,7 +50,7 @@ final class Uploading implements AutoCloseable {
     this.coders = Pages.coders(post.map());
     this.layersOfPage =
         Stream.<List<byte[]>>generate(ArrayList::new).limit(coders.count(team.rank())).toList();
-    post.tellHub(RowCount.TOPIC, () -> RowCount.encode(rows()));
+    post.tellHub(UploadHeader.TOPIC, header(Map.of())::encode);
     send(roster.firstPage(), 0, roster.pages());
   }
 
@@ -76,7 +76,9 @@ final class Uploading implements AutoCloseable {
     awaitSent();
     post.tellHub(
         Upload.TOPIC,
-        () -> Upload.index(post.spec().round(), post.bank(), header(sample), entries, layers));
+        () ->
+            Upload.index(
+                post.spec().round(), post.bank(), header(errors(sample)), entries, layers));
   }
 
   void awaitSent() {
@@ -101,7 +103,7 @@ final class Uploading implements AutoCloseable {
     sending = new Aside<>("upload", () -> send(first, layer, bodies));
   }
 
-  private UploadHeader header(Sample sample) {
+  private UploadHeader header(Map<String, Double> errors) {
     RowMap map = post.map();
     List<UploadHeader.Peer> peers =
         IntStream.range(0, post.spec().hub())
@@ -109,15 +111,17 @@ final class Uploading implements AutoCloseable {
                 new UploadHeader.Peer(
                     post.cuts().get(peer), map.seats().length(peer), map.paid().length(peer)))
             .toList();
-    Map<String, Double> errors =
-        Map.of(
-            UploadHeader.MEASURED,
-            sample.error(),
-            "bounded_pairs",
-            (double) sample.boundedEdges(),
-            "repairs",
-            (double) sample.repairs());
-    return new UploadHeader(rows(), peers, errors);
+    return new UploadHeader(map.seats().rows(), peers, errors);
+  }
+
+  private static Map<String, Double> errors(Sample sample) {
+    return Map.of(
+        UploadHeader.MEASURED,
+        sample.error(),
+        "bounded_pairs",
+        (double) sample.boundedEdges(),
+        "repairs",
+        (double) sample.repairs());
   }
 
   /** At rank 0, what the index says of all ranks' parts. Collective. */
@@ -136,9 +140,5 @@ final class Uploading implements AutoCloseable {
       post.courier().send(spec.hub(), Upload.partTopic(first + i, layer), part);
     }
     return true;
-  }
-
-  private int rows() {
-    return post.map().seats().rows();
   }
 }

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.crosscut.bank.round.names.Pieces;
@@ -36,7 +37,6 @@ class UploadingTest {
   private static final int ROWS = 1000;
 
   private final Map<String, byte[]> unread = new HashMap<>();
-  private final Map<String, byte[]> ahead = new HashMap<>();
   private final Courier courier =
       new Courier() {
         @Override
@@ -56,14 +56,14 @@ class UploadingTest {
 
   @Test
   void aSampleThatPassesIsSentOnce() {
-    assertEquals(Set.of("row-count", "upload/0"), unread.keySet());
+    assertEquals(Set.of("upload-header", "upload/0"), unread.keySet());
     List<EdgeList> edges = edgeTo(1);
     uploading.sendAhead(edges);
     uploading.awaitSent();
-    assertEquals(Set.of("row-count", "upload/0", "upload/1"), unread.keySet());
+    assertEquals(Set.of("upload-header", "upload/0", "upload/1"), unread.keySet());
     uploading.conclude(sample(edges, 0));
     assertArrayEquals(new int[] {1}, hubReads().target());
-    assertEquals(Set.of("row-count"), unread.keySet());
+    assertEquals(Set.of("upload-header"), unread.keySet());
   }
 
   @Test
@@ -78,10 +78,11 @@ class UploadingTest {
     int first = bytesOfPage(layered, () -> layered.sendEarly(early));
     int second = bytesOfPage(layered, () -> layered.sendAhead(randomEdges(0.00995, 3)));
     int third = bytesOfPage(layered, () -> layered.conclude(sample(randomEdges(0.01, 0), 1)));
-    ahead.putAll(Upload.receiveAhead(courier, 0, new int[] {0, 1}));
-    assertEquals(Set.of("upload/0", "upload/1", "upload/1/1"), ahead.keySet());
+    assertEquals(
+        List.of(false, true, false, false),
+        List.of(isEarly(0, 0), isEarly(1, 0), isEarly(1, 1), isEarly(1, 2)));
     EdgePage page = hubReads();
-    assertEquals(Set.of("row-count"), unread.keySet());
+    assertEquals(Set.of("upload-header"), unread.keySet());
     assertArrayEquals(expected.start(), page.start());
     assertArrayEquals(expected.target(), page.target());
     assertArrayEquals(expected.step(), page.step());
@@ -115,8 +116,14 @@ class UploadingTest {
   private EdgePage hubReads() {
     Upload upload = Upload.open(courier.receive(0, Upload.TOPIC), 1, 0);
     assertEquals(0.25, upload.header().errors().get(UploadHeader.MEASURED));
-    upload.roster(0, upload.receive(courier, 0, ahead));
-    return upload.page(1, upload.receive(courier, 1, ahead), _ -> {});
+    upload.header().roster(upload.layersOf(0, upload.receive(courier, 0)).getFirst());
+    return upload.header().page(0).decode(upload.layersOf(1, upload.receive(courier, 1)), _ -> {});
+  }
+
+  private boolean isEarly(int number, int layer) {
+    return Upload.Layer.open(
+            1, 0, 1, number, Objects.requireNonNull(unread.get(Upload.partTopic(number, layer))))
+        .early();
   }
 
   private static Sample sample(List<EdgeList> edges, int repairs) {
