@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.client.Failure;
@@ -86,6 +87,14 @@ final class FaultsCommand extends Action {
       description = "Cause only these: ${COMPLETION-CANDIDATES}.",
       showDefaultValue = Visibility.NEVER)
   private Set<Fault.Kind> kinds = EnumSet.allOf(Fault.Kind.class);
+
+  @Option(
+      names = "--without",
+      paramLabel = "KIND",
+      split = ",",
+      description = "Cause none of these.",
+      showDefaultValue = Visibility.NEVER)
+  private Set<Fault.Kind> spared = EnumSet.noneOf(Fault.Kind.class);
 
   @Option(
       names = "--seconds",
@@ -175,9 +184,13 @@ final class FaultsCommand extends Action {
               .limit(Math.max(0, staffed))
               .toList(),
           terminal);
-      Schedule bursts = Schedule.draw(chosen, count, kinds, bed.sites(), bed.staffed());
+      Schedule bursts = Schedule.draw(chosen, count, chosenKinds(), bed.sites(), bed.staffed());
       return run.record(bed, (source.steady ? bursts.steady() : bursts)::run);
     }
+  }
+
+  private Set<Fault.Kind> chosenKinds() {
+    return kinds.stream().filter(kind -> !spared.contains(kind)).collect(Collectors.toSet());
   }
 
   private Plan plan(long chosenSeed, List<String> names) {

@@ -37,7 +37,10 @@ class FaultRunTest {
           Fault.Kind.FAILING_DISKS,
           Fault.Kind.FULL_DISK,
           Fault.Kind.PAUSE_WORKER,
-          Fault.Kind.PART_WORKERS);
+          Fault.Kind.PART_WORKERS,
+          Fault.Kind.SLOW_WORKER,
+          Fault.Kind.KILL_PORTER,
+          Fault.Kind.PAUSE_PORTER);
 
   @Test
   void everyPromiseHoldsThroughEveryKindOfFault(

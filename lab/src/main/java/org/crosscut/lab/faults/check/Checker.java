@@ -25,6 +25,7 @@ public final class Checker {
     new RecoveryCheck(history, receipts, rounds, findings).run();
     new StuckCheck(history, rounds, findings).run();
     new ContainmentCheck(history, rounds, findings).run();
+    new PrivacyCheck(history, findings).run();
     return findings;
   }
 }

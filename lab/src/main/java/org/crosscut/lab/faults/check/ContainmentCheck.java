@@ -16,8 +16,8 @@ import org.crosscut.protocol.Manifest;
 
 /**
  * Checks that a site computes each round once unless its own voters were struck, and that trouble
- * with a worker costs no attempt. No reply tells which sites began again, so this alone also reads
- * the nodes' logs, if the history's folder has them.
+ * with a worker or a porter costs no attempt. No reply tells which sites began again, so this alone
+ * also reads the nodes' logs, if the history's folder has them.
  */
 record ContainmentCheck(History history, Rounds rounds, Findings findings) {
   private static final Pattern BEGUN =
@@ -68,8 +68,11 @@ record ContainmentCheck(History history, Rounds rounds, Findings findings) {
   private static boolean shouldRideOut(String site, List<Fault> faults) {
     List<Fault.Kind> own =
         faults.stream().filter(fault -> fault.site().equals(site)).map(Fault::kind).toList();
-    return own.stream().noneMatch(Fault.Kind::hindersVoters)
-        && own.stream().filter(kind -> kind.hitsWorkers() && kind != Fault.Kind.BRIEF_PAUSE).count()
+    return own.stream().noneMatch(kind -> kind.hindersVoters() && !kind.hitsPorter())
+        && own.stream()
+                .filter(kind ->
+                    kind.hitsPorter() || (kind.hitsWorkers() && kind != Fault.Kind.BRIEF_PAUSE))
+                .count()
             <= 1;
   }
 

@@ -11,6 +11,7 @@ public enum Promise {
   NEVER_STUCK("Never stuck"),
   CONTAINED("A failure stays in its site"),
   TRAFFIC("Traffic"),
+  RAW_EDGES_STAY_HOME("Raw edges stay home"),
   ROUNDS_SURVIVE("Rounds survive"),
   RECOVERY("Recovery");
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.lab.faults.history.Call;
 import org.crosscut.lab.faults.history.History;
@@ -22,6 +23,9 @@ import tools.jackson.databind.JsonNode;
 record ReadCheck(History history, Workload workload, Rounds rounds, Findings findings) {
   private static final double ROUNDING = 0.004;
   private static final int PAGE_ROWS = 1000;
+
+  /** Both tables begin with a row's number, accounts, banks, volume, cut and conductance. */
+  private static final int PLAIN_COLUMNS = 6;
 
   void run() throws IOException {
     Map<Long, List<Call>> reads =
@@ -46,7 +50,10 @@ record ReadCheck(History history, Workload workload, Rounds rounds, Findings fin
   private void check(Manifest manifest, List<Call> reads) throws IOException {
     Path export = History.export(history.folder(), manifest.id());
     List<String> labels = Files.readAllLines(export.resolve("labels.csv"));
+    List<String> members = Files.readAllLines(export.resolve("members.csv"));
     List<String> table = Files.readAllLines(export.resolve("clusters.csv"));
+    List<String> candidates = Files.readAllLines(export.resolve("candidates.csv"));
+    checkRings(manifest.id(), candidates, members);
     Map<String, String> clusterOf = new HashMap<>();
     labels.forEach(line ->
         clusterOf.put(
@@ -56,21 +63,36 @@ record ReadCheck(History history, Workload workload, Rounds rounds, Findings fin
           switch (read.kind()) {
             case READ_ACCOUNT ->
                 isAccount(read, clusterOf.get(read.site() + "," + workload.name(read.subject())));
-            case READ_LABELS ->
-                history
-                    .text(read)
-                    .lines()
-                    .skip(1)
-                    .toList()
-                    .equals(
-                        labels.stream()
-                            .filter(line -> line.startsWith(read.site() + ","))
-                            .toList());
-            case READ_CLUSTERS -> read.succeeded() && isPage(read, table.subList(1, table.size()));
+            case READ_LABELS -> isOwnPart(read, labels);
+            case READ_MEMBERS -> isOwnPart(read, members);
+            case READ_CLUSTERS -> isPage(read, "clusters", table);
+            case READ_CANDIDATES -> isPage(read, "candidates", candidates);
             default -> read.succeeded() && isManifest(read, manifest);
           };
       findings.expect(Promise.ONE_SNAPSHOT, agrees, "a read differs from the export: %s", read);
     }
+  }
+
+  /** The hub counts a candidate's accounts, and the banks name them. */
+  private void checkRings(long id, List<String> candidates, List<String> members) {
+    Map<String, Long> counted =
+        candidates.stream()
+            .skip(1)
+            .map(line -> line.split(",", -1))
+            .collect(Collectors.toMap(fields -> fields[0], fields -> Long.parseLong(fields[1])));
+    Map<String, Long> named =
+        members.stream()
+            .skip(1)
+            .collect(
+                Collectors.groupingBy(
+                    line -> line.substring(line.lastIndexOf(',') + 1), Collectors.counting()));
+    findings.expect(
+        Promise.ONE_SNAPSHOT,
+        counted.equals(named),
+        "the candidates of clustering %d have %s accounts, but the banks name %s",
+        id,
+        counted,
+        named);
   }
 
   private boolean isAccount(Call read, @Nullable String cluster) {
@@ -82,19 +104,26 @@ record ReadCheck(History history, Workload workload, Rounds rounds, Findings fin
         && reply.path("cluster").asString().equals(cluster);
   }
 
-  private boolean isPage(Call read, List<String> table) {
+  private boolean isOwnPart(Call read, List<String> table) {
+    List<String> own = table.stream().filter(line -> line.startsWith(read.site() + ",")).toList();
+    return read.succeeded() && history.text(read).lines().skip(1).toList().equals(own);
+  }
+
+  private boolean isPage(Call read, String name, List<String> table) {
     JsonNode page = history.json(read);
-    return matchesHeaders(read, page, "clustering")
-        && page.path("total").asInt() == table.size()
-        && page.path("clusters").size() == Math.min(table.size(), PAGE_ROWS)
-        && page.path("clusters")
-            .valueStream()
+    JsonNode rows = page.path(name);
+    List<String> columns = Stream.of(table.getFirst().split(",", -1)).limit(PLAIN_COLUMNS).toList();
+    return read.succeeded()
+        && matchesHeaders(read, page, "clustering")
+        && page.path("total").asInt() == table.size() - 1
+        && rows.size() == Math.min(table.size() - 1, PAGE_ROWS)
+        && IntStream.range(0, rows.size())
             .allMatch(row ->
                 table
-                    .get(row.path("cluster").asInt())
+                    .get(row + 1)
                     .startsWith(
-                        Stream.of("cluster", "accounts", "banks", "volume", "cut", "conductance")
-                            .map(column -> row.path(column).asString())
+                        columns.stream()
+                            .map(column -> rows.path(row).path(column).asString())
                             .collect(Collectors.joining(","))));
   }
 

@@ -25,6 +25,7 @@ record SavedCheck(
                 call.status() == 409,
                 "another body was not refused: %s",
                 call));
+    history.calls(Call.Kind.BAD_BATCH).filter(call -> !call.undecided()).forEach(this::checkBad);
     for (String bank : history.plan().banks()) {
       checkOrder(bank);
       for (Rounds.Round round : rounds.all()) {
@@ -64,6 +65,16 @@ record SavedCheck(
             Promise.SAME_KEY_SAME_REPLY, call.replayed(), "not marked as being a repeat: %s", call);
       }
     }
+  }
+
+  /** That none of its good rows was saved shows in the cuts. */
+  private void checkBad(Call call) {
+    findings.expect(
+        Promise.SAVED,
+        call.status() == 400
+            && history.text(call).contains("line %d:".formatted(history.plan().batchRows() + 2)),
+        "a bad row was not refused with its line: %s",
+        call);
   }
 
   /** A log that lost its tail gives out positions that it has given before. */

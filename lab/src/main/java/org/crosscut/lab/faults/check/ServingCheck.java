@@ -132,7 +132,8 @@ record ServingCheck(History history, Rounds rounds, Findings findings) {
 
   /** A voter that cannot write its audit log gives out no account data. */
   private boolean cannotAudit(Call read) {
-    return (read.kind() == Call.Kind.READ_LABELS || read.kind() == Call.Kind.READ_ACCOUNT)
+    return Set.of(Call.Kind.READ_LABELS, Call.Kind.READ_MEMBERS, Call.Kind.READ_ACCOUNT)
+            .contains(read.kind())
         && history.faults().stream()
             .filter(fault -> fault.kind().hitsRunningDisk() && fault.hinders(read.node()))
             .anyMatch(fault -> fault.overlaps(read.sentMillis(), read.answeredMillis()));

@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.crosscut.lab.faults.history.Call;
 import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
+import org.crosscut.site.NodeConfig;
 
 /**
  * Checks the stale mark and the refusal of rounds. A call counts against a deadline only if it was
@@ -22,6 +23,7 @@ record StaleCheck(History history, Rounds rounds, Findings findings) {
     for (Fault fault : history.faults()) {
       if (fault.kind().silencesSite()) {
         checkMarks(fault, reads);
+        checkAsks(fault);
         rounds.all().forEach(round -> checkRefusal(fault, round));
       }
     }
@@ -69,6 +71,30 @@ record StaleCheck(History history, Rounds rounds, Findings findings) {
             outage,
             read);
       }
+    }
+  }
+
+  /** A request for a round must get its answer too, from a hub that was left alone. */
+  private void checkAsks(Fault outage) {
+    long silentSinceMillis = Long.MAX_VALUE;
+    for (Call ask : history.calls(Call.Kind.ASK_ROUND).toList()) {
+      if (ask.sentMillis() < outage.beganMillis() || ask.sentMillis() >= outage.undoneMillis()) {
+        continue;
+      }
+      boolean excused =
+          history.faultsNear(ask.sentMillis(), ask.answeredMillis()).stream()
+              .anyMatch(
+                  fault -> fault.site().equals(NodeConfig.HUB) && fault.kind().hindersVoters());
+      silentSinceMillis =
+          excused || ask.status() != Call.NO_REPLY
+              ? Long.MAX_VALUE
+              : Math.min(silentSinceMillis, ask.sentMillis());
+      findings.expect(
+          Promise.STALE_NEVER_PARTIAL,
+          ask.sentMillis() - silentSinceMillis <= REFUSAL_MILLIS,
+          "no request for a round was answered for 15 s of %s: %s",
+          outage,
+          ask);
     }
   }
 

@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One bank's payment system. It sends each batch until that is acknowledged, and now and then an
- * old key again, with its own body or another. Several threads run {@link #send}.
+ * old key again, with its own body or another, or a batch that ends badly. Several threads run
+ * {@link #send}.
  */
 final class Feed {
   private static final Duration PAUSE = Duration.ofMillis(40);
   private static final double REPLAY_SHARE = 0.05;
   private static final double REUSE_SHARE = 0.01;
+  private static final double BAD_SHARE = 0.01;
 
   private final Workload workload;
   private final BlockingQueue<Integer> due = new LinkedBlockingQueue<>();
@@ -61,6 +63,9 @@ final class Feed {
           caller.call(Call.Kind.KEY_REUSED, old, Request.transfers(key(old), other));
         } else if (draw < REUSE_SHARE + REPLAY_SHARE) {
           caller.call(Call.Kind.TRANSFERS, old, Request.transfers(key(old), workload.body(old)));
+        } else if (draw < REUSE_SHARE + REPLAY_SHARE + BAD_SHARE) {
+          caller.call(
+              Call.Kind.BAD_BATCH, old, Request.transfers("bad-" + key(old), workload.spoilt(old)));
         }
       }
     }

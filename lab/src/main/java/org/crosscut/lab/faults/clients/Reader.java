@@ -25,8 +25,10 @@ record Reader(Caller caller, Workload workload, int bank, RoundDriver rounds) {
         caller.call(Call.Kind.READ_MANIFEST, 0, Request.get(LATEST));
       } else if (draw == 3) {
         caller.call(Call.Kind.READ_CLUSTERS, 0, Request.get(LATEST + "/clusters"));
+        caller.call(Call.Kind.READ_CANDIDATES, 0, Request.get(LATEST + "/candidates"));
       } else if (draw == 4) {
         caller.call(Call.Kind.READ_LABELS, 0, Request.get(LATEST + "/labels"));
+        caller.call(Call.Kind.READ_MEMBERS, 0, Request.get(LATEST + "/members"));
       } else {
         int account = workload.anyAccount(bank, caller.random());
         caller.call(

@@ -34,11 +34,15 @@ public record Call(
     TRANSFERS,
     /** The key of an acknowledged batch, with another body. */
     KEY_REUSED,
+    /** An acknowledged batch's rows under a new key, and then one that is malformed. */
+    BAD_BATCH,
     ASK_ROUND,
     POLL_ROUND,
     READ_MANIFEST,
     READ_CLUSTERS,
+    READ_CANDIDATES,
     READ_LABELS,
+    READ_MEMBERS,
     READ_ACCOUNT,
     /** The manifest of a round that the hub has called published. */
     READ_NUMBERED,

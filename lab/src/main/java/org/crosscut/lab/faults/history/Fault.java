@@ -55,7 +55,12 @@ public record Fault(
     /** Of a worker, for a few seconds. */
     BRIEF_PAUSE,
     /** Two workers lose each other, and both still reach their leader. */
-    PART_WORKERS;
+    PART_WORKERS,
+    /** It is awake a tenth of the time. */
+    SLOW_WORKER,
+    /** A follower of the hub, while it holds uploads that no rank has fetched. */
+    KILL_PORTER,
+    PAUSE_PORTER;
 
     /** Whether other sites cannot reach the site meanwhile. */
     public boolean silencesSite() {
@@ -80,7 +85,12 @@ public record Fault(
       return this == KILL_WORKER
           || this == PAUSE_WORKER
           || this == BRIEF_PAUSE
-          || this == PART_WORKERS;
+          || this == PART_WORKERS
+          || this == SLOW_WORKER;
+    }
+
+    public boolean hitsPorter() {
+      return this == KILL_PORTER || this == PAUSE_PORTER;
     }
 
     /** Whether its victims run on, with a bad disk. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.lab.generate.Dataset;
@@ -26,6 +27,9 @@ import org.crosscut.lab.generate.Payments;
  * that is off by a single batch lacks an edge or invents one.
  */
 public final class Workload {
+  /** Finds the name of any account. */
+  public static final Pattern ANY_NAME = Pattern.compile("AC\\d{10}|tracer-\\d");
+
   private static final int PAIRS_AN_ACCOUNT = 15;
   private static final double REVERSED_SHARE = 0.03;
   private static final double WITHHELD_SHARE = 0.1;
@@ -132,6 +136,13 @@ public final class Workload {
       owned(batch, rows);
       mirrored(batch, rows);
     });
+  }
+
+  /** The rows that the batch's bank owns, and then one whose amount is no number. */
+  public byte[] spoilt(int batch) {
+    String good = new String(csv(rows -> owned(batch, rows)), UTF_8);
+    return (good + "%1$s,a,%1$s,b,much\n".formatted(plan.banks().get(owner(batch))))
+        .getBytes(UTF_8);
   }
 
   /** The rows that {@code source} gives, as a file of transfers. */

@@ -15,6 +15,8 @@ record Aim(Testbed bed, Blow blow, SplittableRandom random) {
   /** No round may be running, and then a worker is struck at rest. */
   private static final Duration WAIT_FOR_STAGE = Duration.ofSeconds(10);
 
+  private static final String RECEIVING = "sparsify";
+  private static final String UPLOADED = "solve at hub";
   private static final List<String> BANK_STAGES =
       List.of(
           "build",
@@ -22,26 +24,29 @@ record Aim(Testbed bed, Blow blow, SplittableRandom random) {
           "resistances",
           "sample",
           "label table",
-          "solve at hub",
+          UPLOADED,
           "refine",
           "score at hub");
   private static final List<String> HUB_STAGES =
-      List.of("sparsify", "merge", "labels", "refine at banks", "score");
+      List.of(RECEIVING, "merge", "labels", "refine at banks", "score");
 
   List<String> victims(NodeStatus leader) {
     List<String> voters = shuffled(bed.voters(blow.site()));
     return switch (blow.kind()) {
       case KILL_LEADER, PAUSE_LEADER -> List.of(leader.node());
-      case KILL_FOLLOWER, PAUSE_FOLLOWER ->
-          voters.stream().filter(node -> !node.equals(leader.node())).limit(1).toList();
+      case KILL_FOLLOWER, PAUSE_FOLLOWER -> follower(voters, leader);
+      case KILL_PORTER, PAUSE_PORTER -> {
+        awaitUploads();
+        yield follower(voters, leader);
+      }
       case EMPTY_DISK, OLD_DISK, DAMAGED_DISK -> voters.subList(0, 1);
       case HUNG_DISK, FAILING_DISK, FULL_DISK ->
           List.of(random.nextBoolean() ? leader.node() : voters.getFirst());
       case CLOCK_JUMP -> random.nextBoolean() ? voters : List.of(leader.node());
       case KILL_MAJORITY -> voters.subList(0, voters.size() / 2 + 1);
       case KILL_SITE, FAILING_DISKS -> voters;
-      case LOST_HUB -> Stream.concat(voters.stream(), bed.workers(blow.site()).stream()).toList();
-      case KILL_WORKER, PAUSE_WORKER, BRIEF_PAUSE -> computing(1);
+      case LOST_HUB -> bed.nodes(blow.site());
+      case KILL_WORKER, PAUSE_WORKER, BRIEF_PAUSE, SLOW_WORKER -> computing(1);
       case PART_WORKERS -> computing(2);
       case SHORT_CUT, LONG_CUT, STALL_IN, STALL_OUT -> List.of();
     };
@@ -60,6 +65,27 @@ record Aim(Testbed bed, Blow blow, SplittableRandom random) {
     workers.forEach(worker -> bed.hosts().holdAtStage(worker, stage));
     Tasks.await(WAIT_FOR_STAGE, () -> heldAt(stage, workers).count() >= count);
     return Stream.concat(heldAt(stage, workers), workers.stream()).distinct().limit(count).toList();
+  }
+
+  /** Keeps the hub's ranks from fetching, until one bank or all of them have uploaded. */
+  private void awaitUploads() {
+    List<String> workers = bed.workers(NodeConfig.HUB);
+    workers.forEach(worker -> bed.hosts().holdAtStage(worker, RECEIVING));
+    List<String> banks = shuffled(bed.cluster().client().banks());
+    List<String> awaited = random.nextBoolean() ? banks : banks.subList(0, 1);
+    Tasks.await(
+        WAIT_FOR_STAGE,
+        () ->
+            heldAt(RECEIVING, workers).findAny().isPresent()
+                && awaited.stream().allMatch(this::hasUploaded));
+  }
+
+  private boolean hasUploaded(String bank) {
+    return bed.voters(bank).stream().anyMatch(voter -> bed.stage(bank, voter).equals(UPLOADED));
+  }
+
+  private static List<String> follower(List<String> voters, NodeStatus leader) {
+    return voters.stream().filter(node -> !node.equals(leader.node())).limit(1).toList();
   }
 
   private Stream<String> heldAt(String stage, List<String> workers) {

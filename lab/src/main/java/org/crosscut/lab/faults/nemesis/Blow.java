@@ -20,6 +20,7 @@ public record Blow(Fault.Kind kind, String site, Duration length, long seed) {
         switch (kind) {
           case KILL_LEADER,
               KILL_FOLLOWER,
+              KILL_PORTER,
               EMPTY_DISK,
               OLD_DISK,
               DAMAGED_DISK,
@@ -27,11 +28,11 @@ public record Blow(Fault.Kind kind, String site, Duration length, long seed) {
               KILL_SITE,
               LOST_HUB ->
               random.nextInt(4000);
-          case PAUSE_LEADER, PAUSE_FOLLOWER -> random.nextInt(500, 12_000);
+          case PAUSE_LEADER, PAUSE_FOLLOWER, PAUSE_PORTER -> random.nextInt(500, 12_000);
           case SHORT_CUT -> random.nextInt(1000, 5000);
           case LONG_CUT, STALL_IN, STALL_OUT -> random.nextInt(18_000, 22_000);
           case HUNG_DISK, FAILING_DISKS -> random.nextInt(12_000, 15_000);
-          case FAILING_DISK, FULL_DISK, CLOCK_JUMP, PAUSE_WORKER, PART_WORKERS ->
+          case FAILING_DISK, FULL_DISK, CLOCK_JUMP, PAUSE_WORKER, PART_WORKERS, SLOW_WORKER ->
               random.nextInt(4000, 13_000);
           case KILL_WORKER, BRIEF_PAUSE -> random.nextInt(1000, 4000);
         };

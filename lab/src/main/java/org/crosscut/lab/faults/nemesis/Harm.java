@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.host.HostFaults.Disk;
@@ -19,11 +20,15 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
 
   private static final int MOST_DAYS_AHEAD = 730;
 
+  private static final Duration AWAKE = Duration.ofMillis(100);
+  private static final Duration ASLEEP = AWAKE.multipliedBy(9);
+
   void cause(SplittableRandom random, Reporter reporter) throws IOException {
     LocalCluster cluster = bed.cluster();
     switch (blow.kind()) {
-      case KILL_LEADER, KILL_FOLLOWER, KILL_WORKER, KILL_MAJORITY, KILL_SITE -> kill();
-      case PAUSE_LEADER, PAUSE_FOLLOWER, PAUSE_WORKER, BRIEF_PAUSE -> nodes.forEach(cluster::pause);
+      case KILL_LEADER, KILL_FOLLOWER, KILL_PORTER, KILL_WORKER, KILL_MAJORITY, KILL_SITE -> kill();
+      case PAUSE_LEADER, PAUSE_FOLLOWER, PAUSE_PORTER, PAUSE_WORKER, BRIEF_PAUSE, SLOW_WORKER ->
+          nodes.forEach(cluster::pause);
       case EMPTY_DISK, LOST_HUB -> {
         kill();
         for (String node : nodes) {
@@ -55,10 +60,24 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
     }
   }
 
+  /** Keeps it up for the blow's length. */
+  void sustain() {
+    if (blow.kind() != Fault.Kind.SLOW_WORKER) {
+      Tasks.sleep(blow.length());
+      return;
+    }
+    for (long naps = blow.length().dividedBy(ASLEEP.plus(AWAKE)); naps > 0; naps--) {
+      Tasks.sleep(ASLEEP);
+      nodes.forEach(bed.cluster()::resume);
+      Tasks.sleep(AWAKE);
+      nodes.forEach(bed.cluster()::pause);
+    }
+  }
+
   void undo() {
     LocalCluster cluster = bed.cluster();
     switch (blow.kind()) {
-      case PAUSE_LEADER, PAUSE_FOLLOWER, PAUSE_WORKER, BRIEF_PAUSE ->
+      case PAUSE_LEADER, PAUSE_FOLLOWER, PAUSE_PORTER, PAUSE_WORKER, BRIEF_PAUSE, SLOW_WORKER ->
           nodes.forEach(cluster::resume);
       case HUNG_DISK, FAILING_DISK, FAILING_DISKS, FULL_DISK -> setDisks(Disk.SOUND);
       case CLOCK_JUMP -> setClocks(Duration.ZERO);

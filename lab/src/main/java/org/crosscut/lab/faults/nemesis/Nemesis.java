@@ -8,13 +8,11 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
-import org.crosscut.client.http.Reply;
-import org.crosscut.client.http.Request;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.lab.faults.history.Fault;
@@ -35,24 +33,26 @@ public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
 
   /** Returns whether the site recovered with no more help than having its nodes started. */
   public boolean strike(Blow blow) {
-    return strike(blow, () -> Tasks.sleep(blow.length()));
+    Aim aim = new Aim(bed, blow, new SplittableRandom(blow.seed()));
+    return strike(blow, aim::victims, aim, Harm::sustain);
   }
 
   /** Keeps the fault in force while {@code meanwhile} runs. */
   boolean strike(Blow blow, Runnable meanwhile) {
     Aim aim = new Aim(bed, blow, new SplittableRandom(blow.seed()));
-    return strike(blow, aim::victims, aim, meanwhile);
+    return strike(blow, aim::victims, aim, _ -> meanwhile.run());
   }
 
   /**
    * Strikes the nodes that {@code choice} names, given their leader. It may wait for its moment.
    */
   boolean strike(Blow blow, Function<NodeStatus, List<String>> choice, Runnable meanwhile) {
-    return strike(blow, choice, new Aim(bed, blow, new SplittableRandom(blow.seed())), meanwhile);
+    return strike(
+        blow, choice, new Aim(bed, blow, new SplittableRandom(blow.seed())), _ -> meanwhile.run());
   }
 
   private boolean strike(
-      Blow blow, Function<NodeStatus, List<String>> choice, Aim aim, Runnable meanwhile) {
+      Blow blow, Function<NodeStatus, List<String>> choice, Aim aim, Consumer<Harm> meanwhile) {
     long began = history.nowMillis();
     long undone = began;
     long healed;
@@ -67,11 +67,11 @@ public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
         restart(blow.site(), nodes, node -> Disks.copy(cluster().data(node), harm.backup()));
         Tasks.sleep(AGEING);
       }
-      stage = stage(leader);
+      stage = bed.stage(blow.site(), leader.node());
       began = history.nowMillis();
       harm.cause(aim.random(), reporter);
       aim.release();
-      meanwhile.run();
+      meanwhile.accept(harm);
       undone = history.nowMillis();
       harm.undo();
       awaitWhole(blow.site());
@@ -131,16 +131,6 @@ public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
     return bed.cluster();
   }
 
-  private String stage(NodeStatus leader) {
-    try {
-      Reply status =
-          cluster().client().site(leader.site()).ask(leader.node(), Request.get("/v1/status"));
-      return status.json().path("stage").asString("");
-    } catch (IOException e) {
-      return "";
-    }
-  }
-
   /** Waits until every voter of the site is ready, and returns its leader's status. */
   private NodeStatus awaitWhole(String name) {
     SiteClient site = cluster().client().site(name);
@@ -156,8 +146,7 @@ public record Nemesis(Testbed bed, HistoryWriter history, Reporter reporter) {
       if (ready.size() == site.nodes().size() && leader.isPresent()) {
         return leader.get();
       }
-      for (String node :
-          Stream.concat(site.nodes().stream(), bed.workers(name).stream()).toList()) {
+      for (String node : bed.nodes(name)) {
         if (!cluster().isRunning(node)) {
           throw new Failure(node + " ended by itself; see " + cluster().log(node));
         }

@@ -26,7 +26,7 @@ import org.crosscut.site.NodeConfig;
  * others before it counts again.
  */
 public record Schedule(List<List<Step>> bursts) {
-  /** In every 76 blows. Each outage of a whole site holds up all rounds, so those are few. */
+  /** How often each comes. An outage of a whole site holds up all rounds, so those are few. */
   private static final Map<Fault.Kind, Integer> SHARES =
       new EnumMap<>(
           Map.ofEntries(
@@ -52,7 +52,10 @@ public record Schedule(List<List<Step>> bursts) {
               Map.entry(Fault.Kind.KILL_WORKER, 5),
               Map.entry(Fault.Kind.PAUSE_WORKER, 2),
               Map.entry(Fault.Kind.BRIEF_PAUSE, 3),
-              Map.entry(Fault.Kind.PART_WORKERS, 3)));
+              Map.entry(Fault.Kind.PART_WORKERS, 3),
+              Map.entry(Fault.Kind.SLOW_WORKER, 2),
+              Map.entry(Fault.Kind.KILL_PORTER, 4),
+              Map.entry(Fault.Kind.PAUSE_PORTER, 2)));
 
   private static final int MOST_BLOWS_A_BURST = 6;
   private static final int LONGEST_GAP_MILLIS = 2000;
@@ -65,7 +68,8 @@ public record Schedule(List<List<Step>> bursts) {
 
   /**
    * The first blows are one of each kind, and the rest come by their shares. Sites take turns, as
-   * far as the kinds fit them.
+   * far as the kinds fit them. Kinds that are left out change nothing, so a seed that is older than
+   * a kind has its schedule again without it.
    *
    * @param staffed the sites that have workers
    */
@@ -73,7 +77,7 @@ public record Schedule(List<List<Step>> bursts) {
       long seed, int count, Set<Fault.Kind> kinds, List<String> sites, List<String> staffed) {
     Map<Fault.Kind, Integer> shares = new EnumMap<>(SHARES);
     shares.keySet().retainAll(kinds);
-    shares.keySet().removeIf(kind -> kind.hitsWorkers() && staffed.isEmpty());
+    shares.keySet().removeIf(kind -> sites.stream().noneMatch(site -> fits(kind, site, staffed)));
     if (shares.isEmpty()) {
       throw new Failure("those faults need a site with workers.");
     }
@@ -111,6 +115,7 @@ public record Schedule(List<List<Step>> bursts) {
   private static boolean fits(Fault.Kind kind, String site, List<String> staffed) {
     return switch (kind) {
       case LOST_HUB -> site.equals(NodeConfig.HUB);
+      case KILL_PORTER, PAUSE_PORTER -> site.equals(NodeConfig.HUB) && staffed.contains(site);
       case STALL_IN, STALL_OUT -> !site.equals(NodeConfig.HUB);
       default -> !kind.hitsWorkers() || staffed.contains(site);
     };

@@ -1,14 +1,17 @@
 package org.crosscut.lab.faults.nemesis;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.crosscut.base.Weighting;
 import org.crosscut.client.Reporter;
+import org.crosscut.client.http.Request;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.LocalCluster.Lifetime;
+import org.crosscut.lab.faults.history.Call;
 import org.crosscut.lab.faults.host.HostFaults;
 import org.crosscut.site.NodeConfig;
 
@@ -57,6 +60,21 @@ public record Testbed(LocalCluster cluster, HostFaults hosts) implements AutoClo
 
   List<String> workers(String site) {
     return cluster.client().file().site(site).workers().stream().map(node -> node.name()).toList();
+  }
+
+  /** The site's voters and workers. */
+  List<String> nodes(String site) {
+    return Stream.concat(voters(site).stream(), workers(site).stream()).toList();
+  }
+
+  /** What a voter says that its site is doing, or "". */
+  String stage(String site, String voter) {
+    try {
+      Request status = Request.get("/v1/status").withTimeout(Call.TIMEOUT);
+      return cluster.client().site(site).ask(voter, status).json().path("stage").asString("");
+    } catch (IOException e) {
+      return "";
+    }
   }
 
   @Override

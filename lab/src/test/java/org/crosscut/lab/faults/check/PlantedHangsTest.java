@@ -21,6 +21,7 @@ import org.crosscut.lab.faults.history.Fault.Kind;
 import org.crosscut.lab.faults.history.History;
 import org.crosscut.lab.faults.history.HistoryWriter;
 import org.crosscut.lab.faults.history.Plan;
+import org.crosscut.lab.faults.history.Workload;
 import org.crosscut.lab.faults.nemesis.Testbed;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,8 +29,9 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Proves that the rules on hangs, and on what a failure may cost, can fail. A real hang takes over
- * a minute, so all but one are planted in histories that are written here. Times are in seconds.
+ * Proves that the rules on hangs, and on what a failure may cost or leak, can fail. A real hang
+ * takes over a minute, so all but one are planted in histories that are written here. Times are in
+ * seconds.
  */
 class PlantedHangsTest {
   private static final Plan PLAN = new Plan(3, List.of("north", "south"), 2000, 6, 4000, 1);
@@ -145,6 +147,43 @@ class PlantedHangsTest {
   }
 
   @Test
+  void workThatIsRepeatedForAPorterOrASlowWorkerIsCaught() throws IOException {
+    poll(0, RUNNING);
+    poll(5, PUBLISHED);
+    fault(Kind.KILL_PORTER, "hub", 1, 2, "hub-2");
+    fault(Kind.SLOW_WORKER, "north", 1, 2, "north-4");
+    begunTwice("hub-4");
+    begunTwice("north-4");
+    assertCaught("hub began round 1 2 times");
+    assertCaught("north began round 1 2 times");
+  }
+
+  @Test
+  void aHubThatLeavesRequestsForARoundUnansweredIsCaughtUnlessItWasStruck() throws IOException {
+    fault(Kind.LONG_CUT, "north", 0, 20);
+    call(Call.Kind.ASK_ROUND, "hub-1", 1, Call.NO_REPLY, "");
+    call(Call.Kind.ASK_ROUND, "hub-2", 16, Call.NO_REPLY, "");
+    assertClean();
+    call(Call.Kind.ASK_ROUND, "hub-3", 17, Call.NO_REPLY, "");
+    assertCaught("no request for a round was answered");
+    fault(Kind.KILL_LEADER, "hub", 15, 16, "hub-2");
+    assertClean();
+  }
+
+  @Test
+  void anAccountIdInTheHubsRepliesOrFilesIsCaught() throws IOException {
+    Workload workload = new Workload(PLAN);
+    Files.writeString(folder.resolve("north-1.log"), "no such account: " + workload.name(7));
+    assertClean();
+    Files.copy(folder.resolve("north-1.log"), folder.resolve("hub-2.log"));
+    assertCaught("hub-2.log");
+    poll(
+        0,
+        "{\"state\":\"refused\",\"reason\":\"%s\"}".formatted(workload.name(2 * PLAN.accounts())));
+    assertCaught("reached the hub: Call");
+  }
+
+  @Test
   void aRefusedRoundThatPassesTheBoundIsCaught() throws IOException {
     call(Call.Kind.COUNT_BYTES, "link", 0, 200, Integer.toString(256 << 10));
     assertClean();
@@ -212,6 +251,8 @@ class PlantedHangsTest {
     new StuckCheck(history, rounds, findings).run();
     new ContainmentCheck(history, rounds, findings).run();
     new MeterCheck(history, rounds, findings).run();
+    new StaleCheck(history, rounds, findings).run();
+    new PrivacyCheck(history, findings).run();
     return findings.broken();
   }
 
