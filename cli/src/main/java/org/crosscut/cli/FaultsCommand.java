@@ -115,6 +115,16 @@ final class FaultsCommand extends Action {
           "Sites that also have four workers: the hub, then the first banks. None with --sweep or --stages.")
   private int staffed = 2;
 
+  /**
+   * Off by default, since a round has either these paths or a small round's, and most have those.
+   * Run both before a release: journal/fault-test-hangs.md.
+   */
+  @Option(
+      names = "--large",
+      description =
+          "Give every round porters and patient elections, as if it were large, and strike porters too.")
+  private boolean large;
+
   @Option(
       names = "--rate",
       paramLabel = "N",
@@ -172,7 +182,8 @@ final class FaultsCommand extends Action {
     FaultRun run = new FaultRun(plan(chosen, names), folder, terminal);
     try (Testbed bed = Testbed.at(folder)) {
       LocalCluster cluster = bed.cluster();
-      cluster.up(Testbed.spec(names, chosen).withWan(ClusterSpec.DEFAULT_WAN_MBPS), terminal);
+      cluster.up(
+          Testbed.spec(names, chosen, large).withWan(ClusterSpec.DEFAULT_WAN_MBPS), terminal);
       if (source.sweep) {
         return run.record(bed, new Sweep(cluster, chosen, count)::run);
       }
@@ -190,7 +201,9 @@ final class FaultsCommand extends Action {
   }
 
   private Set<Fault.Kind> chosenKinds() {
-    return kinds.stream().filter(kind -> !spared.contains(kind)).collect(Collectors.toSet());
+    return kinds.stream()
+        .filter(kind -> !spared.contains(kind) && (large || !kind.hitsPorter()))
+        .collect(Collectors.toSet());
   }
 
   private Plan plan(long chosenSeed, List<String> names) {

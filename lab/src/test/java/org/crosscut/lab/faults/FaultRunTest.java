@@ -49,7 +49,7 @@ class FaultRunTest {
     Set<Fault.Kind> kinds = EnumSet.complementOf(SLOW);
     History history;
     try (Testbed bed = Testbed.at(folder, "-XX:TieredStopAtLevel=1")) {
-      bed.cluster().up(Testbed.spec(plan.banks(), 0), Reporter.SILENT);
+      bed.cluster().up(Testbed.spec(plan.banks(), 0, false), Reporter.SILENT);
       bed.staff(List.of("north"), Reporter.SILENT);
       Schedule schedule = Schedule.draw(SEED, kinds.size(), kinds, bed.sites(), bed.staffed());
       history = new FaultRun(plan, folder, Reporter.SILENT).record(bed, schedule::run);

@@ -23,6 +23,7 @@ record ContainmentCheck(History history, Rounds rounds, Findings findings) {
   private static final Pattern BEGUN =
       Pattern.compile("attempt (\\d+)\\D\\d+ runs on \\[([^,\\]]+)");
   private static final Pattern REPLAYED = Pattern.compile("runs rank \\d+ again");
+  private static final Pattern PORTED = Pattern.compile("fetching uploads from the porter");
 
   /** Of {@code cluster/nodes/NODE/process.log}. */
   private static final int DEEPEST_LOG = 4;
@@ -80,6 +81,7 @@ record ContainmentCheck(History history, Rounds rounds, Findings findings) {
   private Map<Long, Map<String, Integer>> readLogs() throws IOException {
     Map<Long, Map<String, Integer>> begun = new TreeMap<>();
     long replays = 0;
+    long ported = 0;
     try (Stream<Path> paths = Files.walk(history.folder(), DEEPEST_LOG)) {
       for (Path log : paths.filter(path -> path.toString().endsWith(".log")).toList()) {
         String text = Files.readString(log, StandardCharsets.ISO_8859_1);
@@ -89,12 +91,14 @@ record ContainmentCheck(History history, Rounds rounds, Findings findings) {
               .merge(History.siteOf(line.group(2)), 1, Integer::sum);
         }
         replays += REPLAYED.matcher(text).results().count();
+        ported += PORTED.matcher(text).results().count();
       }
     }
     findings.figure(
-        "the nodes' logs show %d teams, and %d ranks that a spare ran again",
+        "the nodes' logs show %d teams, %d ranks that a spare ran again, and %d times that a rank turned to a porter",
         begun.values().stream().flatMap(sites -> sites.values().stream()).mapToInt(n -> n).sum(),
-        replays);
+        replays,
+        ported);
     return begun;
   }
 }

@@ -79,7 +79,7 @@ public record Schedule(List<List<Step>> bursts) {
     shares.keySet().retainAll(kinds);
     shares.keySet().removeIf(kind -> sites.stream().noneMatch(site -> fits(kind, site, staffed)));
     if (shares.isEmpty()) {
-      throw new Failure("those faults need a site with workers.");
+      throw new Failure("those faults need a site with workers, or porters.");
     }
     SplittableRandom random = new SplittableRandom(seed);
     List<Fault.Kind> deck = new ArrayList<>(shares.keySet());

@@ -23,8 +23,7 @@ public record Testbed(LocalCluster cluster, HostFaults hosts) implements AutoClo
   private static final int VOTERS = 3;
 
   /** With a window, a wrong clock has something to destroy. */
-  private static final NodeConfig.Policy POLICY =
-      new NodeConfig.Policy(7, Weighting.AMOUNT, "P30D", null);
+  private static final String WINDOW = "P30D";
 
   public static Testbed at(Path folder, String... jvmOptions) {
     HostFaults hosts = new HostFaults(folder.resolve("hosts"));
@@ -33,10 +32,16 @@ public record Testbed(LocalCluster cluster, HostFaults hosts) implements AutoClo
     return new Testbed(LocalCluster.at(folder.resolve("cluster"), Lifetime.OWNED, options), hosts);
   }
 
-  /** Sites of three voters, to which {@link #staff} may add workers. */
-  public static ClusterSpec spec(List<String> banks, long seed) {
+  /**
+   * Sites of three voters, to which {@link #staff} may add workers.
+   *
+   * @param large whether the hub takes every round for a large one, which has porters
+   */
+  public static ClusterSpec spec(List<String> banks, long seed, boolean large) {
     ClusterSpec.Size size = new ClusterSpec.Size(VOTERS, 0);
-    return new ClusterSpec(banks, size, size, 0, true, false, POLICY, true, Set.of())
+    NodeConfig.Policy policy =
+        new NodeConfig.Policy(7, Weighting.AMOUNT, WINDOW, null, large ? 1L : null);
+    return new ClusterSpec(banks, size, size, 0, true, false, policy, true, Set.of())
         .withHalfApart(seed);
   }
 
