@@ -11,6 +11,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +49,14 @@ public final class Background {
 
   private static final @Nullable MethodHandle SET_ATTRIBUTES = findSetAttributes();
 
+  private static final Set<Thread> THREADS = ConcurrentHashMap.newKeySet();
+
   private Background() {}
+
+  /** Whether any such thread is computing or using a disk at this moment, rather than waiting. */
+  public static boolean isAtWork() {
+    return THREADS.stream().anyMatch(thread -> thread.getState() == Thread.State.RUNNABLE);
+  }
 
   /** Starts a daemon thread in the background. */
   public static Thread start(String name, Runnable task) {
@@ -69,6 +78,8 @@ public final class Background {
 
   /** Moves the calling thread to the background for good. A system that refuses changes nothing. */
   static void enter() {
+    THREADS.removeIf(thread -> !thread.isAlive());
+    THREADS.add(Thread.currentThread());
     if (SET_ATTRIBUTES == null) {
       return;
     }

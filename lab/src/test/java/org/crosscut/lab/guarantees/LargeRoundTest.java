@@ -1,13 +1,18 @@
 package org.crosscut.lab.guarantees;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosscut.base.Weighting;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.http.RoundRequest;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.ClusterSpec.Size;
 import org.crosscut.lab.faults.host.HostFaults;
@@ -18,9 +23,12 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A small graph on the paths of a large one: workers compute, and porters carry the uploads. */
 class LargeRoundTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Size SITE = new Size(3, 3);
 
   private static HostFaults hosts;
@@ -50,6 +58,45 @@ class LargeRoundTest {
   void ranksFetchFromPortersWithinTheBoundOnBytes() {
     assertTrue(logs(workers("hub")).contains("fetching uploads from the porter"));
     assertTrue(clean.bytes().total() < clean.bytes().bound());
+  }
+
+  /** The last row strikes after the bank's team has finished, and its result has been logged. */
+  @ParameterizedTest
+  @CsvSource({"bank0, sample, bank0", "hub, regions, hub", "hub, score, bank1"})
+  void aTeamOutlivesItsLeaderAndRepeatsNothing(String heldSite, String stage, String site) {
+    List<String> held = workers(heldSite);
+    String leader = scene.leaderOf(site).node();
+    long before = runsBegun(site);
+    held.forEach(node -> hosts.holdAtStage(node, stage));
+    long round = scene.client().startRound(RoundRequest.of(Scene.K));
+    try {
+      assertTrue(
+          Tasks.await(PATIENCE, () -> held.stream().anyMatch(node -> hosts.isHeldAt(node, stage))));
+      if (!site.equals(heldSite)) {
+        assertTrue(Tasks.await(PATIENCE, () -> scene.leaderOf(site).stage().isEmpty()));
+      }
+      scene.cluster().kill(leader);
+      scene.cluster().launch(leader);
+      String adopted = "attempt " + round + ".2 goes on with";
+      assertTrue(
+          Tasks.await(PATIENCE, () -> logs(voters(site)).contains(adopted)), logs(voters(site)));
+    } finally {
+      held.forEach(node -> hosts.holdAtStage(node, ""));
+    }
+    Manifest published = scene.client().awaitRound(round, Reporter.SILENT);
+    assertEquals(2, published.attempts());
+    assertEquals(clean.vertices(), published.vertices());
+    assertEquals(SITE.workers(), runsBegun(site) - before);
+    scene.cluster().awaitHealthy(PATIENCE);
+  }
+
+  /** How often a rank at the site has begun its program. */
+  private static long runsBegun(String site) {
+    return logs(workers(site)).lines().filter(line -> line.contains(" stage=start ")).count();
+  }
+
+  private static List<String> voters(String site) {
+    return IntStream.rangeClosed(1, SITE.voters()).mapToObj(n -> site + "-" + n).toList();
   }
 
   private static List<String> workers(String site) {

@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import org.crosscut.base.Aborted;
@@ -27,7 +26,6 @@ public final class AttemptCourier implements Courier {
   private final IntFunction<Peer> peer;
   private final Collection<Peer> peers;
   private final Capture capture;
-  private final AtomicInteger locating = new AtomicInteger();
   private final AtomicReference<@Nullable String> abortReason = new AtomicReference<>();
 
   AttemptCourier(
@@ -61,21 +59,12 @@ public final class AttemptCourier implements Courier {
             inbox.receive(attempt.number(), topic, body -> sender.askFor(attempt.round(), body)));
   }
 
-  /**
-   * Waits for the message, and says which porter has its body, unless this node has. Ranks call
-   * this first.
-   */
-  public Optional<Ticket> locate(int site, String topic) {
-    Packet.Fingerprint body;
-    locating.incrementAndGet();
-    try {
-      body = await(site, inbox -> inbox.take(attempt.number(), topic));
-    } finally {
-      locating.decrementAndGet();
-    }
-    return Optional.ofNullable(peer.apply(site).mail().inbox(attempt.round()))
-        .map(inbox -> inbox.assembler().porterOf(body))
-        .map(porter -> Ticket.of(porter, attempt.round(), site, body));
+  /** Waits for the message, and says where its body is. Ranks call this first. */
+  public Ticket locate(int site, String topic) {
+    Packet.Fingerprint body = await(site, inbox -> inbox.take(attempt.number(), topic));
+    Inbox inbox = peer.apply(site).mail().inbox(attempt.round());
+    if (inbox == null) throw aborted();
+    return Ticket.of(inbox.assembler().porterOf(body), attempt.round(), site, body);
   }
 
   private interface Reading<T> {
@@ -96,13 +85,13 @@ public final class AttemptCourier implements Courier {
     }
   }
 
-  /** What the attempt has taken. This holds until another is opened. */
+  /** What the attempt has taken, until another is opened. It is starved if no data is coming. */
   public Basis basis() {
     Map<Integer, Letters.Use> uses = new TreeMap<>();
     peers.forEach(other -> uses.put(other.site(), other.mail().use(attempt)));
     boolean quiet =
         peers.stream().allMatch(other -> other.mail().millisSinceChunk() > STARVED_MILLIS);
-    return Basis.of(uses, quiet && locating.get() > 0);
+    return Basis.of(uses, quiet);
   }
 
   /** Why messages that the attempt has sent will never leave, if so. */
@@ -117,6 +106,10 @@ public final class AttemptCourier implements Courier {
   public void abort(String reason) {
     abortReason.compareAndSet(null, reason);
     peers.forEach(other -> other.mail().end(attempt));
+  }
+
+  public boolean isAborted() {
+    return abortReason.get() != null;
   }
 
   private Aborted aborted() {

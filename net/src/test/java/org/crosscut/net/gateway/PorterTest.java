@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -117,9 +116,9 @@ class PorterTest {
   }
 
   private byte[] read(AttemptCourier hub, String topic) {
-    Optional<Ticket> ticket = hub.locate(0, topic);
+    Ticket ticket = hub.locate(0, topic);
     try {
-      return ticket.map(at -> named(at.porter()).fetch(at)).orElseGet(() -> hub.receive(0, topic));
+      return ticket.porter() == null ? hub.receive(0, topic) : named(ticket.porter()).fetch(ticket);
     } catch (Aborted e) {
       return hub.receive(0, topic);
     }

@@ -10,7 +10,7 @@ import java.util.TreeMap;
  *
  * @param attempts for each site that it took from, the newest attempt there that has sent all of it
  * @param contradicted the sites that have since sent something else on a topic that it took
- * @param starved whether a rank waits for a message, and no data has come of late
+ * @param starved whether only another site's message can move it on, and no data has come of late
  */
 public record Basis(Map<Integer, Integer> attempts, List<Integer> contradicted, boolean starved) {
   public static final Basis NONE = new Basis(Map.of(), List.of(), false);

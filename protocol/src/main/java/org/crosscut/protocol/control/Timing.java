@@ -32,10 +32,8 @@ public final class Timing {
   /** How long a new leader listens before it gives up on a site, whatever it was told of it. */
   static final long LISTENING_MILLIS = 2000;
 
-  /**
-   * One rank may wait for a site while another computes, but no step is allowed longer than this.
-   */
-  static final long DEADLOCK_MILLIS = 20 * 60_000;
+  /** How long every site may be starved at once: time for any message to be sent once more. */
+  static final long DEADLOCK_MILLIS = 30_000;
 
   private Timing() {}
 }

@@ -51,7 +51,7 @@ class NeverStuckTest {
   @Test
   void sitesThatWaitForEachOther() {
     world.forgottenTopic = "labels";
-    world.time.runFor(Timing.DEADLOCK_MILLIS);
+    world.time.runFor(20_000);
     assertNotNull(world.hub.state.current());
     assertRefused(
         "every site waits for another (bank0: uploaded, bank1: uploaded, bank2: uploaded, hub: labelled)");

@@ -1,31 +1,28 @@
 package org.crosscut.site.node;
 
-import static org.crosscut.site.node.TeamCalls.NOTHING;
-
-import java.util.Optional;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import org.crosscut.base.Aborted;
 import org.crosscut.net.gateway.AttemptCourier;
-import org.crosscut.net.rpc.Rpc;
-import org.crosscut.protocol.Courier;
+import org.crosscut.net.gateway.Ticket;
+import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Json;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A rank's courier, which borrows its site's gateway. A body is a call's whole body or reply, so it
- * is never copied to put a header before it.
+ * A rank's use of one leader's gateway. A message's key is its site, a space and its topic. A body
+ * is a call's whole body or reply, so it is never copied to put a header before it.
  *
  * <pre>
- * site.relay-send      site, space, topic    the body; replies once the gateway has it
- * site.relay-await     as in {@link Arrivals}; the whereabouts are a porter's ticket, or nothing
- * site.relay-receive   site, space, topic    the body, wherever it went first
+ * site.relay-send      key    the body; replies once the gateway has it
+ * site.relay-await     as in {@link Arrivals}; the whereabouts are a {@link Ticket}
+ * site.relay-receive   key    the body, wherever it went first
  * </pre>
  */
-final class CourierRelay implements Courier {
+final class CourierRelay {
   private static final String SEND = "site.relay-send";
   private static final String AWAIT = "site.relay-await";
   private static final String RECEIVE = "site.relay-receive";
@@ -37,125 +34,90 @@ final class CourierRelay implements Courier {
   private static final int AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
 
   private final TeamCalls calls;
-  private final String gateway;
   private final Porters porters;
-  private final Consumer<String> onFailure;
-  private final Semaphore sends = new Semaphore(AT_ONCE);
+  private final Consumer<Throwable> onFailure;
   private final Semaphore fetches = new Semaphore(AT_ONCE, true);
   private final Arrivals arrivals;
-  private final AtomicInteger receiving = new AtomicInteger();
-  private final LongAdder sentBytes = new LongAdder();
-  private final LongAdder receivedBytes = new LongAdder();
-  private final LongAdder waitedNanos = new LongAdder();
-  private volatile @Nullable Throwable failure;
+  private final Queue<Map.Entry<String, byte[]>> unsent = new ArrayDeque<>();
+  private int sending;
+  private CompletableFuture<Void> flushed = CompletableFuture.allOf();
 
-  /** {@code onFailure} hears at once why a send failed, since its caller has gone on. */
-  CourierRelay(
-      TeamCalls calls, int seat, String gateway, Porters porters, Consumer<String> onFailure) {
+  /** {@code onFailure} hears why a send failed, since its caller has gone on. */
+  CourierRelay(TeamCalls calls, int seat, Porters porters, Consumer<Throwable> onFailure) {
     this.porters = porters;
     this.calls = calls;
-    this.arrivals = new Arrivals(seat, question -> calls.start(gateway, AWAIT, "", question));
-    this.gateway = gateway;
+    this.arrivals = new Arrivals(seat, question -> calls.start(AWAIT, "", question));
     this.onFailure = onFailure;
   }
 
   /** The gateway's end. */
-  static void serve(Rpc rpc, String team, AttemptCourier courier) {
-    TeamCalls.serve(
-        rpc,
-        team,
+  static void serve(TeamDesk desk, AttemptCourier courier) {
+    desk.serve(
         SEND,
-        (arguments, body) -> {
-          String[] siteAndTopic = arguments.split(" ", 2);
-          courier.send(Integer.parseInt(siteAndTopic[0]), siteAndTopic[1], body);
-          return NOTHING;
-        });
-    TeamCalls.serve(rpc, team, RECEIVE, (arguments, _) -> read(arguments, courier::receive));
-    Arrivals.Desk desk =
-        new Arrivals.Desk(key -> read(key, courier::locate).map(Json::write).orElse(NOTHING));
-    TeamCalls.serve(rpc, team, AWAIT, (_, question) -> desk.apply(question));
+        (key, body) ->
+            split(
+                key,
+                (site, topic) -> {
+                  courier.send(site, topic, body);
+                  return TeamCalls.NOTHING;
+                }));
+    desk.serve(RECEIVE, (key, _) -> split(key, courier::receive));
+    Arrivals.Desk arrivals = new Arrivals.Desk(key -> Json.write(split(key, courier::locate)));
+    desk.serve(AWAIT, (_, question) -> arrivals.apply(question));
   }
 
-  private static <T> T read(String arguments, BiFunction<Integer, String, T> reading) {
-    String[] siteAndTopic = arguments.split(" ", 2);
-    return reading.apply(Integer.parseInt(siteAndTopic[0]), siteAndTopic[1]);
+  static String key(int site, String topic) {
+    return site + " " + topic;
   }
 
-  @Override
-  public void send(int site, String topic, byte[] body) {
-    acquire(1);
-    sentBytes.add(body.length);
+  private static <T> T split(String key, BiFunction<Integer, String, T> use) {
+    String[] siteAndTopic = key.split(" ", 2);
+    return use.apply(Integer.parseInt(siteAndTopic[0]), siteAndTopic[1]);
+  }
+
+  /** Queues the message. */
+  synchronized void send(String key, byte[] body) {
+    if (sending == 0) flushed = new CompletableFuture<>();
+    unsent.add(Map.entry(key, body));
+    if (sending < AT_ONCE) sendNext();
+  }
+
+  private void sendNext() {
+    Map.Entry<String, byte[]> next = unsent.remove();
+    sending++;
     var _ =
         calls
-            .start(gateway, SEND, site + " " + topic, body)
-            .whenComplete((_, thrown) -> {
-              if (thrown != null) failure = thrown;
-              sends.release();
-              if (thrown != null) onFailure.accept(String.valueOf(thrown.getMessage()));
-            });
+            .start(SEND, next.getKey(), next.getValue())
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (failure == null) sent();
+                  else onFailure.accept(failure);
+                },
+                Threads.POOL);
   }
 
-  @Override
-  public byte[] receive(int site, String topic) {
-    long startNanos = System.nanoTime();
-    receiving.incrementAndGet();
-    try {
-      byte[] body = collect(site + " " + topic);
-      receivedBytes.add(body.length);
-      return body;
-    } finally {
-      receiving.decrementAndGet();
-      waitedNanos.add(System.nanoTime() - startNanos);
-    }
+  private synchronized void sent() {
+    sending--;
+    if (!unsent.isEmpty()) sendNext();
+    if (sending == 0) flushed.complete(null);
   }
 
-  private byte[] collect(String siteAndTopic) {
-    byte[] ticket = TeamCalls.await(arrivals.await(siteAndTopic).copy());
+  /** Completes once the gateway has all that was queued, and never if a send fails. */
+  synchronized CompletableFuture<Void> flushed() {
+    return flushed;
+  }
+
+  /** Completes once the message has come. */
+  CompletableFuture<Ticket> locate(String key) {
+    return arrivals.await(key).thenApply(whereabouts -> Json.read(whereabouts, Ticket.class));
+  }
+
+  byte[] fetch(String key, Ticket ticket) {
     fetches.acquireUninterruptibly();
     try {
-      return (ticket.length == 0 ? Optional.<byte[]>empty() : porters.fetch(ticket))
-          .orElseGet(() -> calls.call(gateway, RECEIVE, siteAndTopic, NOTHING));
+      return porters.fetch(ticket).orElseGet(() -> calls.call(RECEIVE, key, TeamCalls.NOTHING));
     } finally {
       fetches.release();
-    }
-  }
-
-  /** Waits until the gateway has all that was sent. */
-  void flush() {
-    acquire(AT_ONCE);
-    sends.release(AT_ONCE);
-  }
-
-  boolean waiting() {
-    return receiving.get() > 0;
-  }
-
-  long sentBytes() {
-    return sentBytes.sum();
-  }
-
-  long receivedBytes() {
-    return receivedBytes.sum();
-  }
-
-  /** Summed over threads. */
-  long waitedNanos() {
-    return waitedNanos.sum();
-  }
-
-  private void acquire(int permits) {
-    long startNanos = System.nanoTime();
-    try {
-      sends.acquire(permits);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new Aborted("interrupted while waiting for " + gateway, e);
-    }
-    waitedNanos.add(System.nanoTime() - startNanos);
-    Throwable failed = failure;
-    if (failed != null) {
-      sends.release(permits);
-      throw new Aborted(String.valueOf(failed.getMessage()), failed);
     }
   }
 }

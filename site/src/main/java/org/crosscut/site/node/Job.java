@@ -5,6 +5,7 @@ import static org.crosscut.site.node.TeamCalls.NOTHING;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.crosscut.base.Aborted;
@@ -13,13 +14,15 @@ import org.crosscut.base.Refusal;
 import org.crosscut.base.Unavailable;
 import org.crosscut.net.gateway.AttemptCourier;
 import org.crosscut.net.mesh.Seat;
-import org.crosscut.net.rpc.Rpc;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.AttemptId;
+import org.crosscut.protocol.control.Basis;
 import org.crosscut.protocol.control.Work;
 import org.crosscut.site.node.Orders.Plan;
+import org.crosscut.site.team.Distrust;
 import org.crosscut.site.team.Ending;
+import org.crosscut.site.team.Legacy;
 import org.crosscut.site.team.Needs;
 import org.crosscut.site.team.Supervisor;
 import org.jspecify.annotations.Nullable;
@@ -27,20 +30,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt's computation as the leader sees it: it forms a team, serves its ranks, has a {@link
- * Supervisor} keep them running, and concludes from their results.
+ * One attempt's computation as the leader sees it: it forms or inherits a team, serves its ranks,
+ * has a {@link Supervisor} keep them running, and concludes from their results.
  */
 final class Job<R> {
   private static final Logger LOG = LoggerFactory.getLogger(Job.class);
 
   private final Voter<?, ?, R> voter;
   private final AttemptId attempt;
+  private final int since;
   private final AttemptCourier courier;
   private final CompletableFuture<Ending> teamEnded = new CompletableFuture<>();
   private Work<R> work = new Work.Running<>("forming a team");
   private volatile @Nullable Running running;
 
-  Job(Voter<?, ?, R> voter, AttemptId attempt, AttemptCourier courier) {
+  Job(Voter<?, ?, R> voter, AttemptId attempt, int since, AttemptCourier courier) {
+    this.since = since;
     this.voter = voter;
     this.attempt = attempt;
     this.courier = courier;
@@ -52,6 +57,14 @@ final class Job<R> {
 
   AttemptCourier courier() {
     return courier;
+  }
+
+  /** A rank may wait for another site while it, or another rank, has work to do. */
+  Basis basis() {
+    Basis taken = courier.basis();
+    Running team = running;
+    boolean starved = taken.starved() && team != null && team.idle();
+    return new Basis(taken.attempts(), taken.contradicted(), starved);
   }
 
   synchronized Work<R> work() {
@@ -76,27 +89,37 @@ final class Job<R> {
     }
   }
 
-  private List<byte[]> runTeam(String team, RoundSpec spec, Crew crew, long accounts)
+  private List<byte[]> runTeam(String desk, RoundSpec spec, Crew crew, long accounts)
       throws InterruptedException {
     Roll roll = crew.roll();
     Needs needs = voter.role().needs(accounts);
     Staffing staffing = new Staffing(voter.node(), roll, spec.round(), needs);
-    List<String> nodes = staffing.pick(teamEnded::isDone);
+    Optional<Legacy> legacy = staffing.inherit(since, teamEnded::isDone);
+    List<String> nodes =
+        legacy.isPresent()
+            ? legacy.get().seats().stream().map(Seat::node).toList()
+            : staffing.pick(teamEnded::isDone);
     long heapBytes = needs.heapBytes(nodes.size());
+    String verb = legacy.isPresent() ? "goes on with" : "runs on";
     LOG.info(
-        "attempt {} runs on {}, and expects {} MB a rank", attempt, nodes, heapBytes / 1_000_000);
+        "attempt {} {} {}, and expects {} MB a rank", attempt, verb, nodes, heapBytes / 1_000_000);
     long version = voter.state().version();
     Running begun;
     synchronized (roll) {
       if (teamEnded.isDone()) throw new Aborted(teamEnded.join().reason());
+      Distrust distrust = roll.distrust(spec.round());
       Supervisor supervisor =
-          new Supervisor(nodes, staffing, roll.distrust(spec.round()), roll.nowMillis());
-      Plan plan = new Plan(team, spec, version, heapBytes, nodes.size(), supervisor.seats());
+          legacy.isPresent()
+              ? new Supervisor(legacy.get(), attempt.number(), staffing, distrust, roll.nowMillis())
+              : new Supervisor(nodes, staffing, distrust, roll.nowMillis());
+      String team = legacy.map(Legacy::team).orElse(desk);
+      Plan plan =
+          new Plan(team, desk, since, spec, version, heapBytes, nodes.size(), supervisor.seats());
       begun = new Running(roll, supervisor, plan);
       running = begun;
     }
     Ending ending = teamEnded.join();
-    List<byte[]> results = begun.disband();
+    List<byte[]> results = begun.end(ending);
     return switch (ending.kind()) {
       case DONE -> results;
       case REFUSED -> throw new Refusal(ending.reason());
@@ -115,14 +138,11 @@ final class Job<R> {
       this.roll = roll;
       this.supervisor = supervisor;
       this.plan = plan;
-      Rpc rpc = voter.node().rpc();
-      String team = plan.team();
-      RoundSpec spec = plan.spec();
-      CourierRelay.serve(rpc, team, courier);
-      TeamCalls.serve(rpc, team, RankRun.BRIEF, (rank, _) -> brief(spec, Integer.parseInt(rank)));
-      TeamCalls.serve(rpc, team, RankRun.STAGE, (name, _) -> stage(name));
-      TeamCalls.serve(
-          rpc, team, RankRun.ENDED, (told, result) -> ended(told.split(" ", 2), result));
+      TeamDesk desk = new TeamDesk(voter.node().rpc(), plan.desk(), courier::isAborted);
+      CourierRelay.serve(desk, courier);
+      desk.serve(Liaison.BRIEF, (rank, _) -> brief(plan.spec(), Integer.parseInt(rank)));
+      desk.serve(Liaison.STAGE, (name, _) -> stage(name));
+      desk.serve(Liaison.ENDED, (told, result) -> ended(told.split(" ", 2), result));
       roll.follow(plan);
     }
 
@@ -152,9 +172,16 @@ final class Job<R> {
       }
     }
 
-    List<byte[]> disband() {
+    boolean idle() {
       synchronized (roll) {
-        roll.disband(plan.team());
+        return supervisor.idle(roll.nowMillis());
+      }
+    }
+
+    /** A team that is done stays until the round is over, since the next leader may need it. */
+    List<byte[]> end(Ending ending) {
+      synchronized (roll) {
+        if (ending.kind() != Ending.Kind.DONE) roll.disband(plan.team());
         List<byte[]> all = List.copyOf(results.values());
         results.clear();
         return all;

@@ -111,6 +111,10 @@ public final class Node implements AutoCloseable {
     return call.whenComplete((_, _) -> longCalls.remove(call));
   }
 
+  boolean hasLongCalls() {
+    return !longCalls.isEmpty();
+  }
+
   /** Hears from the leader which nodes are down. */
   void failCallsTo(List<String> nowDown) {
     down = nowDown;

@@ -4,6 +4,7 @@ import java.util.List;
 import org.crosscut.net.mesh.Seat;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.team.Legacy;
 import org.crosscut.site.team.Standing;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param down the site's nodes that do not answer
  * @param chosen whether a voter is the one that will compute on its machine
  * @param members all the site's nodes, unless this one has had the same list before
- * @param samePlan whether the node has the plan already, which is then left out
+ * @param samePlan whether the node is to go on with the plan that it has, even an earlier leader's
  * @param plan the team that is to run, if any
  */
 record Orders(
@@ -33,13 +34,23 @@ record Orders(
   /**
    * A team and its seats.
    *
+   * @param team the name of its first desk
+   * @param desk the {@link TeamDesk} that serves it now
+   * @param since the oldest attempt whose messages were not void when it began
    * @param version of the leader's state, which has the round's cut and the previous clustering
    * @param heapBytes what a rank is expected to need
    */
   record Plan(
-      String team, RoundSpec spec, long version, long heapBytes, int ranks, List<Seat> seats) {
+      String team,
+      String desk,
+      int since,
+      RoundSpec spec,
+      long version,
+      long heapBytes,
+      int ranks,
+      List<Seat> seats) {
     Plan withSeats(List<Seat> others) {
-      return new Plan(team, spec, version, heapBytes, ranks, others);
+      return new Plan(team, desk, since, spec, version, heapBytes, ranks, others);
     }
   }
 
@@ -48,21 +59,36 @@ record Orders(
    *
    * @param process differs each time that the node starts
    * @param roomBytes the heap that it can give to ranks
+   * @param cores that a rank could use
    * @param prepared whether it has been chosen before, by any leader, and so is ready to compute
    * @param behind whether it is a voter that has yet to catch up, or has a bad disk
    * @param slowness by its last large round
    * @param round the last in which it heard of a team, so that a new leader can keep its size
    * @param ranks of that team
    * @param team the one that {@code seats} are in
+   * @param since of that team
+   * @param sound the seats that a new leader could go on with
    */
   record Answer(
       long process,
       long roomBytes,
+      int cores,
       boolean prepared,
       boolean behind,
       long slowness,
       long round,
       int ranks,
       String team,
-      List<Standing> seats) {}
+      int since,
+      List<Standing> seats,
+      List<Seat> sound) {
+    List<Legacy.Piece> pieces() {
+      return seats.stream()
+          .flatMap(standing ->
+              sound.stream()
+                  .filter(seat -> seat.id() == standing.seat())
+                  .map(seat -> new Legacy.Piece(team, ranks, seat, standing.headway().taken())))
+          .toList();
+    }
+  }
 }

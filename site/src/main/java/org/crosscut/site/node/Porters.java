@@ -43,13 +43,13 @@ final class Porters {
     this.node = node;
   }
 
-  /** Empty if the porter fails, and the body must come by the leader. */
-  Optional<byte[]> fetch(byte[] ticket) {
-    String porter = Json.read(ticket, Ticket.class).porter();
+  /** Empty if no porter has the body, or that one fails: it must then come by the leader. */
+  Optional<byte[]> fetch(Ticket ticket) {
+    String porter = ticket.porter();
     long beganMillis = Node.monotonicMillis();
-    while (!isShunned(porter)) {
+    while (porter != null && !isShunned(porter)) {
       try {
-        byte[] body = node.callUnlessDown(porter, FETCH, ticket, FETCH_LIMIT).join();
+        byte[] body = node.callUnlessDown(porter, FETCH, Json.write(ticket), FETCH_LIMIT).join();
         if (used.add(porter)) LOG.info("fetching uploads from the porter {}", porter);
         return Optional.of(body);
       } catch (CompletionException e) {

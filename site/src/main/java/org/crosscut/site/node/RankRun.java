@@ -3,7 +3,6 @@ package org.crosscut.site.node;
 import static org.crosscut.site.node.TeamCalls.NOTHING;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,7 +15,6 @@ import org.crosscut.bsp.SteppedTeam;
 import org.crosscut.net.mesh.MeshWires;
 import org.crosscut.net.mesh.Seat;
 import org.crosscut.net.socket.Threads;
-import org.crosscut.protocol.Json;
 import org.crosscut.site.node.Orders.Plan;
 import org.crosscut.site.team.Absence;
 import org.crosscut.site.team.Ending;
@@ -25,48 +23,37 @@ import org.crosscut.site.team.Standing;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * One seat at its node: the thread that runs the rank's program, and what it tells the leader.
- *
- * <pre>
- * site.brief   rank                            replies with the brief
- * site.stage   name                            from rank 0
- * site.ended   seat, space, Ending as JSON     the rank's result
- * </pre>
- */
+/** One seat at its node: the thread that runs the rank's program, and how that stands. */
 final class RankRun {
-  static final String BRIEF = "site.brief";
-  static final String STAGE = "site.stage";
-  static final String ENDED = "site.ended";
-
   private static final Logger LOG = LoggerFactory.getLogger(RankRun.class);
   private static final int MOST_REASON_CHARS = 2000;
 
-  private final String name;
-  private final String leader;
+  private final Node node;
   private final Plan plan;
   private final Seat seat;
   private final long roomBytes;
   private final MeshWires wires;
   private final SteppedTeam team;
-  private final TeamCalls calls;
-  private final CourierRelay courier;
+  private final Liaison liaison;
   private final Vitals vitals = new Vitals();
   private final AtomicBoolean givenUp = new AtomicBoolean();
   private final CompletableFuture<Void> over = new CompletableFuture<>();
 
   RankRun(Node node, String leader, Plan plan, Seat seat, long roomBytes) {
     this.roomBytes = roomBytes;
-    this.name = node.config().name();
-    this.leader = leader;
+    this.node = node;
     this.plan = plan;
     this.seat = seat;
     wires = node.mesh().join(plan.team(), plan.ranks(), seat);
     team = new SteppedTeam(wires);
-    calls = new TeamCalls(node.rpc(), plan.team());
-    courier =
-        new CourierRelay(
-            calls, seat.id(), leader, new Porters(node), reason -> giveUp(Kind.ABORTED, reason));
+    liaison =
+        new Liaison(
+            node.rpc(),
+            seat,
+            new Porters(node),
+            leader,
+            plan.desk(),
+            reason -> giveUp(Kind.ABORTED, reason));
   }
 
   RankRun start(Runnable preparation, Computation computation) {
@@ -74,8 +61,15 @@ final class RankRun {
     return this;
   }
 
-  void reseat(List<Seat> seats) {
-    wires.reseat(seats);
+  /** Takes the team's newest plan, which may be another leader's. */
+  void follow(String leader, Plan newest) {
+    wires.reseat(newest.seats());
+    liaison.follow(leader, newest.desk());
+  }
+
+  /** Whether a new leader could go on with it. */
+  boolean sound() {
+    return !givenUp.get();
   }
 
   /** Empty if the seat has failed, which the leader is then told. */
@@ -84,7 +78,12 @@ final class RankRun {
       long absentMillis = Math.max(vitals.absentMillis(), wires.writingMillis());
       return Optional.of(
           new Standing(
-              seat.id(), wires.headway(), courier.waiting(), absentMillis, vitals.tight()));
+              seat.id(),
+              wires.headway(),
+              liaison.receiving(),
+              atWork(),
+              absentMillis,
+              vitals.tight()));
     } catch (Aborted e) {
       giveUp(Kind.ABORTED, String.valueOf(e.getMessage()));
       return Optional.empty();
@@ -94,7 +93,7 @@ final class RankRun {
   /** The program ends when it next sends or receives. An interrupt could close a voter's files. */
   void stop(String reason) {
     givenUp.set(true);
-    calls.stop(reason);
+    liaison.stop(reason);
     wires.close(reason);
   }
 
@@ -108,33 +107,37 @@ final class RankRun {
 
   private void run(Runnable preparation, Computation computation) {
     String title = "team=%s rank=%d/%d".formatted(plan.team(), seat.rank(), plan.ranks());
-    try (StageLog stages = new StageLog(title, team, courier);
+    try (StageLog stages = new StageLog(title, team, liaison);
         Periodic _ =
             Threads.repeat("watch", Duration.ofMillis(Absence.TICK_MILLIS), () -> watch(stages))) {
       preparation.run();
-      byte[] brief = calls.call(leader, BRIEF, Integer.toString(seat.rank()), NOTHING);
+      byte[] brief = liaison.brief();
       byte[] result =
           computation.run(
-              new Rank(plan.spec(), team, courier, s -> stage(stages, s), brief, roomBytes));
-      courier.flush();
-      report(Ending.done(wires.balance()), result);
+              new Rank(plan.spec(), team, liaison, s -> stage(stages, s), brief, roomBytes));
+      liaison.report(Ending.done(wires.balance()), result);
     } catch (Refusal e) {
       giveUp(Kind.REFUSED, String.valueOf(e.getMessage()));
     } catch (Aborted e) {
       LOG.info("{} has left: {}", title, e.getMessage());
       giveUp(Kind.ABORTED, String.valueOf(e.getMessage()));
     } catch (Unavailable e) {
-      giveUp(Kind.FAILED, name + ": " + e.getMessage());
+      giveUp(Kind.FAILED, node.config().name() + ": " + e.getMessage());
     } catch (OutOfMemoryError e) {
       LOG.error("{} ran out of memory", title, e);
       giveUp(Kind.REFUSED, outOfMemory());
     } catch (RuntimeException | Error e) {
       // The message stays in this site's log: it might quote an account or an amount.
       LOG.error("{} failed", title, e);
-      giveUp(Kind.FAILED, name + " failed with " + e.getClass().getSimpleName());
+      giveUp(Kind.FAILED, node.config().name() + " failed with " + e.getClass().getSimpleName());
     } finally {
       over.complete(null);
     }
+  }
+
+  /** False only if nothing but a message can move the program on. */
+  private boolean atWork() {
+    return Background.isAtWork() || liaison.sending() || node.hasLongCalls();
   }
 
   private void watch(StageLog stages) {
@@ -147,23 +150,18 @@ final class RankRun {
   }
 
   private String outOfMemory() {
-    return name + " ran out of memory; add memory or workers";
+    return node.config().name() + " ran out of memory; add memory or workers";
   }
 
   private void stage(StageLog stages, String stage) {
     stages.stage(stage);
-    if (seat.rank() == 0) calls.call(leader, STAGE, stage, NOTHING);
+    if (seat.rank() == 0) liaison.stage(stage);
   }
 
   private void giveUp(Kind kind, String reason) {
     if (givenUp.compareAndSet(false, true)) {
       String brief = reason.substring(0, Math.min(reason.length(), MOST_REASON_CHARS));
-      report(Ending.of(kind, brief), NOTHING);
+      liaison.report(Ending.of(kind, brief), NOTHING);
     }
-  }
-
-  private void report(Ending ending, byte[] result) {
-    String arguments = seat.id() + " " + Json.MAPPER.writeValueAsString(ending);
-    var _ = calls.start(leader, ENDED, arguments, result);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.crosscut.net.mesh.Seat;
 import org.crosscut.net.rpc.RpcException;
 import org.crosscut.net.socket.Threads;
@@ -17,6 +18,7 @@ import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.node.Orders.Answer;
 import org.crosscut.site.node.Orders.Plan;
 import org.crosscut.site.team.Distrust;
+import org.crosscut.site.team.Legacy;
 import org.crosscut.site.team.Lineup.Candidate;
 import org.crosscut.site.team.Pulse;
 import org.crosscut.site.team.Standing;
@@ -68,6 +70,10 @@ final class Roll {
   private final Map<String, Mate> mates = new LinkedHashMap<>();
   private List<Member> members = List.of();
   private @Nullable Plan plan;
+
+  /** Until this leader has a plan, the nodes carry on with their last leader's. */
+  private boolean planned;
+
   private List<String> lastTeam = List.of();
   private Distrust distrust = new Distrust();
   private long distrustRound;
@@ -101,7 +107,7 @@ final class Roll {
     for (Mate mate : List.copyOf(mates.values())) {
       Told wanted = new Told(over, chosen.contains(mate.member), members, plan);
       Told told = mate.told;
-      boolean samePlan = told != null && told.plan == plan;
+      boolean samePlan = !planned || (told != null && told.plan == plan);
       boolean news = !samePlan || told == null || told.over != over || told.chosen != wanted.chosen;
       if (mate.pulse.silentMillis(now) > LEFT_MILLIS) node.directory().forget(mate.member.name());
       if (!mate.waiting
@@ -181,6 +187,7 @@ final class Roll {
   /** Makes this the team that is to run. */
   synchronized void follow(Plan next) {
     plan = next;
+    planned = true;
     lastTeam = next.seats().stream().map(Seat::node).distinct().toList();
     wake.run();
   }
@@ -214,6 +221,22 @@ final class Roll {
         .mapToInt(answer -> Objects.requireNonNull(answer).ranks())
         .findFirst()
         .orElse(0);
+  }
+
+  /** What the nodes hold of earlier leaders' teams, unless this one has had its own. */
+  synchronized List<Legacy.Piece> legacy(long round, int since) {
+    return mates.values().stream()
+        .flatMap(mate -> Stream.ofNullable(mate.answer))
+        .filter(answer -> !planned && answer.round() == round && answer.since() == since)
+        .flatMap(answer -> answer.pieces().stream())
+        .toList();
+  }
+
+  /** Whether a worker that has yet to answer this leader may well do so. */
+  synchronized boolean awaitsWorkers() {
+    long now = nowMillis();
+    return mates.values().stream()
+        .anyMatch(mate -> !mate.member.voter() && mate.answer == null && !mate.pulse.lost(now));
   }
 
   synchronized List<String> down() {
@@ -260,8 +283,9 @@ final class Roll {
     for (Mate mate : mates.values()) {
       long roomBytes = mate.answer == null ? Long.MAX_VALUE : mate.answer.roomBytes();
       long slowness = mate.answer == null ? 0 : mate.answer.slowness();
+      int cores = mate.answer == null ? 0 : mate.answer.cores();
       if (wanted.test(mate))
-        found.add(new Candidate(mate.member, roomBytes, mate.prepared, slowness));
+        found.add(new Candidate(mate.member, roomBytes, mate.prepared, slowness, cores));
     }
     return found;
   }

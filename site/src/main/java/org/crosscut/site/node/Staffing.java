@@ -6,6 +6,8 @@ import java.util.function.BooleanSupplier;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Refusal;
 import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.team.Legacy;
+import org.crosscut.site.team.Lineup;
 import org.crosscut.site.team.Lineup.Candidate;
 import org.crosscut.site.team.Needs;
 import org.crosscut.site.team.Pulse;
@@ -37,6 +39,22 @@ final class Staffing implements Supervisor.Site {
     this.roll = roll;
     this.round = round;
     this.needs = needs;
+  }
+
+  /** An earlier leader's team, if it is still whole. It waits only for nodes that may be in one. */
+  Optional<Legacy> inherit(int since, BooleanSupplier calledOff) throws InterruptedException {
+    synchronized (roll) {
+      while (true) {
+        List<Legacy.Piece> pieces = roll.legacy(round, since);
+        Optional<Legacy> whole = Legacy.of(pieces);
+        boolean mayGrow = roll.undecided() || (!pieces.isEmpty() && roll.awaitsWorkers());
+        if (whole.isPresent() || !mayGrow || calledOff.getAsBoolean()) {
+          whole.ifPresent(legacy -> ranks = legacy.seats().size());
+          return whole;
+        }
+        roll.wait(RECHECK_MILLIS);
+      }
+    }
   }
 
   /**
@@ -75,14 +93,16 @@ final class Staffing implements Supervisor.Site {
 
   @Override
   public List<Supervisor.Spare> spares() {
-    boolean sparesVoters = node.lineup().sparesVoters(ranks);
+    Lineup lineup = node.lineup();
+    boolean sparesVoters = lineup.sparesVoters(ranks);
     long heapBytes = Math.max(1, needs.heapBytes(ranks));
-    return node.lineup().spares(roll.prompt(), needs, ranks).stream()
+    return lineup.spares(roll.prompt(), needs, ranks).stream()
         .map(spare ->
             new Supervisor.Spare(
                 spare.member().name(),
                 spare.roomBytes() / heapBytes,
-                spare.member().voter() && sparesVoters))
+                spare.member().voter() && sparesVoters,
+                lineup.hasClients() || spare.member().equals(lineup.self())))
         .toList();
   }
 

@@ -29,13 +29,13 @@ final class StageLog implements Progress, AutoCloseable {
 
   private final String title;
   private final SteppedTeam team;
-  private final CourierRelay courier;
+  private final Liaison courier;
   private String stage = "start";
   private Reading began;
   private long peakBytes;
   private long liveBytes;
 
-  StageLog(String title, SteppedTeam team, CourierRelay courier) {
+  StageLog(String title, SteppedTeam team, Liaison courier) {
     this.title = title;
     this.team = team;
     this.courier = courier;

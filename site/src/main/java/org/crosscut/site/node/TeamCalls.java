@@ -15,11 +15,11 @@ import org.crosscut.net.rpc.RpcException;
 import org.crosscut.net.socket.Threads;
 
 /**
- * A rank's calls to the nodes that serve its team. Each is harmless if made twice, so it is
- * repeated until it is answered or the rank is stopped, and has no time limit.
+ * A rank's calls to one {@link TeamDesk}. Each is harmless if made twice, so it is repeated until
+ * it is answered or these calls are stopped, and has no time limit.
  *
  * <pre>
- * Tag = team, space, the method's own arguments
+ * Tag = desk, space, the method's own arguments
  * </pre>
  */
 final class TeamCalls {
@@ -29,48 +29,39 @@ final class TeamCalls {
   private static final Executor AFTER_A_PAUSE =
       CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS, Threads.POOL);
 
-  /** Answers one method. It may block. */
-  interface Service {
-    byte[] answer(String arguments, byte[] body);
-  }
+  /** What a leader answers once it has been deposed, and once it has been started again. */
+  private static final Set<String> NOT_SERVED =
+      Set.of(TeamDesk.Closed.class.getSimpleName(), RpcException.class.getSimpleName());
 
   private final Rpc rpc;
-  private final String team;
+  private final String leader;
+  private final String desk;
   private final CompletableFuture<String> stopped = new CompletableFuture<>();
   private final Set<CompletableFuture<byte[]>> open = ConcurrentHashMap.newKeySet();
 
-  TeamCalls(Rpc rpc, String team) {
+  TeamCalls(Rpc rpc, String leader, String desk) {
     this.rpc = rpc;
-    this.team = team;
-  }
-
-  /** From now on this node serves the method to this team, and refuses any other. */
-  static void serve(Rpc rpc, String team, String method, Service service) {
-    rpc.handleTagged(
-        method,
-        (_, tag, body) -> {
-          if (!tag.startsWith(team + ' ')) throw new Aborted("a newer attempt has begun");
-          return service.answer(tag.substring(team.length() + 1), body);
-        });
+    this.leader = leader;
+    this.desk = desk;
   }
 
   /** Fails with {@link Refusal} if the service threw one, and otherwise with {@link Aborted}. */
-  CompletableFuture<byte[]> start(String node, String method, String arguments, byte[] body) {
+  CompletableFuture<byte[]> start(String method, String arguments, byte[] body) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     open.add(result);
     var _ = result.whenComplete((_, _) -> open.remove(result));
     if (stopped.isDone()) result.completeExceptionally(new Aborted(stopped.join()));
-    tryOnce(node, method, team + ' ' + arguments, body, result);
+    tryOnce(method, desk + ' ' + arguments, body, result);
     return result;
   }
 
   /** The same, waiting for the reply. */
-  byte[] call(String node, String method, String arguments, byte[] body) {
-    return await(start(node, method, arguments, body));
+  byte[] call(String method, String arguments, byte[] body) {
+    return await(start(method, arguments, body));
   }
 
   /** An interrupt cancels the call. */
-  static byte[] await(CompletableFuture<byte[]> call) {
+  static <T> T await(CompletableFuture<T> call) {
     try {
       return call.get();
     } catch (ExecutionException e) {
@@ -82,27 +73,32 @@ final class TeamCalls {
     }
   }
 
+  void checkRunning() {
+    if (stopped.isDone()) throw new Aborted(stopped.join());
+  }
+
   /** Ends every call, present and future. The first reason counts. */
   void stop(String reason) {
     stopped.complete(reason);
     open.forEach(call -> call.completeExceptionally(new Aborted(stopped.join())));
   }
 
-  private void tryOnce(
-      String node, String method, String tag, byte[] body, CompletableFuture<byte[]> result) {
+  private void tryOnce(String method, String tag, byte[] body, CompletableFuture<byte[]> result) {
     if (result.isDone()) return;
-    CompletableFuture<byte[]> call = rpc.call(node, method, tag, body, NO_LIMIT);
+    CompletableFuture<byte[]> call = rpc.call(leader, method, tag, body, NO_LIMIT);
     var _ = result.whenComplete((_, _) -> call.cancel(false));
     var _ =
         call.whenComplete((reply, failure) -> {
           if (failure == null) {
             result.complete(reply);
-          } else if (failure instanceof RpcException thrown && thrown.remote()) {
+          } else if (failure instanceof RpcException thrown
+              && thrown.remote()
+              && !NOT_SERVED.contains(thrown.remoteType())) {
             String reason = String.valueOf(thrown.getMessage());
             boolean refused = thrown.remoteType().equals(Refusal.class.getSimpleName());
             result.completeExceptionally(refused ? new Refusal(reason) : new Aborted(reason));
           } else {
-            AFTER_A_PAUSE.execute(() -> tryOnce(node, method, tag, body, result));
+            AFTER_A_PAUSE.execute(() -> tryOnce(method, tag, body, result));
           }
         });
   }

@@ -102,7 +102,7 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
       job.callOff("a newer attempt has begun");
     }
     AttemptCourier courier = voter.gateway().open(attempt, since);
-    job = new Job<>(voter, attempt, courier);
+    job = new Job<>(voter, attempt, since, courier);
     job.start(term, spec, crew, accounts);
   }
 
@@ -131,7 +131,7 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
 
   @Override
   public Basis basis(AttemptId attempt) {
-    return job != null && job.attempt().equals(attempt) ? job.courier().basis() : Basis.NONE;
+    return job != null && job.attempt().equals(attempt) ? job.basis() : Basis.NONE;
   }
 
   @Override

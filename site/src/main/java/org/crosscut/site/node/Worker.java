@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import org.crosscut.base.Parallel;
 import org.crosscut.net.mesh.Seat;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
@@ -52,6 +53,7 @@ public final class Worker {
   private long round;
   private long collectedRound;
   private int ranks;
+  private int since;
 
   /** {@code begin} is called once for each round and rank that this node runs. */
   public Worker(Node node, Function<RoundSpec, Computation> begin) {
@@ -88,19 +90,25 @@ public final class Worker {
     return new Orders.Answer(
         process,
         roomBytes(),
+        Parallel.threads(),
         node.computes(),
         own.map(Duties::behind).orElse(voter),
         slowness.millis(),
         round,
         ranks,
         team,
-        runs.values().stream().flatMap(run -> run.standing().stream()).toList());
+        since,
+        runs.values().stream().flatMap(run -> run.standing().stream()).toList(),
+        runs.entrySet().stream().filter(run -> run.getValue().sound()).map(Map.Entry::getKey).toList());
+  }
+
+  private long heldBytes() {
+    return Optional.ofNullable(duties).map(Duties::heldBytes).orElse(0L);
   }
 
   private long roomBytes() {
-    long heldBytes = Optional.ofNullable(duties).map(Duties::heldBytes).orElse(0L);
     return Shortfall.roomBytes(
-        Runtime.getRuntime().maxMemory(), heldBytes, node.config().self().voter());
+        Runtime.getRuntime().maxMemory(), heldBytes(), node.config().self().voter());
   }
 
   private void follow(String leader, Orders heard) {
@@ -131,6 +139,7 @@ public final class Worker {
     team = plan.team();
     round = plan.spec().round();
     ranks = plan.ranks();
+    since = plan.since();
     List<Seat> own =
         plan.seats().stream().filter(seat -> seat.node().equals(node.config().name())).toList();
     for (Seat seat : List.copyOf(runs.keySet())) {
@@ -138,7 +147,11 @@ public final class Worker {
     }
     byRank.keySet().retainAll(own.stream().map(Seat::rank).toList());
     own.forEach(seat -> runs.computeIfAbsent(seat, _ -> start(leader, plan, seat)));
-    runs.values().forEach(run -> run.reseat(plan.seats()));
+    runs.values().forEach(run -> run.follow(leader, plan));
+    if (own.isEmpty() && node.computes() && !leader.equals(node.config().name())) {
+      // A spare's first touch of its heap would slow a replay, for which the whole team waits.
+      Heap.reserve(heldBytes() + plan.heapBytes());
+    }
   }
 
   private RankRun start(String leader, Plan plan, Seat seat) {

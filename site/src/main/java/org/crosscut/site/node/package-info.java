@@ -6,14 +6,15 @@
  *   <li>Every node has a {@link org.crosscut.site.node.Worker}, which follows the leader's {@code
  *       Orders}. It runs each {@link org.crosscut.site.node.Rank} of a {@link
  *       org.crosscut.site.node.Computation} as a {@code RankRun}, with a {@code StageLog}, its
- *       {@code Vitals} and a {@code CourierRelay} to the gateway, which waits through {@code
- *       Arrivals}. {@code Members} lets workers join a running site.
+ *       {@code Vitals} and a {@code Liaison} with whoever leads. That makes {@code TeamCalls}, and
+ *       has a {@code CourierRelay} to the gateway, which waits through {@code Arrivals}. {@code
+ *       Members} lets workers join a running site.
  *   <li>A voter adds a {@link org.crosscut.site.node.Voter}: the log, stored files and a gateway.
  *       It answers reads from its {@code ServedState}, and without the stale mark only under a
  *       {@code Lease}.
  *   <li>The leader adds a {@link org.crosscut.site.node.Tenure}, which runs the decider, keeps in
  *       touch with its {@link org.crosscut.site.node.Crew}, and follows each attempt as a {@link
- *       org.crosscut.site.node.Job}.
+ *       org.crosscut.site.node.Job}, which serves its ranks at a {@code TeamDesk}.
  *   <li>The leader's {@code Roll} calls every node. {@code Staffing} gives what it hears to the
  *       machines of {@code site.team}, which pick a team and keep its ranks running.
  *   <li>In a large round {@code Porterage} has the hub's followers carry uploads, which ranks fetch

@@ -30,12 +30,13 @@ final class Deadline {
   /** Why the team should be given up, if so. One rank alone has no steps. */
   Optional<String> missed(List<Host> hosts, long nowMillis) {
     List<Host> running = hosts.stream().filter(host -> !host.done()).toList();
-    if (running.stream().anyMatch(host -> host.standing != null && host.standing.awaitsSite())
+    boolean awaitsSite = running.stream().anyMatch(Host::awaitsSite);
+    if ((awaitsSite && running.stream().allMatch(Host::idle))
         || running.stream().allMatch(host -> host.awaited() == null)) {
       moved(nowMillis);
     }
     Optional<Host> busy = running.stream().filter(host -> host.awaited() == null).findFirst();
-    if (busy.isPresent()) busyMillis = nowMillis;
+    if (awaitsSite || busy.isPresent()) busyMillis = nowMillis;
     if (nowMillis - busyMillis >= ALL_WAITING_MILLIS) {
       return Optional.of("its ranks wait for each other");
     }

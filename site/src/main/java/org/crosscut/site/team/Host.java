@@ -63,6 +63,15 @@ final class Host {
     return standing == null || done() ? null : standing.headway().awaited();
   }
 
+  /** Whether nothing but a message can move it on. */
+  boolean idle() {
+    return done() || (standing != null && !standing.atWork());
+  }
+
+  boolean awaitsSite() {
+    return !done() && standing != null && standing.awaitsSite();
+  }
+
   boolean awaits(int rank) {
     return awaited() != null && Objects.requireNonNull(awaited()).rank() == rank;
   }

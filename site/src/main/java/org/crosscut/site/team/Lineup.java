@@ -40,7 +40,8 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
    * @param prepared whether it has been chosen before, and so has its code compiled
    * @param slowness its {@link Slowness}
    */
-  public record Candidate(Member member, long roomBytes, boolean prepared, long slowness) {}
+  public record Candidate(
+      Member member, long roomBytes, boolean prepared, long slowness, int cores) {}
 
   /** The size of a team when all nodes are up and have room. */
   public int ranks(int useful) {
@@ -100,12 +101,16 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
         .or(() -> fresh.flatMap(Optional::stream).findFirst());
   }
 
-  /** The nodes that have room for a rank of such a team: workers, then followers, then this one. */
+  /**
+   * The nodes that have room for a rank of such a team, with this one last. The whole team waits
+   * for a replay, so those with most cores come first, and among equals the workers.
+   */
   public List<Candidate> spares(Collection<Candidate> available, Needs needs, int ranks) {
     return withRoom(available, needs, ranks).stream()
         .sorted(
-            Comparator.<Candidate, Boolean>comparing(node -> node.member.voter())
-                .thenComparing(node -> node.member.equals(self))
+            Comparator.<Candidate, Boolean>comparing(node -> node.member.equals(self))
+                .thenComparingInt(node -> -node.cores)
+                .thenComparing(node -> node.member.voter())
                 .thenComparing(node -> !node.prepared)
                 .thenComparingLong(Candidate::slowness))
         .toList();
@@ -169,7 +174,7 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
   }
 
   private List<Candidate> everyone() {
-    return members.stream().map(node -> new Candidate(node, Long.MAX_VALUE, false, 0)).toList();
+    return members.stream().map(node -> new Candidate(node, Long.MAX_VALUE, false, 0, 0)).toList();
   }
 
   private static boolean enoughWorkers(Collection<Candidate> available, int useful) {

@@ -6,8 +6,14 @@ import org.crosscut.net.mesh.Headway;
  * What a node says of its seat whenever its leader asks.
  *
  * @param awaitsSite whether it is waiting for a message from another site
+ * @param atWork false only if nothing but a message can move it on
  * @param absentMillis its {@link Absence}
  * @param tight whether the last collection left its heap mostly full
  */
 public record Standing(
-    int seat, Headway headway, boolean awaitsSite, long absentMillis, boolean tight) {}
+    int seat,
+    Headway headway,
+    boolean awaitsSite,
+    boolean atWork,
+    long absentMillis,
+    boolean tight) {}

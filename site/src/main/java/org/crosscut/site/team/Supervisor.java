@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.net.mesh.Seat;
 import org.crosscut.site.team.Ending.Kind;
@@ -35,6 +36,9 @@ public final class Supervisor {
   /** For each rank, and one more for trouble that lasts. So any tangle of faults ends the team. */
   private static final int EARLY_STAND_INS = 3;
 
+  /** More than any one attempt makes, so that no id is used twice in a team. */
+  private static final int SEATS_AN_ATTEMPT = 1 << 16;
+
   /** What the supervisor may see of its site and ask of it. */
   public interface Site {
     Pulse pulse(String node);
@@ -54,8 +58,9 @@ public final class Supervisor {
    *
    * @param room for this many ranks in all
    * @param reserved whether it is a voter that the lineup keeps from computing
+   * @param needed whether, as such, it has clients or leads
    */
-  public record Spare(String node, long room, boolean reserved) {}
+  public record Spare(String node, long room, boolean reserved, boolean needed) {}
 
   private final Site site;
   private final List<List<Host>> hosts = new ArrayList<>();
@@ -74,15 +79,39 @@ public final class Supervisor {
 
   /** {@code nodes} is by rank. */
   public Supervisor(List<String> nodes, Site site, Distrust distrust, long nowMillis) {
+    this(
+        IntStream.range(0, nodes.size())
+            .mapToObj(rank -> new Seat(rank, rank, nodes.get(rank)))
+            .toList(),
+        nodes.size(),
+        site,
+        distrust,
+        nowMillis);
+  }
+
+  /** Goes on with an earlier leader's team, whose ranks may have been replayed. */
+  public Supervisor(Legacy legacy, int attempt, Site site, Distrust distrust, long nowMillis) {
+    this(legacy.seats(), attempt * SEATS_AN_ATTEMPT, site, distrust, nowMillis);
+  }
+
+  private Supervisor(
+      List<Seat> seats, int seatsMade, Site site, Distrust distrust, long nowMillis) {
     this.distrust = distrust;
     this.partings = new Partings(distrust);
     this.site = site;
-    this.standIns = new int[nodes.size()];
+    this.standIns = new int[seats.size()];
     this.deadline = new Deadline(nowMillis);
-    for (String node : nodes) {
+    this.seatsMade = seatsMade;
+    for (Seat seat : seats) {
       hosts.add(new ArrayList<>());
-      seat(hosts.size() - 1, node);
+      seat(seat);
     }
+  }
+
+  /** Whether only a message from another site can move the team on. */
+  public boolean idle(long nowMillis) {
+    return all().anyMatch(Host::awaitsSite)
+        && all().allMatch(host -> host.idle() && host.pulse.prompt(nowMillis));
   }
 
   /** By rank, and within a rank the older first. */
@@ -200,7 +229,7 @@ public final class Supervisor {
   }
 
   /**
-   * An idle node is tried at once. A second rank would slow a node's first, and a voter has
+   * An idle node is tried at once. A second rank would slow a node's first, and a voter may have
    * clients, so those are tried later. A voter is not given a rank that may be too large for any
    * heap.
    */
@@ -220,14 +249,14 @@ public final class Supervisor {
             .filter(spare ->
                 !spare.node.equals(host.node()) && (trouble.lasting() || !passedOver(spare)))
             .filter(spare -> load.getOrDefault(spare.node, 0L) < (late ? spare.room : 1))
-            .filter(spare -> !spare.reserved || (late && !risky))
+            .filter(spare -> !spare.reserved || ((late || !spare.needed) && !risky))
             .min(
                 Comparator.comparing(this::passedOver)
                     .thenComparingLong(spare -> load.getOrDefault(spare.node, 0L)));
     found.ifPresent(spare -> {
       if (passedOver(spare)) triedAgain.add(spare.node);
       standIns[rank]++;
-      seat(rank, spare.node);
+      seat(new Seat(seatsMade++, rank, spare.node));
       site.note("%s runs rank %d again, since %s".formatted(spare.node, rank, trouble.reason()));
     });
     return found.isPresent();
@@ -237,9 +266,9 @@ public final class Supervisor {
     return distrust.isPassedOver(spare.node);
   }
 
-  private void seat(int rank, String node) {
-    Host host = new Host(new Seat(seatsMade++, rank, node), site.pulse(node));
-    hosts.get(rank).add(host);
+  private void seat(Seat seat) {
+    Host host = new Host(seat, site.pulse(seat.node()));
+    hosts.get(seat.rank()).add(host);
     bySeat.put(host.seat.id(), host);
   }
 

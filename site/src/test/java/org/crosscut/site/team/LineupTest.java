@@ -34,7 +34,7 @@ class LineupTest {
 
   private static List<Candidate> up(List<Member> nodes, Member... prepared) {
     return nodes.stream()
-        .map(node -> new Candidate(node, ROOM, List.of(prepared).contains(node), 0))
+        .map(node -> new Candidate(node, ROOM, List.of(prepared).contains(node), 0, 1))
         .toList();
   }
 
@@ -103,6 +103,19 @@ class LineupTest {
   }
 
   @Test
+  void aFollowerWithMoreCoresIsAQuickerSpareThanAWorker() {
+    List<Member> all = withWorkers(1, A, D);
+    List<Candidate> nodes =
+        all.stream().map(node -> new Candidate(node, ROOM, true, 0, node.voter() ? 4 : 1)).toList();
+    assertEquals(
+        List.of("d", "w0", "a"),
+        new Lineup(all, A, true)
+            .spares(nodes, needs(256, 30), 44).stream()
+                .map(spare -> spare.member().name())
+                .toList());
+  }
+
+  @Test
   void theWorkerThatWasSlowestIsTheNextRoundsSpareUntilItsRecordHasFaded() {
     List<Member> all = withWorkers(4, A);
     List<Slowness> records = Stream.generate(Slowness::new).limit(4).toList();
@@ -111,7 +124,7 @@ class LineupTest {
     for (int round = 0; round < 5; round++) {
       List<Candidate> available =
           IntStream.range(0, 4)
-              .mapToObj(n -> new Candidate(all.get(n + 1), ROOM, true, records.get(n).millis()))
+              .mapToObj(n -> new Candidate(all.get(n + 1), ROOM, true, records.get(n).millis(), 1))
               .toList();
       List<String> team = team(new Lineup(all, A, true), available, 3);
       for (int n = 0; n < 4; n++) {

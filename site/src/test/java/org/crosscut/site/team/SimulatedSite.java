@@ -99,7 +99,7 @@ final class SimulatedSite implements Supervisor.Site {
 
     Standing standing() {
       Headway headway = new Headway(finished, Collections.nCopies(ranks, sent), awaited());
-      return new Standing(seat.id(), headway, false, absence.millis(), false);
+      return new Standing(seat.id(), headway, false, true, absence.millis(), false);
     }
   }
 
@@ -202,7 +202,7 @@ final class SimulatedSite implements Supervisor.Site {
   private List<Candidate> prompt() {
     return machines.stream()
         .filter(machine -> machine.pulse.prompt(now))
-        .map(machine -> new Candidate(machine.member, roomBytes, true, 0))
+        .map(machine -> new Candidate(machine.member, roomBytes, true, 0, 1))
         .toList();
   }
 
@@ -215,7 +215,7 @@ final class SimulatedSite implements Supervisor.Site {
   public List<Supervisor.Spare> spares() {
     return lineup.spares(prompt(), needs, ranks).stream()
         .map(node -> node.member().name())
-        .map(name -> new Supervisor.Spare(name, roomBytes / needs.heapBytes(ranks), false))
+        .map(name -> new Supervisor.Spare(name, roomBytes / needs.heapBytes(ranks), false, false))
         .toList();
   }
 

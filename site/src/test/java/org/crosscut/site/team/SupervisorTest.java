@@ -1,6 +1,8 @@
 package org.crosscut.site.team;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.HashMap;
 import java.util.List;
@@ -74,7 +76,7 @@ class SupervisorTest implements Supervisor.Site {
   }
 
   private static Standing tight(int seat) {
-    return new Standing(seat, new Headway(7, List.of(3, 0), null), false, 0, true);
+    return new Standing(seat, new Headway(7, List.of(3, 0), null), false, true, 0, true);
   }
 
   @Test
@@ -100,7 +102,39 @@ class SupervisorTest implements Supervisor.Site {
   }
 
   private static Standing standing(int seat, Headway.@Nullable Wait wait, boolean awaitsSite) {
-    return new Standing(seat, new Headway(0, List.of(0, 0), wait), awaitsSite, 0, false);
+    return new Standing(
+        seat,
+        new Headway(0, List.of(0, 0), wait),
+        awaitsSite,
+        wait == null && !awaitsSite,
+        0,
+        false);
+  }
+
+  @Test
+  void aTeamIsIdleOnlyWhileNoRankHasWorkBesideItsWaitForASite() {
+    Headway none = new Headway(0, List.of(0, 0), null);
+    supervisor.hear(new Standing(0, none, true, false, 0, false), 0);
+    supervisor.hear(new Standing(1, none, true, true, 0, false), 0);
+    assertFalse(supervisor.idle(0));
+    supervisor.hear(new Standing(1, none, false, false, 0, false), 0);
+    assertTrue(supervisor.idle(0));
+  }
+
+  @Test
+  void anInheritedTeamHasTheSeatsThatAreAheadAndItsHashesAreChecked() {
+    Legacy.Piece first = new Legacy.Piece("t", 2, new Seat(0, 0, "a"), 9);
+    Legacy.Piece behind = new Legacy.Piece("t", 2, new Seat(2, 0, "c"), 4);
+    Legacy.Piece second = new Legacy.Piece("t", 2, new Seat(1, 1, "b"), 9);
+    Legacy.Piece stranger = new Legacy.Piece("u", 2, new Seat(1, 1, "d"), 9);
+    assertEquals(Optional.empty(), Legacy.of(List.of(first, behind, stranger)));
+
+    Legacy legacy = Legacy.of(List.of(second, first, behind, stranger)).orElseThrow();
+    Supervisor heir = new Supervisor(legacy, 2, this, new Distrust(), 0);
+    assertEquals(List.of(first.seat(), second.seat()), heir.seats());
+    heir.ended(0, Ending.done(5));
+    heir.ended(1, Ending.done(-6));
+    assertEquals(aborted("a rank sent other messages when it was run again"), heir.step(0));
   }
 
   private static Optional<Ending> aborted(String reason) {
@@ -120,7 +154,8 @@ class SupervisorTest implements Supervisor.Site {
 
   @Override
   public List<Supervisor.Spare> spares() {
-    return List.of(new Supervisor.Spare("c", 1, false), new Supervisor.Spare("voter", 1, true));
+    return List.of(
+        new Supervisor.Spare("c", 1, false, false), new Supervisor.Spare("voter", 1, true, true));
   }
 
   @Override
