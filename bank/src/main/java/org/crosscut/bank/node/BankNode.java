@@ -57,9 +57,7 @@ public final class BankNode {
       node.repeat(
           "heap-watch",
           HEAP_WATCH,
-          () ->
-              Heap.reserve(
-                  (node.computes() ? voter.heapBytes(ledger.accounts()) : 0) + servingBytes(node)));
+          () -> Heap.reserve(voter.expectRound(ledger.accounts()) + servingBytes(node)));
       Api api = new Api(voter);
       ServedClusterings servedClusterings = new ServedClusterings(voter);
       StatusRoutes.add(api, voter);

@@ -107,6 +107,7 @@ public final class Channel {
   private Connection connect(InetSocketAddress address, Credentials credentials)
       throws IOException {
     socket.dial(address);
+    socket.probeRarely();
     Connection opened = Connection.client(socket, credentials.siteContext(), RpcHead.PROTOCOL);
     String answered = Credentials.nodeOf(opened.peer());
     if (!answered.equals(node)) {

@@ -27,6 +27,10 @@ public final class RawSocket extends Socket {
   private static final int MAX_GREETING_BYTES = 8 << 10;
 
   private static final int KEEPALIVE_SECONDS = 3;
+
+  /** Under the 30 s after which some networks forget an idle path. */
+  private static final int RARE_KEEPALIVE_SECONDS = 20;
+
   private static final int KEEPALIVE_PROBES = 5;
 
   private final Tally sent = new Tally();
@@ -55,6 +59,13 @@ public final class RawSocket extends Socket {
       setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
       setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_SECONDS);
       setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, KEEPALIVE_PROBES);
+    }
+  }
+
+  /** For a node that has hundreds of idle connections: frequent probes took a tenth of its core. */
+  public void probeRarely() throws IOException {
+    if (supportedOptions().contains(ExtendedSocketOptions.TCP_KEEPIDLE)) {
+      setOption(ExtendedSocketOptions.TCP_KEEPIDLE, RARE_KEEPALIVE_SECONDS);
     }
   }
 

@@ -47,6 +47,7 @@ public final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private final Map<CompletableFuture<byte[]>, String> longCalls = new ConcurrentHashMap<>();
   private volatile boolean inRound;
+  private volatile long workerBytes;
   private volatile List<String> down = List.of();
   private volatile BooleanSupplier expectsLargeRounds = () -> true;
 
@@ -187,6 +188,15 @@ public final class Node implements AutoCloseable {
 
   public void expectLargeRoundsOnce(BooleanSupplier condition) {
     expectsLargeRounds = condition;
+  }
+
+  /** What this voter, when it leads, has its workers map ahead of a round. */
+  long workerBytes() {
+    return workerBytes;
+  }
+
+  void expectOfWorkers(long heapBytes) {
+    workerBytes = heapBytes;
   }
 
   /** A path in this node's data folder. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param over the newest round that has ended, whose work need not be kept
  * @param down the site's nodes that do not answer
  * @param chosen whether a voter is the one that will compute on its machine
+ * @param workerBytes the heap that a worker should map ahead of the next round
  * @param members all the site's nodes, unless this one has had the same list before
  * @param samePlan whether the node is to go on with the plan that it has, even an earlier leader's
  * @param plan the team that is to run, if any
@@ -26,6 +27,7 @@ record Orders(
     long over,
     List<String> down,
     boolean chosen,
+    long workerBytes,
     @Nullable List<Member> members,
     boolean samePlan,
     @Nullable Plan plan) {

@@ -119,7 +119,16 @@ final class Roll {
         call(
             mate,
             wanted,
-            new Orders(term, ++serial, over, down, wanted.chosen, list, samePlan, changed));
+            new Orders(
+                term,
+                ++serial,
+                over,
+                down,
+                wanted.chosen,
+                node.workerBytes(),
+                list,
+                samePlan,
+                changed));
       }
     }
   }

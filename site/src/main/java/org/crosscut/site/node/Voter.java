@@ -222,13 +222,14 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
         .join();
   }
 
-  /** This node's share of the heap for a round on this many accounts. */
-  public long heapBytes(long accounts) {
+  /** Has the workers prepare for a round on this many accounts, and returns this node's share. */
+  public long expectRound(long accounts) {
     Needs needs = role.needs(accounts);
     Lineup lineup = node.lineup();
-    return lineup.sparesVoters(needs.usefulRanks())
-        ? 0
-        : needs.heapBytes(Math.min(needs.mostRanks(), lineup.ranks(needs.usefulRanks())));
+    long heapBytes =
+        needs.heapBytes(Math.min(needs.mostRanks(), lineup.ranks(needs.usefulRanks())));
+    node.expectOfWorkers(heapBytes);
+    return lineup.sparesVoters(needs.usefulRanks()) || !node.computes() ? 0 : heapBytes;
   }
 
   void wake() {

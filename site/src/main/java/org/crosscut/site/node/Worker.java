@@ -99,7 +99,10 @@ public final class Worker {
         team,
         since,
         runs.values().stream().flatMap(run -> run.standing().stream()).toList(),
-        runs.entrySet().stream().filter(run -> run.getValue().sound()).map(Map.Entry::getKey).toList());
+        runs.entrySet().stream()
+            .filter(run -> run.getValue().sound())
+            .map(Map.Entry::getKey)
+            .toList());
   }
 
   private long heldBytes() {
@@ -118,6 +121,7 @@ public final class Worker {
     }
     node.failCallsTo(heard.down());
     if (heard.chosen()) node.expectToCompute();
+    if (!node.config().self().voter() && !node.inRound()) Heap.reserve(heard.workerBytes());
     Plan plan = heard.plan();
     if (plan != null) {
       takeSeats(leader, plan);
