@@ -132,3 +132,20 @@ election after one by 0.64 s.
   their messages to its gateway again. The site starts again, and keeps only finished stages.
 - **A replay in such a later attempt fails** if the team reused a stage that the spare never had. The
   step numbers and hashes catch that, and it costs one more attempt.
+
+### On 292 real machines
+
+Loopback makes a message too cheap. On 292 one-core machines, whose network runs in software, each size was sent 3 to 30 times in one
+round, from a scratch build. Wall milliseconds for one exchange:
+
+| Bytes to each rank | Direct | Grid |
+|--:|--:|--:|
+| 0 | | 53 |
+| 500 | | 100 |
+| 1,500 | 380 | 83 |
+| 4,000 | 320 | 150 |
+| 14,000 | 700, the mean of a cold and a warm series | 380 |
+| 100,000 | 1,400 | |
+
+A sum over the tree took 33 ms. So a message of its own costs 1.1 ms and a megabyte 45, and a second hop pays up to about 20 kB, not 4. The limit is now 16 kB.
+The plan had priced an empty exchange at 66 ms for this team. A whole round on a million accounts took the hub 7.7 s, which is the price of its 71 exchanges and its sums.

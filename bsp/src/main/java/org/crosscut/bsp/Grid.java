@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Grid {
   /** A second hop for this many bytes costs about as much as a message of their own. */
-  static final int MOST_BUNDLED_BYTES = 4 << 10;
+  static final int MOST_BUNDLED_BYTES = 16 << 10;
 
   /** A team this small gains too few messages from a second hop to pay for its latency. */
   private static final int MOST_RANKS_IN_ONE_ROW = 8;

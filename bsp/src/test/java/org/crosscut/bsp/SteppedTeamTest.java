@@ -12,7 +12,9 @@ import org.crosscut.base.Hashing;
 import org.junit.jupiter.api.Test;
 
 class SteppedTeamTest {
-  private static final int[] LENGTHS = {0, 0, 1, 200, Grid.MOST_BUNDLED_BYTES, 5000};
+  private static final int[] LENGTHS = {
+    0, 0, 1, 200, Grid.MOST_BUNDLED_BYTES, Grid.MOST_BUNDLED_BYTES + 1
+  };
 
   private static byte[] message(int step, int from, int to) {
     SplittableRandom random = new SplittableRandom(Hashing.mix(step, from, to));
