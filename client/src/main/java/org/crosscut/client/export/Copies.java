@@ -32,26 +32,25 @@ final class Copies {
   private Copies() {}
 
   /**
-   * A spreadsheet drops leading zeros even inside quotes, and rounds long numbers. A cell that is
-   * one string literal prevents both, and computes nothing.
+   * A spreadsheet drops leading zeros even inside quotes, and rounds long numbers. An apostrophe
+   * before each id prevents both, and unlike {@code ="007"} is no formula.
    */
   static void writeForSpreadsheets(Path csv, Path guarded) throws IOException {
     try (CsvReader<CsvRecord> reader = CsvReader.builder().ofCsvRecord(csv);
         CsvWriter copy = CsvFiles.writer(guarded)) {
       Iterator<CsvRecord> rows = reader.iterator();
       copy.writeRecord(BYTE_ORDER_MARK + "bank", "account", rows.next().getField(2));
-      rows.forEachRemaining(row ->
-          copy.writeRecord(literal(row.getField(0)), literal(row.getField(1)), row.getField(2)));
+      rows.forEachRemaining(row -> {
+        String bank = row.getField(0);
+        copy.writeRecord(Character.isLetter(bank.charAt(0)) ? bank : text(bank), text(row.getField(1)), row.getField(2));
+      });
     }
   }
 
-  /** An id that could begin a formula, or end the literal or its cell, is never put in one. */
-  private static String literal(String cell) {
-    String id = Cells.exact(cell);
-    String inert = Cells.inert(id);
-    boolean harmless =
-        inert.equals(id) && id.chars().noneMatch(each -> each == '"' || each == ';' || each < ' ');
-    return harmless ? "=\"" + id + '"' : inert;
+  /** Behind an apostrophe, the start of an id needs no other guard. */
+  private static String text(String cell) {
+    String placeholder = "x";
+    return "'" + Cells.inert(placeholder + Cells.exact(cell)).substring(placeholder.length());
   }
 
   static void writeParquet(Path csv, Path parquet) throws IOException {

@@ -1,5 +1,7 @@
 package org.crosscut.client.export;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import java.util.regex.Pattern;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import blue.strategic.parquet.ParquetReader;
@@ -16,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CopiesTest {
+  private static final Pattern FORMULA = Pattern.compile("(\\A|[;\t\r\n])[ \"]*[=+@-]");
+
   @TempDir Path folder;
 
   @BeforeEach
@@ -26,16 +30,16 @@ class CopiesTest {
   }
 
   @Test
-  void spreadsheetsGetAnIdAsOneStringLiteralOrAsInertText() throws IOException {
+  void spreadsheetsGetEachIdAsTextBehindAnApostrophe() throws IOException {
     Copies.writeForSpreadsheets(folder.resolve("labels.csv"), folder.resolve("guarded"));
     try (var rows = CsvFiles.rows(folder.resolve("guarded"))) {
       assertEquals(
-          List.of("=\"007\"", "'=\"x\"&1"), rows.stream().map(row -> row.getField(1)).toList());
+          List.of("'007", "'=\"x\"&1"), rows.stream().map(row -> row.getField(1)).toList());
     }
   }
 
   @Test
-  void noIdBreaksOutOfItsLiteral() throws IOException {
+  void noCellOfTheSpreadsheetIsAFormulaAndEveryIdComesBack() throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     String characters = "=+-@\"';,\t\r\n &(a1";
     List<String> ids = new ArrayList<>();
@@ -56,9 +60,8 @@ class CopiesTest {
       assertEquals(ids.size(), cells.size());
       for (int row = 0; row < ids.size(); row++) {
         String cell = cells.get(row);
-        boolean literal = cell.matches("=\"[^\";\\p{Cntrl}]*\"");
-        String id = ids.get(row);
-        assertEquals(literal ? "=\"" + id + '"' : Cells.inert(id), cell);
+        assertTrue(cell.startsWith("'") && !FORMULA.matcher(cell).find(), cell);
+        assertEquals("x" + ids.get(row), Cells.exact("x" + cell.substring(1)));
       }
     }
   }
