@@ -1,5 +1,6 @@
 package org.crosscut.ledger;
 
+import org.crosscut.ledger.store.HeapWatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ public final class Ledger implements AutoCloseable {
   private final int memtableRows;
   private final Stamper stamper;
   private volatile LedgerState state;
+  private HeapWatch heapWatch = HeapWatch.NONE;
 
   /** {@code folder} must be on the file system that holds the checkpoints. */
   public Ledger(Path folder, List<String> banks, int bank) {
@@ -59,6 +61,7 @@ public final class Ledger implements AutoCloseable {
     try {
       for (Batch batch : decoded.batches()) {
         state.apply(position, decoded.stamp(), batch).writeReply(reply);
+        heapWatch.check(heapBytes(), heapBytes());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -172,6 +175,11 @@ public final class Ledger implements AutoCloseable {
     return state.heapBytes();
   }
 
+  /** Has the watch hear of {@link #heapBytes} from now on, before a restore has taken it all. */
+  public synchronized void watchHeap(HeapWatch watch) {
+    heapWatch = watch;
+  }
+
   /** Links or writes immutable files into the folder. Making them durable is the caller's job. */
   public synchronized void checkpoint(Path folder) {
     try {
@@ -187,7 +195,7 @@ public final class Ledger implements AutoCloseable {
     LedgerState restored = emptyState();
     try {
       if (folder != null) {
-        restored.restore(folder);
+        restored.restore(folder, heapWatch);
       }
       state = restored;
       stamper.applied(state.provenUpTo(), state.provenUpTo());

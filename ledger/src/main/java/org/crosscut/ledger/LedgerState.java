@@ -1,5 +1,6 @@
 package org.crosscut.ledger;
 
+import org.crosscut.ledger.store.HeapWatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -223,7 +224,7 @@ final class LedgerState implements AutoCloseable {
   }
 
   /** Fills a new state from a checkpoint. */
-  void restore(Path folder) throws IOException {
+  void restore(Path folder, HeapWatch watch) throws IOException {
     byte[] sealed = Files.readAllBytes(folder.resolve(MANIFEST_FILE));
     int version = Math.clamp(Envelope.version(sealed), 1, VERSION);
     ByteReader manifest = Envelope.read(FORMAT, version, sealed);
@@ -234,7 +235,7 @@ final class LedgerState implements AutoCloseable {
     }
     totals = PeerTotals.read(manifest);
     window.read(manifest, version);
-    accounts.restore(scratch, folder, manifest);
+    accounts.restore(scratch, folder, manifest, watch);
     keys.restore(folder, manifest, version);
     pairs.restore(folder, manifest);
     for (int left = manifest.readVarInt(); left > 0; left--) {

@@ -41,6 +41,7 @@ public final class BankNode {
     if (config.self().voter()) {
       Ledger ledger =
           node.own(new Ledger(node.path("ledger"), config.banks(), config.siteNumber()));
+      LeastHeap.guard(node, ledger);
       // Release 0.2 kept a round's ids here, and may have been stopped during one.
       Disk.deleteTree(node.path("spill"));
       SharedCurrency currency = new SharedCurrency(config, ledger);

@@ -55,6 +55,12 @@ final class HeapRoom {
     return room;
   }
 
+  /** A heap in which a ledger of this size could grow by a tenth before the alert. */
+  static long ampleHeapBytes(long ledgerBytes) {
+    long bytes = (long) ((1.1 * ledgerBytes / ALERT_SHARE + FIXED_BYTES) / LEDGERS_SHARE);
+    return Math.ceilDiv(bytes, FIXED_BYTES) * FIXED_BYTES;
+  }
+
   void learn(String voter, long heapBytes) {
     heaps.put(voter, heapBytes);
   }
@@ -82,12 +88,13 @@ final class HeapRoom {
 
   private String figures() {
     Map.Entry<String, Long> smallest = smallest();
-    return "account ids take %d MiB of the %d that they may in the %d MiB heap of %s; restart the voters with a larger heap"
+    return "account ids take %d MiB of the %d that they may in the %d MiB heap of %s; restart the voters with -Xmx%dm or more"
         .formatted(
             ledgerBytes.getAsLong() >> 20,
             limitBytes() >> 20,
             smallest.getValue() >> 20,
-            smallest.getKey());
+            smallest.getKey(),
+            ampleHeapBytes(ledgerBytes.getAsLong()) >> 20);
   }
 
   private void askOthers(Node node) {

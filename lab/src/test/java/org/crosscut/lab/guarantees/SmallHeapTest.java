@@ -1,5 +1,13 @@
 package org.crosscut.lab.guarantees;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.nio.file.Files;
+import org.crosscut.cluster.LocalCluster.Lifetime;
+import org.crosscut.cluster.LocalCluster;
+import org.crosscut.client.http.RoundRequest;
+import org.crosscut.client.Failure;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -30,7 +38,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 
-/** Nothing that clients send kills a voter, though it has a heap of only 256 MiB. */
+/** Nothing that clients send or ask for kills a voter, though it has a heap of only 256 MiB. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SmallHeapTest {
   private static final String VOTER = "bank0-1";
@@ -88,6 +96,49 @@ class SmallHeapTest {
     assertTrue(status.ready());
     assertFalse(status.healthy());
     assertEquals("memory", status.troubles().getFirst().kind());
+  }
+
+  @Test
+  @Order(3)
+  void aRoundThatDoesNotFitIsRefusedBeforeAnyRankRunsAndKillsNoVoter() throws IOException {
+    LocalCluster cluster = scene.cluster();
+    var before = cluster.nodes().stream().map(cluster::process).toList();
+    cluster.awaitHealthy(Duration.ofSeconds(60));
+
+    Failure refusal =
+        assertThrows(Failure.class, () -> scene.client().round(RoundRequest.of(10), Reporter.SILENT));
+
+    String reason = String.valueOf(refusal.getMessage());
+    Matcher needs =
+        Pattern.compile("memory: (\\w+) needs \\d+ more workers with \\d+ MiB of heap, or \\d+ MiB")
+            .matcher(reason);
+    assertTrue(needs.find(), reason);
+    // It fits neither site, and either may say so first.
+    for (String node : cluster.nodes()) {
+      assertFalse(Files.readString(cluster.log(node)).contains(" runs on ["), node);
+    }
+    assertEquals(before, cluster.nodes().stream().map(cluster::process).toList());
+    assertTrue(bank.status(VOTER).orElseThrow().ready());
+  }
+
+  @Test
+  @Order(4)
+  void aVoterStartedWithTooLittleHeapSaysWhatItNeedsAndThatIsEnough() {
+    scene.cluster().kill(VOTER);
+    Failure end = assertThrows(Failure.class, () -> startWith("-Xmx96m"));
+    Matcher advice = Pattern.compile("heap of 96 MiB.*(-Xmx\\d+m)").matcher(String.valueOf(end.getMessage()));
+    assertTrue(advice.find(), end.getMessage());
+
+    startWith(advice.group(1));
+    assertEquals(List.of(), bank.status(VOTER).orElseThrow().troubles());
+  }
+
+  /** Closing the scene ends this process too. */
+  private static void startWith(String heap) {
+    Path folder = scene.cluster().folder().path();
+    try (LocalCluster same = LocalCluster.at(folder, Lifetime.DETACHED, "-Xms64m", heap)) {
+      same.start(VOTER, Reporter.SILENT);
+    }
   }
 
   private static Request uuids(int seed, int rows) {

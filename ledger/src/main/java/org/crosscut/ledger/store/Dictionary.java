@@ -181,10 +181,17 @@ public final class Dictionary {
 
   /** Fills a new dictionary from a checkpoint. */
   public void restore(Scratch scratch, Path folder, ByteReader manifest) throws IOException {
-    for (int left = manifest.readVarInt(); left > 0; left--) {
+    restore(scratch, folder, manifest, HeapWatch.NONE);
+  }
+
+  /** The same, telling the watch after each page what those so far will take with their index. */
+  public void restore(Scratch scratch, Path folder, ByteReader manifest, HeapWatch watch) throws IOException {
+    for (int all = manifest.readVarInt(); pages.length < all; ) {
       Page page = Page.read(scratch.adopt(folder, manifest.readString()));
       addPage(page);
       size = Math.addExact(size, page.size());
+      long heldBytes = fullPagesBytes + page.heapBytes() + Index.heapBytes(size);
+      watch.check(heldBytes, heldBytes / pages.length * all);
     }
     index = new Index(size, this::hashes);
     for (int first = 0; first < size; ) {

@@ -1,5 +1,6 @@
 package org.crosscut.ledger.store;
 
+import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
@@ -32,13 +33,16 @@ final class Index {
   Index(int expected, Function<int[], long[]> hashesOf) {
     this.hashesOf = hashesOf;
     for (int stripe = 0; stripe < sizes.length; stripe++) {
-      int length = FIRST_SLOTS + stripe % FIRST_SLOTS;
-      while (capacity(length) < expected >> STRIPE_BITS) {
-        length = grown(length);
-      }
+      int length = length(stripe, expected);
       stripes.set(stripe, new int[length]);
       allSlots += length;
     }
+  }
+
+  /** Of a new index with room for so many records. */
+  static long heapBytes(int records) {
+    return Integer.BYTES
+        * IntStream.range(0, 1 << STRIPE_BITS).mapToLong(stripe -> length(stripe, records)).sum();
   }
 
   long heapBytes() {
@@ -103,6 +107,14 @@ final class Index {
       at = next(at, slots);
     }
     slots[at] = ((int) hash & ~numberMask(slots.length)) | (id + 1);
+  }
+
+  private static int length(int stripe, int records) {
+    int length = FIRST_SLOTS + stripe % FIRST_SLOTS;
+    while (capacity(length) < records >> STRIPE_BITS) {
+      length = grown(length);
+    }
+    return length;
   }
 
   private static int grown(int length) {
