@@ -16,8 +16,11 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Reporter;
@@ -154,13 +157,63 @@ class FilesTest {
   }
 
   @Test
-  void undatedPaymentsThatRecurAmongNewOnesAreNew() throws IOException {
-    String orders = "east,n1,east,n2,1\neast,n1,east,n3,1\neast,n1,east,n4,1\neast,n1,east,n5,1";
-    succeed(
-        "ingest", cluster, write("n1.csv", "", "east,n6,east,n7,1", orders, "east,n6,east,n8,1"));
-    succeed(
-        "ingest", cluster, write("n2.csv", "", "east,n7,east,n6,1", orders, "east,n8,east,n6,1"));
-    assertAdded(12);
+  void aFewUndatedPaymentsThatRecurAmongNewOnesAreNewAndManyAreInDoubt() throws IOException {
+    String orders = payments("n", 0, 4, "");
+    String first = payments("n", 100, 150, "") + orders + payments("n", 150, 200, "");
+    succeed("ingest", cluster, write("n1.csv", "", first));
+    succeed("ingest", cluster, write("n2.csv", "", orders + payments("n", 200, 300, "")));
+    Path few = write("n3.csv", "", payments("n", 300, 302, "") + orders);
+    refuse("--load-id", "ingest", cluster, few);
+    succeed("ingest", cluster, few, "--load-id", "third");
+    assertAdded(214);
+  }
+
+  @Test
+  void anyExcerptOfALoadIsRefusedUnlessItsRowsAreOfOtherDays() throws IOException {
+    succeed("ingest", cluster, write("all.csv", ",day", payments("e", 0, 5000, ",01/03/2026")));
+    for (String day : List.of(",01/03/2026", ",1/3/2026 10:15", ",2026-03-01", ",")) {
+      for (int rows : List.of(1, 20)) {
+        Path part = write("part.csv", ",day", payments("e", 1200, 1200 + rows, day));
+        refuse("all.csv, which ", "ingest", cluster, part);
+      }
+    }
+    succeed("ingest", cluster, write("next.csv", ",day", payments("e", 1200, 1220, ",01/04/2026")));
+    assertAdded(5020);
+  }
+
+  @Test
+  void anUndatedOverlapIsRefusedInAnyOrder() throws IOException {
+    succeed("ingest", cluster, write("week.csv", "", shuffled(payments("o", 1000, 2000, ""))));
+    for (int[] rows : new int[][] {{1800, 2800}, {1500, 1510}, {0, 30_000}}) {
+      Path other = write("other.csv", "", shuffled(payments("o", rows[0], rows[1], "")));
+      refuse("shares rows with", "ingest", cluster, other);
+    }
+    assertAdded(1000);
+  }
+
+  @Test
+  void aStatementDrawnFromManyLoadsIsRefused() throws IOException {
+    StringBuilder statement = new StringBuilder();
+    for (int from = 0; from < 40; from += 10) {
+      succeed("ingest", cluster, write(from + ".csv", "", payments("t", from, from + 10, "")));
+      statement.append(payments("t", from + 5, from + 6, ""));
+    }
+    refuse("3 more in other loads", "ingest", cluster, write("one.csv", "", statement.toString()));
+    assertAdded(40);
+  }
+
+  /** Lines that both banks own, each of another pair. */
+  private static String payments(String prefix, int from, int to, String more) {
+    return IntStream.range(from, to)
+        .mapToObj(row -> (row % 2 == 0 ? "east," : "west,") + prefix + row)
+        .map(payer -> "%s,%s,%s,1%s\n".formatted(payer, payer.substring(0, 4), prefix, more))
+        .collect(joining());
+  }
+
+  private static String shuffled(String lines) {
+    List<String> rows = new ArrayList<>(lines.lines().toList());
+    Collections.shuffle(rows, new SplittableRandom(1));
+    return String.join("\n", rows);
   }
 
   private Path stretch(int from, int to, String day) throws IOException {

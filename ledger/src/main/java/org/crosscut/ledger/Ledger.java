@@ -1,6 +1,5 @@
 package org.crosscut.ledger;
 
-import org.crosscut.ledger.store.HeapWatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.ledger.store.HeapWatch;
 import org.crosscut.ledger.store.Scratch;
 import org.jspecify.annotations.Nullable;
 

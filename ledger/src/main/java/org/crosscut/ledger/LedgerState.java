@@ -1,6 +1,5 @@
 package org.crosscut.ledger;
 
-import org.crosscut.ledger.store.HeapWatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.ledger.store.Dictionary;
+import org.crosscut.ledger.store.HeapWatch;
 import org.crosscut.ledger.store.PairStore;
 import org.crosscut.ledger.store.Scratch;
 import org.jspecify.annotations.Nullable;

@@ -15,7 +15,7 @@ import java.util.List;
  */
 public record Load(String id, String note, long beganMillis, long position, List<Rows> saved) {
   private static final int MAX_ID_CHARS = 64;
-  private static final int MAX_NOTE_CHARS = 3072;
+  private static final int MAX_NOTE_CHARS = 4096;
 
   /** A range of a load's rows, with both ends, counted from 1. It may be empty. */
   public record Rows(long first, long last) {

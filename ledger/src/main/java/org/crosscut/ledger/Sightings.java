@@ -14,4 +14,6 @@ import java.util.Map;
  * @param oldAmong those between such accounts that may be one of their pair's several payments
  */
 public record Sightings(
-    Map<String, List<Integer>> byLoad, List<Integer> oldAlone, List<Integer> oldAmong) {}
+    Map<String, List<Integer>> byLoad, List<Integer> oldAlone, List<Integer> oldAmong) {
+  public static final Sightings NONE = new Sightings(Map.of(), List.of(), List.of());
+}

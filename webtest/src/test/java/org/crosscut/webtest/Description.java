@@ -45,8 +45,8 @@ record Description(JsonNode document) {
     /** A request that succeeds on the published cluster, except that a round's has no k. */
     Request example() {
       if (method.equals("POST")) {
-        return path.equals("/v1/transfers")
-            ? Published.batch("example", "bank0,self,bank0,self,1")
+        return text.path("requestBody").path("content").has("text/csv")
+            ? exampleBatch()
             : Request.postJson(path.replace("{id}", "1"), Map.of());
       }
       String filled =
@@ -54,6 +54,11 @@ record Description(JsonNode document) {
               .replace("{file}", "main.js")
               .replace("{account}", "007");
       return Request.get(filled.endsWith("/accounts") ? filled + "?account=007" : filled);
+    }
+
+    private Request exampleBatch() {
+      Request batch = Published.batch("example", "bank0,self,bank0,self,1");
+      return new Request(path, batch.headers(), batch.body(), batch.timeout());
     }
 
     private boolean matches(Request request) {

@@ -69,6 +69,7 @@ public final class BankNode {
       intake.replayFrom(ledger, () -> room.refusal().isPresent());
       currency.start(node, intake);
       TransferRoutes.add(api, intake);
+      TransferRoutes.addSearch(api, voter, ledger);
       new AccountRoutes(voter, servedClusterings, tables).add(api);
       ReconciliationRoutes.add(api, voter, ledger);
       LossRoutes.add(api, voter, role);

@@ -45,7 +45,8 @@ final class LeastHeap implements HeapWatch {
 
   /** Call it before the log starts. */
   static void guard(Node node, Ledger ledger) {
-    LeastHeap least = new LeastHeap(node.config().name(), node.path("ledger").resolve("heap-bytes"));
+    LeastHeap least =
+        new LeastHeap(node.config().name(), node.path("ledger").resolve("heap-bytes"));
     ledger.watchHeap(least);
     node.repeat("heap-note", NOTE_EVERY, () -> least.note(ledger.heapBytes()));
   }

@@ -4,7 +4,8 @@
  * and store their labels by {@code VoterCalls}, which each voter's {@code VoterService} answers
  * through a {@code Throttle}. {@code Handover} stores the hub's outcome.
  *
- * <p>{@code HeapRoom} stops ingest before the ledger outgrows a voter, and {@code LeastHeap} ends one that is started too small for it. {@code LedgerMarks} compares
- * the ledger with what the hub has witnessed under a {@code WatermarkSeal}.
+ * <p>{@code HeapRoom} stops ingest before the ledger outgrows a voter, and {@code LeastHeap} ends
+ * one that is started too small for it. {@code LedgerMarks} compares the ledger with what the hub
+ * has witnessed under a {@code WatermarkSeal}.
  */
 package org.crosscut.bank.node;

@@ -42,7 +42,10 @@ final class Copies {
       copy.writeRecord(BYTE_ORDER_MARK + "bank", "account", rows.next().getField(2));
       rows.forEachRemaining(row -> {
         String bank = row.getField(0);
-        copy.writeRecord(Character.isLetter(bank.charAt(0)) ? bank : text(bank), text(row.getField(1)), row.getField(2));
+        copy.writeRecord(
+            Character.isLetter(bank.charAt(0)) ? bank : text(bank),
+            text(row.getField(1)),
+            row.getField(2));
       });
     }
   }

@@ -1,5 +1,6 @@
 package org.crosscut.client.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
@@ -48,6 +49,7 @@ final class Filling implements AutoCloseable {
   private final List<Batcher> batchers;
   private final Fingerprint fingerprint;
   private final RowDigests digests = new RowDigests();
+  private final Sample sample = new Sample();
   private final Exporter.Tally dealings;
   private boolean guessed;
   private long owned;
@@ -100,6 +102,10 @@ final class Filling implements AutoCloseable {
     count(transfer.fromBank(), transfer.toBank());
     if (file.owns(transfer)) {
       batchers.get(transfer.fromBank()).add(transfer);
+      long digest = fingerprint.lastRow() + fingerprint.lastDay();
+      if (sample.wants(digest)) {
+        sample.add(digest, transfer, fingerprint.lastDate());
+      }
     }
     if (file.mirrors(transfer)) {
       batchers.get(transfer.toBank()).add(transfer);
@@ -112,6 +118,11 @@ final class Filling implements AutoCloseable {
     count(fromBank, toBank);
     if (file.owns(fromBank)) {
       batchers.get(fromBank).addLine(text, from, to);
+      if (sample.wants(fingerprint.lastRow())) {
+        String[] fields = new String(text, from, to - from, UTF_8).split(",", -1);
+        Transfer transfer = new Transfer(fromBank, fields[1], toBank, fields[3], fields[4]);
+        sample.add(fingerprint.lastRow(), transfer, 0);
+      }
     }
     if (file.mirrors(fromBank, toBank)) {
       batchers.get(toBank).addLine(text, from, to);
@@ -180,6 +191,14 @@ final class Filling implements AutoCloseable {
     } finally {
       own.forEach(Spool::close);
     }
+  }
+
+  Sample sample() {
+    return sample;
+  }
+
+  boolean hasLoadId() {
+    return !loadId.isEmpty();
   }
 
   long owned() {

@@ -56,6 +56,7 @@ final class Fingerprint {
   private final Map<Long, Sums> atStops = new HashMap<>();
   private final Digests digests = new Digests();
   private final IntArrayList openings = new IntArrayList();
+  private final Days.Tally days = new Days.Tally();
   private long rows;
   private long transfers;
   private long order;
@@ -65,6 +66,7 @@ final class Fingerprint {
   private long lastRow;
   private long lastOthers;
   private long lastDay;
+  private int lastDate;
   private int dateField = -1;
   private long dateForm;
 
@@ -106,6 +108,10 @@ final class Fingerprint {
       findDate(otherValues);
     }
     lastDay = dateField < 0 ? 0 : Hashing.mix(row, dayOf(otherValues[dateField]).hashCode());
+    if (dateField >= 0) {
+      lastDate = Days.of(otherValues[dateField]);
+      days.add(lastDate);
+    }
     long othersBefore = others;
     for (String value : otherValues) {
       if (!value.isEmpty()) {
@@ -150,6 +156,11 @@ final class Fingerprint {
   /** The same, with only its day; 0 if rows have none. */
   long lastDay() {
     return lastDay;
+  }
+
+  /** The last row's day by {@link Days#of}; 0 if rows have none. */
+  int lastDate() {
+    return lastDate;
   }
 
   /** Adds one of {@link org.crosscut.client.input.PlainLines}. */
@@ -217,6 +228,7 @@ final class Fingerprint {
         List.copyOf(openings),
         landmarks,
         dateForm,
-        exporter);
+        exporter,
+        dateField < 0 ? Days.UNKNOWN : days.days());
   }
 }

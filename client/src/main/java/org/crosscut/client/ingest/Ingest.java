@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
@@ -22,10 +23,14 @@ import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.ledger.Holdings;
 import org.crosscut.ledger.Load;
+import org.crosscut.ledger.Sightings;
 
 /** An INPUT whose every row has been checked, and which can now be sent. */
 public final class Ingest implements AutoCloseable {
   private static final Request HOLDINGS = Request.get("/v1/loads");
+
+  /** A search reads up to half of what a bank keeps of its files. */
+  private static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(5);
 
   private final List<String> banks;
   private final List<Spool> spools;
@@ -166,14 +171,64 @@ public final class Ingest implements AutoCloseable {
     file.banks().forEach(bank -> loads.put(bank, Objects.requireNonNull(held.get(bank)).loads()));
     Planner planner = file.planner(loads.values().stream().flatMap(List::stream).toList(), resume);
     List<Sender> senders = new ArrayList<>();
-    List<String> remarks = new ArrayList<>();
+    List<Planner.Plan> plans = new ArrayList<>();
     loads.forEach((bank, known) -> {
       Planner.Plan plan = planner.plan(banks.get(bank), spoolOf(bank).rows(), known);
       senders.add(new Sender(cluster.site(banks.get(bank)), spoolOf(bank), currency, plan.steps()));
-      remarks.add(plan.remark());
+      plans.add(plan);
     });
-    remarks.stream().filter(remark -> !remark.isEmpty()).findFirst().ifPresent(reporter::note);
+    Stream<String> remarks =
+        plans.stream().anyMatch(Planner.Plan::continues)
+            ? plans.stream().map(Planner.Plan::remark)
+            : Stream.of(compareSample(file, planner, cluster, held));
+    remarks.filter(remark -> !remark.isEmpty()).findFirst().ifPresent(reporter::note);
     return senders;
+  }
+
+  /**
+   * Refuses a new file of which banks have seen too much, and returns a remark if they have seen
+   * some.
+   */
+  private String compareSample(
+      Filling file, Planner planner, ClusterClient cluster, Map<Integer, Holdings> held) {
+    List<Integer> upgraded =
+        file.banks().stream()
+            .filter(bank -> Objects.requireNonNull(held.get(bank)).oldKeys() != null)
+            .toList();
+    if (upgraded.stream()
+        .anyMatch(
+            bank -> hasOldKey(cluster, bank, spoolOf(bank).firstKeys(Sender.BATCHES_IN_FLIGHT)))) {
+      return "";
+    }
+    Resemblance resemblance = new Resemblance(planner.file());
+    file.sample()
+        .rows()
+        .forEach((bank, rows) -> {
+          List<Earlier> suspects = planner.suspects(Objects.requireNonNull(held.get(bank)).loads());
+          Sightings seen =
+              suspects.isEmpty() && !upgraded.contains(bank)
+                  ? Sightings.NONE
+                  : search(cluster, bank, rows);
+          resemblance.add(banks.get(bank), rows, seen, suspects);
+        });
+    if (!file.hasLoadId()) {
+      resemblance.refuseIfOld();
+    }
+    return resemblance.judge();
+  }
+
+  private Sightings search(ClusterClient cluster, int bank, List<Sample.Row> rows) {
+    List<Batcher.Batch> one = new ArrayList<>();
+    Batcher batcher = new Batcher(banks, one::add);
+    rows.forEach(row -> batcher.add(row.transfer()));
+    batcher.flush();
+    Request request =
+        new Request(
+            "/v1/loads/search",
+            Map.of("Content-Type", "text/csv"),
+            one.getFirst().csv(),
+            SEARCH_TIMEOUT);
+    return cluster.site(banks.get(bank)).send(request).orFail().as(Sightings.class);
   }
 
   /** Banks tell each other their currency within seconds. Until then, ask those that we can. */

@@ -16,6 +16,7 @@ import org.crosscut.client.ingest.Fingerprint.Sums;
  * @param openings digests of its first 1, 2, 4... rows, with their other columns
  * @param landmarks see {@link RowDigests}
  * @param dateForm a digest of how its first row writes its date; 0 if it has none
+ * @param days those of its rows
  */
 record KnownFile(
     String path,
@@ -27,7 +28,8 @@ record KnownFile(
     List<Integer> openings,
     List<Long> landmarks,
     long dateForm,
-    Exporter exporter) {
+    Exporter exporter,
+    Days days) {
 
   long rows() {
     return sums.rows();
@@ -36,6 +38,11 @@ record KnownFile(
   /** Whether its rows have dates, so that equal rows cannot be of another night. */
   boolean dated() {
     return dateForm != 0;
+  }
+
+  /** Whether a row of this file, with that day, may be one of the other's. */
+  boolean mayShareDay(int day, KnownFile other) {
+    return !dated() || dateForm != other.dateForm || other.days.mayHave(day);
   }
 
   /** Whether the two may be two banks' views of the same transfers, and not two nights'. */

@@ -15,22 +15,26 @@ import org.crosscut.ledger.Load;
  * What {@code ingest} leaves at a bank with each {@link Load}.
  *
  * <pre>
- * Note = "file1:" base64url(path:string loadId:u64 spelling:u64 Sums firstRow:u64 lastRow:u64
- *                           openings:ints landmarks:longs dateForm:u64 Exporter
+ * Note = "file2:" base64url(path:string loadId:u64 spelling:u64 Sums firstRow:u64 lastRow:u64
+ *                           openings:ints landmarks:longs dateForm:u64 Exporter days:longs
  *                           bankRows:varint first:varint last:varint)
  * Sums = rows:varint transfers:u64 order:u64 others:u64 form:u64
  * Exporter = banks:u64 guessed:u8 dealings:longs
  * </pre>
  *
+ * <p>A note that begins "file1:" has no days.
+ *
  * @param bankRows how many of the file's rows are for this bank, which numbers only those
  * @param own the ones that this load saves; an earlier load had saved the rest before it began
  */
 record Note(KnownFile file, long bankRows, Load.Rows own) {
-  private static final String PREFIX = "file1:";
+  private static final String PREFIX = "file2:";
+  private static final String FIRST_PREFIX = "file1:";
 
   /** Empty if another program made the load. */
   static Optional<Note> of(Load load) {
-    if (!load.note().startsWith(PREFIX)) {
+    boolean first = load.note().startsWith(FIRST_PREFIX);
+    if (!first && !load.note().startsWith(PREFIX)) {
       return Optional.empty();
     }
     var in = new ByteReader(Base64.getUrlDecoder().decode(load.note().substring(PREFIX.length())));
@@ -45,7 +49,8 @@ record Note(KnownFile file, long bankRows, Load.Rows own) {
             Arrays.stream(in.readInts()).boxed().toList(),
             readLongs(in),
             in.readLong(),
-            new Exporter(in.readLong(), in.readBoolean(), readLongs(in)));
+            new Exporter(in.readLong(), in.readBoolean(), readLongs(in)),
+            first ? Days.UNKNOWN : new Days(readLongs(in)));
     return Optional.of(
         new Note(file, in.readVarLong(), new Load.Rows(in.readVarLong(), in.readVarLong())));
   }
@@ -63,6 +68,7 @@ record Note(KnownFile file, long bankRows, Load.Rows own) {
     Exporter exporter = file.exporter();
     out.writeLong(file.dateForm()).writeLong(exporter.banks()).writeBoolean(exporter.guessed());
     writeLongs(out, exporter.dealings());
+    writeLongs(out, file.days().words());
     out.writeVarLong(bankRows).writeVarLong(own.first()).writeVarLong(own.last());
     HexFormat hex = HexFormat.of();
     String id =

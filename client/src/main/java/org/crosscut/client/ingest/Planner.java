@@ -1,7 +1,5 @@
 package org.crosscut.client.ingest;
 
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -24,11 +22,12 @@ import org.crosscut.ledger.Load.Rows;
  * or its last. Their other columns then decide. With other values of the same form, they are
  * another night's. With equal values, they are saved already, if the path is the same or the file
  * has grown and has dates, or is a re-saved copy. Anything else is in doubt, and refused unless the
- * user says to resume. A file that shares rows with a load in any other way is refused, if that
- * shows.
+ * user says to resume. A file that shares rows with a load in any other way is refused, if the
+ * load's landmarks show that. What they miss is left to {@link Resemblance}.
  */
 final class Planner {
   private static final String IF_NEW = "If they are new transfers, give a new --load-id.";
+  static final String WAYS_ON = "Leave out the rows that are saved. " + IF_NEW;
 
   /** Rows to save as part of a load. Each step must be done before the next begins. */
   record Step(Load load, List<Rows> rows) {}
@@ -37,18 +36,9 @@ final class Planner {
    * What to send to one bank.
    *
    * @param remark says which earlier load the file extends, or is empty
+   * @param continues whether the file is an earlier load, or extends one
    */
-  record Plan(List<Step> steps, String remark) {}
-
-  private record Earlier(Load load, Note note) {
-    KnownFile file() {
-      return note.file();
-    }
-
-    List<Rows> missing() {
-      return load.missing(note.own());
-    }
-  }
+  record Plan(List<Step> steps, String remark, boolean continues) {}
 
   /** An earlier load, and the sums of the rows of this file that have the same transfers. */
   private record Match(Earlier earlier, Sums here, boolean atEnd) {
@@ -119,7 +109,18 @@ final class Planner {
       }
     }
     return best.map(match -> continuing(bank, bankRows, match))
-        .orElseGet(() -> new Plan(List.of(own(bankRows, new Rows(1, bankRows))), ""));
+        .orElseGet(() -> new Plan(List.of(own(bankRows, new Rows(1, bankRows))), "", false));
+  }
+
+  /** The loads whose rows would count twice if they were in the file. */
+  List<Earlier> suspects(List<Load> loads) {
+    return comparable(loads).stream()
+        .filter(earlier -> matches(earlier).noneMatch(Match::isAnotherNight))
+        .toList();
+  }
+
+  KnownFile file() {
+    return file;
   }
 
   private List<Earlier> comparable(List<Load> loads) {
@@ -165,9 +166,7 @@ final class Planner {
   }
 
   private Failure overlapping(String how, String bank, Earlier earlier) {
-    return new Failure(
-        "%s %s %s. Leave out the rows that are saved. %s"
-            .formatted(file.path(), how, describe(bank, earlier), IF_NEW));
+    return new Failure("%s %s %s. %s".formatted(file.path(), how, earlier.describe(bank), WAYS_ON));
   }
 
   private Failure twoExports(String bank, Earlier earlier) {
@@ -179,7 +178,7 @@ final class Planner {
     return new Failure(
         ("%s has the same transfers between two banks as %s. If the files are those banks'"
                 + " exports, they would count twice. %s %s")
-            .formatted(file.path(), describe(bank, earlier), remedy, IF_NEW));
+            .formatted(file.path(), earlier.describe(bank), remedy, IF_NEW));
   }
 
   private Plan continuing(String bank, long bankRows, Match match) {
@@ -189,7 +188,7 @@ final class Planner {
             .formatted(
                 file.path(),
                 match.here.rows() == 1 ? "the row" : "the %,d rows".formatted(match.here.rows()),
-                describe(bank, earlier));
+                earlier.describe(bank));
     if (!resume && !isCertain(match)) {
       throw new Failure(
           "%s %s If they are the same ones, --resume adds only what is missing."
@@ -202,9 +201,9 @@ final class Planner {
             overlap
                 + " That load was interrupted, and its rows have moved. First ingest it again.");
       }
-      steps.add(new Step(earlier.load, earlier.missing()));
+      steps.add(new Step(earlier.load(), earlier.missing()));
     }
-    long before = earlier.note.bankRows();
+    long before = earlier.note().bankRows();
     boolean grown = match.here.rows() < file.rows();
     // Even with no new rows for it, a bank must learn of this file: the next may extend it.
     if (grown) {
@@ -214,16 +213,10 @@ final class Planner {
               bankRows,
               newAtStart ? new Rows(1, bankRows - before) : new Rows(before + 1, bankRows)));
     }
-    return new Plan(steps, grown ? overlap + " Only its other rows are added." : "");
+    return new Plan(steps, grown ? overlap + " Only its other rows are added." : "", true);
   }
 
   private Step own(long bankRows, Rows rows) {
     return new Step(new Note(file, bankRows, rows).newLoad(), List.of(rows));
-  }
-
-  private static String describe(String bank, Earlier earlier) {
-    Instant began = Instant.ofEpochMilli(earlier.load.beganMillis());
-    return "%s, which %s saved at %s"
-        .formatted(earlier.file().path(), bank, began.truncatedTo(ChronoUnit.SECONDS));
   }
 }

@@ -34,6 +34,9 @@ final class RowDigests implements AutoCloseable {
 
   private static final int UNDATED_ROWS_THAT_SHOW = 3;
 
+  /** More undated landmarks than one in this many are too many to be payments that recur. */
+  private static final int LANDMARKS_THAT_RECUR = 3;
+
   private final FileChannel file = Spool.namelessFile();
   private final ByteBuffer pending = ByteBuffer.allocate(1 << 16).order(ByteOrder.nativeOrder());
 
@@ -52,7 +55,8 @@ final class RowDigests implements AutoCloseable {
 
   /**
    * Which of these files this one shares rows with. Dated rows count wherever they are. Others may
-   * be payments that recur, and count only if the files agree wherever they would overlap.
+   * be payments that recur, and count only if they are many, or if the files agree wherever they
+   * would overlap.
    */
   Set<KnownFile> overlapping(Collection<KnownFile> others) {
     LongSet sought = new LongOpenHashSet();
@@ -74,9 +78,10 @@ final class RowDigests implements AutoCloseable {
     Set<KnownFile> found = new HashSet<>();
     for (KnownFile other : others) {
       long seen = other.landmarks().stream().distinct().filter(firstSeen::containsKey).count();
+      int many = Math.max(UNDATED_ROWS_THAT_SHOW, other.landmarks().size() / LANDMARKS_THAT_RECUR);
       if (other.dated()
           ? seen >= DATED_ROWS_THAT_SHOW
-          : linesUp(rows, other, firstSeen) || linesUp(rows, other, lastSeen)) {
+          : seen >= many || linesUp(rows, other, firstSeen) || linesUp(rows, other, lastSeen)) {
         found.add(other);
       }
     }

@@ -1,8 +1,7 @@
 package org.crosscut.client.export;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import java.util.regex.Pattern;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import blue.strategic.parquet.ParquetReader;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.crosscut.ledger.rows.Cells;
 import org.junit.jupiter.api.BeforeEach;

@@ -2,6 +2,8 @@ package org.crosscut.lab.guarantees;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.crosscut.base.Weighting;
+import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.export.Export;
@@ -78,6 +81,7 @@ class ReleasedDataTest {
         Request again = Request.transfers(String.valueOf(key.getFileName()), POSTED);
         assertEquals(Files.readString(key), scene.client().site("bank0").send(again).text());
       }
+      assertIsRefusedWithoutItsKeys(zip, scene, "night2");
       assertSavedBefore(zip, scene, "night2");
       assertSavedBefore(zip, scene, "night3");
       Manifest next = assertNextRoundHoldsAll(zip, scene);
@@ -131,6 +135,20 @@ class ReleasedDataTest {
   private void assertSavedBefore(FileSystem zip, Scene scene, String load) throws IOException {
     try (Ingest again = Ingest.check(input(zip, load), "", Reporter.SILENT)) {
       assertEquals(again.rows(), again.send(scene.client()).savedBefore(), load);
+    }
+  }
+
+  /** Half of a file has other keys than the whole, as if the release had forgotten them. */
+  private void assertIsRefusedWithoutItsKeys(FileSystem zip, Scene scene, String load)
+      throws IOException {
+    List<String> lines = Files.readAllLines(zip.getPath(load, "bank0.csv"));
+    Path half = Files.write(folder.resolve("bank0.csv"), lines.subList(0, lines.size() / 2));
+    TransferInput input = TransferInput.open(half, InputOptions.DEFAULT, Scene.BANKS);
+    try (Ingest again = Ingest.check(input, "", Reporter.SILENT)) {
+      String refusal =
+          String.valueOf(
+              assertThrows(Failure.class, () -> again.send(scene.client())).getMessage());
+      assertTrue(refusal.contains("before the upgrade"), refusal);
     }
   }
 

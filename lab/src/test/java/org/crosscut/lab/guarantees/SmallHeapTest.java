@@ -1,33 +1,33 @@
 package org.crosscut.lab.guarantees;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.nio.file.Files;
-import org.crosscut.cluster.LocalCluster.Lifetime;
-import org.crosscut.cluster.LocalCluster;
-import org.crosscut.client.http.RoundRequest;
-import org.crosscut.client.Failure;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
+import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.cluster.LocalCluster;
+import org.crosscut.cluster.LocalCluster.Lifetime;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.NodeStatus;
@@ -106,7 +106,8 @@ class SmallHeapTest {
     cluster.awaitHealthy(Duration.ofSeconds(60));
 
     Failure refusal =
-        assertThrows(Failure.class, () -> scene.client().round(RoundRequest.of(10), Reporter.SILENT));
+        assertThrows(
+            Failure.class, () -> scene.client().round(RoundRequest.of(10), Reporter.SILENT));
 
     String reason = String.valueOf(refusal.getMessage());
     Matcher needs =
@@ -126,7 +127,8 @@ class SmallHeapTest {
   void aVoterStartedWithTooLittleHeapSaysWhatItNeedsAndThatIsEnough() {
     scene.cluster().kill(VOTER);
     Failure end = assertThrows(Failure.class, () -> startWith("-Xmx96m"));
-    Matcher advice = Pattern.compile("heap of 96 MiB.*(-Xmx\\d+m)").matcher(String.valueOf(end.getMessage()));
+    Matcher advice =
+        Pattern.compile("heap of 96 MiB.*(-Xmx\\d+m)").matcher(String.valueOf(end.getMessage()));
     assertTrue(advice.find(), end.getMessage());
 
     startWith(advice.group(1));

@@ -185,7 +185,8 @@ public final class Dictionary {
   }
 
   /** The same, telling the watch after each page what those so far will take with their index. */
-  public void restore(Scratch scratch, Path folder, ByteReader manifest, HeapWatch watch) throws IOException {
+  public void restore(Scratch scratch, Path folder, ByteReader manifest, HeapWatch watch)
+      throws IOException {
     for (int all = manifest.readVarInt(); pages.length < all; ) {
       Page page = Page.read(scratch.adopt(folder, manifest.readString()));
       addPage(page);

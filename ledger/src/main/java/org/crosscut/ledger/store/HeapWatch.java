@@ -1,6 +1,5 @@
 package org.crosscut.ledger.store;
 
-
 /** Hears how much heap a store holds as it grows, in time to end the process with a reason. */
 @FunctionalInterface
 public interface HeapWatch {

@@ -1,10 +1,10 @@
 package org.crosscut.ledger.store;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * From a hash to the numbers of the records that may have it, in about six bytes a record once they

@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 
@@ -140,7 +141,7 @@ public final class PairStore implements AutoCloseable {
         segments = merged;
       }
     }
-    throw new Aborted("the ledger is being restored or closed");
+    throw new Unavailable("the ledger is being restored or closed");
   }
 
   private synchronized List<Segment> current() {
