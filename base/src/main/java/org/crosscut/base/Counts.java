@@ -68,10 +68,15 @@ public final class Counts {
 
   /** An insertion sort, for keys that dealing has left near their places. */
   public static void finishSortInPlace(long[] keys) {
-    for (int i = 1; i < keys.length; i++) {
+    finishSortInPlace(keys, 0, keys.length);
+  }
+
+  /** The same for the keys from {@code from} to before {@code to}. */
+  public static void finishSortInPlace(long[] keys, int from, int to) {
+    for (int i = from + 1; i < to; i++) {
       long key = keys[i];
       int place = i;
-      for (; place > 0 && keys[place - 1] > key; place--) {
+      for (; place > from && keys[place - 1] > key; place--) {
         keys[place] = keys[place - 1];
       }
       keys[place] = key;

@@ -26,9 +26,9 @@ public final class Remote {
     this.team = team;
     this.count = globalIds.length;
     int[] sizes = new int[team.size()];
-    for (int place = 0, rank = 0; place < count; place++) {
-      rank = partition.owner(globalIds[place], rank);
-      sizes[rank]++;
+    Owners owners = new Owners(partition);
+    for (int id : globalIds) {
+      sizes[owners.of(id)]++;
     }
     places = new int[team.size()][];
     int[][] wanted = new int[team.size()][];
@@ -37,8 +37,8 @@ public final class Remote {
       wanted[rank] = new int[sizes[rank]];
       sizes[rank] = 0;
     }
-    for (int place = 0, rank = 0; place < count; place++) {
-      rank = partition.owner(globalIds[place], rank);
+    for (int place = 0; place < count; place++) {
+      int rank = owners.of(globalIds[place]);
       places[rank][sizes[rank]] = place;
       wanted[rank][sizes[rank]++] = globalIds[place] - partition.first(rank);
     }

@@ -5,115 +5,154 @@ import org.crosscut.base.Counts;
 
 /**
  * Sorts the entries of a few neighbouring rows by row and then by target, and adds up parallel
- * ones. It is a radix sort, since comparisons within short rows mispredict once an entry. One
- * thread uses it for one bucket after another, so its buffers stay in cache.
+ * ones. Comparisons within short rows would mispredict once an entry. So the entries are first dealt
+ * into <em>cells</em> of targets, and from those into rows, which leaves an insertion sort little to
+ * do. Most targets are near their row, so cells widen with the distance, as a float's steps do.
+ *
+ * <p>One thread uses it for one bucket after another, so its buffers stay in cache.
  */
 final class BucketSorter {
-  private static final int MOST_DIGIT_BITS = 11;
+  /** So many bits of a distance pick the cell within its octave. */
+  private static final int FINE_BITS = 7;
+
+  private static final int FLOAT_FRACTION_BITS = 23;
+
+  /** A longer row may have many entries in one cell. */
+  private static final int LONGEST_INSERTED = 192;
+
+  /** Shorter rows are left to the insertion sort. */
+  private static final int SHORTEST_MEAN_DEALT = 3;
 
   private final int[] target;
   private final float[] weight;
   private final char[] row;
-  private final int digits;
-  private final int digitBits;
-  private final int[] nextOfDigit;
+  private final int cellsASide;
+  private final int[] nextOfCell;
 
-  /** Each is a target above its entry's number or, once sorted, above its weight. */
+  // A key is a target above its weight.
+  private long[] keysByCell = new long[0];
+  private char[] rowsByCell = new char[0];
+  private char[] cells = new char[0];
   private long[] keys = new long[0];
-
-  private long[] spare = new long[0];
 
   /** The arrays are by entry, with rows counted from each bucket's first. */
   BucketSorter(int[] target, float[] weight, char[] row, int vertices) {
     this.target = target;
     this.weight = weight;
     this.row = row;
-    int targetBits = Integer.SIZE - Integer.numberOfLeadingZeros(vertices | 1);
-    this.digits = Math.ceilDiv(targetBits, MOST_DIGIT_BITS);
-    this.digitBits = Math.ceilDiv(targetBits, digits);
-    this.nextOfDigit = new int[1 << digitBits];
+    this.cellsASide = cell(vertices) + 1;
+    this.nextOfCell = new int[2 * cellsASide];
   }
 
   /**
    * Sorts the entries from {@code from} to {@code to}, and leaves what remains of them at the front
    * of that range. Returns where each row ends, counted from there.
+   *
+   * @param firstRow as a global id
    */
-  int[] sort(int from, int to, int rows) {
+  int[] sort(int from, int to, int firstRow, int rows) {
     int count = to - from;
     if (keys.length < count) {
       keys = new long[count + count / 8];
-      spare = new long[keys.length];
+      keysByCell = new long[keys.length];
+      rowsByCell = new char[keys.length];
+      cells = new char[keys.length];
     }
+    int[] ends = rowStarts(from, to, rows);
+    if (count < SHORTEST_MEAN_DEALT * rows) {
+      copy(from, count);
+    } else {
+      findCells(from, count, firstRow + rows / 2);
+      dealToCells(from, count);
+    }
+    dealToRows(count, ends);
+    writeRows(ends, from);
+    return ends;
+  }
+
+  /** It never falls as the distance rises. */
+  private static int cell(int distance) {
+    int bits = Float.floatToRawIntBits((float) distance + (1 << FINE_BITS));
+    return (bits - Float.floatToRawIntBits(1 << FINE_BITS)) >>> (FLOAT_FRACTION_BITS - FINE_BITS);
+  }
+
+  private int[] rowStarts(int from, int to, int rows) {
+    int[] starts = new int[rows];
     for (int e = from; e < to; e++) {
-      keys[e - from] = (long) target[e] << Integer.SIZE | e;
+      starts[row[e]]++;
     }
-    for (int digit = 0; digit < digits; digit++) {
-      sortByDigit(count, Integer.SIZE + digit * digitBits);
+    Counts.toStartsInPlace(starts);
+    return starts;
+  }
+
+  private long key(int e) {
+    return (long) target[e] << Integer.SIZE
+        | Integer.toUnsignedLong(Float.floatToRawIntBits(weight[e]));
+  }
+
+  private void copy(int from, int count) {
+    System.arraycopy(row, from, rowsByCell, 0, count);
+    for (int i = 0; i < count; i++) {
+      keysByCell[i] = key(from + i);
     }
-    int[] ends = sortByRow(from, to, rows);
-    for (int r = 0, begin = 0, out = from; r < rows; r++) {
+  }
+
+  private void findCells(int from, int count, int middle) {
+    Arrays.fill(nextOfCell, 0);
+    for (int i = 0; i < count; i++) {
+      int span = target[from + i] - middle;
+      int below = span >> 31;
+      int cell = cellsASide + (cell(span ^ below) ^ below);
+      cells[i] = (char) cell;
+      nextOfCell[cell]++;
+    }
+    Counts.toStartsInPlace(nextOfCell);
+  }
+
+  private void dealToCells(int from, int count) {
+    for (int i = 0; i < count; i++) {
+      int place = nextOfCell[cells[i]]++;
+      keysByCell[place] = key(from + i);
+      rowsByCell[place] = row[from + i];
+    }
+  }
+
+  private void dealToRows(int count, int[] next) {
+    for (int i = 0; i < count; i++) {
+      keys[next[rowsByCell[i]]++] = keysByCell[i];
+    }
+  }
+
+  private void writeRows(int[] ends, int from) {
+    for (int r = 0, begin = 0, out = from; r < ends.length; r++) {
+      if (ends[r] - begin > LONGEST_INSERTED) {
+        Arrays.sort(keys, begin, ends[r]);
+      } else {
+        Counts.finishSortInPlace(keys, begin, ends[r]);
+      }
       out = writeRow(begin, ends[r], out);
       begin = ends[r];
       ends[r] = out - from;
     }
-    return ends;
   }
 
-  private void sortByDigit(int count, int shift) {
-    long[] source = keys;
-    long[] sorted = spare;
-    int[] next = nextOfDigit;
-    Arrays.fill(next, 0);
-    for (int i = 0; i < count; i++) {
-      next[(int) (source[i] >>> shift) & (next.length - 1)]++;
-    }
-    Counts.toStartsInPlace(next);
-    for (int i = 0; i < count; i++) {
-      long key = source[i];
-      sorted[next[(int) (key >>> shift) & (next.length - 1)]++] = key;
-    }
-    keys = sorted;
-    spare = source;
-  }
-
-  /** Into {@link #spare}, with weights in place of the entries' numbers. Returns the rows' ends. */
-  private int[] sortByRow(int from, int to, int rows) {
-    int[] next = new int[rows];
-    for (int e = from; e < to; e++) {
-      next[row[e]]++;
-    }
-    Counts.toStartsInPlace(next);
-    for (int i = 0; i < to - from; i++) {
-      long key = keys[i];
-      int e = (int) key;
-      spare[next[row[e]]++] = key - e | Integer.toUnsignedLong(Float.floatToRawIntBits(weight[e]));
-    }
-    return next;
-  }
-
+  /** Adds parallel edges in order of weight, so that both ends of an edge get the same sum. */
   private int writeRow(int begin, int end, int firstOut) {
     int out = firstOut;
-    for (int i = begin; i < end; out++) {
-      int first = i++;
-      int neighbour = (int) (spare[first] >>> Integer.SIZE);
-      while (i < end && (int) (spare[i] >>> Integer.SIZE) == neighbour) {
-        i++;
+    double sum = 0;
+    for (int i = begin, last = -1; i < end; i++) {
+      int neighbour = (int) (keys[i] >>> Integer.SIZE);
+      float its = Float.intBitsToFloat((int) keys[i]);
+      if (neighbour == last) {
+        sum += its;
+        weight[out - 1] = (float) sum;
+      } else {
+        sum = its;
+        target[out] = neighbour;
+        weight[out++] = its;
       }
-      target[out] = neighbour;
-      weight[out] = i - first == 1 ? Float.intBitsToFloat((int) spare[first]) : sum(first, i);
+      last = neighbour;
     }
     return out;
-  }
-
-  /** Adds in order of weight, so that both ends of an edge get the same sum. */
-  private float sum(int from, int to) {
-    if (to - from > 2) {
-      Arrays.sort(spare, from, to);
-    }
-    double sum = 0;
-    for (int i = from; i < to; i++) {
-      sum += Float.intBitsToFloat((int) spare[i]);
-    }
-    return (float) sum;
   }
 }

@@ -1,116 +1,111 @@
 package org.crosscut.graph;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import org.crosscut.base.Counts;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.bsp.Owners;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 
 /**
- * Sends each edge to the ranks that own its ends: once if they are the same rank.
- *
- * <pre>
- * Message = Batch*
- * Batch   = bytes:varint count:varint Edge{count}
- * Edge    = head:zigzag [fromGap:zigzag] weight:f32
- * </pre>
- *
- * <p>{@code head} is twice the span from {@code from} to {@code to}, and one more if {@code from}
- * differs from the batch's last; {@code fromGap} then says by how much. Lists mostly go row by row
- * and neighbours mostly have near ids, so an edge's ends mostly take two bytes.
+ * Sends each edge to the ranks that own its ends: once if they are the same rank, and otherwise to
+ * each, turned so that it leaves from there. A message is some {@link EdgeBatch}es.
  */
 final class EdgeRouter {
-  private static final int EDGES_A_SLICE = 1 << 18;
+  /** Enough for long batches in a large team. */
+  private static final int EDGES_A_TASK = 1 << 19;
 
-  /** Room for most batches, counting the edges that go to two ranks. */
-  private static final int BYTES_AN_EDGE = 12;
+  private final Owners owners;
 
-  private EdgeRouter() {}
+  /** Where the next edge goes. Each rank has a bin for its inner edges, and one for the rest. */
+  private final int[] next;
 
-  static List<EdgeList> route(Team team, Partition partition, List<EdgeList> lists) {
-    List<ByteReader> batches = new ArrayList<>();
-    for (byte[] message : team.exchange(messages(partition, lists))) {
-      for (ByteReader in = new ByteReader(message); in.remaining() > 0; ) {
-        int length = in.readVarInt();
-        in.skip(length);
-        batches.add(new ByteReader(message, in.position() - length, in.position()));
-      }
-    }
-    return Parallel.map(batches.size(), i -> read(batches.get(i)));
+  private EdgeRouter(Owners owners, int ranks) {
+    this.owners = owners;
+    this.next = new int[2 * ranks];
   }
 
-  private static byte[][] messages(Partition partition, List<EdgeList> lists) {
-    List<EdgeSlice> slices = EdgeSlice.cut(lists, EDGES_A_SLICE);
-    List<byte[][]> batches = Parallel.map(slices.size(), i -> write(slices.get(i), partition));
+  static List<EdgeBatch> route(Team team, Partition partition, List<EdgeSlice> slices) {
+    byte[][] arrived = team.exchange(messages(partition, slices));
+    List<EdgeBatch> batches = new ArrayList<>();
+    for (byte[] message : arrived) {
+      for (ByteReader in = new ByteReader(message); in.remaining() > 0; ) {
+        batches.add(EdgeBatch.decode(in));
+      }
+    }
+    return batches;
+  }
+
+  private static byte[][] messages(Partition partition, List<EdgeSlice> slices) {
+    Owners owners = new Owners(partition);
+    List<List<EdgeSlice>> tasks = EdgeSource.tasks(slices, EDGES_A_TASK);
+    List<byte[][]> parts =
+        Parallel.map(
+            tasks.size(), i -> new EdgeRouter(owners, partition.ranks()).write(tasks.get(i)));
     byte[][] messages = new byte[partition.ranks()][];
     Parallel.forEach(
         messages.length,
         rank ->
-            messages[rank] =
-                Packed.join(batches.stream().map(b -> b[rank]).toArray(byte[][]::new)));
+            messages[rank] = Packed.join(parts.stream().map(b -> b[rank]).toArray(byte[][]::new)));
     return messages;
   }
 
-  /** One batch for each rank. */
-  private static byte[][] write(EdgeSlice slice, Partition partition) {
-    Batch[] batches = new Batch[partition.ranks()];
-    Arrays.setAll(
-        batches, _ -> new Batch(BYTES_AN_EDGE * (slice.to() - slice.from()) / batches.length));
-    EdgeList edges = slice.edges();
-    for (int i = slice.from(), a = 0; i < slice.to(); i++) {
-      int u = edges.from()[i];
-      int v = edges.to()[i];
-      a = partition.owner(u, a);
-      int b = partition.owner(v, a);
-      batches[a].add(u, v, edges.weight()[i]);
-      if (a != b) {
-        batches[b].add(u, v, edges.weight()[i]);
+  /** For each rank, its batches of these edges. */
+  private byte[][] write(List<EdgeSlice> slices) {
+    slices.forEach(this::count);
+    int size = Counts.toStartsInPlace(next);
+    EdgeBatch.Columns columns = new EdgeBatch.Columns(new int[size], new int[size], new int[size]);
+    slices.forEach(slice -> deal(slice, columns.from(), columns.to(), columns.weight()));
+    byte[][] batches = new byte[next.length / 2][];
+    for (int rank = 0, first = 0; rank < batches.length; rank++) {
+      ByteWriter out = new ByteWriter(Long.BYTES * (next[2 * rank + 1] - first));
+      for (int bin = 2 * rank; bin < 2 * rank + 2; first = next[bin++]) {
+        if (first < next[bin]) {
+          columns.write(first, next[bin], bin == 2 * rank, out);
+        }
       }
+      batches[rank] = out.toArray();
     }
-    return Arrays.stream(batches).map(Batch::finish).toArray(byte[][]::new);
+    return batches;
   }
 
-  private static EdgeList read(ByteReader batch) {
-    int count = batch.readVarInt();
-    EdgeList edges = new EdgeList(count);
-    for (int i = 0, from = 0; i < count; i++) {
-      long head = batch.readSignedVarLong();
-      from += (head & 1) == 0 ? 0 : (int) batch.readSignedVarLong();
-      edges.add(from, from + (int) (head >> 1), batch.readFloat());
+  private void count(EdgeSlice slice) {
+    int[] from = slice.edges().from();
+    int[] to = slice.edges().to();
+    for (int i = slice.from(); i < slice.to(); i++) {
+      int a = owners.of(from[i]);
+      int b = owners.of(to[i]);
+      int crosses = -(a ^ b) >>> 31;
+      next[2 * a + crosses]++;
+      next[2 * b + 1] += crosses;
     }
-    return edges;
   }
 
-  private static final class Batch {
-    private final ByteWriter edges;
-    private int count;
-    private int lastFrom;
-
-    Batch(int aboutBytes) {
-      edges = new ByteWriter(aboutBytes);
-    }
-
-    void add(int from, int to, float weight) {
-      edges.writeSignedVarLong(2L * (to - from) + (from == lastFrom ? 0 : 1));
-      if (from != lastFrom) {
-        edges.writeSignedVarLong(from - lastFrom);
-      }
-      edges.writeFloat(weight);
-      lastFrom = from;
-      count++;
-    }
-
-    byte[] finish() {
-      if (count == 0) {
-        return new byte[0];
-      }
-      byte[] head = new ByteWriter().writeVarInt(count).toArray();
-      byte[] length = new ByteWriter().writeVarInt(head.length + edges.size()).toArray();
-      return Packed.join(length, head, edges.toArray());
+  private void deal(EdgeSlice slice, int[] rows, int[] targets, int[] codes) {
+    int[] from = slice.edges().from();
+    int[] to = slice.edges().to();
+    float[] weight = slice.edges().weight();
+    for (int i = slice.from(); i < slice.to(); i++) {
+      int u = from[i];
+      int v = to[i];
+      int code = EdgeBatch.code(weight[i]);
+      int a = owners.of(u);
+      int b = owners.of(v);
+      int crosses = -(a ^ b) >>> 31;
+      int forth = next[2 * a + crosses]++;
+      // An inner edge's turned copy is written where the edge then overwrites it, with no branch.
+      int back = forth + (next[2 * b + 1] - forth) * crosses;
+      next[2 * b + 1] += crosses;
+      rows[back] = v;
+      targets[back] = u;
+      codes[back] = code;
+      rows[forth] = u;
+      targets[forth] = v;
+      codes[forth] = code;
     }
   }
 }

@@ -48,8 +48,12 @@ public final class Graph {
    * up and loops are dropped; the result does not depend on order. Collective.
    */
   public static Graph build(Team team, Partition partition, List<EdgeList> edges) {
-    List<EdgeList> here = team.size() == 1 ? edges : EdgeRouter.route(team, partition, edges);
-    Rows rows = Rows.sort(here, partition, team.rank());
+    List<EdgeSlice> slices = EdgeSlice.cut(edges);
+    Rows rows =
+        Rows.sort(
+            team.size() == 1 ? slices : EdgeRouter.route(team, partition, slices),
+            partition,
+            team.rank());
     return ofRows(team, partition, rows.start(), rows.target(), rows.weight());
   }
 

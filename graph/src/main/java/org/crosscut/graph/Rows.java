@@ -15,7 +15,8 @@ import org.crosscut.bsp.Partition;
  * sorts each bucket in cache.
  */
 final class Rows {
-  private static final int EDGES_A_SLICE = 1 << 17;
+  private static final int FEWEST_EDGES_A_TASK = 1 << 17;
+  private static final int TASKS_A_THREAD = 2;
   private static final int ENTRIES_A_BUCKET = 1 << 13;
   private static final int MOST_BUCKETS = 1 << 11;
   private static final int BUCKETS_A_TASK = 16;
@@ -31,6 +32,11 @@ final class Rows {
   private int[] target = new int[0];
   private float[] weight = new float[0];
 
+  /** Hears of edges as the entries that they give to the rows of one of their ends. */
+  private interface Side {
+    void visit(EdgeSlice slice, int[] row, int[] other);
+  }
+
   private Rows(int first, int rows, long edges) {
     this.first = first;
     this.rows = rows;
@@ -42,10 +48,11 @@ final class Rows {
   }
 
   /** The rows of the vertices that the partition gives to the rank. */
-  static Rows sort(List<EdgeList> lists, Partition partition, int rank) {
-    long edges = lists.stream().mapToLong(EdgeList::size).sum();
+  static Rows sort(List<? extends EdgeSource> sources, Partition partition, int rank) {
+    long edges = sources.stream().mapToLong(EdgeSource::size).sum();
+    long edgesATask = Math.max(FEWEST_EDGES_A_TASK, edges / (TASKS_A_THREAD * Parallel.threads()));
     Rows result = new Rows(partition.first(rank), partition.count(rank), edges);
-    result.fill(EdgeSlice.cut(lists, EDGES_A_SLICE), partition.total());
+    result.fill(EdgeSource.tasks(List.<EdgeSource>copyOf(sources), edgesATask), partition.total());
     return result;
   }
 
@@ -61,9 +68,9 @@ final class Rows {
     return weight;
   }
 
-  private void fill(List<EdgeSlice> slices, int vertices) {
+  private void fill(List<List<EdgeSource>> tasks, int vertices) {
     int[][] cursors =
-        Parallel.map(slices.size(), i -> countByBucket(slices.get(i))).toArray(int[][]::new);
+        Parallel.map(tasks.size(), i -> countByBucket(tasks.get(i))).toArray(int[][]::new);
     int[] bucketStart = new int[buckets + 1];
     for (int bucket = 0; bucket < buckets; bucket++) {
       bucketStart[bucket + 1] = Counts.toStartsInPlace(cursors, bucket, bucketStart[bucket]);
@@ -72,7 +79,7 @@ final class Rows {
     target = new int[entries];
     weight = new float[entries];
     char[] rowInBucket = new char[entries];
-    Parallel.forEach(slices.size(), i -> deal(slices.get(i), cursors[i], rowInBucket));
+    Parallel.forEach(tasks.size(), i -> deal(tasks.get(i), cursors[i], rowInBucket));
     int[] kept = new int[buckets + 1];
     Parallel.forRange(
         buckets,
@@ -81,7 +88,7 @@ final class Rows {
           BucketSorter sorter = new BucketSorter(target, weight, rowInBucket, vertices);
           for (int b = from; b < to; b++) {
             int count = Math.min(rows - (b << shift), 1 << shift);
-            int[] ends = sorter.sort(bucketStart[b], bucketStart[b + 1], count);
+            int[] ends = sorter.sort(bucketStart[b], bucketStart[b + 1], first + (b << shift), count);
             System.arraycopy(ends, 0, start, (b << shift) + 1, count);
             kept[b] = ends[count - 1];
           }
@@ -90,45 +97,45 @@ final class Rows {
     closeGaps(bucketStart, kept);
   }
 
-  private boolean owns(int id) {
-    return Integer.compareUnsigned(id - first, rows) < 0;
-  }
-
-  private int[] countByBucket(EdgeSlice slice) {
+  private int[] countByBucket(List<EdgeSource> sources) {
     int[] counts = new int[buckets];
-    int[] from = slice.edges().from();
-    int[] to = slice.edges().to();
-    for (int i = slice.from(); i < slice.to(); i++) {
-      if (from[i] != to[i]) {
-        if (owns(from[i])) {
-          counts[(from[i] - first) >> shift]++;
-        }
-        if (owns(to[i])) {
-          counts[(to[i] - first) >> shift]++;
-        }
-      }
-    }
+    forEachSide(sources, (edges, row, other) -> count(edges, row, other, counts));
     return counts;
   }
 
-  private void deal(EdgeSlice slice, int[] cursor, char[] rowInBucket) {
-    int[] from = slice.edges().from();
-    int[] to = slice.edges().to();
-    float[] w = slice.edges().weight();
-    for (int i = slice.from(); i < slice.to(); i++) {
-      if (from[i] != to[i]) {
-        put(from[i], to[i], w[i], cursor, rowInBucket);
-        put(to[i], from[i], w[i], cursor, rowInBucket);
+  private void deal(List<EdgeSource> sources, int[] cursor, char[] rowInBucket) {
+    forEachSide(sources, (edges, row, other) -> deal(edges, row, other, cursor, rowInBucket));
+  }
+
+  private static void forEachSide(List<EdgeSource> sources, Side action) {
+    EdgeList buffer = new EdgeList(0);
+    for (EdgeSource source : sources) {
+      EdgeSlice slice = source.read(buffer);
+      action.visit(slice, slice.edges().from(), slice.edges().to());
+      if (source.isForBothEnds()) {
+        action.visit(slice, slice.edges().to(), slice.edges().from());
       }
     }
   }
 
-  private void put(int u, int v, float w, int[] cursor, char[] rowInBucket) {
-    if (owns(u)) {
-      int entry = cursor[(u - first) >> shift]++;
-      rowInBucket[entry] = (char) ((u - first) & ((1 << shift) - 1));
-      target[entry] = v;
-      weight[entry] = w;
+  private void count(EdgeSlice slice, int[] row, int[] other, int[] counts) {
+    for (int i = slice.from(); i < slice.to(); i++) {
+      if (row[i] != other[i]) {
+        counts[(row[i] - first) >> shift]++;
+      }
+    }
+  }
+
+  private void deal(EdgeSlice slice, int[] row, int[] other, int[] cursor, char[] rowInBucket) {
+    float[] itsWeight = slice.edges().weight();
+    int mask = (1 << shift) - 1;
+    for (int i = slice.from(); i < slice.to(); i++) {
+      if (row[i] != other[i]) {
+        int entry = cursor[(row[i] - first) >> shift]++;
+        rowInBucket[entry] = (char) ((row[i] - first) & mask);
+        target[entry] = other[i];
+        weight[entry] = itsWeight[i];
+      }
     }
   }
 
