@@ -3,23 +3,27 @@ package org.crosscut.graph;
 import java.util.Arrays;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.base.codec.Narrow;
+import org.crosscut.base.codec.Packed;
+import org.crosscut.bsp.Partition;
 
 /**
- * Edges on their way to a rank, as four columns of {@link Narrow} numbers.
+ * Edges on their way to the rank that owns where they come from. Numbers are little-endian.
  *
  * <pre>
- * Batch = size:varint isForBothEnds:u8 heads:bytes lengths:bytes targets:bytes weights:bytes
+ * Batch = size:varint isForBothEnds:u8 bytes:varint Edge{size} spare:u64
+ * Edge  = lead weight:u8{1 to 4} [from]
+ * lead  = to, above the weight's bytes less one in two bits, above a bit that says if from follows
  * </pre>
  *
- * <p>Lists mostly go row by row, so each run of edges from one vertex has one head and one length.
- * Neighbours on one rank mostly have near ids, so their targets are zigzag spans from the head. A
- * weight that is a whole number of hundredths, as most amounts of money are, goes as that number in
- * little more than half of a float's bits. Any other goes as its bits, so none is changed.
+ * <p>An end that the rank owns is counted from its first vertex. {@code lead} and {@code from} have
+ * as many bytes as their largest value needs, and lists mostly go row by row, so {@code from} is
+ * rare. A weight that is a whole number of hundredths, as most amounts of money are, goes as that
+ * number, mostly in two bytes. Any other goes as its bits, so none is changed.
+ *
+ * @param at where the edges begin in the message
  */
-record EdgeBatch(
-    int size, boolean isForBothEnds, byte[] heads, byte[] lengths, byte[] targets, byte[] weights)
-    implements EdgeSource {
+record EdgeBatch(Shape shape, int size, byte[] message, int at) implements EdgeSource {
+  private static final int LEAD_FLAGS = 3;
   private static final int HUNDREDTHS_BITS = 24;
 
   /** Lower codes are hundredths. The rest are this much above a float's bits. */
@@ -27,46 +31,72 @@ record EdgeBatch(
 
   private static final double HUNDREDTH = 0.01;
 
-  /** The columns of some edges, with {@link #code}s for weights. */
-  record Columns(int[] from, int[] to, int[] weight) {
-    /** Writes those from {@code first} to before {@code end} as a batch, and uses them up. */
-    void write(int first, int end, boolean isForBothEnds, ByteWriter out) {
-      for (int i = first; isForBothEnds && i < end; i++) {
-        int span = to[i] - from[i];
-        to[i] = (span << 1) ^ (span >> 31);
-      }
-      byte[] targets = Narrow.of(to, first, end);
-      int runsEnd = toRunsInPlace(first, end);
-      out.writeVarInt(end - first).writeBoolean(isForBothEnds);
-      out.writeBytes(Narrow.of(from, first, runsEnd)).writeBytes(Narrow.of(to, first, runsEnd));
-      out.writeBytes(targets).writeBytes(Narrow.of(weight, first, end));
-    }
-
-    /** Leaves the runs' heads in {@code from} and their lengths in {@code to}, with no branch. */
-    private int toRunsInPlace(int first, int end) {
-      int run = first - 1;
-      for (int i = first, last = -1; i < end; i++) {
-        int head = from[i];
-        run += (-(head ^ last) | (head ^ last)) >>> 31;
-        from[run] = head;
-        to[run] = i + 1;
-        last = head;
-      }
-      for (int i = run; i >= first; i--) {
-        to[i] -= i == first ? first : to[i - 1];
-      }
-      return run + 1;
+  /** What the sender and the receiver both know of a batch. */
+  record Shape(boolean isForBothEnds, int firstFrom, int fromBytes, int firstTo, int leadBytes) {
+    static Shape of(Partition partition, int rank, boolean isForBothEnds) {
+      long targets = isForBothEnds ? partition.count(rank) : partition.total();
+      return new Shape(
+          isForBothEnds,
+          partition.first(rank),
+          bytes(partition.count(rank)),
+          isForBothEnds ? partition.first(rank) : 0,
+          bytes(targets << LEAD_FLAGS));
     }
   }
 
-  static EdgeBatch decode(ByteReader in) {
-    return new EdgeBatch(
-        in.readVarInt(),
-        in.readBoolean(),
-        in.readBytes(),
-        in.readBytes(),
-        in.readBytes(),
-        in.readBytes());
+  /** Appends edges with no branch on their lengths, which vary at random. */
+  static final class Writer {
+    private static final int ROOM_FOR_AN_EDGE = 3 * Long.BYTES;
+
+    private final Shape shape;
+    private byte[] bytes;
+    private int end;
+    private int size;
+    private int lastFrom = -1;
+
+    Writer(Shape shape, int aboutBytes) {
+      this.shape = shape;
+      this.bytes = new byte[aboutBytes + ROOM_FOR_AN_EDGE];
+    }
+
+    /** The weight is a {@link #code}. */
+    void add(int from, int to, int weight) {
+      if (bytes.length - end < ROOM_FOR_AN_EDGE) {
+        bytes = Arrays.copyOf(bytes, 2 * bytes.length);
+      }
+      int isNew = (-(from ^ lastFrom) | (from ^ lastFrom)) >>> 31;
+      int more = (31 - Integer.numberOfLeadingZeros(weight | 1)) >>> 3;
+      int at = end;
+      Packed.LONGS.set(bytes, at, (long) (to - shape.firstTo) << LEAD_FLAGS | more << 1 | isNew);
+      at += shape.leadBytes;
+      long rest = (long) (from - shape.firstFrom) << Byte.SIZE << Byte.SIZE * more;
+      Packed.LONGS.set(bytes, at, rest | Integer.toUnsignedLong(weight));
+      end = at + more + 1 + (shape.fromBytes & -isNew);
+      lastFrom = from;
+      size++;
+    }
+
+    /** A batch with no edge takes no bytes. */
+    byte[] finish() {
+      if (size == 0) {
+        return new byte[0];
+      }
+      ByteWriter head = new ByteWriter().writeVarInt(size).writeBoolean(shape.isForBothEnds);
+      byte[] first = head.writeVarInt(end).toArray();
+      byte[] batch = Arrays.copyOf(first, first.length + end + Long.BYTES);
+      System.arraycopy(bytes, 0, batch, first.length, end);
+      return batch;
+    }
+  }
+
+  /** The next batch of a message to this rank, which {@code in} is reading. */
+  static EdgeBatch next(ByteReader in, byte[] message, Partition partition, int rank) {
+    int size = in.readVarInt();
+    Shape shape = Shape.of(partition, rank, in.readBoolean());
+    int length = in.readVarInt();
+    EdgeBatch batch = new EdgeBatch(shape, size, message, in.position());
+    in.skip(length + Long.BYTES);
+    return batch;
   }
 
   static int code(float weight) {
@@ -82,36 +112,35 @@ record EdgeBatch(
         : Float.intBitsToFloat(code - FIRST_FLOAT);
   }
 
+  /** For any number below the limit. */
+  private static int bytes(long limit) {
+    return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(Math.max(1, limit - 1)), Byte.SIZE);
+  }
+
+  @Override
+  public boolean isForBothEnds() {
+    return shape.isForBothEnds;
+  }
+
   @Override
   public EdgeSlice read(EdgeList buffer) {
     buffer.makeRoom(size);
     int[] from = buffer.from();
     int[] to = buffer.to();
     float[] weight = buffer.weight();
-    Narrow.unpack(weights, to, 0);
-    for (int i = 0; i < size; i++) {
-      weight[i] = weight(to[i]);
-    }
-    readHeads(from, to);
-    Narrow.unpack(targets, to, 0);
-    for (int i = 0; isForBothEnds && i < size; i++) {
-      to[i] = from[i] + ((to[i] >>> 1) ^ -(to[i] & 1));
+    long leadMask = (1L << Byte.SIZE * shape.leadBytes) - 1;
+    int fromMask = (int) ((1L << Byte.SIZE * shape.fromBytes) - 1);
+    for (int i = 0, next = at, last = 0; i < size; i++) {
+      long lead = (long) Packed.LONGS.get(message, next);
+      long rest = (long) Packed.LONGS.get(message, next + shape.leadBytes);
+      int isNew = -((int) lead & 1);
+      int weightBytes = ((int) lead >>> 1 & 3) + 1;
+      next += shape.leadBytes + weightBytes + (shape.fromBytes & isNew);
+      last ^= (last ^ (int) (rest >>> Byte.SIZE * weightBytes)) & fromMask & isNew;
+      from[i] = shape.firstFrom + last;
+      to[i] = shape.firstTo + (int) ((lead & leadMask) >>> LEAD_FLAGS);
+      weight[i] = weight((int) rest & -1 >>> -Byte.SIZE * weightBytes);
     }
     return new EdgeSlice(buffer, 0, size);
-  }
-
-  /** Marks where each run begins with its step from the last, and adds those up. */
-  private void readHeads(int[] from, int[] scratch) {
-    int[] length = Narrow.ints(lengths);
-    Narrow.unpack(heads, scratch, 0);
-    Arrays.fill(from, 0, size, 0);
-    for (int run = 0, at = 0, last = 0; run < length.length; at += length[run++]) {
-      from[at] = scratch[run] - last;
-      last = scratch[run];
-    }
-    for (int i = 0, head = 0; i < size; i++) {
-      head += from[i];
-      from[i] = head;
-    }
   }
 }
