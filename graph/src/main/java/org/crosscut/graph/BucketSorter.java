@@ -5,9 +5,10 @@ import org.crosscut.base.Counts;
 
 /**
  * Sorts the entries of a few neighbouring rows by row and then by target, and adds up parallel
- * ones. Comparisons within short rows would mispredict once an entry. So the entries are first dealt
- * into <em>cells</em> of targets, and from those into rows, which leaves an insertion sort little to
- * do. Most targets are near their row, so cells widen with the distance, as a float's steps do.
+ * ones. Comparisons within short rows would mispredict once an entry. So the entries are first
+ * dealt into <em>cells</em> of targets, and from those into rows, which leaves an insertion sort
+ * little to do. Most targets are near their row, so cells widen with the distance, as a float's
+ * steps do.
  *
  * <p>One thread uses it for one bucket after another, so its buffers stay in cache.
  */

@@ -59,7 +59,8 @@ final class EdgeRouter {
             messages[rank] =
                 Packed.join(
                     batches.stream()
-                        .flatMap(task -> Stream.of(task.get(rank), task.get(messages.length + rank)))
+                        .flatMap(
+                            task -> Stream.of(task.get(rank), task.get(messages.length + rank)))
                         .toArray(byte[][]::new)));
     return messages;
   }

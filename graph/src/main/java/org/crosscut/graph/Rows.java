@@ -88,7 +88,8 @@ final class Rows {
           BucketSorter sorter = new BucketSorter(target, weight, rowInBucket, vertices);
           for (int b = from; b < to; b++) {
             int count = Math.min(rows - (b << shift), 1 << shift);
-            int[] ends = sorter.sort(bucketStart[b], bucketStart[b + 1], first + (b << shift), count);
+            int[] ends =
+                sorter.sort(bucketStart[b], bucketStart[b + 1], first + (b << shift), count);
             System.arraycopy(ends, 0, start, (b << shift) + 1, count);
             kept[b] = ends[count - 1];
           }

@@ -23,7 +23,8 @@ class EdgeRouterTest {
   /** Ranks may be empty, and ids have any number of bits. */
   @Property(seed = "1", tries = 100)
   void eachEndsOwnerGetsTheEdgeWithEveryBitOfItsWeight(
-      @ForAll @IntRange(min = 1, max = 31) int bits, @ForAll @IntRange(min = 2, max = 5) int ranks) {
+      @ForAll @IntRange(min = 1, max = 31) int bits,
+      @ForAll @IntRange(min = 2, max = 5) int ranks) {
     SplittableRandom random = new SplittableRandom(bits * 8L + ranks);
     int total = (int) ((1L << bits) - random.nextInt(bits == 31 ? 1 : 0, 2));
     int[] starts = random.ints(ranks + 1, 0, total).sorted().toArray();
@@ -42,7 +43,8 @@ class EdgeRouterTest {
     }
     List<List<String>> found = LocalTeams.run(ranks, team -> entries(team, partition, edges));
     assertEquals(
-        expected.stream().sorted().toList(), found.stream().flatMap(List::stream).sorted().toList());
+        expected.stream().sorted().toList(),
+        found.stream().flatMap(List::stream).sorted().toList());
   }
 
   @Test

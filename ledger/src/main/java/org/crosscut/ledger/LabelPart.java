@@ -46,9 +46,11 @@ public final class LabelPart {
     return Math.clamp(Math.ceilDiv(accounts, ACCOUNTS_A_PART), 1, MOST_PARTS);
   }
 
-  /** The part that has this account. */
-  public static int of(Names names, int account, int parts) {
-    return Names.rangeOf(names.hash(account, LabelTable::hash), parts);
+  /** The part that has each account. */
+  public static int[] of(Names names, int parts) {
+    int[] part = new int[names.size()];
+    Arrays.setAll(part, account -> Names.rangeOf(names.hash(account, LabelTable::hash), parts));
+    return part;
   }
 
   static int buckets(int accounts) {

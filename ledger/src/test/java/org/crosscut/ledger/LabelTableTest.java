@@ -67,8 +67,9 @@ class LabelTableTest {
 
   private static List<int[]> parts(Names names) {
     int parts = LabelPart.count(names.size());
+    int[] partOf = LabelPart.of(names, parts);
     return IntStream.range(0, parts)
-        .mapToObj(part -> Indices.where(names.size(), n -> LabelPart.of(names, n, parts) == part))
+        .mapToObj(part -> Indices.where(names.size(), n -> partOf[n] == part))
         .toList();
   }
 

@@ -1,20 +1,17 @@
 package org.crosscut.bank.align;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.Names;
 
 /**
  * Accounts of one bank, whose hashes under its {@link OrderKey} lie in one of its equal ranges.
- * They stand in the order of pseudonyms. On their way to the slice's rank they are records:
- *
- * <pre>
- * Record = name:bytes vertexPlusOne:varint payers:varint
- * </pre>
+ * They stand in the order of pseudonyms.
  *
  * @param bank whose accounts they are. At any other bank they are ghosts.
  * @param vertex in this bank's share, or -1
@@ -37,30 +34,6 @@ public record Slice(int bank, int number, Names names, long[] hash, int[] vertex
   public static int count(int names, long vertices) {
     return Math.clamp(
         Math.max(Math.ceilDiv(vertices, VERTICES), Math.ceilDiv(names, NAMES)), 1, MOST);
-  }
-
-  /** Writes a record. */
-  public static void write(ByteWriter out, byte[] name, int from, int to, int vertex, long payers) {
-    out.writeVarInt(to - from)
-        .writeRaw(name, from, to)
-        .writeVarInt(vertex + 1)
-        .writeVarLong(payers);
-  }
-
-  /** Sorts records. The greeting is from the bank whose accounts they are. */
-  public static Slice read(int bank, int number, Greeting holder, byte[] records) {
-    IntArrayList vertex = new IntArrayList();
-    LongArrayList payers = new LongArrayList();
-    Names names =
-        Names.read(
-            records,
-            in -> {
-              vertex.add(in.readVarInt() - 1);
-              payers.add(in.readVarLong());
-            });
-    long[] hash = names.hashes(holder.order().hasher());
-    return new Slice(bank, number, names, hash, vertex.elements(), payers.elements())
-        .select(names.order(hash, holder.slices()));
   }
 
   public int size() {
@@ -101,20 +74,19 @@ public record Slice(int bank, int number, Names names, long[] hash, int[] vertex
             .select(Indices.where(size(), account -> vertex[account] >= 0 || paid[account] != 0));
     if (lacking.isEmpty()) return known;
     ByteWriter out = new ByteWriter(names.bytes().length);
-    for (int i = 0; i < known.size(); i++) {
-      write(
-          out,
-          names.bytes(),
-          known.names.from()[i],
-          known.names.to()[i],
-          known.vertex[i],
-          known.payers[i]);
-    }
-    lacking.forEach((name, bits) -> write(out, name.array(), 0, name.limit(), -1, bits));
-    return read(bank, number, holder, out.toArray());
+    IntStream.range(0, known.size()).forEach(i -> known.names.write(i, out));
+    int[] vertices = Arrays.copyOf(known.vertex, known.size() + lacking.size());
+    Arrays.fill(vertices, known.size(), vertices.length, -1);
+    LongArrayList allPayers = new LongArrayList(known.payers);
+    lacking.forEach((name, bits) -> {
+      out.writeBytes(name.array());
+      allPayers.add((long) bits);
+    });
+    return SortedNames.of(bank, number, holder, Names.read(out.toArray(), _ -> {}))
+        .toSlice(vertices, allPayers.toLongArray(), bank);
   }
 
-  private Slice select(int[] places) {
+  Slice select(int[] places) {
     int count = places.length;
     Slice some =
         new Slice(

@@ -9,7 +9,8 @@
  *
  * <ul>
  *   <li>A bank's {@link org.crosscut.bank.align.Greeting} gives its peers that key, and cuts its
- *       accounts into {@link org.crosscut.bank.align.Slice}s. Each is aligned apart from the rest.
+ *       accounts into {@link org.crosscut.bank.align.Slice}s. Each begins as {@link
+ *       org.crosscut.bank.align.SortedNames}, and is aligned apart from the rest.
  *   <li>{@link org.crosscut.bank.align.Aligner} runs the exchange for one rank's slices.
  *   <li>{@code PayerSide} and {@code PayeeSide} are the two ends for one set, and {@code Remedies}
  *       picks the cheapest way to mend a guess.

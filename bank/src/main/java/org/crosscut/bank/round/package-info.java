@@ -2,8 +2,9 @@
  * A bank's side of a round, with no socket or disk. {@link org.crosscut.bank.round.BankRound} is
  * the one program that every rank runs. It is given a {@link org.crosscut.bank.round.Brief}, reads
  * and stores through {@link org.crosscut.bank.round.Voters}, and ends in a {@link
- * org.crosscut.bank.round.BankResult}. {@code CutReader} and {@code BlockFiles} serve the build.
- * Its stages are the packages:
+ * org.crosscut.bank.round.BankResult}. Its {@code Opening} interleaves the first two stages, on a
+ * cut that it has {@code ReadAhead}, and {@code BlockFiles} stores the blocks. Its stages are the
+ * packages:
  *
  * <ol>
  *   <li>{@code build} makes the share, a graph of the pairs that the bank owns.

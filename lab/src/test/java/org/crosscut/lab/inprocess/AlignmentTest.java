@@ -24,8 +24,9 @@ import java.util.stream.IntStream;
 import org.crosscut.bank.align.Aligner;
 import org.crosscut.bank.align.Greeting;
 import org.crosscut.bank.round.build.Places;
-import org.crosscut.bank.round.names.AccountPages;
 import org.crosscut.bank.round.names.Alignment;
+import org.crosscut.bank.round.names.HashedPages;
+import org.crosscut.bank.round.names.SlicedAccounts;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Method;
 import org.crosscut.base.Weighting;
@@ -263,9 +264,11 @@ class AlignmentTest {
             .map(p -> p % places.perShard() * Snapshot.SHARDS + first + p / places.perShard())
             .map(id -> live.get(id) ? id : -1)
             .toArray();
-    AccountPages pages =
-        new AccountPages(team, aligner.bank(), places, snapshot::namePage, snapshot::mirrors);
-    return Alignment.of(aligner, pages.toSlices(aligner.heard(), vertex).get());
+    HashedPages pages =
+        HashedPages.read(places, aligner.bank(), aligner.heard(), snapshot::namePage);
+    SlicedAccounts accounts =
+        new SlicedAccounts(team, aligner.bank(), places, aligner.heard(), pages);
+    return Alignment.of(aligner, accounts.toSlices(vertex, snapshot::mirrors).get());
   }
 
   private static Named named(List<Alignment> ranks, Accounts accounts) {

@@ -17,8 +17,13 @@ record Balance(Partition partition, long[] bytes) {
   private static final int BINS_A_RANK = 256;
   private static final int GRAIN = 1 << 18;
 
-  /** A power of two. The pairs are chosen by their ends, so their order does not matter. */
-  private static final int PAIRS_A_SAMPLED_ONE = 8;
+  /** One pair in so many is sampled, by its ends, so that their order does not matter. */
+  private static final int LEAST_STEP = 8;
+
+  private static final int MOST_STEP = 64;
+
+  /** The step grows so that a rank still has samples worth so many vertices. */
+  private static final int SAMPLED_VERTICES = 1 << 13;
 
   /** Of the entries that lead to other ranks, those that are the first to name their vertex. */
   private static final double NEW_TO_HALO = 0.7;
@@ -32,21 +37,25 @@ record Balance(Partition partition, long[] bytes) {
     }
     int binWidth = vertices / (BINS_A_RANK * team.size()) + 1;
     int bins = Math.ceilDiv(vertices, binWidth);
-    long[] ends = Collectives.sum(team, sampledEnds(runs, payments, binWidth, bins));
+    int step =
+        Integer.highestOneBit(
+            Math.clamp(vertices / team.size() / SAMPLED_VERTICES, LEAST_STEP, MOST_STEP));
+    long[] ends = Collectives.sum(team, sampledEnds(runs, payments, step, binWidth, bins));
     long[] ofBin = new long[bins];
     for (int bin = 0; bin < bins; bin++) {
-      double leaving = PAIRS_A_SAMPLED_ONE * (double) ends[2 * bin + 1];
+      double leaving = step * (double) ends[2 * bin + 1];
       ofBin[bin] =
           ShareMemory.bytes(
               Math.min(binWidth, vertices - bin * binWidth),
               NEW_TO_HALO * leaving,
-              PAIRS_A_SAMPLED_ONE * (double) ends[2 * bin] + leaving);
+              step * (double) ends[2 * bin] + leaving);
     }
     return cut(ofBin, binWidth, vertices, team.size());
   }
 
   /** For each bin, the ends of pairs that stay in their block, and then of those that leave. */
-  private static long[] sampledEnds(Runs runs, Payments payments, int binWidth, int bins) {
+  private static long[] sampledEnds(
+      Runs runs, Payments payments, int step, int binWidth, int bins) {
     IntUnaryOperator blockOf = runs.blockFinder();
     Parallel.RangeSums count =
         (from, to, into) -> {
@@ -54,7 +63,7 @@ record Balance(Partition partition, long[] bytes) {
             int payer = payments.payer()[row];
             for (int e = payments.start()[row]; e < payments.start()[row + 1]; e++) {
               int payee = payments.payee()[e];
-              if (((payer + payee) & (PAIRS_A_SAMPLED_ONE - 1)) == 0) {
+              if (((payer + payee) & (step - 1)) == 0) {
                 int block = blockOf.applyAsInt(payer);
                 int leaves = block == 0 || block != blockOf.applyAsInt(payee) ? 1 : 0;
                 into[2 * (payer / binWidth) + leaves]++;

@@ -28,6 +28,7 @@ public record BuiltShare(Share share, int[] vertexOfPlace, byte @Nullable [] fou
     long beside = ShareMemory.besideShare(payments.payer().length, payments.payee().length);
     Balance balance = Balance.of(team, numbered.runs, payments);
     ShareMemory.require(team, beside + balance.bytes()[team.rank()], roomBytes);
+    source.numbered(payments.payer());
     Graph graph = Graph.build(team, balance.partition(), List.of(payments.edges()));
     long real = ShareMemory.bytes(graph.owned(), graph.slots() - graph.owned(), graph.entries());
     ShareMemory.require(team, beside + real, roomBytes);
@@ -38,12 +39,10 @@ public record BuiltShare(Share share, int[] vertexOfPlace, byte @Nullable [] fou
   private record Numbered(Runs runs, Payments payments, byte @Nullable [] foundBlocks) {}
 
   private static Numbered number(Team team, int banks, Places places, ShareSource source) {
-    PayerRows.Unlinked read = PayerRows.read(team, places, source::shard);
-    source.readAhead();
-    PayerRows payers = read.link(team, places);
-    int[] degree = payers.degrees();
     Optional<KeptBlocks> kept = source.keptBlocks();
     long[] hash = source.hashes();
+    PayerRows payers = PayerRows.read(team, places, source::shard);
+    int[] degree = payers.degrees();
     Optional<int[]> resumed =
         kept.flatMap(blocks -> Neighbourhoods.resume(payers, hash, degree, blocks));
     int[] neighbourhood = resumed.orElseGet(() -> Neighbourhoods.find(payers, hash, degree));

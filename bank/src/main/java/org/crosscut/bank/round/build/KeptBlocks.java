@@ -47,7 +47,8 @@ public record KeptBlocks(long round, float inside, int[] block) {
           int its = blockOf.applyAsInt(payee);
           return payee < runs.firstGhost(its) ? its : 0;
         };
-    return new KeptBlocks(round, Inside.of(team, payments.start(), hash, block, ofPayee), block);
+    return new KeptBlocks(
+        round, new Inside(team, payments.start(), hash).share(block, ofPayee), block);
   }
 
   /**

@@ -1,7 +1,6 @@
 package org.crosscut.bank.round.build;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntConsumer;
@@ -9,7 +8,6 @@ import org.crosscut.base.Hashing;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
-import org.crosscut.bsp.Remote;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
 
@@ -102,9 +100,10 @@ final class Neighbourhoods {
       search.settled[v] = label[v] != NONE;
       search.phase[v] = label[v] == NONE && rows.start()[v + 1] > rows.start()[v] ? 0 : NEVER;
     }
-    rows.refresh(label);
-    if (!kept.fit(
-        Inside.of(rows.team(), rows.start(), hash, label, e -> label[rows.target()[e]]))) {
+    Inside inside = new Inside(rows.team(), rows.start(), hash);
+    int[] newPayers = Indices.where(rows.owned(), v -> search.phase[v] != NEVER);
+    payers.refreshPayeesOf(Tables.join(List.of(inside.payers(), newPayers)), label);
+    if (!kept.fit(inside.share(label, e -> label[rows.target()[e]]))) {
       return Optional.empty();
     }
     search.move(1);
@@ -114,7 +113,7 @@ final class Neighbourhoods {
         label[v] = ABOVE_ALL_BLOCKS | AccountHashes.tag(hash[v]);
       }
     }
-    search.join(payers.highestPayer(label));
+    search.join(payers);
     return Optional.of(label);
   }
 
@@ -135,7 +134,7 @@ final class Neighbourhoods {
         rows.refreshChanged(search.label, mark -> moves.forEach(pairs -> movers(pairs, mark)));
       }
     }
-    search.join(payers.highestPayer(search.label));
+    search.join(payers);
     return search.label;
   }
 
@@ -223,24 +222,11 @@ final class Neighbourhoods {
     return moves.toIntArray();
   }
 
-  /** Most accounts are settled, so other ranks are told only about those that are not. */
-  private void join(int[] highest) {
-    int[] isLeft = new int[rows.slots()];
-    for (int v = 0; v < rows.owned(); v++) {
-      isLeft[v] = settled[v] ? 0 : 1;
+  private void join(PayerRows payers) {
+    int[] left = Indices.where(rows.owned(), v -> !settled[v]);
+    int[] highest = payers.highestPayer(left, label);
+    for (int v : left) {
+      label[v] = highest[v] == NONE ? label[v] : highest[v];
     }
-    rows.refresh(isLeft);
-    int[] left = Indices.where(rows.slots() - rows.owned(), i -> isLeft[rows.owned() + i] > 0);
-    int[] ids = Arrays.stream(left).map(i -> rows.globalId(rows.owned() + i)).toArray();
-    int[] labels = Arrays.stream(left).map(i -> highest[rows.owned() + i]).toArray();
-    new Remote(rows.team(), rows.partition(), ids).combineInto(highest, labels, Math::max);
-    Parallel.forRange(
-        rows.owned(),
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            label[v] = settled[v] || highest[v] == NONE ? label[v] : highest[v];
-          }
-        });
   }
 }

@@ -1,15 +1,18 @@
 package org.crosscut.bank.round.build;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntFunction;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Remote;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Tables;
 import org.crosscut.ledger.Snapshot;
 
 /**
@@ -20,23 +23,17 @@ import org.crosscut.ledger.Snapshot;
  */
 record PayerRows(Graph rows) {
   private static final int GRAIN = 1 << 17;
+  private static final int SIFTED = 1 << 12;
   private static final int MOST_TABLES = 4;
+  private static final EdgeList NO_PAIRS = new EdgeList(0);
 
   /** Folds some rows into a table by slot. */
   private interface Scatter {
     void rows(int from, int to, int[] bySlot);
   }
 
-  /** Rows whose payees are still places, and not yet slots. */
-  record Unlinked(int[] start, int[] payee, float[] weight) {
-    /** Finds the halo, and uses the arrays up. Collective. */
-    PayerRows link(Team team, Places places) {
-      return new PayerRows(Graph.ofScatteredRows(team, places.partition(), start, payee, weight));
-    }
-  }
-
-  /** Reads this rank's range of the shards. */
-  static Unlinked read(Team team, Places places, IntFunction<EdgeList> shards) {
+  /** Reads this rank's range of the shards, and finds the halo. Collective. */
+  static PayerRows read(Team team, Places places, IntFunction<EdgeList> shards) {
     Partition readers = places.readers();
     int first = readers.first(team.rank());
     List<EdgeList> lists = Parallel.map(readers.count(team.rank()), i -> shards.apply(first + i));
@@ -57,9 +54,10 @@ record PayerRows(Graph rows) {
             start[i * perShard + pairs.from()[pair] / Snapshot.SHARDS]++;
             target[offset[i] + pair] = places.of(pairs.to()[pair]);
           }
+          lists.set(i, NO_PAIRS);
         });
     Counts.toStartsInPlace(start);
-    return new Unlinked(start, target, weight);
+    return new PayerRows(Graph.ofScatteredRows(team, places.partition(), start, target, weight));
   }
 
   /** For each owned slot, the number of pairs in which it pays or is paid. Collective. */
@@ -79,16 +77,76 @@ record PayerRows(Graph rows) {
     }
   }
 
-  /** For each slot, the highest label among this rank's rows that pay it, or else zero. */
-  int[] highestPayer(int[] label) {
-    return toPayees(Math::max, (from, to, highest) -> raise(label, from, to, highest));
+  /** Fills in the halo slots that some rows pay, with their owners' values. Collective. */
+  void refreshPayeesOf(int[] payers, int[] bySlot) {
+    BitSet paid = new BitSet(rows.slots());
+    for (int v : payers) {
+      for (int e = rows.start()[v]; e < rows.start()[v + 1]; e++) {
+        paid.set(rows.target()[e]);
+      }
+    }
+    paid.clear(0, rows.owned());
+    int[] slots = paid.stream().toArray();
+    int[] values = owners(slots).fetch(bySlot);
+    for (int i = 0; i < slots.length; i++) {
+      bySlot[slots[i]] = values[i];
+    }
   }
 
-  private void raise(int[] label, int from, int to, int[] highest) {
+  /**
+   * By owned slot, for those that are listed, the highest label among all rows that pay it, or else
+   * zero. Most pairs pay no such account, and are passed over in cache. Collective.
+   */
+  int[] highestPayer(int[] wanted, int[] label) {
+    long[] isWanted = marks(wanted);
+    int[] highest = toPayees(Math::max, (from, to, into) -> raise(label, from, to, isWanted, into));
+    BitSet marked = BitSet.valueOf(isWanted);
+    marked.clear(0, rows.owned());
+    int[] slots = marked.stream().toArray();
+    owners(slots).combineInto(highest, Tables.select(highest, slots), Math::max);
+    return highest;
+  }
+
+  /** A bit for each slot whose owner lists it. */
+  private long[] marks(int[] owned) {
+    int[] bySlot = new int[rows.slots()];
+    for (int v : owned) {
+      bySlot[v] = 1;
+    }
+    rows.refreshChanged(bySlot, mark -> Arrays.stream(owned).forEach(mark));
+    long[] marks = new long[Math.ceilDiv(bySlot.length, Long.SIZE)];
+    for (int word = 0; word < marks.length; word++) {
+      long bits = 0;
+      int first = word * Long.SIZE;
+      for (int bit = Math.min(Long.SIZE, bySlot.length - first) - 1; bit >= 0; bit--) {
+        bits = bits << 1 | bySlot[first + bit];
+      }
+      marks[word] = bits;
+    }
+    return marks;
+  }
+
+  private Remote owners(int[] slots) {
+    int[] ids = new int[slots.length];
+    Arrays.setAll(ids, i -> rows.globalId(slots[i]));
+    return new Remote(rows.team(), rows.partition(), ids);
+  }
+
+  private void raise(int[] label, int from, int to, long[] isWanted, int[] highest) {
+    int[] start = rows.start();
     int[] payee = rows.target();
-    for (int v = from; v < to; v++) {
-      for (int e = rows.start()[v], end = rows.start()[v + 1]; e < end; e++) {
-        highest[payee[e]] = Math.max(highest[payee[e]], label[v]);
+    int[] found = new int[Math.min(SIFTED, start[to] - start[from]) + 1];
+    for (int first = start[from], v = from; first < start[to]; first += found.length) {
+      int count = 0;
+      for (int e = first, end = first + Math.min(found.length, start[to] - first); e < end; e++) {
+        found[count] = e;
+        count += (int) (isWanted[payee[e] >>> 6] >>> payee[e]) & 1;
+      }
+      for (int i = 0; i < count; i++) {
+        while (found[i] >= start[v + 1]) {
+          v++;
+        }
+        highest[payee[found[i]]] = Math.max(highest[payee[found[i]]], label[v]);
       }
     }
   }

@@ -20,6 +20,7 @@ public final class Places {
   private static final int LINES_A_PAGE = NamePage.ACCOUNTS / Snapshot.SHARDS;
 
   private final Team team;
+  private final int accounts;
   private final Partition readers;
   private final Partition pages;
   private final Partition lines;
@@ -28,6 +29,7 @@ public final class Places {
   public Places(Team team, int accounts) {
     int perShard = Math.ceilDiv(accounts, Snapshot.SHARDS);
     this.team = team;
+    this.accounts = accounts;
     this.readers = Partition.even(Snapshot.SHARDS, team.size());
     this.pages = Partition.even(NamePage.count(accounts), team.size());
     this.lines =
@@ -61,6 +63,15 @@ public final class Places {
   /** The length of an array by id, counted from the first of this rank's pages. */
   public int idsHere() {
     return lines.count(team.rank()) * Snapshot.SHARDS;
+  }
+
+  public int firstPage() {
+    return pages.first(team.rank());
+  }
+
+  /** How many of those ids have an account. */
+  public int accountsHere() {
+    return Math.clamp(accounts - (long) firstPage() * NamePage.ACCOUNTS, 0, idsHere());
   }
 
   /** By owned place, the values that all ranks give by id. Collective. */

@@ -5,6 +5,7 @@ import org.crosscut.base.Counts;
 import org.crosscut.base.HashOrder;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Owners;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 
@@ -21,6 +22,7 @@ final class RunSort {
   private final int[] run;
   private final Partition runs;
   private final Partition sorters;
+  private final Owners sorterOf;
 
   /** By place: first its number among those sent to its sorter, and at last its vertex. */
   private final int[] vertex;
@@ -34,6 +36,7 @@ final class RunSort {
     this.run = run;
     this.runs = runs;
     this.sorters = Partition.even(runs.total(), team.size());
+    this.sorterOf = new Owners(sorters);
     this.vertex = new int[run.length];
     this.sorter = new char[run.length];
   }
@@ -66,7 +69,7 @@ final class RunSort {
   private void count(int[] bySorter, int from, int to) {
     for (int place = from; place < to; place++) {
       if (run[place] >= 0) {
-        sorter[place] = (char) sorters.owner((int) (guess(place) >>> Integer.SIZE));
+        sorter[place] = (char) sorterOf.of((int) (guess(place) >>> Integer.SIZE));
         bySorter[sorter[place]]++;
       }
     }

@@ -3,6 +3,7 @@ package org.crosscut.bank.round.build;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Owners;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.Sparsifier;
@@ -15,7 +16,6 @@ import org.crosscut.spectral.sparsify.Sparsifier;
  * @param ranges the vertices, dealt to runs as if those were ranks
  */
 public record Runs(int banks, Partition ranges) {
-  private static final int STRIDE = 256;
   private static final int GRAIN = 1 << 16;
 
   /** The run of a block's accounts on one side, as {@link AccountHashes} number those. */
@@ -56,24 +56,9 @@ public record Runs(int banks, Partition ranges) {
 
   /** Gives a vertex's block, without a search. */
   public IntUnaryOperator blockFinder() {
-    IntUnaryOperator runOf = runFinder();
-    return vertex -> runOf.applyAsInt(vertex) / (banks + 1);
-  }
-
-  private IntUnaryOperator runFinder() {
-    int[] starts = ranges.starts();
-    int[] runOfStride = new int[Math.ceilDiv(vertices(), STRIDE)];
-    for (int stride = 0, run = 0; stride < runOfStride.length; stride++) {
-      run = ranges.owner(stride * STRIDE, run);
-      runOfStride[stride] = run;
-    }
-    return vertex -> {
-      int run = runOfStride[vertex / STRIDE];
-      while (vertex >= starts[run + 1]) {
-        run++;
-      }
-      return run;
-    };
+    Owners runOf = new Owners(ranges);
+    int[] blockOfRun = IntStream.range(0, ranges.ranks()).map(run -> run / (banks + 1)).toArray();
+    return vertex -> blockOfRun[runOf.of(vertex)];
   }
 
   public boolean isOwn(int vertex) {
@@ -87,13 +72,13 @@ public record Runs(int banks, Partition ranges) {
     for (int run = 0; run < ofRun.length; run++) {
       ofRun[run] = bankOfRun(run);
     }
-    IntUnaryOperator runOf = runFinder();
+    Owners runOf = new Owners(ranges);
     Parallel.forRange(
         bank.length,
         GRAIN,
         (from, to) -> {
           for (int slot = from; slot < to; slot++) {
-            bank[slot] = ofRun[runOf.applyAsInt(graph.globalId(slot))];
+            bank[slot] = ofRun[runOf.of(graph.globalId(slot))];
           }
         });
     return bank;

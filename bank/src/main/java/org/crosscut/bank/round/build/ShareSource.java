@@ -3,20 +3,20 @@ package org.crosscut.bank.round.build;
 import java.util.Optional;
 import org.crosscut.graph.EdgeList;
 
-/** What one rank builds its part of a share from. */
+/** What one rank builds its part of a share from. It is asked in this order. */
 public interface ShareSource {
-  /** The round that is being built for. */
-  long round();
-
-  /** Called on several threads. */
-  EdgeList shard(int shard);
-
-  /** Says that the shards have come, so that the voters are free to send what is needed next. */
-  void readAhead();
+  /** An earlier round's, at all ranks or none. */
+  Optional<KeptBlocks> keptBlocks();
 
   /** The {@link AccountHashes} by owned place. Collective. */
   long[] hashes();
 
-  /** An earlier round's, at all ranks or none. */
-  Optional<KeptBlocks> keptBlocks();
+  /** Called on several threads, once for each of this rank's shards. */
+  EdgeList shard(int shard);
+
+  /** The round that is being built for. */
+  long round();
+
+  /** Hears each owned place's vertex, or -1, before the rows are sorted. Collective. */
+  void numbered(int[] vertexOfPlace);
 }

@@ -2,13 +2,13 @@ package org.crosscut.bank.round.close;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.Voters;
+import org.crosscut.bank.round.names.NameShuffle;
 import org.crosscut.bank.round.names.OwnNames;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Aside;
@@ -18,7 +18,6 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Remote;
-import org.crosscut.bsp.Shuffle;
 import org.crosscut.graph.Tables;
 import org.crosscut.ledger.LabelIndex;
 import org.crosscut.ledger.LabelPart;
@@ -53,26 +52,16 @@ public final class TableDraft implements AutoCloseable {
     this.voters = voters;
     int accounts = map.seats().rows();
     this.writers = Partition.even(LabelPart.count(accounts), map.team().size());
-    Shuffle.Task deal =
-        (number, bin) -> {
-          Names slice = names.slices().get(number);
-          int[] itsRows = names.rows().get(number);
-          for (int i = 0; i < slice.size(); i++) {
-            slice.write(i, bin.apply(LabelPart.of(slice, i, writers.total()))).writeInt(itsRows[i]);
-          }
-        };
-    List<byte[]> records = Shuffle.run(map.team(), writers, names.slices().size(), deal);
-    List<IntArrayList> byPart = records.stream().map(_ -> new IntArrayList()).toList();
-    parts.addAll(
+    List<int[]> partOf =
         Parallel.map(
-            records.size(),
-            i ->
-                new LabelPart(
-                    accounts, Names.read(records.get(i), in -> byPart.get(i).add(in.readInt())))));
-    this.rows = Tables.join(byPart.stream().map(IntArrayList::toIntArray).toList());
+            names.slices().size(), i -> LabelPart.of(names.slices().get(i), writers.total()));
+    NameShuffle shuffle = new NameShuffle(map.team(), writers, Tables.join(partOf));
+    List<Names> arrived = shuffle.names(names.slices());
+    parts.addAll(Parallel.map(arrived.size(), i -> new LabelPart(accounts, arrived.get(i))));
+    this.rows = Tables.join(shuffle.values(Tables.join(names.rows())));
     this.accountsOfParts =
         Partition.ofSizes(
-            IntStream.concat(byPart.stream().mapToInt(List::size), IntStream.of(0)).toArray());
+            IntStream.concat(arrived.stream().mapToInt(Names::size), IntStream.of(0)).toArray());
     this.atRows = map.seats().at(rows);
     store(i -> parts.get(i).namesFile());
   }

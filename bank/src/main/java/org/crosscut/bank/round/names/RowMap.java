@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.crosscut.bsp.Remote;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins a share's private numbering to the one agreed with the peers. Every rank has a part of it.
@@ -19,18 +20,20 @@ public final class RowMap {
   private final Pieces seats;
   private final Pieces paid;
   private final int[] seatOfVertex;
-  private final Remote vertexSeats;
-  private final Remote paidRows;
+  private final int[] rowsAsPaid;
 
-  /** {@code seatOfVertex} is by owned vertex. Collective. */
+  // Planned at their first use, since the first pairs can leave without them.
+  private @Nullable Remote vertexSeats;
+  private @Nullable Remote paidRows;
+
+  /** {@code seatOfVertex} is by owned vertex. */
   public RowMap(Graph graph, RowOrder order, Pieces seats, int[] seatOfVertex) {
     this.graph = graph;
     this.roster = order.roster();
     this.seats = seats;
     this.paid = order.paid();
     this.seatOfVertex = seatOfVertex;
-    this.vertexSeats = seats.at(seatOfVertex);
-    this.paidRows = seats.at(order.paidRows());
+    this.rowsAsPaid = order.paidRows();
   }
 
   public Graph graph() {
@@ -62,7 +65,7 @@ public final class RowMap {
 
   /** By owned vertex. */
   public int[] toVertices(int[] bySeat) {
-    return vertexSeats.fetch(bySeat);
+    return vertexSeats().fetch(bySeat);
   }
 
   /** By slot. */
@@ -79,17 +82,27 @@ public final class RowMap {
 
   /** Overwrites the seats that have a vertex, and returns the table. */
   public int[] fromVertices(int[] byVertex, int[] bySeat) {
-    vertexSeats.combineInto(bySeat, byVertex, (_, value) -> value);
+    vertexSeats().combineInto(bySeat, byVertex, (_, value) -> value);
     return bySeat;
   }
 
   /** As paid, the values of the rows. */
   public int[] toPaid(int[] bySeat) {
-    return paidRows.fetch(bySeat);
+    return paidRows().fetch(bySeat);
   }
 
   /** Raises each row to the most that any of its payers gives it. */
   public void raiseFromPaid(int[] asPaid, int[] bySeat) {
-    paidRows.combineInto(bySeat, asPaid, Math::max);
+    paidRows().combineInto(bySeat, asPaid, Math::max);
+  }
+
+  private Remote vertexSeats() {
+    if (vertexSeats == null) vertexSeats = seats.at(seatOfVertex);
+    return vertexSeats;
+  }
+
+  private Remote paidRows() {
+    if (paidRows == null) paidRows = seats.at(rowsAsPaid);
+    return paidRows;
   }
 }

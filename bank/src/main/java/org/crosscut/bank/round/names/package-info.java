@@ -3,8 +3,9 @@
  * part of every list.
  *
  * <ol>
- *   <li>{@link org.crosscut.bank.round.names.AccountPages} reads the dictionary, hashes it for the
- *       build, and sorts the names into slices.
+ *   <li>{@link org.crosscut.bank.round.names.HashedPages} reads and hashes the dictionary, and
+ *       {@link org.crosscut.bank.round.names.SlicedAccounts} sorts it into slices. Names cross
+ *       ranks in a {@link org.crosscut.bank.round.names.NameShuffle}, as {@code PackedNames}.
  *   <li>{@link org.crosscut.bank.round.names.Alignment} is what the peers then agree to.
  *   <li>{@code RowOrder} gives out the rows, and has the {@code CodedRoster} for the hub. {@code
  *       Stretches} says where each rank's part of a list begins.

@@ -14,5 +14,5 @@ record GivenSource(
   }
 
   @Override
-  public void readAhead() {}
+  public void numbered(int[] vertexOfPlace) {}
 }
