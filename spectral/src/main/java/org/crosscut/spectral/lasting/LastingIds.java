@@ -2,6 +2,7 @@ package org.crosscut.spectral.lasting;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
@@ -75,7 +76,8 @@ public final class LastingIds {
     if (stayedAndMoved[1] <= QUIET_SHARE * (stayedAndMoved[0] + stayedAndMoved[1])) {
       return matched;
     }
-    graph.refresh(old);
+    graph.refreshChanged(
+        old, mark -> IntStream.of(Indices.where(graph.owned(), v -> old[v] != fresh[v])).forEach(mark));
     double[] today = conductances(graph, accounts, fresh, k);
     boolean[] tight = newlyTight(graph, accounts, fresh, today, old);
     // The earlier holders of a tight cluster's id make way by taking today's labels too.

@@ -1,12 +1,10 @@
 package org.crosscut.spectral.multilevel;
 
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
-
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
-import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.refine.ClusterTotals;
 
@@ -27,7 +25,9 @@ record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Draft
     if (spare == 0) {
       return label;
     }
-    long[] size = sizes(label, draft.communities());
+    ClusterTotals totals = ClusterTotals.measure(graph, accounts, label, k);
+    long[] size = IntStream.range(0, draft.communities()).mapToLong(c -> (long) totals.accounts(c)).toArray();
+    TightPairs pairs = pairs(label, totals);
     long inTrees =
         Vertices.sum(graph, v -> label[v] >= 0 && draft.community()[v] < 0 ? accounts[v] : 0);
     int[] largestFirst =
@@ -42,15 +42,20 @@ record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Draft
     // of one community.
     boolean map = 2 * draft.verdict().adjacent() > size.length;
     if ((map || spare <= TUNING.fewSpare())
-        && pairs(label).worstConductance(spare) > TUNING.loosePair()) {
+        && pairs.worstConductance(spare) > TUNING.loosePair()) {
       long ringSized = Arrays.stream(size).sum() / k / 4;
       long large = map ? Arrays.stream(size).filter(members -> members > ringSized).count() : 1;
       plan = new PiecePlan((int) Math.max(large, plan.communities()), spare);
     }
     int[] cut = Arrays.copyOf(largestFirst, plan.communities());
-    int[] filled = cut.length == 0 ? label : withPieces(draft, cut, plan.labels(), seed);
-    long[] inUse = sizes(filled, k);
-    pairs(filled).labelInPlace(filled, k, Indices.where(k, c -> inUse[c] == 0));
+    int[] filled = label;
+    ClusterTotals inUse = totals;
+    if (cut.length > 0) {
+      filled = withPieces(draft, cut, plan.labels(), seed);
+      inUse = ClusterTotals.measure(graph, accounts, filled, k);
+      pairs = pairs(filled, inUse);
+    }
+    pairs.labelInPlace(filled, k, unused(inUse));
     return filled;
   }
 
@@ -63,35 +68,17 @@ record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Draft
         Vertices.map(piece.length, v -> piece[v] < 0 ? draft.community()[v] : free[piece[v]]));
   }
 
-  /**
-   * Two runs may differ by a few spare labels. That matters little unless their pairs are far
-   * tighter than the communities, as the ends of one vast payment are.
-   */
-  private TightPairs pairs(int[] label) {
-    ClusterTotals totals = ClusterTotals.measure(graph, accounts, label, k);
-    double[] conductances =
-        IntStream.range(0, k)
-            .filter(c -> totals.volume(c) > 0)
-            .mapToDouble(c -> totals.cut(c) / totals.volume(c))
-            .sorted()
-            .toArray();
-    double floor = TUNING.pairFloor() * conductances[conductances.length / 2];
-    return TightPairs.inCore(graph, accounts, degree, core, label, k, floor);
+  private TightPairs pairs(int[] label, ClusterTotals totals) {
+    return TightPairs.inCore(graph, accounts, degree, core, label, totals, unused(totals).length);
+  }
+
+  private int[] unused(ClusterTotals totals) {
+    return Indices.where(k, c -> totals.accounts(c) == 0);
   }
 
   private int[] withTrees(int[] owned) {
     int[] label = Arrays.copyOf(owned, graph.slots());
     graph.refresh(label);
     return core.trees().inherit(label);
-  }
-
-  private long[] sizes(int[] label, int count) {
-    long[] size = new long[count];
-    for (int v = 0; v < graph.owned(); v++) {
-      if (label[v] >= 0) {
-        size[label[v]] += accounts[v];
-      }
-    }
-    return Collectives.sum(graph.team(), size);
   }
 }

@@ -1,12 +1,24 @@
 package org.crosscut.spectral.multilevel;
 
+import static org.crosscut.spectral.tuning.Tuning.TUNING;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongComparators;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Tables;
+import org.crosscut.spectral.refine.ClusterTotals;
+import org.crosscut.spectral.refine.Holds;
 
 /**
  * Gives the labels that no community needs to the pairs of lowest conductance.
@@ -14,12 +26,16 @@ import org.crosscut.graph.Graph;
  * <p>That is where the exact eigenvectors would put them. A pair takes next to nothing from its
  * community, and its edge is heavy for both ends, so a sparsifier keeps it. The hub and the
  * centralized run therefore choose nearly the same pairs.
+ *
+ * <p>Each vertex chooses its tightest neighbour, and two that choose each other are a pair. A rank
+ * asks others only about choices that would beat the pairs that it has found among its own vertices.
  */
 final class TightPairs {
   /** A vertex with more of its cluster's volume than this stays in it. */
   private static final double MOST_SHARE_OF_CLUSTER = 0.1;
 
   private static final int NONE = -1;
+  private static final int GRAIN = 1 << 15;
 
   private final Graph graph;
   private final float[] degree;
@@ -27,181 +43,190 @@ final class TightPairs {
   /** Pairs with a lower conductance are taken as if it were higher, the more so the lower it is. */
   private final double floor;
 
-  /** By slot. */
-  private final boolean[] mayLeave;
-
-  /** By owned vertex, its entry for the neighbour with which it makes the tightest pair. */
-  private final int[] entry;
-
-  /** By slot, that neighbour's global id. */
+  /** By owned vertex, the global id of the neighbour that it chooses, and their conductance. */
   private final int[] partner;
 
-  /** The owned vertices that their partners chose too. */
-  private final int[] paired;
+  private final float[] conductance;
 
-  private TightPairs(Graph graph, float[] degree, boolean[] mayLeave, double floor) {
-    this.floor = floor;
+  /** The lower global ids of the tightest pairs on all ranks, ascending. */
+  private final int[] chosen;
+
+  /** The owned vertices of those pairs. */
+  private final int[] ends;
+
+  /** {@code mayLeave} is by slot, and is called from several threads. Collective. */
+  private TightPairs(Graph graph, float[] degree, IntPredicate mayLeave, double floor, int count) {
     this.graph = graph;
     this.degree = degree;
-    this.mayLeave = mayLeave;
-    this.entry = Vertices.map(graph.owned(), this::tightestEntry);
-    this.partner =
-        Vertices.map(
-            graph.slots(),
-            v ->
-                v < entry.length && entry[v] != NONE
-                    ? graph.globalId(graph.target()[entry[v]])
-                    : NONE);
-    graph.refresh(partner);
-    this.paired = Indices.where(graph.owned(), this::isPaired);
+    this.floor = floor;
+    this.partner = new int[graph.owned()];
+    this.conductance = new float[graph.owned()];
+    float[] ifFree = new float[graph.slots()];
+    Parallel.forRange(
+        ifFree.length,
+        GRAIN,
+        (from, to) -> {
+          for (int slot = from; slot < to; slot++) {
+            ifFree[slot] = mayLeave.test(slot) ? degree[slot] : Float.NaN;
+          }
+        });
+    Parallel.forRange(graph.owned(), GRAIN, (from, to) -> choose(from, to, ifFree));
+    this.chosen = lowest(keysOfPairs(count), count);
+    this.ends = findEnds();
   }
 
   /**
-   * The pairs that can be spared from the core. Collective.
+   * So many of the pairs that can be spared from the core, or all if there are fewer. Collective.
    *
    * @param accounts by owned vertex
    * @param degree by slot
    * @param label by slot, below k; vertices with a negative one are not taken
+   * @param totals of those labels
    */
   static TightPairs inCore(
-      Graph graph, int[] accounts, float[] degree, Core core, int[] label, int k, double floor) {
-    boolean[] may = mayLeave(graph, accounts, degree, label, k);
-    for (int slot = 0; slot < may.length; slot++) {
-      may[slot] &= core.label()[slot] == Regions.FREE;
-    }
-    return new TightPairs(graph, degree, may, floor);
-  }
-
-  /**
-   * Moves a pair to each of the unused labels, or a single vertex once pairs run out, and empties
-   * no cluster. Collective.
-   */
-  void labelInPlace(int[] label, int k, int[] unused) {
-    int[] chosen = tightest(unused.length);
-    for (int v : paired) {
-      int place = placeAmong(chosen, v);
-      label[v] = place < 0 ? label[v] : unused[place];
-    }
-    long[] last = lastOfEach(graph, label, k);
-    IntStream movable =
-        IntStream.range(0, chosen.length < unused.length ? graph.owned() : 0)
-            .filter(v -> label[v] >= 0 && graph.globalId(v) != last[label[v]]);
-    int[] singles = lowest(movable, v -> degree[v], unused.length - chosen.length);
-    for (int place = 0; place < singles.length; place++) {
-      int v = singles[place] - graph.first();
-      if (v >= 0 && v < graph.owned()) {
-        label[v] = unused[chosen.length + place];
-      }
-    }
-    graph.refresh(label);
-  }
-
-  /** The conductance of the last of so many pairs, or 1 if there are fewer. Collective. */
-  double worstConductance(int count) {
-    int[] chosen = tightest(count);
-    double worst = endsOf(chosen).mapToDouble(v -> conductance(v, entry[v])).max().orElse(0);
-    return chosen.length < count ? 1 : Collectives.max(graph.team(), worst);
-  }
-
-  private IntStream endsOf(int[] chosen) {
-    return Arrays.stream(paired).filter(v -> placeAmong(chosen, v) >= 0);
-  }
-
-  /** By label, the highest global id that has it. */
-  private static long[] lastOfEach(Graph graph, int[] label, int k) {
-    long[] last = new long[k];
-    for (int v = 0; v < graph.owned(); v++) {
-      if (label[v] >= 0) {
-        last[label[v]] = graph.globalId(v);
-      }
-    }
-    return Collectives.reduce(graph.team(), last, Math::max);
+      Graph graph, int[] accounts, float[] degree, Core core, int[] label, ClusterTotals totals, int count) {
+    // Two groups would take too much from their cluster, and a cluster keeps its last vertex.
+    int[] open = Vertices.map(label.length, v -> core.label()[v] == Regions.FREE ? label[v] : NONE);
+    IntArrayList staying = IntArrayList.wrap(Indices.where(graph.owned(), v -> accounts[v] > 1));
+    for (int v : lastOfEach(graph, label, totals.k())) staying.add(v);
+    staying.forEach(v -> open[v] = NONE);
+    graph.refreshChanged(open, staying::forEach);
+    IntPredicate mayLeave =
+        v -> open[v] >= 0 && degree[v] < MOST_SHARE_OF_CLUSTER * totals.volume(open[v]);
+    // Two runs may differ by a few spare labels. That matters little unless their pairs are far
+    // tighter than the communities, as the ends of one vast payment are.
+    double[] conductances =
+        IntStream.range(0, totals.k())
+            .filter(c -> totals.volume(c) > 0)
+            .mapToDouble(c -> totals.cut(c) / totals.volume(c))
+            .sorted()
+            .toArray();
+    double floor = TUNING.pairFloor() * conductances[conductances.length / 2];
+    return new TightPairs(graph, degree, mayLeave, floor, count);
   }
 
   /** This rank's ends, as global ids, of the tightest pairs among the allowed slots. Collective. */
   static int[] ends(Graph graph, float[] degree, IntPredicate allowed, int count) {
-    boolean[] may = new boolean[graph.slots()];
-    IntStream.range(0, may.length).forEach(slot -> may[slot] = allowed.test(slot));
-    TightPairs pairs = new TightPairs(graph, degree, may, 0);
-    return pairs.endsOf(pairs.tightest(count)).map(graph::globalId).toArray();
+    return IntStream.of(new TightPairs(graph, degree, allowed, 0, count).ends)
+        .map(graph::globalId)
+        .toArray();
   }
 
-  private int placeAmong(int[] chosen, int v) {
-    return Arrays.binarySearch(chosen, Math.min(partner[v], graph.globalId(v)));
-  }
-
-  /** A cluster always keeps its last vertex. Two groups would take too much from their cluster. */
-  private static boolean[] mayLeave(
-      Graph graph, int[] accounts, float[] degree, int[] label, int k) {
-    int[] size = Arrays.copyOf(accounts, graph.slots());
-    graph.refreshChanged(
-        size, mark -> IntStream.range(0, graph.owned()).filter(v -> accounts[v] > 1).forEach(mark));
-    double[] ownVolume = new double[k];
-    for (int v = 0; v < graph.owned(); v++) {
-      if (label[v] >= 0) {
-        ownVolume[label[v]] += degree[v];
+  /**
+   * Moves a pair to each of the unused labels, or a single vertex once pairs run out, and empties
+   * no cluster. There are no more pairs than labels. Collective.
+   */
+  void labelInPlace(int[] label, int k, int[] unused) {
+    IntArrayList moved = IntArrayList.wrap(ends.clone());
+    moved.forEach(v -> label[v] = unused[placeOf(v)]);
+    if (chosen.length < unused.length) {
+      IntSet last = new IntOpenHashSet(lastOfEach(graph, label, k));
+      int[] movable = Indices.where(graph.owned(), v -> label[v] >= 0 && !last.contains(v));
+      int[] singles = lowest(keys(movable, v -> degree[v]), unused.length - chosen.length);
+      for (int place = 0; place < singles.length; place++) {
+        int v = singles[place] - graph.first();
+        if (isOwned(singles[place])) {
+          label[v] = unused[chosen.length + place];
+          moved.add(v);
+        }
       }
     }
-    double[] volume = Collectives.sum(graph.team(), ownVolume);
-    long[] last = lastOfEach(graph, label, k);
-    boolean[] may = new boolean[label.length];
-    for (int v = 0; v < label.length; v++) {
-      int own = label[v];
-      may[v] =
-          own >= 0
-              && size[v] <= 1
-              && degree[v] < MOST_SHARE_OF_CLUSTER * volume[own]
-              && graph.globalId(v) != last[own];
-    }
-    return may;
+    graph.refreshChanged(label, moved::forEach);
   }
 
-  private float conductance(int v, int edge) {
-    return Math.max(0, 1 - 2 * graph.weight()[edge] / (degree[v] + degree[graph.target()[edge]]));
+  /** The conductance of the loosest pair, or 1 if there are fewer than so many. Collective. */
+  double worstConductance(int count) {
+    double worst = IntStream.of(ends).mapToDouble(v -> conductance[v]).max().orElse(0);
+    return chosen.length < count ? 1 : Collectives.max(graph.team(), worst);
   }
 
-  private int tightestEntry(int v) {
-    int best = NONE;
-    for (int e = graph.start()[v]; mayLeave[v] && e < graph.start()[v + 1]; e++) {
-      if (mayLeave[graph.target()[e]]
-          && (best == NONE || conductance(v, e) < conductance(v, best))) {
-        best = e;
+  /** A vertex that must stay has NaN for its degree, and neither chooses nor is chosen. */
+  private void choose(int from, int to, float[] ifFree) {
+    int[] start = graph.start();
+    int[] target = graph.target();
+    float[] weight = graph.weight();
+    for (int v = from; v < to; v++) {
+      // A conductance's bits above its entry. Those of NaN are the highest, and a least has no branch.
+      long best = Long.MAX_VALUE;
+      for (int e = start[v], end = start[v + 1]; e < end; e++) {
+        float ofPair = Math.max(0, 1 - 2 * weight[e] / (ifFree[v] + ifFree[target[e]]));
+        best = Math.min(best, (long) (Float.floatToRawIntBits(ofPair) & Integer.MAX_VALUE) << 32 | e);
       }
+      conductance[v] = Float.intBitsToFloat((int) (best >>> 32));
+      partner[v] = Float.isNaN(conductance[v]) ? NONE : graph.globalId(target[(int) best]);
     }
-    return best;
   }
 
-  /** Pairs in which each chose the other share no vertex. */
-  private boolean isPaired(int v) {
-    return entry[v] != NONE && partner[graph.target()[entry[v]]] == graph.globalId(v);
+  /** At their lower ends, at least this rank's part of the tightest pairs. Collective. */
+  private long[] keysOfPairs(int count) {
+    int first = graph.first();
+    int[] within =
+        Indices.where(
+            graph.owned(),
+            v -> partner[v] > first + v && isOwned(partner[v]) && partner[partner[v] - first] == first + v);
+    long[] own = least(keys(within, this::score), count);
+    long bound = own.length < count ? Long.MAX_VALUE : LongStream.of(own).max().orElse(0);
+    int[] asking =
+        Indices.where(
+            graph.owned(), v -> partner[v] >= first + graph.owned() && key(v, score(v)) < bound);
+    int[] answer =
+        Tables.lookUp(graph.team(), graph.partition(), partner, Tables.select(partner, asking));
+    int[] across = Tables.select(asking, Indices.where(asking.length, i -> answer[i] == first + asking[i]));
+    return LongStream.concat(LongStream.of(own), LongStream.of(keys(across, this::score))).toArray();
   }
 
-  /** The lower global ids of the tightest pairs on all ranks, ascending. */
-  private int[] tightest(int count) {
-    return lowest(
-        Arrays.stream(paired).filter(v -> graph.globalId(v) < partner[v]),
-        v -> {
-          double own = conductance(v, entry[v]);
-          return Math.max(own, 3 * floor - 2 * own);
-        },
-        count);
+  private double score(int v) {
+    return Math.max(conductance[v], 3 * floor - 2.0 * conductance[v]);
   }
 
-  /** The global ids, ascending, of so many owned vertices on all ranks with the lowest scores. */
-  private int[] lowest(IntStream owned, IntToDoubleFunction score, int count) {
-    long[] keys =
-        owned
-            .mapToLong(v ->
-                (long) Float.floatToRawIntBits((float) score.applyAsDouble(v)) << 32
-                    | graph.globalId(v))
-            .sorted()
-            .limit(count)
-            .toArray();
-    return Arrays.stream(Collectives.allGather(graph.team(), keys))
-        .sorted()
-        .limit(count)
-        .mapToInt(key -> (int) key)
+  private boolean isOwned(int id) {
+    return id >= graph.first() && id < graph.first() + graph.owned();
+  }
+
+  /** Others may have chosen a pair's lower end too, so its rank names the higher. Collective. */
+  private int[] findEnds() {
+    int[] lower = IntStream.of(chosen).filter(this::isOwned).toArray();
+    int[] own = IntStream.of(lower).map(id -> partner[id - graph.first()]).toArray();
+    int[] higher = Collectives.broadcast(graph.team(), Collectives.gather(graph.team(), own));
+    return IntStream.concat(IntStream.of(lower), IntStream.of(higher).filter(this::isOwned))
+        .map(id -> id - graph.first())
         .sorted()
         .toArray();
+  }
+
+  private int placeOf(int v) {
+    return Arrays.binarySearch(chosen, Math.min(partner[v], graph.first() + v));
+  }
+
+  /** The owned vertices that have the highest global id of their label. Collective. */
+  private static int[] lastOfEach(Graph graph, int[] label, int k) {
+    byte[] hold = Holds.pins(graph, label, k, _ -> true);
+    return Indices.where(hold.length, v -> hold[v] == Holds.PINNED);
+  }
+
+  private long key(int v, double score) {
+    return (long) Float.floatToRawIntBits((float) score) << 32 | (graph.first() + v);
+  }
+
+  private long[] keys(int[] owned, IntToDoubleFunction score) {
+    long[] keys = new long[owned.length];
+    Arrays.parallelSetAll(keys, i -> key(owned[i], score.applyAsDouble(owned[i])));
+    return keys;
+  }
+
+  private static long[] least(long[] keys, int count) {
+    LongPriorityQueue least = new LongHeapPriorityQueue(LongComparators.OPPOSITE_COMPARATOR);
+    for (long key : keys) {
+      if (least.size() < count || (count > 0 && key < least.firstLong())) least.enqueue(key);
+      if (least.size() > count) least.dequeueLong();
+    }
+    return LongStream.generate(least::dequeueLong).limit(least.size()).toArray();
+  }
+
+  /** The global ids, ascending, in so many of all ranks' lowest keys. Collective. */
+  private int[] lowest(long[] keys, int count) {
+    long[] all = least(Collectives.gather(graph.team(), least(keys, count)), count);
+    return Collectives.broadcast(
+        graph.team(), LongStream.of(all).mapToInt(key -> (int) key).sorted().toArray());
   }
 }

@@ -91,7 +91,7 @@ public final class Holds {
    * Pins the last vertex of each cluster that is preferred, or else its last, and holds no other.
    * Collective.
    */
-  static byte[] pins(Graph graph, int[] label, int k, IntPredicate preferred) {
+  public static byte[] pins(Graph graph, int[] label, int k, IntPredicate preferred) {
     // Above an id stands whether it is preferred.
     long[] last = new long[k];
     Arrays.fill(last, -1);

@@ -4,11 +4,11 @@ import static org.crosscut.spectral.refine.ClusterTotals.ACCOUNTS;
 import static org.crosscut.spectral.refine.ClusterTotals.CUT;
 import static org.crosscut.spectral.refine.ClusterTotals.FIELDS;
 import static org.crosscut.spectral.refine.ClusterTotals.VOLUME;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
@@ -133,8 +133,9 @@ public final class Refinement {
     Arrays.stream(processors).forEach(v -> label[v] += QUIET);
     graph.refreshChanged(label, Arrays.stream(processors)::forEach);
     sweep(sweeps, seed);
-    Arrays.stream(processors).forEach(v -> label[v] -= QUIET);
-    graph.refreshChanged(label, Arrays.stream(processors)::forEach);
+    for (int slot : Indices.where(label.length, slot -> label[slot] < QUIET + k)) {
+      label[slot] -= QUIET;
+    }
     return label;
   }
 
