@@ -28,7 +28,6 @@ import org.crosscut.protocol.wire.Upload;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.lasting.Overlaps;
 import org.crosscut.spectral.refine.ClusterTotals;
-import org.crosscut.spectral.refine.Holds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,12 +77,7 @@ public final class HubRound {
 
     progress.stage("labels");
     LabelPost post = new LabelPost(merged, solution.label(), limit);
-    post.sendGhostLabels(courier);
-    post.sendAssignments(
-        courier,
-        ClusterTotals.measure(graph, accounts, solution.label(), k).encode(),
-        Holds.measure(graph, solution.label(), k, merged.paid()));
-
+    post.send(courier, accounts, k);
     progress.stage("refine at banks");
     RingPost rings = new RingPost(merged, accounts, solution.label(), limit);
     rings.send(courier);

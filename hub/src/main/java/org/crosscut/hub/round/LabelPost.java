@@ -1,13 +1,14 @@
 package org.crosscut.hub.round;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
-import org.crosscut.bsp.Partition;
+import org.crosscut.base.codec.Narrow;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
@@ -19,18 +20,20 @@ import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.GhostLabels;
 import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.protocol.wire.Topics;
+import org.crosscut.spectral.refine.ClusterTotals;
+import org.crosscut.spectral.refine.Holds;
 
 /**
  * Sends the hub's labels to the banks, and takes their changes back. Each rank sends the pages that
- * begin in its strips, and its own stretches of ghosts. All methods are collective.
+ * begin in its strips. All methods are collective.
  *
- * <p>The hub knows every list of ghosts, so it sends their labels itself, which saves the trip from
- * the ghost's bank to the payer's.
+ * <p>The ghosts' labels are most of the bytes. A hub of one rank has them at hand, and saves a trip by
+ * sending them itself. A team would have to look them up, and to push those of all banks through one
+ * gateway, so it leaves them to the ghosts' own banks, which have a link for each list.
  */
 final class LabelPost {
   private final Merged merged;
   private final Team team;
-  private final Partition banks;
   private final int[] label;
   private final int limit;
 
@@ -38,15 +41,27 @@ final class LabelPost {
   LabelPost(Merged merged, int[] label, int limit) {
     this.merged = merged;
     this.team = merged.graph().team();
-    this.banks = merged.tiling().banks();
     this.label = label;
     this.limit = limit;
   }
 
-  /** These are most of the bytes, so they should leave first. */
-  void sendGhostLabels(Courier courier) {
+  /** The long messages leave first. {@code accounts} are by owned vertex. */
+  void send(Courier courier, int[] accounts, int k) {
+    boolean withGhosts = team.size() == 1;
+    if (withGhosts) {
+      sendGhostLabels(courier);
+    }
+    sendPages(courier, Holds.measure(merged.graph(), label, k, merged.paid()));
+    byte[] totals = ClusterTotals.measure(merged.graph(), accounts, label, k).encode();
+    if (team.rank() == 0) {
+      byte[] encoded = new Assignment(limit, withGhosts, totals).encode();
+      IntStream.range(0, merged.layout().banks()).forEach(b -> courier.send(b, Assignment.TOPIC, encoded));
+    }
+  }
+
+  private void sendGhostLabels(Courier courier) {
     GhostVertices tickets = merged.tickets();
-    int[] labels = Tables.lookUp(team, merged.graph().partition(), label, tickets.vertices());
+    int[] labels = Tables.select(label, tickets.vertices());
     List<Stretch> own = tickets.own();
     List<byte[]> coded =
         Parallel.map(
@@ -57,36 +72,22 @@ final class LabelPost {
             });
     for (int i = 0; i < own.size(); i++) {
       Stretch stretch = own.get(i);
-      int place =
-          stretch.firstTicket() - merged.layout().firstTicket(stretch.payee(), stretch.payer());
+      int place = stretch.firstTicket() - merged.layout().firstTicket(stretch.payee(), stretch.payer());
       String topic = Topics.piece(GhostLabels.topic(stretch.payee()), place / GhostLabels.SEGMENT);
       courier.send(stretch.payer(), topic, coded.get(i));
     }
   }
 
   /** {@code hold} is by owned vertex. */
-  void sendAssignments(Courier courier, byte[] totals, byte[] hold) {
-    Assignment assignment = new Assignment(limit, totals);
-    if (team.rank() == 0) {
-      byte[] encoded = assignment.encode();
-      IntStream.range(0, banks.ranks()).forEach(b -> courier.send(b, Assignment.TOPIC, encoded));
-    }
-    int[] sizes = new int[team.size()];
-    merged.tiling().strips().stream()
-        .filter(LabelPost::beginsPage)
-        .forEach(strip -> sizes[strip.rank()] += merged.tiling().pageRows(strip));
-    Partition pages = Partition.ofSizes(sizes);
-    int[] labels = byPages(pages, v -> label[v]);
-    int[] holds = byPages(pages, v -> hold[v]);
+  private void sendPages(Courier courier, byte[] hold) {
     List<Strip> strips = merged.strips();
+    List<int[]> labels = byPages(v -> label[v]);
+    List<int[]> holds = byPages(v -> hold[v]);
     int[] own = Indices.where(strips.size(), i -> beginsPage(strips.get(i)));
     List<byte[]> coded =
         Parallel.map(
             own.length,
-            i -> {
-              int offset = strips.get(own[i]).firstVertex() - pages.first(team.rank());
-              return assignment.encodePage(merged.runsOfPage(own[i]), labels, holds, offset);
-            });
+            i -> Assignment.encodePage(limit, merged.runsOfPage(own[i]), labels.get(own[i]), holds.get(own[i])));
     for (int i = 0; i < own.length; i++) {
       Strip strip = strips.get(own[i]);
       courier.send(strip.bank(), Topics.piece(Assignment.TOPIC, strip.page()), coded.get(i));
@@ -97,10 +98,35 @@ final class LabelPost {
     return strip.firstRow() % EdgePage.ROWS == 0;
   }
 
-  private int[] byPages(Partition pages, IntUnaryOperator ofOwned) {
-    int[] owned = new int[merged.graph().owned()];
-    Arrays.setAll(owned, ofOwned);
-    return Tables.assemble(team, pages, List.of(new Tables.Piece(merged.graph().first(), owned)));
+  /** By own strip, the values of its rows; for one that begins a page, those of the whole page. */
+  private List<int[]> byPages(IntUnaryOperator ofOwned) {
+    Tiling tiling = merged.tiling();
+    List<Strip> own = merged.strips();
+    List<int[]> values =
+        Parallel.map(
+            own.size(),
+            i -> {
+              int first = merged.firstSlot(own.get(i));
+              int[] rows = new int[own.get(i).rows()];
+              Arrays.setAll(rows, row -> ofOwned.applyAsInt(first + row));
+              return rows;
+            });
+    if (own.isEmpty()) {
+      return values;
+    }
+    if (!beginsPage(own.getFirst())) {
+      int pageVertex = own.getFirst().firstVertex() - own.getFirst().firstRow() % EdgePage.ROWS;
+      team.send(tiling.vertices().owner(pageVertex), Narrow.of(values.getFirst()));
+    }
+    List<int[]> lastPage = new ArrayList<>(List.of(values.getLast()));
+    List<Strip> all = tiling.strips();
+    for (int next = tiling.stripsByRank().first(team.rank() + 1);
+        beginsPage(own.getLast()) && next < all.size() && !beginsPage(all.get(next));
+        next++) {
+      lastPage.add(Narrow.ints(team.receive(all.get(next).rank())));
+    }
+    values.set(own.size() - 1, Tables.join(lastPage));
+    return values;
   }
 
   /** Waits for the banks' refinement, and returns the final labels by slot. */

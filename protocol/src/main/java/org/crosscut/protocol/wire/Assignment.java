@@ -9,7 +9,8 @@ import org.crosscut.base.codec.Envelope;
  * each {@link EdgePage} are one of the topic's {@linkplain Topics#piece pieces}.
  *
  * <pre>
- * Assignment = Envelope("assignment", 3, limit:varint Symbols(length (high low)*))    the totals
+ * Assignment = Envelope("assignment", 4, limit:varint withGhosts:bool
+ *                       Symbols(length (high low)*))    the totals
  * Page       = Envelope("assignment-page", 1, Symbols(Block*))
  * Block      = labels:{@link LabelRuns Run} hold*        for each block with rows on the page
  * </pre>
@@ -18,9 +19,10 @@ import org.crosscut.base.codec.Envelope;
  * cluster.
  *
  * @param limit the number of clusters and islands
+ * @param withGhosts whether the hub sends the {@link GhostLabels}; otherwise each ghost's bank does
  * @param totals the clusters' encoded cuts and volumes in the sparsifier; each byte goes as halves
  */
-public record Assignment(int limit, byte[] totals) {
+public record Assignment(int limit, boolean withGhosts, byte[] totals) {
   public static final String TOPIC = "assignment";
 
   private static final String PAGE = "assignment-page";
@@ -35,12 +37,14 @@ public record Assignment(int limit, byte[] totals) {
       out.put(2 * (i % TOTALS_PERIOD), totals[i] >> 4 & 0xf);
       out.put(2 * (i % TOTALS_PERIOD) + 1, totals[i] & 0xf);
     }
-    return Envelope.seal(TOPIC, 3, out.writeTo(new ByteWriter().writeVarInt(limit)).toArray());
+    ByteWriter fields = new ByteWriter().writeVarInt(limit).writeBoolean(withGhosts);
+    return Envelope.seal(TOPIC, 4, out.writeTo(fields).toArray());
   }
 
   public static Assignment decode(byte[] bytes) {
-    ByteReader fields = Envelope.read(TOPIC, 3, bytes);
+    ByteReader fields = Envelope.read(TOPIC, 4, bytes);
     int limit = fields.readVarInt();
+    boolean withGhosts = fields.readBoolean();
     SymbolReader in = new SymbolReader(fields);
     byte[] totals = new byte[in.getCount(2 * TOTALS_PERIOD)];
     for (int i = 0; i < totals.length; i++) {
@@ -48,20 +52,20 @@ public record Assignment(int limit, byte[] totals) {
       totals[i] = (byte) (high << 4 | in.get(2 * (i % TOTALS_PERIOD) + 1));
     }
     in.expectEnd();
-    return new Assignment(limit, totals);
+    return new Assignment(limit, withGhosts, totals);
   }
 
   /**
-   * Codes one page, whose labels and holds begin at {@code offset}.
+   * Codes one page.
    *
    * @param runs its rows' {@link LabelRuns#starts}
    */
-  public byte[] encodePage(int[] runs, int[] labels, int[] holds, int offset) {
+  public static byte[] encodePage(int limit, int[] runs, int[] labels, int[] holds) {
     SymbolWriter out = new SymbolWriter(2 * runs[runs.length - 1]);
     LabelRuns coder = new LabelRuns(limit);
     for (int run = 0, history = 0; run + 1 < runs.length; run++) {
-      coder.put(out, labels, offset + runs[run], offset + runs[run + 1]);
-      for (int i = offset + runs[run]; i < offset + runs[run + 1]; i++) {
+      coder.put(out, labels, runs[run], runs[run + 1]);
+      for (int i = runs[run]; i < runs[run + 1]; i++) {
         out.put(holdContext(history), holds[i]);
         history = remember(history, holds[i]);
       }

@@ -9,7 +9,7 @@
  *       in {@link org.crosscut.protocol.wire.EdgeLayers}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.EarlierLabels}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.Assignment} and {@link
- *       org.crosscut.protocol.wire.GhostLabels}: hub to bank.
+ *       org.crosscut.protocol.wire.GhostLabels}: hub to bank; the latter may go bank to bank.
  *   <li>{@link org.crosscut.protocol.wire.Watchlist}: hub to bank.
  *   <li>{@link org.crosscut.protocol.wire.LabelChanges}: bank to bank and to hub.
  *   <li>{@link org.crosscut.protocol.wire.TallySums} and {@link

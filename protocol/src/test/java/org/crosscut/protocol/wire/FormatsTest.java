@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -85,9 +84,10 @@ class FormatsTest {
 
       byte[] totals = new byte[random.nextInt(40)];
       random.nextBytes(totals);
-      byte[] assignment = new Assignment(limit, totals).encode();
+      byte[] assignment = new Assignment(limit, limit % 2 == 0, totals).encode();
       Assignment assigned = Assignment.decode(assignment);
       assertEquals(limit, assigned.limit());
+      assertEquals(limit % 2 == 0, assigned.withGhosts());
       assertArrayEquals(totals, assigned.totals());
       assertTruncationRefused(assignment, Assignment::decode);
 
@@ -97,7 +97,7 @@ class FormatsTest {
       for (int i = 0; i < 2; i++) {
         int from = cuts[i];
         int[] runs = LabelRuns.starts(blockStarts, from, cuts[i + 1]);
-        byte[] page = assigned.encodePage(runs, labels, holds, from);
+        byte[] page = Assignment.encodePage(limit, runs, Arrays.copyOfRange(labels, from, rows), Arrays.copyOfRange(holds, from, rows));
         assigned.decodePage(page, runs, decoded[0], decoded[1], from);
         assertTruncationRefused(
             page, bytes -> assigned.decodePage(bytes, runs, decoded[0], decoded[1], from));
@@ -151,8 +151,8 @@ class FormatsTest {
     assertEquals(4, EarlierLabels.decodeRound(EarlierLabels.encodeRound(4)));
     assertTruncationRefused(EarlierLabels.encodeRound(4), EarlierLabels::decodeRound);
 
-    Assignment assignment = new Assignment(50, new byte[0]);
-    byte[] assigned = assignment.encodePage(runs, labels, new int[rows], 0);
+    Assignment assignment = new Assignment(50, true, new byte[0]);
+    byte[] assigned = Assignment.encodePage(50, runs, labels, new int[rows]);
     int[] fewer = LabelRuns.starts(blockStarts, 0, rows - 5);
     assertThrows(
         FormatException.class,

@@ -1,8 +1,10 @@
 package org.crosscut.bank.round.upload;
 
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.names.Pieces;
+import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.wire.Assignment;
 import org.crosscut.protocol.wire.ClusterSums;
@@ -37,15 +39,27 @@ public record HubPost(Post post) implements HubLink {
     int[] labels = seats.table(0);
     int[] holds = seats.table(0);
     post.receiveFromHub(
-        seats.ofPeers(),
-        piece -> GhostLabels.topic(piece.peer()),
-        (piece, message) ->
-            GhostLabels.decode(message, assignment.limit(), labels, piece.from(), piece.to()));
-    post.receiveFromHub(
         seats.ofRows(),
         _ -> Assignment.TOPIC,
         (page, message) -> assignment.decodePage(message, runs(page), labels, holds, page.from()));
+    receiveGhostLabels(assignment, labels);
     return new Labels(assignment, labels, holds);
+  }
+
+  /** {@code labels} has those of the rows, which the peers may need in turn. */
+  private void receiveGhostLabels(Assignment assignment, int[] labels) {
+    RowMap map = post.map();
+    int limit = assignment.limit();
+    BiConsumer<Pieces.Piece, byte[]> decode =
+        (piece, message) -> GhostLabels.decode(message, limit, labels, piece.from(), piece.to());
+    if (assignment.withGhosts()) {
+      post.receiveFromHub(map.seats().ofPeers(), piece -> GhostLabels.topic(piece.peer()), decode);
+      return;
+    }
+    int[] asPaid = map.toPaid(labels);
+    post.sendToPeers(
+        map.paid(), GhostLabels.TOPIC, piece -> GhostLabels.encode(limit, asPaid, piece.from(), piece.to()));
+    post.receiveFromPeers(map.seats(), GhostLabels.TOPIC, decode);
   }
 
   @Override
