@@ -1,5 +1,10 @@
 package org.crosscut.protocol;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Gatherers;
+import org.crosscut.base.Aside;
+
 /**
  * Carries a round's messages between sites, for one site's attempt at it. Any thread of any rank
  * may use it.
@@ -9,6 +14,12 @@ package org.crosscut.protocol;
  * are those that an earlier attempt sent. Large data goes as numbered topics of about a megabyte.
  */
 public interface Courier {
+  /** How many messages are worth waiting for at once: each costs two calls inside the site. */
+  int LANES = 4;
+
+  /** A message that is awaited. */
+  record From(int site, String topic) {}
+
   /**
    * Queues the message without waiting for its delivery. Sending the same again does nothing. The
    * body must not change afterwards.
@@ -23,4 +34,26 @@ public interface Courier {
    * @throws Aborted if the attempt is called off or the thread is interrupted
    */
   byte[] receive(int site, String topic);
+
+  /** As {@link #receive}, for several at once. */
+  default List<byte[]> receiveAll(List<From> messages) {
+    List<Aside<List<byte[]>>> lanes = new ArrayList<>();
+    try {
+      for (List<From> some : inLanes(messages)) {
+        lanes.add(
+            new Aside<>(
+                "receive", () -> some.stream().map(m -> receive(m.site, m.topic)).toList()));
+      }
+      return lanes.stream().flatMap(lane -> lane.await().stream()).toList();
+    } finally {
+      lanes.forEach(Aside::close);
+    }
+  }
+
+  /** Cuts a list into at most {@link #LANES} stretches, of which none is empty. */
+  static <T> List<List<T>> inLanes(List<T> items) {
+    return items.stream()
+        .gather(Gatherers.windowFixed(Math.max(1, Math.ceilDiv(items.size(), LANES))))
+        .toList();
+  }
 }

@@ -92,9 +92,8 @@ final class Delivery {
     List<Feed.Source<Layer>> sources = new ArrayList<>();
     for (int bank : IntStream.range(0, layout.banks()).toArray()) {
       List<Part> parts = numbersOfBank.apply(bank).mapToObj(n -> new Part(bank, n)).toList();
-      if (!parts.isEmpty()) {
-        sources.add(sink -> receive(parts, sink));
-      }
+      // A bank's ranks send at once, so pages do not come in order.
+      Courier.inLanes(parts).forEach(some -> sources.add(sink -> receive(some, sink)));
     }
     Feed.drain(
         sources,

@@ -54,9 +54,8 @@ final class History {
     int[] told =
         Indices.where(own.size(), i -> Arrays.binarySearch(witnesses, own.get(i).bank()) >= 0);
     List<byte[]> pages =
-        Arrays.stream(told)
-            .mapToObj(i -> own.get(i).receive(courier, EarlierLabels.TOPIC))
-            .toList();
+        courier.receiveAll(
+            Arrays.stream(told).mapToObj(i -> own.get(i).said(EarlierLabels.TOPIC)).toList());
     int[] labels = new int[graph.owned()];
     Arrays.fill(labels, Overlaps.UNKNOWN);
     Parallel.forEach(

@@ -27,9 +27,9 @@ import org.crosscut.spectral.refine.Holds;
  * Sends the hub's labels to the banks, and takes their changes back. Each rank sends the pages that
  * begin in its strips. All methods are collective.
  *
- * <p>The ghosts' labels are most of the bytes. A hub of one rank has them at hand, and saves a trip by
- * sending them itself. A team would have to look them up, and to push those of all banks through one
- * gateway, so it leaves them to the ghosts' own banks, which have a link for each list.
+ * <p>The ghosts' labels are most of the bytes. A hub of one rank has them at hand, and saves a trip
+ * by sending them itself. A team would have to look them up, and to push those of all banks through
+ * one gateway, so it leaves them to the ghosts' own banks, which have a link for each list.
  */
 final class LabelPost {
   private final Merged merged;
@@ -55,7 +55,8 @@ final class LabelPost {
     byte[] totals = ClusterTotals.measure(merged.graph(), accounts, label, k).encode();
     if (team.rank() == 0) {
       byte[] encoded = new Assignment(limit, withGhosts, totals).encode();
-      IntStream.range(0, merged.layout().banks()).forEach(b -> courier.send(b, Assignment.TOPIC, encoded));
+      IntStream.range(0, merged.layout().banks())
+          .forEach(b -> courier.send(b, Assignment.TOPIC, encoded));
     }
   }
 
@@ -72,7 +73,8 @@ final class LabelPost {
             });
     for (int i = 0; i < own.size(); i++) {
       Stretch stretch = own.get(i);
-      int place = stretch.firstTicket() - merged.layout().firstTicket(stretch.payee(), stretch.payer());
+      int place =
+          stretch.firstTicket() - merged.layout().firstTicket(stretch.payee(), stretch.payer());
       String topic = Topics.piece(GhostLabels.topic(stretch.payee()), place / GhostLabels.SEGMENT);
       courier.send(stretch.payer(), topic, coded.get(i));
     }
@@ -87,7 +89,9 @@ final class LabelPost {
     List<byte[]> coded =
         Parallel.map(
             own.length,
-            i -> Assignment.encodePage(limit, merged.runsOfPage(own[i]), labels.get(own[i]), holds.get(own[i])));
+            i ->
+                Assignment.encodePage(
+                    limit, merged.runsOfPage(own[i]), labels.get(own[i]), holds.get(own[i])));
     for (int i = 0; i < own.length; i++) {
       Strip strip = strips.get(own[i]);
       courier.send(strip.bank(), Topics.piece(Assignment.TOPIC, strip.page()), coded.get(i));
@@ -134,7 +138,7 @@ final class LabelPost {
     int[] changed = label.clone();
     List<Strip> own = merged.strips();
     List<byte[]> pages =
-        own.stream().map(strip -> strip.receive(courier, LabelChanges.TOPIC)).toList();
+        courier.receiveAll(own.stream().map(strip -> strip.said(LabelChanges.TOPIC)).toList());
     List<LabelChanges> changes =
         Parallel.map(
             own.size(),

@@ -28,8 +28,8 @@ final class Tiling {
     }
 
     /** What its bank says of its page. */
-    byte[] receive(Courier courier, String topic) {
-      return courier.receive(bank, Topics.piece(topic, page()));
+    Courier.From said(String topic) {
+      return new Courier.From(bank, Topics.piece(topic, page()));
     }
   }
 

@@ -1,10 +1,9 @@
 package org.crosscut.protocol.wire;
 
-
 /**
- * To a bank, from the hub or from the peer: the clusters of its ghosts at a peer, in the order of that list. Each
- * {@link #SEGMENT} ghosts, or the last of them, are one of the topic's {@linkplain Topics#piece
- * pieces}.
+ * To a bank, from the hub or from the peer: the clusters of its ghosts at a peer, in the order of
+ * that list. Each {@link #SEGMENT} ghosts, or the last of them, are one of the topic's {@linkplain
+ * Topics#piece pieces}.
  *
  * <pre>
  * Labels = Envelope("ghost-labels", 3, Symbols({@link LabelRuns Run}))

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -97,7 +98,12 @@ class FormatsTest {
       for (int i = 0; i < 2; i++) {
         int from = cuts[i];
         int[] runs = LabelRuns.starts(blockStarts, from, cuts[i + 1]);
-        byte[] page = Assignment.encodePage(limit, runs, Arrays.copyOfRange(labels, from, rows), Arrays.copyOfRange(holds, from, rows));
+        byte[] page =
+            Assignment.encodePage(
+                limit,
+                runs,
+                Arrays.copyOfRange(labels, from, rows),
+                Arrays.copyOfRange(holds, from, rows));
         assigned.decodePage(page, runs, decoded[0], decoded[1], from);
         assertTruncationRefused(
             page, bytes -> assigned.decodePage(bytes, runs, decoded[0], decoded[1], from));

@@ -77,7 +77,8 @@ public final class LastingIds {
       return matched;
     }
     graph.refreshChanged(
-        old, mark -> IntStream.of(Indices.where(graph.owned(), v -> old[v] != fresh[v])).forEach(mark));
+        old,
+        mark -> IntStream.of(Indices.where(graph.owned(), v -> old[v] != fresh[v])).forEach(mark));
     double[] today = conductances(graph, accounts, fresh, k);
     boolean[] tight = newlyTight(graph, accounts, fresh, today, old);
     // The earlier holders of a tight cluster's id make way by taking today's labels too.

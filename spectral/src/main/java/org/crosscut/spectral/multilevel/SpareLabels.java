@@ -1,6 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
+
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
@@ -26,7 +27,8 @@ record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Draft
       return label;
     }
     ClusterTotals totals = ClusterTotals.measure(graph, accounts, label, k);
-    long[] size = IntStream.range(0, draft.communities()).mapToLong(c -> (long) totals.accounts(c)).toArray();
+    long[] size =
+        IntStream.range(0, draft.communities()).mapToLong(c -> (long) totals.accounts(c)).toArray();
     TightPairs pairs = pairs(label, totals);
     long inTrees =
         Vertices.sum(graph, v -> label[v] >= 0 && draft.community()[v] < 0 ? accounts[v] : 0);
@@ -41,8 +43,7 @@ record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Draft
     // With equal amounts no pair is tight. Parts of a map then cut far less, and so do a few pieces
     // of one community.
     boolean map = 2 * draft.verdict().adjacent() > size.length;
-    if ((map || spare <= TUNING.fewSpare())
-        && pairs.worstConductance(spare) > TUNING.loosePair()) {
+    if ((map || spare <= TUNING.fewSpare()) && pairs.worstConductance(spare) > TUNING.loosePair()) {
       long ringSized = Arrays.stream(size).sum() / k / 4;
       long large = map ? Arrays.stream(size).filter(members -> members > ringSized).count() : 1;
       plan = new PiecePlan((int) Math.max(large, plan.communities()), spare);

@@ -1,6 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -28,7 +29,8 @@ import org.crosscut.spectral.refine.Holds;
  * centralized run therefore choose nearly the same pairs.
  *
  * <p>Each vertex chooses its tightest neighbour, and two that choose each other are a pair. A rank
- * asks others only about choices that would beat the pairs that it has found among its own vertices.
+ * asks others only about choices that would beat the pairs that it has found among its own
+ * vertices.
  */
 final class TightPairs {
   /** A vertex with more of its cluster's volume than this stays in it. */
@@ -84,7 +86,13 @@ final class TightPairs {
    * @param totals of those labels
    */
   static TightPairs inCore(
-      Graph graph, int[] accounts, float[] degree, Core core, int[] label, ClusterTotals totals, int count) {
+      Graph graph,
+      int[] accounts,
+      float[] degree,
+      Core core,
+      int[] label,
+      ClusterTotals totals,
+      int count) {
     // Two groups would take too much from their cluster, and a cluster keeps its last vertex.
     int[] open = Vertices.map(label.length, v -> core.label()[v] == Regions.FREE ? label[v] : NONE);
     IntArrayList staying = IntArrayList.wrap(Indices.where(graph.owned(), v -> accounts[v] > 1));
@@ -146,11 +154,13 @@ final class TightPairs {
     int[] target = graph.target();
     float[] weight = graph.weight();
     for (int v = from; v < to; v++) {
-      // A conductance's bits above its entry. Those of NaN are the highest, and a least has no branch.
+      // A conductance's bits above its entry. Those of NaN are the highest, and a least has no
+      // branch.
       long best = Long.MAX_VALUE;
       for (int e = start[v], end = start[v + 1]; e < end; e++) {
         float ofPair = Math.max(0, 1 - 2 * weight[e] / (ifFree[v] + ifFree[target[e]]));
-        best = Math.min(best, (long) (Float.floatToRawIntBits(ofPair) & Integer.MAX_VALUE) << 32 | e);
+        best =
+            Math.min(best, (long) (Float.floatToRawIntBits(ofPair) & Integer.MAX_VALUE) << 32 | e);
       }
       conductance[v] = Float.intBitsToFloat((int) (best >>> 32));
       partner[v] = Float.isNaN(conductance[v]) ? NONE : graph.globalId(target[(int) best]);
@@ -163,7 +173,10 @@ final class TightPairs {
     int[] within =
         Indices.where(
             graph.owned(),
-            v -> partner[v] > first + v && isOwned(partner[v]) && partner[partner[v] - first] == first + v);
+            v ->
+                partner[v] > first + v
+                    && isOwned(partner[v])
+                    && partner[partner[v] - first] == first + v);
     long[] own = least(keys(within, this::score), count);
     long bound = own.length < count ? Long.MAX_VALUE : LongStream.of(own).max().orElse(0);
     int[] asking =
@@ -171,8 +184,10 @@ final class TightPairs {
             graph.owned(), v -> partner[v] >= first + graph.owned() && key(v, score(v)) < bound);
     int[] answer =
         Tables.lookUp(graph.team(), graph.partition(), partner, Tables.select(partner, asking));
-    int[] across = Tables.select(asking, Indices.where(asking.length, i -> answer[i] == first + asking[i]));
-    return LongStream.concat(LongStream.of(own), LongStream.of(keys(across, this::score))).toArray();
+    int[] across =
+        Tables.select(asking, Indices.where(asking.length, i -> answer[i] == first + asking[i]));
+    return LongStream.concat(LongStream.of(own), LongStream.of(keys(across, this::score)))
+        .toArray();
   }
 
   private double score(int v) {

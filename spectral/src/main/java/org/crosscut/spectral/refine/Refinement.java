@@ -4,6 +4,7 @@ import static org.crosscut.spectral.refine.ClusterTotals.ACCOUNTS;
 import static org.crosscut.spectral.refine.ClusterTotals.CUT;
 import static org.crosscut.spectral.refine.ClusterTotals.FIELDS;
 import static org.crosscut.spectral.refine.ClusterTotals.VOLUME;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -58,7 +58,9 @@ public record HubPost(Post post) implements HubLink {
     }
     int[] asPaid = map.toPaid(labels);
     post.sendToPeers(
-        map.paid(), GhostLabels.TOPIC, piece -> GhostLabels.encode(limit, asPaid, piece.from(), piece.to()));
+        map.paid(),
+        GhostLabels.TOPIC,
+        piece -> GhostLabels.encode(limit, asPaid, piece.from(), piece.to()));
     post.receiveFromPeers(map.seats(), GhostLabels.TOPIC, decode);
   }
 

@@ -55,7 +55,7 @@ public record Post(RoundSpec spec, int bank, List<Long> cuts, Courier courier, R
       Pieces lists, String topic, BiConsumer<Pieces.Piece, byte[]> decode) {
     receive(
         lists.ofPeers(),
-        piece -> courier.receive(piece.peer(), Topics.piece(topic, piece.number())),
+        piece -> new Courier.From(piece.peer(), Topics.piece(topic, piece.number())),
         decode);
   }
 
@@ -64,7 +64,10 @@ public record Post(RoundSpec spec, int bank, List<Long> cuts, Courier courier, R
       List<Pieces.Piece> pieces,
       Function<Pieces.Piece, String> topic,
       BiConsumer<Pieces.Piece, byte[]> decode) {
-    receive(pieces, piece -> hearHub(Topics.piece(topic.apply(piece), piece.number())), decode);
+    receive(
+        pieces,
+        piece -> new Courier.From(spec.hub(), Topics.piece(topic.apply(piece), piece.number())),
+        decode);
   }
 
   private void send(
@@ -79,12 +82,12 @@ public record Post(RoundSpec spec, int bank, List<Long> cuts, Courier courier, R
     }
   }
 
-  /** Waits on this thread, so that the pool's threads only ever compute. */
-  private static void receive(
+  /** Waits first, so that the pool's threads only ever compute. */
+  private void receive(
       List<Pieces.Piece> pieces,
-      Function<Pieces.Piece, byte[]> message,
+      Function<Pieces.Piece, Courier.From> message,
       BiConsumer<Pieces.Piece, byte[]> decode) {
-    List<byte[]> arrived = pieces.stream().map(message).toList();
+    List<byte[]> arrived = courier.receiveAll(pieces.stream().map(message).toList());
     Parallel.forEach(pieces.size(), i -> decode.accept(pieces.get(i), arrived.get(i)));
   }
 }
