@@ -1,5 +1,8 @@
 package org.crosscut.hub.node;
 
+import java.util.Optional;
+import org.crosscut.protocol.control.HubEvent;
+
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.util.stream.IntStream;
@@ -18,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What the hub's leader does for its coordinator, on other threads. */
-record HubErrands(FileStore files, Tenure<?, ?, ?> tenure) implements Coordinator.Errands {
+record HubErrands(FileStore files, Tenure<?, ?, ?> tenure, Juror juror) implements Coordinator.Errands {
   private static final Logger LOG = LoggerFactory.getLogger(HubErrands.class);
 
   /** Signals wait behind a piece, and at 2 Mbps this much holds them up for about a second. */
@@ -50,6 +53,11 @@ record HubErrands(FileStore files, Tenure<?, ?, ?> tenure) implements Coordinato
         LOG.debug("the attempt ended before all banks had counted: {}", e.getMessage());
       }
     });
+  }
+
+  @Override
+  public Optional<String> unloggedRefusal(long round) {
+    return juror.refusal(round).map(HubEvent.Refused::reason);
   }
 
   private static long vertices(RoundSpec spec, Courier courier, int bank) {

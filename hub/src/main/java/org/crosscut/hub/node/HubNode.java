@@ -20,10 +20,12 @@ public final class HubNode {
     if (config.self().voter()) {
       MarkBook marks = new MarkBook(node.path("watermarks"));
       marks.start(node);
-      var voter = Voter.start(node, worker, new HubRole(config, marks));
+      HubRole role = new HubRole(config, marks);
+      var voter = Voter.start(node, worker, role);
+ Jury jury = role.convene(voter);
       Api api = new Api(voter);
       ServedClusterings servedClusterings = new ServedClusterings(voter);
-      RoundDesk desk = new RoundDesk(voter);
+      RoundDesk desk = new RoundDesk(voter, jury);
       StatusRoutes.add(api, voter);
       ClusteringRoutes.add(api, servedClusterings);
       HubRoutes.add(api, servedClusterings, desk);

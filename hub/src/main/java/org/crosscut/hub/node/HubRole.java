@@ -1,5 +1,7 @@
 package org.crosscut.hub.node;
 
+import java.util.concurrent.CompletableFuture;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -35,6 +37,8 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
 
   private final NodeConfig config;
   private final MarkBook marks;
+  private final Juror juror = new Juror();
+  private final CompletableFuture<Jury> jury = new CompletableFuture<>();
   private final RoundState<HubState> rounds = new RoundState<>(HubState.class, HubState.EMPTY);
 
   HubRole(NodeConfig config, MarkBook marks) {
@@ -50,6 +54,17 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
   @Override
   public byte[] entry(HubEvent event) {
     return RoundState.encode(event);
+  }
+
+  /** To be called once, as soon as the voter has started. */
+  Jury convene(Voter<HubState, ?, ?> voter) {
+    jury.complete(new Jury(voter, juror));
+    return jury.join();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> allows(HubEvent event) {
+    return jury.thenCompose(convened -> convened.allows(event));
   }
 
   /** Replies whether the event took effect. */
@@ -81,7 +96,7 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
             tenure.id(),
             config.policy().keptClusterings(),
             tenure,
-            new HubErrands(files, tenure),
+            new HubErrands(files, tenure, juror),
             InstantSource.system(),
             nowMillis)
         .witnessing(marks);

@@ -63,8 +63,10 @@ final class RoundDesk {
 
   private final Voter<HubState, HubEvent, Coordinator.Result> voter;
   private final NodeConfig config;
+  private final Jury jury;
 
-  RoundDesk(Voter<HubState, HubEvent, Coordinator.Result> voter) {
+  RoundDesk(Voter<HubState, HubEvent, Coordinator.Result> voter, Jury jury) {
+ this.jury = jury;
     this.voter = voter;
     this.config = voter.node().config();
     voter.node().rpc().handle(OPEN, (_, body) -> Json.write(answer(Json.read(body, Ask.class))));
@@ -108,6 +110,9 @@ final class RoundDesk {
     Optional<Bulletin> told = voter.bulletin();
     if (tenure.isEmpty() || told.isEmpty()) {
       return new Answer(0, 503, "the hub has no leader");
+    }
+    if (state.open().isPresent() && jury.verdict(state.attempt().round()).isPresent()) {
+      return new Answer(0, 503, "the hub has yet to log its last refusal; see its status");
     }
     if (state.current() != null) {
       return new Answer(0, 409, "round " + state.attempt().round() + " is running");
@@ -156,17 +161,19 @@ final class RoundDesk {
       voter.tryToCatchUp();
     }
     HubState state = voter.served().orElseThrow(CatchingUp::new);
-    Stream<Standing> running =
-        Optional.ofNullable(state.current()).stream()
-            .map(round ->
-                new Standing(
-                    round.spec().round(),
-                    "running",
-                    null,
-                    voter.bulletin().map(told -> told.health().stage()).orElse(""),
-                    round.requestedAt(),
-                    round.requestedBy(),
-                    null));
-    return Stream.concat(running, state.ended().reversed().stream().map(Standing::of)).toList();
+    Stream<Standing> current = Stream.ofNullable(state.current()).map(this::standing);
+    return Stream.concat(current, state.ended().reversed().stream().map(Standing::of)).toList();
+  }
+
+  private Standing standing(HubState.Current round) {
+    long id = round.spec().round();
+    Optional<HubEvent.Refused> verdict = jury.verdict(id);
+    if (verdict.isPresent()) {
+      return Standing.of(
+          new HubState.Ended(
+              id, round.requestedAt(), round.requestedBy(), verdict.get().at(), verdict.get().reason()));
+    }
+    String stage = voter.bulletin().map(told -> told.health().stage()).orElse("");
+    return new Standing(id, "running", null, stage, round.requestedAt(), round.requestedBy(), null);
   }
 }

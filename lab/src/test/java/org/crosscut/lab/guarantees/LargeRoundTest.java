@@ -1,5 +1,11 @@
 package org.crosscut.lab.guarantees;
 
+import java.util.stream.Stream;
+import org.crosscut.client.Failure;
+import org.junit.jupiter.params.provider.EnumSource;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -19,6 +25,7 @@ import org.crosscut.lab.faults.host.HostFaults;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.site.NodeConfig.Policy;
+import org.crosscut.lab.faults.host.HostFaults.Disk;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -64,30 +71,96 @@ class LargeRoundTest {
   @ParameterizedTest
   @CsvSource({"bank0, sample, bank0", "hub, regions, hub", "hub, score, bank1"})
   void aTeamOutlivesItsLeaderAndRepeatsNothing(String heldSite, String stage, String site) {
-    List<String> held = workers(heldSite);
     String leader = scene.leaderOf(site).node();
     long before = runsBegun(site);
-    held.forEach(node -> hosts.holdAtStage(node, stage));
-    long round = scene.client().startRound(RoundRequest.of(Scene.K));
+    long round = startAndHoldAt(heldSite, stage);
     try {
-      assertTrue(
-          Tasks.await(PATIENCE, () -> held.stream().anyMatch(node -> hosts.isHeldAt(node, stage))));
       if (!site.equals(heldSite)) {
         assertTrue(Tasks.await(PATIENCE, () -> scene.leaderOf(site).stage().isEmpty()));
       }
       scene.cluster().kill(leader);
       scene.cluster().launch(leader);
-      String adopted = "attempt " + round + ".2 goes on with";
-      assertTrue(
-          Tasks.await(PATIENCE, () -> logs(voters(site)).contains(adopted)), logs(voters(site)));
+      awaitLog(site, "attempt " + round + ".2 goes on with");
     } finally {
-      held.forEach(node -> hosts.holdAtStage(node, ""));
+      release(heldSite);
     }
     Manifest published = scene.client().awaitRound(round, Reporter.SILENT);
     assertEquals(2, published.attempts());
     assertEquals(clean.vertices(), published.vertices());
     assertEquals(SITE.workers(), runsBegun(site) - before);
     scene.cluster().awaitHealthy(PATIENCE);
+  }
+
+  /** No team is left to inherit, and no worker is spare. The next has the same size all the same. */
+  @Test
+  void aWorkerLostWithItsLeaderChangesNoUploadAndTheHubDoesNotSolveAgain() {
+    String leader = scene.leaderOf("bank0").node();
+    String worker = workers("bank0").getFirst();
+    List<Long> before = Stream.of("bank1", "hub").map(LargeRoundTest::runsBegun).toList();
+    long round = startAndHoldAt("hub", "labels");
+    try {
+      scene.cluster().kill(leader, worker);
+      awaitLog("bank0", "attempt " + round + ".2 runs on");
+    } finally {
+      release("hub");
+      Stream.of(leader, worker).forEach(scene.cluster()::launch);
+    }
+    assertEquals(2, scene.client().awaitRound(round, Reporter.SILENT).attempts());
+    assertEquals(before.getFirst() + SITE.workers(), runsBegun("bank1"));
+    assertEquals(before.getLast() + SITE.workers(), runsBegun("hub"));
+    scene.cluster().awaitHealthy(PATIENCE);
+  }
+
+  /** The disks go bad in the outage's twelfth second, when no successor could be in time. */
+  @ParameterizedTest
+  @EnumSource(names = {"HUNG", "FAILING"})
+  void aRoundIsRefusedInTimeThoughTheHubCannotLogThat(Disk disk) {
+    List<String> bad = disk == Disk.HUNG ? List.of(scene.leaderOf("hub").node()) : voters("hub");
+    long round = startAndHoldAt("hub", "regions");
+    String reason;
+    try {
+      long beganNanos = System.nanoTime();
+      scene.cluster().link().cut("bank1");
+      Tasks.sleep(Duration.ofSeconds(11));
+      bad.forEach(node -> hosts.setDisk(node, disk));
+      reason = refusalOf(round);
+      Duration waited = Duration.ofNanos(System.nanoTime() - beganNanos);
+      assertTrue(waited.toSeconds() < 15, "refused after " + waited);
+      assertEquals("cannot reach bank1", reason);
+    } finally {
+      scene.cluster().link().heal("bank1");
+      bad.forEach(node -> hosts.setDisk(node, Disk.SOUND));
+      release("hub");
+    }
+    scene.cluster().awaitHealthy(PATIENCE);
+    assertTrue(scene.leaderOf("hub").stale());
+    assertEquals(reason, refusalOf(round));
+  }
+
+  private static String refusalOf(long round) {
+    String message =
+        assertTimeoutPreemptively(
+                PATIENCE,
+                () -> assertThrows(Failure.class, () -> scene.client().awaitRound(round, Reporter.SILENT)))
+            .getMessage();
+    return String.valueOf(message).split("was refused: ", 2)[1];
+  }
+
+  private static long startAndHoldAt(String site, String stage) {
+    workers(site).forEach(node -> hosts.holdAtStage(node, stage));
+    long round = scene.client().startRound(RoundRequest.of(Scene.K));
+    assertTrue(
+        Tasks.await(
+            PATIENCE, () -> workers(site).stream().anyMatch(node -> hosts.isHeldAt(node, stage))));
+    return round;
+  }
+
+  private static void release(String site) {
+    workers(site).forEach(node -> hosts.holdAtStage(node, ""));
+  }
+
+  private static void awaitLog(String site, String words) {
+    assertTrue(Tasks.await(PATIENCE, () -> logs(voters(site)).contains(words)), () -> logs(voters(site)));
   }
 
   /** How often a rank at the site has begun its program. */

@@ -1,5 +1,9 @@
 package org.crosscut.lab.guarantees;
 
+import java.nio.file.Path;
+import org.crosscut.lab.faults.host.HostFaults;
+import org.junit.jupiter.api.io.TempDir;
+
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -28,13 +32,15 @@ class SurvivalTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Request LABELS = Request.get("/v1/clusterings/latest/labels");
 
+  private static HostFaults hosts;
   private static Scene scene;
   private static LocalCluster cluster;
 
   @BeforeAll
-  static void publish() {
+  static void publish(@TempDir Path folder) {
+ hosts = new HostFaults(folder);
     Dataset dataset = Scene.payments(2000, 2);
-    scene = new Scene(ClusterSpec.of(dataset.bankNames(), 3).withHalfApart(0));
+    scene = new Scene(ClusterSpec.of(dataset.bankNames(), 3).withHalfApart(0), hosts.jvmOption());
     cluster = scene.cluster();
     scene.ingest(dataset, 0);
     scene.round();
@@ -98,6 +104,24 @@ class SurvivalTest {
       cluster.resume(before.getFirst());
     }
     assertNotEquals(before, scene.leaderOf("bank1").team());
+    cluster.awaitHealthy(PATIENCE);
+  }
+
+  @Test
+  void anotherFollowerTakesOverFromOneThatHasBuiltItsShareAndIsAligningIt() {
+    scene.round();
+    String first = scene.leaderOf("bank1").team().getFirst();
+    hosts.holdAtStage(first, "resistances");
+    long round = scene.client().startRound(RoundRequest.of(Scene.K));
+    try {
+      assertTrue(Tasks.await(PATIENCE, () -> hosts.isHeldAt(first, "resistances")));
+      cluster.pause(first);
+      assertEquals(1, scene.client().awaitRound(round, Reporter.SILENT).attempts());
+    } finally {
+      hosts.holdAtStage(first, "");
+      cluster.resume(first);
+    }
+    assertNotEquals(List.of(first), scene.leaderOf("bank1").team());
     cluster.awaitHealthy(PATIENCE);
   }
 

@@ -117,11 +117,10 @@ public final class ReplicatedLog implements AutoCloseable {
   /** For operators: what this voter is doing, or waiting for. */
   public String status() {
     if (voter.replica() == null) return voter.waitingFor();
+    Optional<String> leader = leader();
+    if (leader.isEmpty()) return voter.vacancy().explain("waiting for a leader");
     String role =
-        leader()
-            .map(name ->
-                isLeader() ? "leading" : (caughtUp() ? "following " : "catching up with ") + name)
-            .orElse("waiting for a leader");
+        isLeader() ? "leading" : (caughtUp() ? "following " : "catching up with ") + leader.get();
     return config.hasRoomForData() ? role : role + "; the disk is nearly full";
   }
 

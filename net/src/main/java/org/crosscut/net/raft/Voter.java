@@ -43,6 +43,7 @@ final class Voter implements AutoCloseable {
   private final Surveyor surveyor;
   private final Resignation resignation;
   private final DiskWatch disk;
+  private final Vacancy vacancy;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final AtomicReference<@Nullable String> checkpointSource = new AtomicReference<>();
   private final List<Thread> threads = new ArrayList<>();
@@ -67,6 +68,7 @@ final class Voter implements AutoCloseable {
     surveyor = new Surveyor(config, peers, this::report);
     disk = new DiskWatch(config);
     resignation = new Resignation(config, peers, this, disk);
+    vacancy = new Vacancy(config, peers, this);
     peers.serve(Transport.VOTE, (_, body) -> running().onVote(body));
     peers.serve(Transport.ENTRIES, (_, body) -> running().onEntries(body));
     peers.serve(
@@ -89,6 +91,7 @@ final class Voter implements AutoCloseable {
     }
     spawn("voter", () -> run(found, onTick));
     spawn("disk-probe", () -> repeat(DiskWatch.PROBE_EVERY, disk::probe));
+    spawn("vacancy", () -> repeat(Vacancy.ASK_EVERY, vacancy::ask));
     spawn("disk-watch", () -> repeat(DiskWatch.LOOK_EVERY, this::watchDisk));
   }
 
@@ -107,6 +110,10 @@ final class Voter implements AutoCloseable {
   String waitingFor() {
     return waitingFor;
   }
+
+  Vacancy vacancy() {
+ return vacancy;
+ }
 
   DiskWatch disk() {
     return disk;

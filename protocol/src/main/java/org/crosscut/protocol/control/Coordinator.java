@@ -44,6 +44,9 @@ public final class Coordinator implements Decider<HubState> {
 
     /** Tells the tally the round's vertices, once the attempt just begun has heard of them. */
     void countVertices(RoundSpec spec);
+
+    /** Why the voters have given the round up while they could not write their log, if they have. */
+    Optional<String> unloggedRefusal(long round);
   }
 
   private final List<String> names;
@@ -162,8 +165,10 @@ public final class Coordinator implements Decider<HubState> {
   @Override
   public Health health(HubState state, long nowMillis) {
     List<Integer> unreachable = banks.unreachable(state, nowMillis);
-    boolean stale = state.refusedSincePublication() || !unreachable.isEmpty();
-    return new Health(stale, state.refusedSincePublication(), unreachable, stage(state));
+    boolean refused =
+        state.refusedSincePublication()
+            || state.open().flatMap(round -> errands.unloggedRefusal(round.spec().round())).isPresent();
+    return new Health(refused || !unreachable.isEmpty(), refused, unreachable, stage(state));
   }
 
   private String stage(HubState state) {
@@ -216,7 +221,7 @@ public final class Coordinator implements Decider<HubState> {
     Survey survey = new Survey(siteNames, state.attempts(), standings);
     Optional<Setback> unconfirmed = unconfirmed(state, survey, nowMillis);
     Optional<String> refusal =
-        blame(banks.out(nowMillis), "cannot reach %s")
+        errands.unloggedRefusal(own.round()).or(() -> blame(banks.out(nowMillis), "cannot reach %s"))
             .or(survey::refusal)
             .or(shares::excess)
             .or(() -> laggards(survey, nowMillis))

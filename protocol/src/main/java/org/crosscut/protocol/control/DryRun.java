@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import java.util.Optional;
+
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -158,6 +160,11 @@ public final class DryRun {
     public void supply(int bank, Signal.Fetch asked) {}
 
     @Override
+ public Optional<String> unloggedRefusal(long round) {
+ return Optional.empty();
+ }
+
+@Override
     public void countVertices(RoundSpec spec) {}
   }
 

@@ -17,11 +17,14 @@ public record Silence(Map<Integer, Long> millisBySite) {
 
   /** What a new leader goes on from, if it was told this so long ago. */
   public Silence after(long elapsedMillis) {
-    if (elapsedMillis > Timing.OUTAGE_MILLIS) {
-      return NONE;
-    }
+    return elapsedMillis > Timing.OUTAGE_MILLIS
+        ? NONE
+        : longerBy(Math.min(elapsedMillis, MOST_UNWATCHED_MILLIS));
+  }
+
+  public Silence longerBy(long moreMillis) {
     Map<Integer, Long> later = new TreeMap<>(millisBySite);
-    later.replaceAll((_, millis) -> millis + Math.min(elapsedMillis, MOST_UNWATCHED_MILLIS));
+    later.replaceAll((_, millis) -> millis + moreMillis);
     return new Silence(later);
   }
 }

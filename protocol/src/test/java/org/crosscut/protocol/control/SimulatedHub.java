@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import java.util.Optional;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Instant;
@@ -109,6 +111,11 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     }
 
     @Override
+ public Optional<String> unloggedRefusal(long round) {
+ return Optional.empty();
+ }
+
+@Override
     public void countVertices(RoundSpec spec) {}
 
     private void sendToAll(String topic, String data) {

@@ -1,5 +1,7 @@
 package org.crosscut.site.node;
 
+import java.util.Optional;
+
 import java.util.List;
 import org.crosscut.protocol.control.Health;
 import org.crosscut.protocol.control.Silence;
@@ -32,9 +34,16 @@ public record Bulletin(
   /**
    * A voter's reply.
    *
-   * @param version of the state that it serves. If there is none yet, the bulletin's: it may begin
-   *     to serve at any moment, and would know only of what it has been told.
+   * @param version of the state that it serves
    * @param count of the round's bytes: a standby's handshakes cross links too
    */
   record Answer(long version, long ticket, Tally.@Nullable Count count) {}
+
+  /**
+   * A voter that serves nothing yet gives this bulletin's version: it may begin to serve at any
+   * moment, and would know only of what it has been told.
+   */
+  Answer answer(Optional<Long> servedVersion, long ticket, Tally.@Nullable Count count) {
+    return new Answer(servedVersion.orElse(version), ticket, count);
+  }
 }

@@ -1,5 +1,8 @@
 package org.crosscut.site.node;
 
+import java.util.stream.IntStream;
+import org.crosscut.net.gateway.GatewayConfig;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -197,6 +200,20 @@ public final class Node implements AutoCloseable {
 
   void expectOfWorkers(long heapBytes) {
     workerBytes = heapBytes;
+  }
+
+  GatewayConfig gatewayConfig() {
+    List<List<InetSocketAddress>> gateways =
+        IntStream.rangeClosed(0, config.banks().size())
+            .mapToObj(site -> config.gateways().getOrDefault(config.siteName(site), List.of()))
+            .map(addresses -> addresses.stream().map(NodeConfig.Address::socket).toList())
+            .toList();
+    return new GatewayConfig(
+        new InetSocketAddress(config.bind(), config.self().gatewayPort()),
+        gateways,
+        config.link() == null ? null : config.link().socket(),
+        path("messages"),
+        config.capture() ? path("link.capture") : null);
   }
 
   /** A path in this node's data folder. */

@@ -1,5 +1,7 @@
 package org.crosscut.site.node;
 
+import java.util.concurrent.CompletableFuture;
+
 import java.util.List;
 import org.crosscut.net.raft.Machine;
 import org.crosscut.net.store.FileStore;
@@ -21,6 +23,11 @@ public interface Role<S extends SiteState, E, R> extends Machine {
 
   /** The log entry that {@link #apply} turns back into the event. */
   byte[] entry(E event);
+
+  /** Completes with whether the leader may propose the event. It must not block. */
+  default CompletableFuture<Boolean> allows(E event) {
+    return CompletableFuture.completedFuture(true);
+  }
 
   /** The logic of a new leader, with whatever effects only its kind of site has. */
   Decider<S> decider(Tenure<S, E, R> tenure, FileStore files, long nowMillis);

@@ -1,5 +1,7 @@
 package org.crosscut.site.node;
 
+import org.crosscut.base.Unavailable;
+
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
@@ -83,8 +85,12 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
       LOG.info("asking {} for attempt {}, after {}", who, retry.attempt(), retry.cause());
     }
     voter
-        .log()
-        .appendControl(voter.role().entry(event))
+        .role()
+        .allows(event)
+        .thenCompose(allowed -> {
+          if (!allowed) throw new Unavailable("too few voters consent to it");
+          return voter.log().appendControl(voter.role().entry(event));
+        })
         .exceptionally(e -> {
           LOG.info("{} is not yet logged: {}", event.getClass().getSimpleName(), e.toString());
           return new byte[0];

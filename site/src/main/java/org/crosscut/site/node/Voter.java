@@ -73,7 +73,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     NodeConfig config = node.config();
     List<String> voters = config.voters().stream().map(Member::name).toList();
     files = node.own(new FileStore(node.path("files"), config.name(), voters, node.rpc()));
-    gateway = node.own(new Gateway(gatewayConfig(node), node.credentials()));
+    gateway = node.own(new Gateway(node.gatewayConfig(), node.credentials()));
     tally = new Tally(gateway.meter()::since);
     LogConfig logConfig = LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), voters);
     porterage = new Porterage(node, gateway, tally);
@@ -94,21 +94,6 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     voter.servedState.start();
     Thread.ofPlatform().name("voter").start(voter::run);
     return voter;
-  }
-
-  private static GatewayConfig gatewayConfig(Node node) {
-    NodeConfig config = node.config();
-    List<List<InetSocketAddress>> gateways =
-        IntStream.rangeClosed(0, config.banks().size())
-            .mapToObj(site -> config.gateways().getOrDefault(config.siteName(site), List.of()))
-            .map(addresses -> addresses.stream().map(Address::socket).toList())
-            .toList();
-    return new GatewayConfig(
-        new InetSocketAddress(config.bind(), config.self().gatewayPort()),
-        gateways,
-        config.link() == null ? null : config.link().socket(),
-        node.path("messages"),
-        config.capture() ? node.path("link.capture") : null);
   }
 
   public Node node() {
@@ -175,6 +160,13 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   /** What the leader said last, unless the site seems to have none. */
   public Optional<Bulletin> bulletin() {
     return lastBulletin.within(Lease.MILLIS);
+  }
+
+  /** For how long nothing is known to have come from each site, if this one has lost its leader. */
+  public Optional<Silence> silenceWithoutLeader() {
+    Told told = lastSilence;
+    return Optional.of(told.silence.longerBy(Node.monotonicMillis() - told.atMillis))
+        .filter(_ -> log.leader().isEmpty());
   }
 
   /** Whether this node has caught up, holds the latest clustering's files and hears a leader. */
@@ -267,8 +259,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
       lease.renew(sent.ticket(), nowMillis);
     }
     return Json.write(
-        new Bulletin.Answer(
-            served().map(SiteState::version).orElse(bulletin.version()),
+        bulletin.answer(served().map(SiteState::version),
             lease.ticket(nowMillis),
             tally.count(nowMillis)));
   }
