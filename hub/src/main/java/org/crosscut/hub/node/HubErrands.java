@@ -1,10 +1,8 @@
 package org.crosscut.hub.node;
 
-import java.util.Optional;
-import org.crosscut.protocol.control.HubEvent;
-
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Unavailable;
@@ -13,6 +11,7 @@ import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Coordinator;
+import org.crosscut.protocol.control.HubEvent;
 import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.protocol.wire.UploadHeader;
@@ -21,7 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What the hub's leader does for its coordinator, on other threads. */
-record HubErrands(FileStore files, Tenure<?, ?, ?> tenure, Juror juror) implements Coordinator.Errands {
+record HubErrands(FileStore files, Tenure<?, ?, ?> tenure, Juror juror)
+    implements Coordinator.Errands {
   private static final Logger LOG = LoggerFactory.getLogger(HubErrands.class);
 
   /** Signals wait behind a piece, and at 2 Mbps this much holds them up for about a second. */

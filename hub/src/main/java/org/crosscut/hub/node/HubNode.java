@@ -22,7 +22,7 @@ public final class HubNode {
       marks.start(node);
       HubRole role = new HubRole(config, marks);
       var voter = Voter.start(node, worker, role);
- Jury jury = role.convene(voter);
+      Jury jury = role.convene(voter);
       Api api = new Api(voter);
       ServedClusterings servedClusterings = new ServedClusterings(voter);
       RoundDesk desk = new RoundDesk(voter, jury);

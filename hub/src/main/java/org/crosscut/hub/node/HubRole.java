@@ -1,12 +1,11 @@
 package org.crosscut.hub.node;
 
-import java.util.concurrent.CompletableFuture;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;

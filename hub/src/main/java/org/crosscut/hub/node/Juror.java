@@ -2,9 +2,8 @@ package org.crosscut.hub.node;
 
 import java.util.Optional;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-
 import org.crosscut.protocol.control.HubEvent.Refused;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One voter's word on how rounds end. It never supports both endings of one, so a majority for
@@ -33,7 +32,9 @@ final class Juror {
     return known.refusal == null;
   }
 
-  /** Whether it supports the refusal. It cannot if it has consented, or an earlier process may have. */
+  /**
+   * Whether it supports the refusal. It cannot if it has consented, or an earlier process may have.
+   */
   synchronized boolean refuse(Refused refusal) {
     Case known = caseOf(refusal.round());
     if (known.refusal == null) known.refusal = refusal;

@@ -10,14 +10,13 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.HubEvent;
+import org.crosscut.protocol.control.HubEvent.Refused;
 import org.crosscut.protocol.control.HubState;
 import org.crosscut.protocol.control.Timing;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.node.Node;
 import org.crosscut.site.node.Voter;
 import org.jspecify.annotations.Nullable;
-
-import org.crosscut.protocol.control.HubEvent.Refused;
 
 /**
  * Lets the hub refuse a round in time while it cannot write its log. No leader proposes to publish
@@ -118,7 +117,10 @@ final class Jury {
   }
 
   private void serve(String method, Predicate<byte[]> vote) {
-    voter.node().rpc().handle(method, (_, body) -> new ByteWriter().writeBoolean(vote.test(body)).toArray());
+    voter
+        .node()
+        .rpc()
+        .handle(method, (_, body) -> new ByteWriter().writeBoolean(vote.test(body)).toArray());
   }
 
   /** Completes as soon as a majority have said yes, or else when all have had their time. */
@@ -128,7 +130,10 @@ final class Jury {
     CompletableFuture<?>[] votes =
         config.voters().stream()
             .map(other ->
-                voter.node().rpc().call(other.name(), method, body, CALL_LIMIT)
+                voter
+                    .node()
+                    .rpc()
+                    .call(other.name(), method, body, CALL_LIMIT)
                     .thenAccept(vote -> {
                       if (new ByteReader(vote).readBoolean() && lacking.decrementAndGet() == 0) {
                         carried.complete(true);

@@ -66,7 +66,7 @@ final class RoundDesk {
   private final Jury jury;
 
   RoundDesk(Voter<HubState, HubEvent, Coordinator.Result> voter, Jury jury) {
- this.jury = jury;
+    this.jury = jury;
     this.voter = voter;
     this.config = voter.node().config();
     voter.node().rpc().handle(OPEN, (_, body) -> Json.write(answer(Json.read(body, Ask.class))));
@@ -161,7 +161,7 @@ final class RoundDesk {
       voter.tryToCatchUp();
     }
     HubState state = voter.served().orElseThrow(CatchingUp::new);
-    Stream<Standing> current = Stream.ofNullable(state.current()).map(this::standing);
+    Stream<Standing> current = Optional.ofNullable(state.current()).map(this::standing).stream();
     return Stream.concat(current, state.ended().reversed().stream().map(Standing::of)).toList();
   }
 
@@ -171,7 +171,11 @@ final class RoundDesk {
     if (verdict.isPresent()) {
       return Standing.of(
           new HubState.Ended(
-              id, round.requestedAt(), round.requestedBy(), verdict.get().at(), verdict.get().reason()));
+              id,
+              round.requestedAt(),
+              round.requestedBy(),
+              verdict.get().at(),
+              verdict.get().reason()));
     }
     String stage = voter.bulletin().map(told -> told.health().stage()).orElse("");
     return new Standing(id, "running", null, stage, round.requestedAt(), round.requestedBy(), null);

@@ -1,10 +1,11 @@
 package org.crosscut.hub.node;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.time.Instant;
 import org.crosscut.protocol.control.HubEvent;
 import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 class JurorTest {
   private final Juror juror = new Juror();

@@ -1,12 +1,8 @@
 package org.crosscut.lab.guarantees;
 
-import java.util.stream.Stream;
-import org.crosscut.client.Failure;
-import org.junit.jupiter.params.provider.EnumSource;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
-
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
@@ -15,17 +11,19 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.base.Weighting;
+import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.ClusterSpec.Size;
 import org.crosscut.lab.faults.host.HostFaults;
+import org.crosscut.lab.faults.host.HostFaults.Disk;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.site.NodeConfig.Policy;
-import org.crosscut.lab.faults.host.HostFaults.Disk;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -91,7 +89,9 @@ class LargeRoundTest {
     scene.cluster().awaitHealthy(PATIENCE);
   }
 
-  /** No team is left to inherit, and no worker is spare. The next has the same size all the same. */
+  /**
+   * No team is left to inherit, and no worker is spare. The next has the same size all the same.
+   */
   @Test
   void aWorkerLostWithItsLeaderChangesNoUploadAndTheHubDoesNotSolveAgain() {
     String leader = scene.leaderOf("bank0").node();
@@ -111,37 +111,60 @@ class LargeRoundTest {
     scene.cluster().awaitHealthy(PATIENCE);
   }
 
-  /** The disks go bad in the outage's twelfth second, when no successor could be in time. */
-  @ParameterizedTest
-  @EnumSource(names = {"HUNG", "FAILING"})
-  void aRoundIsRefusedInTimeThoughTheHubCannotLogThat(Disk disk) {
-    List<String> bad = disk == Disk.HUNG ? List.of(scene.leaderOf("hub").node()) : voters("hub");
+  /** The disk hangs in the outage's twelfth second, when no successor could be in time. */
+  @Test
+  void aRoundIsRefusedInTimeThoughTheDiskOfTheHubsLeaderHangs() {
+    String leader = scene.leaderOf("hub").node();
+    Runnable fault =
+        () -> {
+          scene.cluster().link().cut("bank1");
+          Tasks.sleep(Duration.ofSeconds(11));
+          hosts.setDisk(leader, Disk.HUNG);
+        };
+    assertEquals("cannot reach bank1", refusalInTime(fault));
+  }
+
+  @Test
+  void aRoundIsRefusedInTimeAndWithTheCauseThoughTheHubCanElectNoLeader() {
+    String leader = scene.leaderOf("hub").node();
+    Runnable fault =
+        () -> {
+          voters("hub").forEach(node -> hosts.setDisk(node, Disk.FAILING));
+          scene.cluster().kill(leader);
+        };
+    String reason = refusalInTime(fault);
+    assertTrue(reason.contains("Input/output error"), reason);
+  }
+
+  /** Strikes a running round, and returns why it was refused, which must stand once all is well. */
+  private static String refusalInTime(Runnable fault) {
     long round = startAndHoldAt("hub", "regions");
     String reason;
     try {
       long beganNanos = System.nanoTime();
-      scene.cluster().link().cut("bank1");
-      Tasks.sleep(Duration.ofSeconds(11));
-      bad.forEach(node -> hosts.setDisk(node, disk));
+      fault.run();
       reason = refusalOf(round);
       Duration waited = Duration.ofNanos(System.nanoTime() - beganNanos);
       assertTrue(waited.toSeconds() < 15, "refused after " + waited);
-      assertEquals("cannot reach bank1", reason);
     } finally {
       scene.cluster().link().heal("bank1");
-      bad.forEach(node -> hosts.setDisk(node, Disk.SOUND));
+      voters("hub").forEach(node -> hosts.setDisk(node, Disk.SOUND));
+      voters("hub").forEach(scene.cluster()::launch);
       release("hub");
     }
     scene.cluster().awaitHealthy(PATIENCE);
     assertTrue(scene.leaderOf("hub").stale());
     assertEquals(reason, refusalOf(round));
+    return reason;
   }
 
   private static String refusalOf(long round) {
     String message =
         assertTimeoutPreemptively(
                 PATIENCE,
-                () -> assertThrows(Failure.class, () -> scene.client().awaitRound(round, Reporter.SILENT)))
+                () ->
+                    assertThrows(
+                        Failure.class, () -> scene.client().awaitRound(round, Reporter.SILENT)))
             .getMessage();
     return String.valueOf(message).split("was refused: ", 2)[1];
   }
@@ -160,7 +183,8 @@ class LargeRoundTest {
   }
 
   private static void awaitLog(String site, String words) {
-    assertTrue(Tasks.await(PATIENCE, () -> logs(voters(site)).contains(words)), () -> logs(voters(site)));
+    assertTrue(
+        Tasks.await(PATIENCE, () -> logs(voters(site)).contains(words)), () -> logs(voters(site)));
   }
 
   /** How often a rank at the site has begun its program. */

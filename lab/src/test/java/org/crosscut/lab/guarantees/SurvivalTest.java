@@ -1,14 +1,11 @@
 package org.crosscut.lab.guarantees;
 
-import java.nio.file.Path;
-import org.crosscut.lab.faults.host.HostFaults;
-import org.junit.jupiter.api.io.TempDir;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -22,10 +19,12 @@ import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
+import org.crosscut.lab.faults.host.HostFaults;
 import org.crosscut.lab.generate.Dataset;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Single faults, each placed where it matters, on two banks and a hub of three nodes each. */
 class SurvivalTest {
@@ -38,7 +37,7 @@ class SurvivalTest {
 
   @BeforeAll
   static void publish(@TempDir Path folder) {
- hosts = new HostFaults(folder);
+    hosts = new HostFaults(folder);
     Dataset dataset = Scene.payments(2000, 2);
     scene = new Scene(ClusterSpec.of(dataset.bankNames(), 3).withHalfApart(0), hosts.jvmOption());
     cluster = scene.cluster();

@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ import org.crosscut.lab.generate.Payments;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.LocalLedger;
 import org.crosscut.ledger.Snapshot;
+import org.crosscut.ledger.store.BlockFile;
 import org.crosscut.node.inprocess.InProcessRound;
 import org.crosscut.node.inprocess.InProcessRound.Result;
 import org.crosscut.node.inprocess.Rehearsal;
@@ -138,6 +140,23 @@ class RoundTest {
     Result found = round(data, false, 2).after(first).attempt(new Switchboard(), ranks);
     assertArrayEquals(expected.hub().outcome(), found.hub().outcome());
     assertEquals(stored(expected), stored(found));
+    Result again = round(data, false, 2).after(first).attempt(new Switchboard(), ranks);
+    assertEquals(indexes(found), indexes(again));
+    assertEquals(headers(expected), headers(found));
+  }
+
+  private static List<ByteBuffer> indexes(Result result) {
+    return result.banks().stream()
+        .map(bank -> ByteBuffer.wrap(bank.labelTable().getFirst()))
+        .toList();
+  }
+
+  /** Each index's last block. The others are rings. */
+  private static List<ByteBuffer> headers(Result result) {
+    return indexes(result).stream()
+        .map(index -> new BlockFile("crosscut.labels", 4, MemorySegment.ofBuffer(index)))
+        .map(blocks -> ByteBuffer.wrap(blocks.block(blocks.count() - 1)))
+        .toList();
   }
 
   /** All but what rings' members received, which is evidence that only mirrors give. */
@@ -302,7 +321,11 @@ class RoundTest {
     assertFalse(hubStages.contains("components"), hubStages.toString());
 
     // A smaller team draws another sample, of which the hub must take nothing for the old one.
-    assertTableIsTrue(PAYMENTS, round.attempt(new Switchboard(), site -> site == 0 ? 2 : 3));
+    Switchboard third = new Switchboard();
+    assertTableIsTrue(PAYMENTS, round.attempt(third, site -> site == 0 ? 2 : 3));
+    assertEquals(
+        !bodies(first, RoundTest::isUpload).equals(bodies(third, RoundTest::isUpload)),
+        hubStages.contains("components"));
   }
 
   @Test

@@ -1,12 +1,13 @@
 package org.crosscut.net.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * Finds out why a site has no leader. An empty {@code raft.obstacle} call replies with what keeps

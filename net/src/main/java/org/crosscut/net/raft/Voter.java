@@ -112,8 +112,8 @@ final class Voter implements AutoCloseable {
   }
 
   Vacancy vacancy() {
- return vacancy;
- }
+    return vacancy;
+  }
 
   DiskWatch disk() {
     return disk;

@@ -73,8 +73,8 @@ class RecoveryTest {
       for (Node node : order) node.start();
       for (Node node : order.subList(1, 3)) {
         await("it is admitted", () -> node.log().status().startsWith("waiting for a leader"));
- String obstacle = "the disk of " + order.getFirst().config.self() + " is nearly full";
- await("it says why", () -> node.log().status().contains(obstacle));
+        String obstacle = "the disk of " + order.getFirst().config.self() + " is nearly full";
+        await("it says why", () -> node.log().status().contains(obstacle));
       }
       TestSite.refusal(order.get(1).log().append(IdMachine.entry(1000, 8)));
       order.getFirst().freeBytes.set(Long.MAX_VALUE);

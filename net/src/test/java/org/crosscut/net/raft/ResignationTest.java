@@ -1,15 +1,15 @@
 package org.crosscut.net.raft;
 
-import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import org.crosscut.net.raft.TestSite.Node;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.crosscut.net.raft.TestSite.Node;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ResignationTest {
   private static final Duration TIMEOUT = Duration.ofMillis(400);

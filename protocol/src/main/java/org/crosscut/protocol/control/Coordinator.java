@@ -45,7 +45,9 @@ public final class Coordinator implements Decider<HubState> {
     /** Tells the tally the round's vertices, once the attempt just begun has heard of them. */
     void countVertices(RoundSpec spec);
 
-    /** Why the voters have given the round up while they could not write their log, if they have. */
+    /**
+     * Why the voters have given the round up while they could not write their log, if they have.
+     */
     Optional<String> unloggedRefusal(long round);
   }
 
@@ -167,7 +169,10 @@ public final class Coordinator implements Decider<HubState> {
     List<Integer> unreachable = banks.unreachable(state, nowMillis);
     boolean refused =
         state.refusedSincePublication()
-            || state.open().flatMap(round -> errands.unloggedRefusal(round.spec().round())).isPresent();
+            || state
+                .open()
+                .flatMap(round -> errands.unloggedRefusal(round.spec().round()))
+                .isPresent();
     return new Health(refused || !unreachable.isEmpty(), refused, unreachable, stage(state));
   }
 
@@ -221,7 +226,9 @@ public final class Coordinator implements Decider<HubState> {
     Survey survey = new Survey(siteNames, state.attempts(), standings);
     Optional<Setback> unconfirmed = unconfirmed(state, survey, nowMillis);
     Optional<String> refusal =
-        errands.unloggedRefusal(own.round()).or(() -> blame(banks.out(nowMillis), "cannot reach %s"))
+        errands
+            .unloggedRefusal(own.round())
+            .or(() -> blame(banks.out(nowMillis), "cannot reach %s"))
             .or(survey::refusal)
             .or(shares::excess)
             .or(() -> laggards(survey, nowMillis))

@@ -1,13 +1,12 @@
 package org.crosscut.protocol.control;
 
-import java.util.Optional;
-
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BiFunction;
 import org.crosscut.base.Method;
@@ -160,11 +159,11 @@ public final class DryRun {
     public void supply(int bank, Signal.Fetch asked) {}
 
     @Override
- public Optional<String> unloggedRefusal(long round) {
- return Optional.empty();
- }
+    public Optional<String> unloggedRefusal(long round) {
+      return Optional.empty();
+    }
 
-@Override
+    @Override
     public void countVertices(RoundSpec spec) {}
   }
 

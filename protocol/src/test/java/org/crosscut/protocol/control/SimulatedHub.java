@@ -1,7 +1,5 @@
 package org.crosscut.protocol.control;
 
-import java.util.Optional;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Instant;
@@ -10,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Weighting;
@@ -111,11 +110,11 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     }
 
     @Override
- public Optional<String> unloggedRefusal(long round) {
- return Optional.empty();
- }
+    public Optional<String> unloggedRefusal(long round) {
+      return Optional.empty();
+    }
 
-@Override
+    @Override
     public void countVertices(RoundSpec spec) {}
 
     private void sendToAll(String topic, String data) {

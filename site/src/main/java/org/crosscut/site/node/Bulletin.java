@@ -1,8 +1,7 @@
 package org.crosscut.site.node;
 
-import java.util.Optional;
-
 import java.util.List;
+import java.util.Optional;
 import org.crosscut.protocol.control.Health;
 import org.crosscut.protocol.control.Silence;
 import org.crosscut.protocol.control.Tally;

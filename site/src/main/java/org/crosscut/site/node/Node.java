@@ -1,8 +1,5 @@
 package org.crosscut.site.node;
 
-import java.util.stream.IntStream;
-import org.crosscut.net.gateway.GatewayConfig;
-
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -15,8 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Troubles;
+import org.crosscut.net.gateway.GatewayConfig;
 import org.crosscut.net.mesh.Mesh;
 import org.crosscut.net.raft.LogConfig;
 import org.crosscut.net.rpc.Rpc;

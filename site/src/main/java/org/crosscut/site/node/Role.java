@@ -1,8 +1,7 @@
 package org.crosscut.site.node;
 
-import java.util.concurrent.CompletableFuture;
-
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.crosscut.net.raft.Machine;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.RoundSpec;

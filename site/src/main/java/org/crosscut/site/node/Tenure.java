@@ -1,10 +1,9 @@
 package org.crosscut.site.node;
 
-import org.crosscut.base.Unavailable;
-
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
+import org.crosscut.base.Unavailable;
 import org.crosscut.net.gateway.AttemptCourier;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.Json;

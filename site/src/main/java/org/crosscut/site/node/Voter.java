@@ -1,7 +1,6 @@
 package org.crosscut.site.node;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -10,11 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.net.gateway.Gateway;
-import org.crosscut.net.gateway.GatewayConfig;
 import org.crosscut.net.raft.LogConfig;
 import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.net.socket.Threads;
@@ -29,7 +26,6 @@ import org.crosscut.protocol.control.SiteState;
 import org.crosscut.protocol.control.Stored;
 import org.crosscut.protocol.control.Tally;
 import org.crosscut.site.NodeConfig;
-import org.crosscut.site.NodeConfig.Address;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.team.Lineup;
 import org.crosscut.site.team.Needs;
@@ -259,9 +255,8 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
       lease.renew(sent.ticket(), nowMillis);
     }
     return Json.write(
-        bulletin.answer(served().map(SiteState::version),
-            lease.ticket(nowMillis),
-            tally.count(nowMillis)));
+        bulletin.answer(
+            served().map(SiteState::version), lease.ticket(nowMillis), tally.count(nowMillis)));
   }
 
   Tally tally() {

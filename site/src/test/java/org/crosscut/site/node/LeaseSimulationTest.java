@@ -5,14 +5,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.crosscut.protocol.control.Health;
 import org.junit.jupiter.api.Test;
 
 /**
  * Once a leader takes a version as shared, no follower serves an older one unmarked, however
- * messages are delayed, lost and overtaken, and leaders replaced.
+ * messages are delayed, lost and overtaken, leaders replaced and followers started again.
  */
 class LeaseSimulationTest {
   private static final int SEEDS = 300;
@@ -21,9 +23,18 @@ class LeaseSimulationTest {
   private record Event(long atMillis, Runnable action) {}
 
   private static final class Follower {
-    final Lease lease = new Lease();
+    Lease lease = new Lease();
+    boolean serving = true;
     long served;
     long told;
+
+    /** It catches up with the log at once, and serves that state when it has got the files. */
+    void restart(long logged) {
+      lease = new Lease();
+      serving = false;
+      served = logged;
+      told = 0;
+    }
   }
 
   private static final class Run {
@@ -57,8 +68,10 @@ class LeaseSimulationTest {
       leader.telling(version, now);
       shared = Math.max(shared, Math.min(version, leader.sharedVersion(now)));
       for (Follower follower : followers) {
-        if (random.nextInt(60) == 0) follower.served = follower.told;
-        if (follower.lease.holds(now) && follower.served >= follower.told) {
+        if (random.nextInt(60) == 0) follower.served = Math.max(follower.served, follower.told);
+        if (random.nextInt(300) == 0) follower.restart(version);
+        follower.serving |= random.nextInt(30) == 0;
+        if (follower.serving && follower.lease.holds(now) && follower.served >= follower.told) {
           unmarkedReads++;
           if (follower.served < shared) outdatedReads++;
         }
@@ -75,9 +88,13 @@ class LeaseSimulationTest {
         send(() -> {
           follower.told = Math.max(follower.told, known);
           if (ticket != null) follower.lease.renew(ticket, now);
-          long served = follower.served;
-          long next = follower.lease.ticket(now);
-          send(() -> self.answered(name, served, next, now));
+          Bulletin.Answer answer =
+              new Bulletin(1, known, 0, 0, new Health(false, false, List.of(), ""), List.of())
+                  .answer(
+                      Optional.of(follower.served).filter(_ -> follower.serving),
+                      follower.lease.ticket(now),
+                      null);
+          send(() -> self.answered(name, answer.version(), answer.ticket(), now));
         });
       }
       if (self == leader || random.nextInt(30) > 0) {
