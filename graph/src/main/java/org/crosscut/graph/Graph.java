@@ -120,7 +120,13 @@ public final class Graph {
   }
 
   public int globalId(int slot) {
-    return slot < owned() ? first + slot : halo.ids()[slot - owned()];
+    int[] ids = halo.ids();
+    if (ids.length == 0) {
+      return first + slot;
+    }
+    // Whether a row's next neighbour is in the halo cannot be foreseen, so there is no branch.
+    int isOwned = (slot - owned()) >> 31;
+    return (first + slot) & isOwned | ids[(slot - owned()) & ~isOwned] & ~isOwned;
   }
 
   /** A new array of the weighted degrees by slot. Halo slots are zero until refreshed. */
@@ -209,6 +215,16 @@ public final class Graph {
   /** The same edges with other weights, which the caller keeps symmetric. */
   public Graph withWeights(float[] newWeight) {
     return new Graph(team, partition, start, target, newWeight, halo);
+  }
+
+  /**
+   * Other rows for the owned vertices, whose targets are this graph's slots. Its halo is the part
+   * of this one that they name. Takes over the arrays, and renumbers the targets in place.
+   * Collective.
+   */
+  public Graph withRows(int[] newStart, int[] newTarget, float[] newWeight) {
+    Halo part = team.size() == 1 ? halo : halo.narrowInPlace(newTarget, newStart[owned()]);
+    return new Graph(team, partition, newStart, newTarget, newWeight, part);
   }
 
   /**

@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntFunction;
+import org.crosscut.base.Counts;
+import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.Narrow;
 import org.crosscut.base.codec.Packed;
@@ -54,6 +56,59 @@ public final class Halo {
       }
     }
     this.served = Collectives.exchange(team, wanted);
+  }
+
+  private Halo(Halo whole, int[] ids, int[] runStart, int[][] served) {
+    this.team = whole.team;
+    this.owned = whole.owned;
+    this.ids = ids;
+    this.runStart = runStart;
+    this.served = served;
+  }
+
+  /**
+   * The part of this halo that the first {@code entries} targets name, in the same order. They
+   * become its slots. The owners are told by one bit a vertex.
+   */
+  Halo narrowInPlace(int[] target, int entries) {
+    // All owned slots share place zero, which spares a branch.
+    int[] named = new int[1 + ids.length + 1];
+    for (int e = 0; e < entries; e++) {
+      named[Math.max(0, target[e] + 1 - owned)] = 1;
+    }
+    named[0] = 0;
+    int[][] wanted = Collectives.exchange(team, byOwner(named, 1 - owned));
+    int[][] fewer = new int[wanted.length][];
+    Arrays.setAll(fewer, rank -> flagged(served[rank], wanted[rank], 0));
+    int[] fewerIds = flagged(ids, named, 1);
+    Counts.toStartsInPlace(named);
+    for (int e = 0; e < entries; e++) {
+      target[e] = Math.min(target[e], owned) + named[Math.max(0, target[e] + 1 - owned)];
+    }
+    return new Halo(
+        this, fewerIds, Arrays.stream(runStart).map(at -> named[at + 1]).toArray(), fewer);
+  }
+
+  /** The values whose flag, at their place plus the shift, is one and not zero. */
+  private static int[] flagged(int[] values, int[] flags, int shift) {
+    int[] kept = new int[values.length];
+    int count = 0;
+    for (int i = 0; i < values.length; i++) {
+      kept[count] = values[i];
+      count += flags[i + shift];
+    }
+    return Arrays.copyOf(kept, count);
+  }
+
+  /** The owned vertices that are in another rank's halo, ascending. Not collective. */
+  public int[] seenByOthers() {
+    boolean[] isSeen = new boolean[owned];
+    for (int[] vertices : served) {
+      for (int v : vertices) {
+        isSeen[v] = true;
+      }
+    }
+    return Indices.where(owned, v -> isSeen[v]);
   }
 
   /** The global id of each halo slot. */

@@ -39,10 +39,13 @@ public record EdgeLayers(int index, int rows, int targets) {
    * @param blockStarts the roster's
    */
   public byte[] encode(List<byte[]> earlier, EdgePage page, int[] blockStarts) {
-    if (earlier.isEmpty()) {
-      return page.encode(blockStarts, targets);
-    }
-    EdgePage before = decode(earlier, _ -> {});
+    return earlier.isEmpty()
+        ? page.encode(blockStarts, targets)
+        : encode(decode(earlier, _ -> {}), page, blockStarts);
+  }
+
+  /** The same, given what the earlier layers decode to. */
+  public byte[] encode(EdgePage before, EdgePage page, int[] blockStarts) {
     EdgePage added = added(before, page);
     boolean anew = Arrays.stream(before.step()).allMatch(step -> step == 0);
     SymbolWriter out = new SymbolWriter(page.step().length);

@@ -1,18 +1,19 @@
 package org.crosscut.bank.round.upload;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.crosscut.bank.round.names.Pieces;
+import java.util.stream.Stream;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
-import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.protocol.wire.EdgeLayers;
 import org.crosscut.protocol.wire.EdgePage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns kept edges into pages, over the team. Each edge travels to its page's rank as one sortable
@@ -22,13 +23,39 @@ final class Pages {
   private static final int STEP_BITS = 16;
   private static final int ROW_SHIFT = STEP_BITS + Integer.SIZE;
 
-  private Pages() {}
+  private final RowMap map;
+  private final Partition coders;
+  private final int[] seatOfSlot;
+
+  /** Of this rank's pages. */
+  private final List<List<byte[]>> layersOfPage;
+
+  /** A page of early pairs is kept until its next layer, which then need not decode it. */
+  private final @Nullable EdgePage[] early;
+
+  /** Collective. */
+  Pages(RowMap map) {
+    this.map = map;
+    this.coders = coders(map);
+    this.seatOfSlot = map.withHalo(map.seatOfVertex());
+    this.early = new EdgePage[coders.count(map.team().rank())];
+    this.layersOfPage = Stream.<List<byte[]>>generate(ArrayList::new).limit(early.length).toList();
+  }
+
+  /** The number of this rank's first page. */
+  int first() {
+    return coders.first(map.team().rank());
+  }
+
+  List<List<byte[]>> layersOfPage() {
+    return layersOfPage;
+  }
 
   /**
    * The pages of each rank. Rows and vertices both go block by block, so a rank gets the pages of
    * about its own accounts, and most edges need not travel. Collective.
    */
-  static Partition coders(RowMap map) {
+  private static Partition coders(RowMap map) {
     int rows = map.seats().rows();
     int own = (int) Arrays.stream(map.seatOfVertex()).filter(seat -> seat < rows).count();
     Partition accounts = Partition.ofCounts(map.team(), own);
@@ -45,22 +72,24 @@ final class Pages {
    *
    * @param edges between the share's slots, with every pair of the earlier layers; they are used up
    */
-  static void addLayer(
-      RowMap map, Partition coders, List<EdgeList> edges, List<List<byte[]>> layersOfPage) {
-    Team team = map.team();
-    Pieces seats = map.seats();
-    long[][] arrived =
-        Collectives.exchange(team, deal(edges, map.withHalo(map.seatOfVertex()), coders));
-    int first = coders.first(team.rank());
+  void addLayer(List<EdgeList> edges, boolean isEarly) {
+    long[][] arrived = Collectives.exchange(map.team(), deal(edges, seatOfSlot, coders));
     Parallel.forEach(
-        layersOfPage.size(),
+        early.length,
         i -> {
-          EdgePage page = collect(arrived, i, first + i, seats.rows());
-          EdgeLayers coder = new EdgeLayers(first + i, seats.rows(), seats.total());
-          layersOfPage
-              .get(i)
-              .add(coder.encode(layersOfPage.get(i), page, map.roster().blockStarts()));
+          EdgePage page = collect(arrived, i, first() + i, map.seats().rows());
+          layersOfPage.get(i).add(encode(i, page));
+          early[i] = isEarly ? page : null;
         });
+  }
+
+  private byte[] encode(int i, EdgePage page) {
+    EdgeLayers coder = new EdgeLayers(first() + i, map.seats().rows(), map.seats().total());
+    int[] blockStarts = map.roster().blockStarts();
+    EdgePage before = early[i];
+    return before == null
+        ? coder.encode(layersOfPage.get(i), page, blockStarts)
+        : coder.encode(before, page, blockStarts);
   }
 
   /** For each rank: where each of its pages begins, where the last one ends, and then the edges. */

@@ -1,17 +1,14 @@
 package org.crosscut.bank.round.upload;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.crosscut.bank.round.names.CodedRoster;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.bsp.Collectives;
-import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.protocol.RoundSpec;
@@ -30,10 +27,7 @@ final class Uploading implements AutoCloseable {
   private final Post post;
   private final Team team;
   private final CodedRoster roster;
-  private final Partition coders;
-
-  /** Of this rank's pages. */
-  private final List<List<byte[]>> layersOfPage;
+  private final Pages pages;
 
   private int layers;
   private boolean hasEarlyPairs;
@@ -47,11 +41,9 @@ final class Uploading implements AutoCloseable {
     this.post = post;
     this.team = post.map().team();
     this.roster = post.map().roster();
-    this.coders = Pages.coders(post.map());
-    this.layersOfPage =
-        Stream.<List<byte[]>>generate(ArrayList::new).limit(coders.count(team.rank())).toList();
     post.tellHub(UploadHeader.TOPIC, header(Map.of())::encode);
     send(roster.firstPage(), 0, roster.pages());
+    this.pages = new Pages(post.map());
   }
 
   /** The pairs all weigh one, whose step is zero. Collective. */
@@ -72,7 +64,8 @@ final class Uploading implements AutoCloseable {
       addLayer(sample.kept());
     }
     byte[] entries =
-        Packed.join(entries(roster.pages().stream().map(List::of).toList()), entries(layersOfPage));
+        Packed.join(
+            entries(roster.pages().stream().map(List::of).toList()), entries(pages.layersOfPage()));
     awaitSent();
     post.tellHub(
         Upload.TOPIC,
@@ -95,9 +88,10 @@ final class Uploading implements AutoCloseable {
   }
 
   private void addLayer(List<EdgeList> edges) {
-    Pages.addLayer(post.map(), coders, edges, layersOfPage);
-    List<byte[]> bodies = layersOfPage.stream().map(List::getLast).toList();
-    int first = roster.count() + coders.first(team.rank());
+    pages.addLayer(edges, hasEarlyPairs && layers == 0);
+    List<byte[]> bodies = pages.layersOfPage().stream().map(List::getLast).toList();
+    int first = roster.count() + pages.first();
+
     int layer = layers++;
     awaitSent();
     sending = new Aside<>("upload", () -> send(first, layer, bodies));

@@ -99,33 +99,31 @@ public final class Draw {
     Decider decider = new Decider(from, to);
     EdgeRates.Inner inner = rates.new Inner(decider.strip);
     EarlyDraw early = afterEarly ? new EarlyDraw(share, inner.columns(), seed) : null;
-    while (decider.strip.next()) {
-      inner.write(decider.rate);
-      decider.keepHeavy();
-      if (early != null) {
-        early.pick(decider::raiseEarly);
-        early.conditionInPlace(decider.probability);
-      }
-      decider.raiseLight();
-    }
+    Runnable decide =
+        () -> {
+          inner.write(decider.rate);
+          decider.keepHeavy();
+          if (early != null) {
+            early.pick(decider::raiseEarly);
+            early.conditionInPlace(decider.probability);
+          }
+          decider.raiseLight();
+        };
+    rates.local().forEachStrip(decider.strip, from, to, false, decide);
     return decider.chosen;
   }
 
   /** Lists every kept edge, as the payers have dropped them all. */
   private EdgeList decideBoundary(int from, int to, LongAdder bounded) {
     Decider decider = new Decider(from, to);
-    for (int first = from, end = from; first < to; first = end) {
-      while (end < to && rates.isGhost(end) == rates.isGhost(first)) {
-        end++;
-      }
-      decider.strip.restart(first, rates.isGhost(first) ? end : first);
-      while (decider.strip.next()) {
-        decider.rateOneByOne();
-        decider.keepHeavy();
-        bounded.add(decider.listHeavy());
-        decider.raiseLight();
-      }
-    }
+    Runnable decide =
+        () -> {
+          decider.rateOneByOne();
+          decider.keepHeavy();
+          bounded.add(decider.listHeavy());
+          decider.raiseLight();
+        };
+    rates.local().forEachStrip(decider.strip, from, to, true, decide);
     return decider.chosen;
   }
 
@@ -152,6 +150,7 @@ public final class Draw {
     }
 
     void rateOneByOne() {
+      rates.prefetch(share.target(), strip.first(), strip.first() + strip.size());
       for (int v = strip.firstRow(); v < strip.endRow(); v++) {
         for (int i = strip.from(v), to = strip.to(v); i < to; i++) {
           rate[i] = rates.of(v, strip.first() + i);
@@ -184,7 +183,7 @@ public final class Draw {
         for (int e = strip.first() + strip.from(v); e < strip.first() + strip.to(v); e++) {
           if (quantum[e] > 0) {
             chosen.add(v, e, quantum[e]);
-          } else if (rates.restsOnPeer(v, share.target()[e], e)) {
+          } else if (rates.restsOnPeer(v, share.target()[e], rate[e - strip.first()])) {
             bounded++;
           }
         }
@@ -247,6 +246,6 @@ public final class Draw {
 
   /** A ghost that joins nothing in the forest stays connected through its own bank's bulk. */
   private boolean mayFallOff(int v, int u, int e) {
-    return resistances.forest().isTip(v) && rates.restsOnPeer(v, u, e);
+    return resistances.forest().isTip(v) && rates.restsOnPeer(v, u, rates.of(v, e));
   }
 }

@@ -2,6 +2,7 @@ package org.crosscut.spectral.sparsify.draw;
 
 import java.util.List;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.Hoist;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.rows.Strip;
@@ -46,25 +47,24 @@ public final class EarlyDraw {
         (from, to) -> {
           EarlyDraw draw =
               new EarlyDraw(share, rates.new Columns(new Strip(share, from, to)), seed);
-          return draw.list(new EdgeList((share.start()[to] - share.start()[from]) / 5));
+          EdgeList pairs = new EdgeList((share.start()[to] - share.start()[from]) / 5);
+          rates.forEachStrip(draw.strip, from, to, false, () -> draw.list(pairs));
+          return pairs.trimmed();
         });
   }
 
-  private EdgeList list(EdgeList pairs) {
+  private void list(EdgeList pairs) {
     int[] target = share.target();
-    while (strip.next()) {
-      columns.read();
-      pick((v, place) -> pairs.add(v, target[strip.first() + place], 1));
-      pairs.makeRoom(strip.size());
-      for (int v = strip.firstRow(); v < strip.endRow(); v++) {
-        for (int i = strip.from(v), to = strip.to(v); i < to; i++) {
-          // The end that would decide lists a whole edge, and the ghost a boundary one.
-          int isListedHere = (~Float.floatToRawIntBits(rate[i]) | columns.near[i]) >>> 31;
-          pairs.addIf((int) whole[i] & isListedHere, v, target[strip.first() + i], 1);
-        }
+    columns.read();
+    pick((v, place) -> pairs.add(v, target[strip.first() + place], 1));
+    pairs.makeRoom(strip.size());
+    for (int v = strip.firstRow(); v < strip.endRow(); v++) {
+      for (int i = strip.from(v), to = strip.to(v); i < to; i++) {
+        // The end that would decide lists a whole edge, and the payer a boundary one.
+        int isListedHere = (~Float.floatToRawIntBits(rate[i]) | columns.far[i]) >>> 31;
+        pairs.addIf((int) whole[i] & isListedHere, v, target[strip.first() + i], 1);
       }
     }
-    return pairs.trimmed();
   }
 
   /** Walks the strip, whose columns have been read. Whole edges are not picked. */
@@ -86,6 +86,7 @@ public final class EarlyDraw {
 
   /** Turns the strip's final probabilities into those of the edges that this walk has passed by. */
   void conditionInPlace(float[] last) {
+    Hoist.arrays(last, probability);
     for (int i = 0, size = strip.size(); i < size; i++) {
       last[i] = Quanta.afterMissing(probability[i], last[i]);
     }

@@ -1,12 +1,14 @@
 package org.crosscut.spectral.sparsify.draw;
 
 import java.util.Arrays;
+import org.crosscut.base.Hoist;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.Budget;
 import org.crosscut.spectral.sparsify.hierarchy.WeakCuts;
 import org.crosscut.spectral.sparsify.resistance.CrossBankBound;
 import org.crosscut.spectral.sparsify.resistance.Resistances;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
+import org.crosscut.spectral.sparsify.rows.Prefetch;
 import org.crosscut.spectral.sparsify.rows.Strip;
 import org.crosscut.spectral.sparsify.rows.Sweep;
 import org.jspecify.annotations.Nullable;
@@ -144,10 +146,7 @@ public final class EdgeRates {
     return local.lead(v, u) > 0;
   }
 
-  /**
-   * Gives the same rates a strip at a time, but zero for boundary edges. One thread uses it, before
-   * any repair.
-   */
+  /** Gives the same rates a strip at a time, but zero for boundary edges. One thread uses it. */
   final class Inner {
     private final Strip strip;
     private final LocalRates.Columns columns;
@@ -172,8 +171,15 @@ public final class EdgeRates {
       withoutCutsInPlace(strip.size(), columns.brief, rate);
       signInPlace(strip.size(), columns.near, columns.far, rate);
       strip.asFloats(rate, into);
-      flagUnusual(strip.size(), columns.near, columns.far, scratch);
-      for (int i = 0, count = strip.listInPlace(scratch), v = strip.firstRow(); i < count; i++) {
+      flagUnusual(strip.size(), columns.near, columns.far, caution == null ? 0 : 1, scratch);
+      int count = strip.listInPlace(scratch);
+      int[] far = rate;
+      for (int i = 0; i < count; i++) {
+        far[i] = share.target()[strip.first() + scratch[i]];
+      }
+      Prefetch.rows(leg, far, 0, count);
+      resistances.cuts().prefetchInPlace(far, count);
+      for (int i = 0, v = strip.firstRow(); i < count; i++) {
         v = strip.rowOf(scratch[i], v);
         into[scratch[i]] = of(v, strip.first() + scratch[i]);
       }
@@ -181,6 +187,7 @@ public final class EdgeRates {
   }
 
   private void withoutCutsInPlace(int size, int[] localRate, int[] variance) {
+    Hoist.arrays(variance, localRate);
     for (int i = 0; i < size; i++) {
       variance[i] = Math.max(localRate[i], variance[i] + varianceStep);
     }
@@ -188,6 +195,7 @@ public final class EdgeRates {
 
   /** Turns briefs into the bits of signed rates. */
   private static void signInPlace(int size, int[] near, int[] far, int[] rate) {
+    Hoist.arrays(rate, near, far);
     for (int i = 0; i < size; i++) {
       int bits = Magnitudes.bitsOf(Math.min(rate[i], Magnitudes.INFINITE));
       int sign = Ends.lead(near[i], far[i]) & Integer.MIN_VALUE;
@@ -195,22 +203,29 @@ public final class EdgeRates {
     }
   }
 
-  /** The inner edges that need more care, for a cut or for a tie. */
-  private static void flagUnusual(int size, int[] near, int[] far, int[] flags) {
+  /** The inner edges that need more care, for a cut, for a tie, or all after a repair. */
+  private static void flagUnusual(int size, int[] near, int[] far, int isRepaired, int[] flags) {
+    Hoist.arrays(near, far, flags);
     for (int i = 0; i < size; i++) {
-      int forCut = Ends.oneIfCutMatters(near[i], far[i]) & ~(near[i] | far[i]) >>> 31;
+      int forCut =
+          (isRepaired | Ends.oneIfCutMatters(near[i], far[i])) & ~(near[i] | far[i]) >>> 31;
       flags[i] = forCut | Ends.oneIfTied(near[i], far[i]);
     }
   }
 
-  /** Whether the rate of an entry of v's row rests on what v's bank has said of v. */
-  boolean restsOnPeer(int v, int u, int e) {
-    if (!isVouchedFor(v)) {
-      return false;
-    }
-    int across = across(v, u);
-    return across < withoutCuts(ends[v], ends[u], resistances.variance()[e])
-        || Magnitudes.value(across) < slowRate(v, u, e);
+  /** Whether this rate, of an edge in v's row, rests on what v's bank has said of v. */
+  boolean restsOnPeer(int v, int u, float rate) {
+    return isVouchedFor(v) && rate >= Magnitudes.value(across(v, u)) * caution(v, u);
+  }
+
+  LocalRates local() {
+    return local;
+  }
+
+  /** Brings what every rate needs of some far ends into the cache. */
+  void prefetch(int[] slots, int from, int to) {
+    Prefetch.rows(ends, 1, slots, from, to);
+    Prefetch.rows(leg, slots, from, to);
   }
 
   boolean isGhost(int slot) {

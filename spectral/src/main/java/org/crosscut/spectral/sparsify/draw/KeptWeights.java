@@ -1,6 +1,7 @@
 package org.crosscut.spectral.sparsify.draw;
 
 import java.util.List;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
@@ -100,6 +101,7 @@ public final class KeptWeights {
     float dropped = 0;
     float raised = 0;
     float movable = 0;
+    Hoist.arrays(byEntry, weight);
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       dropped += Magnitudes.times(1 - Magnitudes.oneIfBelow(0, byEntry[e]), weight[e]);
       raised += Magnitudes.max(0, byEntry[e] - weight[e]);
@@ -143,6 +145,7 @@ public final class KeptWeights {
   private float gift(int v, float[] pull) {
     int[] target = share.target();
     float gift = 0;
+    Hoist.arrays(byEntry, pull, target);
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       gift += byEntry[e] * pull[target[e]];
     }
@@ -179,6 +182,7 @@ public final class KeptWeights {
 
   private static void moveInPlace(
       int size, float[] quantum, float[] nearPull, float[] farPull, float[] weight) {
+    Hoist.arrays(quantum, nearPull, farPull, weight);
     for (int i = 0; i < size; i++) {
       float raised = Math.max(weight[i], quantum[i]);
       weight[i] = Math.max(raised + quantum[i] * (nearPull[i] + farPull[i]), LEAST_PART * raised);
@@ -193,6 +197,7 @@ public final class KeptWeights {
 
   /** Zeroes the weights that have no quantum. */
   private static void dropInPlace(int size, int[] weight, int[] quantum) {
+    Hoist.arrays(weight, quantum);
     for (int i = 0; i < size; i++) {
       weight[i] &= -Math.min(quantum[i], 1);
     }

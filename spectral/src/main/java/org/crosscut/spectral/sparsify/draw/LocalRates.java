@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify.draw;
 
+import org.crosscut.base.Hoist;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.Budget;
 import org.crosscut.spectral.sparsify.Sparsifier;
@@ -50,6 +51,19 @@ public final class LocalRates {
     return lead == 0 ? share.globalId(v) - share.globalId(u) : lead;
   }
 
+  /** Moves a strip through the ghosts' rows among these, or else through all the others. */
+  void forEachStrip(Strip strip, int from, int to, boolean ofGhosts, Runnable body) {
+    for (int first = from, end = from; first < to; first = end) {
+      while (end < to && (ends[end] ^ ends[first]) >= 0) {
+        end++;
+      }
+      strip.restart(first, ofGhosts == (ends[first] < 0) ? end : first);
+      while (strip.next()) {
+        body.run();
+      }
+    }
+  }
+
   /** What all rates of a strip begin with, by entry. One thread uses it. */
   final class Columns {
     final Strip strip;
@@ -95,12 +109,14 @@ public final class LocalRates {
   }
 
   private void ratesInPlace(int size, int[] near, int[] far, int[] step) {
+    Hoist.arrays(step, near, far);
     for (int i = 0; i < size; i++) {
       step[i] = prices.rate(Ends.local(near[i]), Ends.local(far[i]), step[i]);
     }
   }
 
   private void lowerAtBoundary(int size, int[] near, int[] far, int[] inner, int[] into) {
+    Hoist.arrays(near, far, into, inner);
     for (int i = 0; i < size; i++) {
       int isBoundary = (near[i] | far[i]) >> 31;
       int least = prices.least(Ends.local(Math.max(near[i], far[i])));
@@ -110,6 +126,7 @@ public final class LocalRates {
 
   /** Turns briefs into the bits of signed rates. */
   private static void signInPlace(int size, int[] near, int[] far, int[] rate) {
+    Hoist.arrays(near, far, rate);
     for (int i = 0; i < size; i++) {
       int sign = (Ends.lead(near[i], far[i]) | near[i] | far[i]) & Integer.MIN_VALUE;
       rate[i] = Magnitudes.bitsOf(rate[i]) | sign;
@@ -117,6 +134,7 @@ public final class LocalRates {
   }
 
   private static void flagTies(int size, int[] near, int[] far, int[] flags) {
+    Hoist.arrays(flags, near, far);
     for (int i = 0; i < size; i++) {
       flags[i] = Ends.oneIfTied(near[i], far[i]);
     }

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify.draw;
 
+import org.crosscut.base.Hoist;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.Budget;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
@@ -78,6 +79,7 @@ final class Prices {
   }
 
   private static void adopt(int[] price, int from, int to, int[] ends) {
+    Hoist.arrays(ends, price);
     for (int slot = from; slot < to; slot++) {
       ends[slot] += (price[slot] << DROPPED_BITS) - Ends.price(ends[slot]);
     }
@@ -128,6 +130,7 @@ final class Prices {
 
   /** The {@link #step} of each pair of {@link Ends}. */
   void steps(int size, int[] near, int[] far, int[] step) {
+    Hoist.arrays(step, near, far);
     for (int i = 0; i < size; i++) {
       step[i] = step(Ends.price(near[i]), Ends.price(far[i]));
     }
@@ -135,6 +138,7 @@ final class Prices {
 
   /** So that nothing waits for the peers, a ghost is taken to be as well connected as its payer. */
   private static void guessBeyond(int size, int[] near, int[] far, int[] beyond) {
+    Hoist.arrays(beyond, far, near);
     for (int i = 0; i < size; i++) {
       beyond[i] = Math.min(Ends.local(far[i]), Ends.local(near[i]) | ~far[i] >> 31 & 0xffff);
     }
@@ -142,6 +146,7 @@ final class Prices {
 
   /** A ghost gets the allowance for such a class, unless the share asks less. */
   private void ratesInPlace(int size, int[] near, int[] far, int[] beyond, int[] step) {
+    Hoist.arrays(far, beyond, step, near);
     for (int i = 0; i < size; i++) {
       int allowance = Math.min(least(Ends.local(far[i])), beyond[i] + classStep);
       step[i] = Math.max(rate(Ends.local(near[i]), beyond[i], step[i]), allowance);
@@ -150,6 +155,7 @@ final class Prices {
 
   /** Leaves the bits of the mean resistance, and of the quantum in units of its inverse. */
   private static void scaleInPlace(int size, int[] near, int[] beyond, int[] rate) {
+    Hoist.arrays(near, beyond, rate);
     for (int i = 0; i < size; i++) {
       int mean = (Ends.local(near[i]) + beyond[i]) >> 1;
       beyond[i] = Magnitudes.bitsOf(mean);
@@ -159,6 +165,7 @@ final class Prices {
 
   private static void twiceVariancesInPlace(
       int size, float[] scale, float[] quantum, float[] weight) {
+    Hoist.arrays(weight, scale, quantum);
     for (int i = 0; i < size; i++) {
       float scaled = weight[i] * scale[i];
       float gap = quantum[i] - scaled;

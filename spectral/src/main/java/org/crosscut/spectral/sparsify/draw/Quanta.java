@@ -1,5 +1,7 @@
 package org.crosscut.spectral.sparsify.draw;
 
+import org.crosscut.base.Hoist;
+
 /**
  * What a weight and a rate make of an edge. One that is lighter than its <em>quantum</em>, the
  * inverse of its rate, is either dropped or raised to the quantum. Any other stays <em>whole</em>.
@@ -21,6 +23,7 @@ final class Quanta {
 
   /** One for an edge that stays whole, and zero for any other. */
   static void flagWhole(int size, float[] weight, float[] rate, float[] whole) {
+    Hoist.arrays(whole, weight, rate);
     for (int i = 0; i < size; i++) {
       whole[i] = (float) (int) Math.min(weight[i] * Math.abs(rate[i]), 1);
     }
@@ -28,6 +31,7 @@ final class Quanta {
 
   /** Leaves zero for a whole edge, and for one with a negative rate. */
   static void probabilitiesInPlace(int size, float[] rate, float[] whole, float[] weight) {
+    Hoist.arrays(weight, rate, whole);
     for (int i = 0; i < size; i++) {
       weight[i] = Math.max(0, Math.min(weight[i] * rate[i], 1) - whole[i]);
     }
@@ -35,6 +39,7 @@ final class Quanta {
 
   /** Leaves the quantum of a whole edge, and zero for any other. */
   static void quantaInPlace(int size, float[] rate, float[] weight, float[] whole) {
+    Hoist.arrays(whole, weight, rate);
     for (int i = 0; i < size; i++) {
       whole[i] *= ofWhole(weight[i], rate[i]);
     }

@@ -21,7 +21,7 @@ final class Twins {
   /** A <em>note</em> to the far end has its row there, the near end's global id, and the value. */
   private static final int FIELDS = 3;
 
-  /** Notes are dealt to buckets of neighbouring rows, whose entries fit the cache. */
+  /** Notes are dealt to buckets of neighbouring rows, and each is then sorted in the cache. */
   private static final int BUCKET_BITS = 9;
 
   private Twins() {}
@@ -49,12 +49,28 @@ final class Twins {
         start.length - 1,
         Sweep.GRAIN >> BUCKET_BITS,
         (from, to) -> {
-          for (int at = start[from]; at < start[to]; at += FIELDS) {
-            touched[sorted[at]] = true;
-            byEntry[find(graph, sorted[at], sorted[at + 1])] = Float.intBitsToFloat(sorted[at + 2]);
+          for (int bucket = from; bucket < to; bucket++) {
+            for (int at : byRow(sorted, start[bucket], start[bucket + 1])) {
+              touched[sorted[at]] = true;
+              byEntry[find(graph, sorted[at], sorted[at + 1])] =
+                  Float.intBitsToFloat(sorted[at + 2]);
+            }
           }
         });
     return touched;
+  }
+
+  /** Where a bucket's notes begin, in the order of their rows. */
+  private static int[] byRow(int[] notes, int from, int to) {
+    int[] next = new int[1 << BUCKET_BITS];
+    for (int at = from; at < to; at += FIELDS) {
+      next[notes[at] & (next.length - 1)]++;
+    }
+    int[] order = new int[Counts.toStartsInPlace(next)];
+    for (int at = from; at < to; at += FIELDS) {
+      order[next[notes[at] & (next.length - 1)]++] = at;
+    }
+    return order;
   }
 
   /** Returns the notes to rows here, and then the others, which have a slot in place of a row. */

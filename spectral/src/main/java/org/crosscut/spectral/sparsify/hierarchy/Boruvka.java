@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
@@ -48,7 +49,7 @@ public final class Boruvka {
   /** By slot, the number of its set in the present round. */
   private final int[] set;
 
-  /** By owned vertex, its row's choice when it was last read; see {@link Sets}. */
+  /** By owned vertex, its row's choice when it was last read, or a bound; see {@link Sets}. */
   private final long[] best;
 
   /** {@code variance} is that of {@code SlowModes#acrossEdges}. Collective. */
@@ -108,42 +109,50 @@ public final class Boruvka {
   private Sets joinVertices() {
     int[] members = new int[share.owned()];
     int[] partners = new int[share.owned()];
+    int[] chosen = new int[share.owned()];
     Sweep.rows(
         share,
         (from, to) -> {
           for (int v = from; v < to; v++) {
             members[v] = share.globalId(v);
-            best[v] = bestEntry(v);
-            partners[v] =
-                best[v] == Sets.NO_CHOICE
-                    ? members[v]
-                    : share.globalId(share.target()[(int) best[v]]);
+            chosen[v] = chooseFirst(v);
+            partners[v] = chosen[v] < 0 ? members[v] : share.globalId(share.target()[chosen[v]]);
           }
         });
+
     System.arraycopy(
         pointers.roots(members, partners, share.partition().total()), 0, set, 0, share.owned());
-    forest.addAll(Sweep.map(share, this::markFirstEdges));
+    forest.addAll(Sweep.map(share, (from, to) -> markFirstEdges(from, to, chosen)));
     share.refresh(set);
     return Sets.numberInPlace(share, set);
   }
 
-  private IntArrayList markFirstEdges(int from, int to) {
+  private IntArrayList markFirstEdges(int from, int to, int[] chosen) {
     IntArrayList others = new IntArrayList();
     for (int v = from; v < to; v++) {
       if (set[v] != share.globalId(v)) {
-        forest.mark(v, (int) best[v], others);
+        forest.mark(v, chosen[v], others);
       }
     }
     return others;
   }
 
-  /** A choice of an entry. Rows are in global order, so the last entry has the highest name. */
-  private long bestEntry(int v) {
-    long top = Sets.NO_CHOICE;
+  /**
+   * The best entry, or -1. Rows are in global order, so the last entry has the highest name. That
+   * edge will lie inside the row's set, so the runner-up's key bounds the row's next choice.
+   */
+  private int chooseFirst(int v) {
+    int top = 0;
+    int second = 0;
+    int entry = -1;
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
-      top = larger(top, choice(e, e));
+      int here = key[e];
+      entry += (e - entry) & (top - 1 - here) >> 31;
+      second = Math.max(second, Math.min(top, here));
+      top = Math.max(top, here);
     }
-    return top;
+    best[v] = (long) second << Integer.SIZE;
+    return entry;
   }
 
   /**
@@ -197,6 +206,7 @@ public final class Boruvka {
     int[] target = share.target();
     int near = set[v];
     long top = Sets.NO_CHOICE;
+    Hoist.arrays(set, target);
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       int far = set[target[e]];
       top = larger(top, choice(e, far) & (-(far ^ near) >> 31));
@@ -227,6 +237,7 @@ public final class Boruvka {
    * below the noise earns little, or that edge would be taken before far heavier ones.
    */
   private void rankInPlace(int size, int[] variance, int[] weightBits) {
+    Hoist.arrays(weightBits, variance);
     for (int i = 0; i < size; i++) {
       int level = Magnitudes.levelOfBits(weightBits[i]);
       int belowNoise = Math.max(0, noise - level - variance[i]);
@@ -247,7 +258,7 @@ public final class Boruvka {
       int v = rows.getInt(i);
       if (best[v] == choice[set[v]] && taken[set[v]]) {
         int e = share.start()[v];
-        while (choice(e, set[share.target()[e]]) != best[v]) {
+        while (key[e] != best[v] >>> Integer.SIZE || set[share.target()[e]] != (int) best[v]) {
           e++;
         }
         forest.mark(v, e, others);

@@ -3,7 +3,7 @@ package org.crosscut.spectral.sparsify.hierarchy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
-import org.crosscut.base.Indices;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.rows.Locality;
@@ -24,7 +24,7 @@ public record Hierarchy(int[] firstSet, List<Sets> rounds, List<int[]> parents) 
 
   /** Gives every set its cut, volume and entries. Collective. */
   void weigh(Graph share, Locality locality) {
-    weigh(share, Indices.where(share.owned(), _ -> true), locality::degree);
+    weigh(share, Sweep.allRows(share), locality::degree);
   }
 
   /**
@@ -37,18 +37,12 @@ public record Hierarchy(int[] firstSet, List<Sets> rounds, List<int[]> parents) 
       first.add(firstSet[v], 0, volume.applyAsDouble(v), graph.start()[v + 1] - graph.start()[v]);
     }
     for (int round = 1; round < rounds.size(); round++) {
-      Sets below = rounds.get(round - 1);
-      for (int set = 0; set < below.count(); set++) {
-        rounds
-            .get(round)
-            .add(parents.get(round - 1)[set], 0, below.volume(set), below.entries(set));
-      }
+      rounds.get(round).addParts(rounds.get(round - 1), parents.get(round - 1));
     }
-    int[] ancestor = new int[first.count()];
-    Arrays.setAll(ancestor, set -> set);
     for (int round = 0; round < rounds.size() - 1; ) {
-      round += new Paths(graph, this, round, ancestor).addCuts(rows);
+      round += new Paths(graph, this, round).addCuts(rows);
     }
+
     Sets.total(graph.team(), rounds);
   }
 
@@ -63,18 +57,17 @@ public record Hierarchy(int[] firstSet, List<Sets> rounds, List<int[]> parents) 
 
     private final Graph share;
     private final int[] firstSet;
-    private final List<Sets> rounds;
+    private final Sets[] rounds;
     private final long[] pathOfFirstSet;
     private final byte[] roundsApart = new byte[Long.SIZE + 1];
 
     /** Where each round's number begins in a path, and then where the last one ends. */
     private final int[] shift = new int[Long.SIZE];
 
-    /** {@code ancestor} has each first set's number in that round, and is moved on in place. */
-    Paths(Graph share, Hierarchy hierarchy, int firstRound, int[] ancestor) {
+    Paths(Graph share, Hierarchy hierarchy, int firstRound) {
       this.share = share;
       this.firstSet = hierarchy.firstSet;
-      this.pathOfFirstSet = new long[ancestor.length];
+
       int count = 0;
       for (int round = firstRound; round < hierarchy.rounds.size() - 1; round++, count++) {
         int end =
@@ -86,17 +79,24 @@ public record Hierarchy(int[] firstSet, List<Sets> rounds, List<int[]> parents) 
         }
         shift[count + 1] = end;
         Arrays.fill(roundsApart, Long.SIZE - end, Long.SIZE - shift[count], (byte) (count + 1));
-        for (int set = 0; set < ancestor.length; set++) {
-          pathOfFirstSet[set] |= (long) ancestor[set] << shift[count];
-          ancestor[set] = hierarchy.parents.get(round)[ancestor[set]];
-        }
       }
-      this.rounds = hierarchy.rounds.subList(firstRound, firstRound + count);
+      this.rounds = hierarchy.rounds.subList(firstRound, firstRound + count).toArray(Sets[]::new);
+      long[] above = new long[hierarchy.rounds.get(firstRound + count).count()];
+      for (int round = firstRound + count - 1; round >= 0; round--) {
+        int[] parent = hierarchy.parents.get(round);
+        long unit = round < firstRound ? 0 : 1L << shift[round - firstRound];
+        long[] path = new long[parent.length];
+        for (int set = 0; set < path.length; set++) {
+          path[set] = above[parent[set]] | set * unit;
+        }
+        above = path;
+      }
+      this.pathOfFirstSet = above;
     }
 
     /** Returns the number of rounds done. */
     int addCuts(int[] rows) {
-      int width = rounds.size() + 1;
+      int width = rounds.length + 1;
       // A few runs at a time, so that their sums stay small.
       int stride = Sweep.GRAIN * RUNS_A_THREAD * Parallel.threads();
       for (int base = 0; base < rows.length; base += stride) {
@@ -111,15 +111,15 @@ public record Hierarchy(int[] firstSet, List<Sets> rounds, List<int[]> parents) 
           }
         }
       }
-      return rounds.size();
+      return rounds.length;
     }
 
     private void add(long path, float[] weight, int at) {
       double leaving = 0;
-      for (int round = rounds.size() - 1; round >= 0; round--) {
+      for (int round = rounds.length - 1; round >= 0; round--) {
         leaving += weight[at + round + 1];
         long number = (path & ((1L << shift[round + 1]) - 1)) >>> shift[round];
-        rounds.get(round).addCut((int) number, leaving);
+        rounds[round].addCut((int) number, leaving);
       }
     }
 
@@ -129,7 +129,7 @@ public record Hierarchy(int[] firstSet, List<Sets> rounds, List<int[]> parents) 
     /** The far ends' paths are read first, in flat loops that overlap their cache misses. */
     private Sums sumRows(int[] rows, int from, int to) {
       int[] start = share.start();
-      int width = rounds.size() + 1;
+      int width = rounds.length + 1;
       Sums sums = new Sums(new long[to - from], new float[(to - from) * width]);
       for (int i = from; i < to; i++) {
         sums.path[i - from] = pathOfFirstSet[firstSet[rows[i]]];
@@ -157,9 +157,11 @@ public record Hierarchy(int[] firstSet, List<Sets> rounds, List<int[]> parents) 
     }
 
     private void readPaths(int size, int[] slots, long[] into) {
+      Hoist.arrays(slots, firstSet);
       for (int i = 0; i < size; i++) {
         slots[i] = firstSet[slots[i]];
       }
+      Hoist.arrays(into, pathOfFirstSet, slots);
       for (int i = 0; i < size; i++) {
         into[i] = pathOfFirstSet[slots[i]];
       }
@@ -169,6 +171,7 @@ public record Hierarchy(int[] firstSet, List<Sets> rounds, List<int[]> parents) 
     private int sumRow(int v, long near, long[] far, int firstPlace, float[] sums, int at) {
       float[] weight = share.weight();
       int place = firstPlace;
+      Hoist.arrays(sums, roundsApart, far, weight);
       for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
         sums[at + roundsApart[Long.numberOfLeadingZeros(near ^ far[place++])]] += weight[e];
       }

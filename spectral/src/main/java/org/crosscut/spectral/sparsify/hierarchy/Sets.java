@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -109,6 +108,15 @@ public final class Sets {
     entries[set] += moreEntries;
   }
 
+  /** Adds the volumes and entries of the last round's sets, of which most have no member here. */
+  void addParts(Sets parts, int[] parent) {
+    for (int part = 0; part < parent.length; part++) {
+      if (parts.entries[part] > 0) {
+        add(parent[part], 0, parts.volume[part], parts.entries[part]);
+      }
+    }
+  }
+
   /** Joins each set with the best of the ranks' choices, which name sets by number. Collective. */
   Joined join(long[] choice, Pointers pointers) {
     long[] own = new long[count()];
@@ -195,7 +203,7 @@ public final class Sets {
         new long[0],
         (out, rank) -> rounds.forEach(sets -> sets.handOver(rank, out)),
         (in, rank) -> rounds.forEach(sets -> sets.read(sets.seenBy[rank], in)));
-    rounds.forEach(Sets::round);
+    rounds.forEach(Sets::roundOwn);
     exchange(
         team,
         new long[0],
@@ -211,29 +219,45 @@ public final class Sets {
   }
 
   private int[] namedBy(int rank) {
-    return IntStream.range(firstOfRank[rank], firstOfRank[rank + 1]).toArray();
+    int[] sets = new int[firstOfRank[rank + 1] - firstOfRank[rank]];
+    for (int i = 0, first = firstOfRank[rank]; i < sets.length; i++) {
+      sets[i] = first + i;
+    }
+    return sets;
   }
 
-  private void round() {
-    Arrays.setAll(cut, set -> widen(narrow(cut[set])));
-    Arrays.setAll(volume, set -> widen(narrow(volume[set])));
+  private void roundOwn() {
+    for (int set : namedBy(graph.team().rank())) {
+      cut[set] = widen(narrow(cut[set]));
+      volume[set] = widen(narrow(volume[set]));
+    }
   }
 
-  /** Most sets have no member on the rank that sees them, and take one byte. */
+  /** Most sets have no member on the rank that sees them. A run of those is zero and its length. */
   private void write(int[] sets, ByteWriter out) {
-    for (int set : sets) {
+    for (int i = 0; i < sets.length; ) {
+      int set = sets[i];
       out.writeVarLong(entries[set]);
       if (entries[set] > 0) {
         out.writeVarInt(narrow(cut[set])).writeVarInt(narrow(volume[set]));
+        i++;
+      } else {
+        int first = i;
+        while (i < sets.length && entries[sets[i]] == 0) {
+          i++;
+        }
+        out.writeVarInt(i - first);
       }
     }
   }
 
   private void read(int[] sets, ByteReader in) {
-    for (int set : sets) {
+    for (int i = 0; i < sets.length; ) {
       long moreEntries = in.readVarLong();
       if (moreEntries > 0) {
-        add(set, widen(in.readVarInt()), widen(in.readVarInt()), moreEntries);
+        add(sets[i++], widen(in.readVarInt()), widen(in.readVarInt()), moreEntries);
+      } else {
+        i += in.readVarInt();
       }
     }
   }

@@ -1,11 +1,10 @@
 package org.crosscut.spectral.sparsify.hierarchy;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.rows.Locality;
+import org.crosscut.spectral.sparsify.rows.Magnitudes;
 import org.crosscut.spectral.sparsify.rows.Prefetch;
 
 /**
@@ -70,10 +69,13 @@ public final class WeakCuts {
       return Float.intBitsToFloat(figures[FIGURES * set + 1]);
     }
 
+    float mostSlowness(int set) {
+      return Float.intBitsToFloat(figures[FIGURES * set + 2]);
+    }
+
     float slowness(int set, float meanWeight) {
       return Math.min(
-          Float.intBitsToFloat(figures[FIGURES * set + 2]),
-          Float.intBitsToFloat(figures[FIGURES * set + 3]) * meanWeight);
+          mostSlowness(set), Float.intBitsToFloat(figures[FIGURES * set + 3]) * meanWeight);
     }
 
     /** Gives each set the larger of each of its figures and its parent's. None is negative. */
@@ -89,7 +91,7 @@ public final class WeakCuts {
   private final Locality locality;
   private final int[] firstSet;
   private final long allEntries;
-  private final List<Level> levels = new ArrayList<>();
+  private final Level[] levels;
 
   /**
    * By set of the first round, the most that it or any set above it has. Its resistance is that
@@ -105,11 +107,12 @@ public final class WeakCuts {
     hierarchy.weigh(share, locality);
     double[] ofBulk = hierarchy.rounds().stream().mapToDouble(this::resistanceOfBulk).toArray();
     ofBulk = Collectives.reduce(share.team(), ofBulk, Math::max);
+    this.levels = new Level[ofBulk.length];
     Level above = null;
     for (int round = ofBulk.length - 1; round >= 0; round--) {
       Sets sets = hierarchy.rounds().get(round);
-      levels.addFirst(level(sets, hierarchy.parents().get(round)));
-      Level most = towardsBulk(sets, levels.getFirst(), (float) ofBulk[round]);
+      levels[round] = level(sets, hierarchy.parents().get(round));
+      Level most = towardsBulk(sets, levels[round], (float) ofBulk[round]);
       if (above != null) {
         most.raiseInPlace(above);
       }
@@ -179,14 +182,28 @@ public final class WeakCuts {
     float weakest = 0;
     float slowness = LEAST_SLOWNESS;
     for (int round = 0, a = firstSet[v], b = firstSet[u]; a != b; round++) {
-      Level level = levels.get(round);
-      weakest = Math.max(weakest, Math.max(level.resistance(a), level.resistance(b)));
-      slowness = Math.max(slowness, level.slowness(a, locality.meanWeight(v)));
-      slowness = Math.max(slowness, level.slowness(b, locality.meanWeight(u)));
+      Level level = levels[round];
+      weakest = Magnitudes.max(weakest, Magnitudes.max(level.resistance(a), level.resistance(b)));
+      slowness = raised(raised(slowness, level, a, v), level, b, u);
       a = level.parent(a);
       b = level.parent(b);
     }
     return Math.max(weakest, slowness * variance);
+  }
+
+  /** Few sets are slow, and only those need their member's mean weight. */
+  private float raised(float slowness, Level level, int set, int member) {
+    return level.mostSlowness(set) <= slowness
+        ? slowness
+        : Math.max(slowness, level.slowness(set, locality.meanWeight(member)));
+  }
+
+  /** Brings what {@link #between} first asks about these slots into the cache, and uses them up. */
+  public void prefetchInPlace(int[] slots, int count) {
+    for (int i = 0; i < count; i++) {
+      slots[i] = firstSet[slots[i]];
+    }
+    Prefetch.rows(levels[0].figures, Level.FIGURES, slots, 0, count);
   }
 
   /**
@@ -206,9 +223,9 @@ public final class WeakCuts {
   public float slowness(int slot) {
     float slowness = LEAST_SLOWNESS;
     int set = firstSet[slot];
-    if (worst.slowness(set, locality.meanWeight(slot)) > slowness) {
+    if (raised(slowness, worst, set, slot) > slowness) {
       for (Level level : levels) {
-        slowness = Math.max(slowness, level.slowness(set, locality.meanWeight(slot)));
+        slowness = raised(slowness, level, set, slot);
         set = level.parent(set);
       }
     }

@@ -1,5 +1,7 @@
 package org.crosscut.spectral.sparsify.measure;
 
+import org.crosscut.base.Hoist;
+
 /**
  * One side of an {@link ErrorProbe}: its best vector, the momentum and a trial, by owned vertex.
  * Every loop here runs over plain arrays at one index, which the JIT turns into vector
@@ -57,6 +59,7 @@ final class Climb {
     float[] trialError = trial.error;
     double exact = 0;
     double error = 0;
+    Hoist.arrays(x, trialExact, trialError);
     for (int v = from; v < to; v++) {
       exact += x[v] * trialExact[v];
       error += x[v] * trialError[v];
@@ -74,6 +77,7 @@ final class Climb {
     float[] next = trial.x;
     float[] exact = best.exact;
     float[] error = best.error;
+    Hoist.arrays(next, error, exact, diagonal);
     for (int v = from; v < to; v++) {
       next[v] = (error[v] - ratio * exact[v]) / diagonal[v];
     }
@@ -83,6 +87,7 @@ final class Climb {
     float bestPart = ritz.coefficient(0);
     float momentumPart = ritz.coefficient(1);
     float trialPart = ritz.coefficient(2);
+    Hoist.arrays(ofMomentum, ofTrial, ofBest);
     for (int v = from; v < to; v++) {
       float moved = momentumPart * ofMomentum[v] + trialPart * ofTrial[v];
       ofMomentum[v] = moved;

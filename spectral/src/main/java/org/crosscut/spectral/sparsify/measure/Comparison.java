@@ -1,6 +1,8 @@
 package org.crosscut.spectral.sparsify.measure;
 
 import java.util.Arrays;
+import org.crosscut.base.Hoist;
+import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.rows.Sweep;
 
@@ -23,6 +25,9 @@ public record Comparison(
     float[] diagonalChange) {
   /** A part of each degree is added to the ground, so that rounding noise cannot pass for error. */
   private static final float NOISE_FLOOR = 1e-6f;
+
+  /** Its multiples spread evenly over the ints. */
+  private static final int GOLDEN = 0x9e3779b9;
 
   /** {@code outside} is by owned vertex: a conductance to the ground that both graphs have. */
   public static Comparison of(Graph exact, float[] kept, float[] outside) {
@@ -70,10 +75,32 @@ public record Comparison(
     return energy;
   }
 
+  /**
+   * By side, for some owned vertices, their degrees times the squares of their values in x. Each is
+   * raised by up to a quarter, so that a threshold can part those that equal weights make alike.
+   */
+  float[][] masses(int[] rows, float[] x) {
+    float[][] mass = new float[ErrorProbe.SIDES][rows.length];
+    Parallel.forRange(
+        rows.length,
+        Sweep.GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
+            float degree = diagonal[rows[i]] * (1 + (rows[i] * GOLDEN >>> 2) * 0x1p-32f);
+            for (int side = 0; side < ErrorProbe.SIDES; side++) {
+              float value = x[rows[i] * ErrorProbe.SIDES + side];
+              mass[side][i] = degree * value * value;
+            }
+          }
+        });
+    return mass;
+  }
+
   private void sumRow(int v, float outside, float floor) {
     float[] weight = exact.weight();
     double degree = 0;
     double change = groundChange[v];
+    Hoist.arrays(weight, kept);
     for (int e = exact.start()[v], end = exact.start()[v + 1]; e < end; e++) {
       degree += weight[e];
       change += kept[e] - weight[e];

@@ -1,6 +1,7 @@
 package org.crosscut.spectral.sparsify.measure;
 
 import java.util.List;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
@@ -123,6 +124,7 @@ final class ErrorProbe {
     float exactHigh = ground[v] * high;
     float errorLow = groundChange[v] * low;
     float errorHigh = groundChange[v] * high;
+    Hoist.arrays(target, x, kept, weight);
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       int at = target[e] * SIDES;
       float lowDrop = low - x[at];

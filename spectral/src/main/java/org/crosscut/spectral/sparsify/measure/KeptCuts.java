@@ -48,7 +48,7 @@ final class KeptCuts {
       Sets after = kept.rounds().get(round);
       double[] ofSet = new double[before.count()];
       for (int set = 0; set < ofSet.length; set++) {
-        if (before.cut(set) > 0 && after.entries(set) == before.entries(set)) {
+        if (after.entries(set) == before.entries(set) && before.cut(set) > 0) {
           ofSet[set] = (after.cut(set) - before.cut(set)) / (before.cut(set) + after.volume(set));
         }
       }
@@ -62,11 +62,12 @@ final class KeptCuts {
     boolean[] above = new boolean[0];
     for (int round = hierarchy.rounds().size() - 1; round >= 0; round--) {
       Sets sets = hierarchy.rounds().get(round);
+      int[] parent = hierarchy.parents().get(round);
       boolean[] weak = new boolean[sets.count()];
       for (int set = 0; set < weak.length; set++) {
         double conductance = sets.cut(set) / sets.volume(set);
         weak[set] =
-            (above.length > 0 && above[hierarchy.parents().get(round)[set]])
+            (above.length > 0 && above[parent[set]])
                 || (conductance > 0
                     && conductance < MOST_CONDUCTANCE
                     && conductance * sets.entries(set) < MOST_CUT_EDGES

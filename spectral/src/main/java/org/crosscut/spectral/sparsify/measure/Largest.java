@@ -3,7 +3,7 @@ package org.crosscut.spectral.sparsify.measure;
 import java.util.function.IntUnaryOperator;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
-import org.crosscut.graph.Graph;
+import org.crosscut.bsp.Team;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 
 /** Selects the vertices with the largest values over a whole team, by one histogram. */
@@ -20,10 +20,10 @@ final class Largest {
   private Largest() {}
 
   /**
-   * For each list of values by owned vertex, the least value whose vertices and those above it fit
-   * its budget. Collective.
+   * For each list of values of the same vertices, the least value whose vertices and those above it
+   * fit its budget. Collective.
    */
-  static float[] thresholds(Graph graph, float[][] values, IntUnaryOperator cost, long... budget) {
+  static float[] thresholds(Team team, float[][] values, IntUnaryOperator cost, long... budget) {
     Parallel.RangeSums histogram =
         (from, to, into) -> {
           for (int v = from; v < to; v++) {
@@ -36,7 +36,7 @@ final class Largest {
         };
     double[] costOfBin =
         Collectives.sum(
-            graph.team(), Parallel.sums(graph.owned(), GRAIN, values.length * BINS, histogram));
+            team, Parallel.sums(values[0].length, GRAIN, values.length * BINS, histogram));
     float[] least = new float[values.length];
     for (int list = 0; list < values.length; list++) {
       int depth = 0;

@@ -11,20 +11,19 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.hierarchy.Hierarchy;
 import org.crosscut.spectral.sparsify.resistance.Remoteness;
+import org.crosscut.spectral.sparsify.rows.Sweep;
 
 /**
- * Measures a sample, and says how to repair a failure. An {@link ErrorProbe} starts from the {@link
- * Suspects} and takes a few steps on the whole share. It then takes many on the {@link Region}
- * where its vectors have gathered, which cost little and no superstep.
+ * Measures a sample, and says how to repair a failure. {@link Ripples} from the {@link Suspects}
+ * mark out a small {@link Region}. An {@link ErrorProbe} takes many steps there, which cost little
+ * and no superstep.
  *
  * <p>No star shows a fault that is spread over many vertices. That of a weak set shows in the
- * {@link KeptCuts}. Where others are likely, the probe stays on the whole share for long enough to
- * find them from noise. Otherwise they can only be in a few remote or {@linkplain Noise noisy}
- * rows, and another probe searches those for as long.
+ * {@link KeptCuts}. Where others are likely, the region is found by a probe of the whole share,
+ * which runs long enough to find them from noise. Otherwise they can only be in a few remote or
+ * {@linkplain Noise noisy} rows, and another probe searches those for as long.
  */
 public final class Measurement {
-  /** Enough for the vectors to spread three hops from each suspect. */
-  private static final int SPREADING_STEPS = 3;
 
   /** Enough to lift a fault of any shape out of the noise of a million vertices. */
   private static final int SEARCHING_STEPS = 24;
@@ -75,26 +74,21 @@ public final class Measurement {
    */
   private record Search(double[] error, IntFunction<double[]> energy) {}
 
-  /** What the stars tell. They are let go before the probe needs its memory. */
-  private record Outset(Noise noise, float[] peaks) {
-    static Outset of(Comparison comparison, double limit, long seed) {
-      float[][] stars = Stars.errors(comparison, limit);
-      Noise noise = new Noise(comparison.exact(), stars, limit);
-      return new Outset(noise, Suspects.start(comparison, stars, seed));
-    }
-  }
-
   /** Collective. */
   public Measurement(
       Comparison comparison, double limit, Remoteness remoteness, Hierarchy sets, long seed) {
     this.share = comparison.exact();
     this.limit = limit;
-    Outset outset = Outset.of(comparison, limit, seed);
-    Noise noise = outset.noise;
+    float[][] stars = Stars.errors(comparison, limit);
+    Noise noise = new Noise(share, stars, limit);
     this.typicalError = noise.typical();
     boolean starsSuffice = typicalError <= NOISY_ERROR * limit && remoteness.isLargeAndPlain();
-    int steps = starsSuffice ? SPREADING_STEPS : SEARCHING_STEPS;
-    search(Region.around(comparison, search(comparison, outset.peaks, steps)), NARROW_STEPS);
+    search(
+        starsSuffice
+            ? Ripples.from(comparison, Suspects.find(share, stars), limit)
+            : search(comparison, Suspects.start(comparison, stars, seed)),
+        NARROW_STEPS);
+
     KeptCuts cuts = new KeptCuts(comparison, sets, remoteness.entries());
     searches.add(new Search(cuts.errors(), side -> cuts.blame(side, limit)));
     if (starsSuffice) {
@@ -108,10 +102,15 @@ public final class Measurement {
     }
   }
 
-  /** Returns where the probe has got to. Its other vectors are the bulk of this stage's memory. */
-  private float[] search(Comparison whole, float[] start, int steps) {
+  /** Returns where the probe has got to. */
+  private Region search(Comparison whole, float[] start) {
+    return Region.around(whole, Sweep.allRows(share), probe(whole, start));
+  }
+
+  /** Its other vectors are the bulk of this stage's memory, and are let go on return. */
+  private float[] probe(Comparison whole, float[] start) {
     ErrorProbe probe = new ErrorProbe(whole, start);
-    probe.run(steps);
+    probe.run(SEARCHING_STEPS);
     float[][] witness = probe.witnesses();
     searches.add(new Search(probe.errors(), side -> whole.energy(witness[side])));
     return probe.ahead();

@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify.measure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.DoubleStream;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
@@ -96,6 +97,7 @@ final class Noise {
     int[] target = share.target();
     long low = 0;
     long high = 0;
+    Hoist.arrays(stars, target);
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       int star = stars[target[e]];
       low += star & MOST_STEPS;

@@ -12,6 +12,7 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Tables;
 import org.crosscut.spectral.sparsify.rows.Sweep;
 
 /**
@@ -40,21 +41,10 @@ record Region(Comparison comparison, int[] ids, float[] start) {
 
   private static final int GRAIN = 1 << 10;
 
-  /** Where a probe's vectors have gathered. Collective. */
-  static Region around(Comparison whole, float[] witnesses) {
-    Graph share = whole.exact();
-    float[][] mass = new float[SIDES][share.owned()];
-    Sweep.rows(
-        share,
-        (from, to) -> {
-          for (int side = 0; side < SIDES; side++) {
-            for (int v = from; v < to; v++) {
-              float x = witnesses[v * SIDES + side];
-              mass[side][v] = whole.diagonal()[v] * x * x;
-            }
-          }
-        });
-    return of(whole, select(share, mass, ENTRIES_A_SIDE, ENTRIES_A_SIDE), witnesses);
+  /** Where two vectors have gathered. They are zero outside these rows. Collective. */
+  static Region around(Comparison whole, int[] rows, float[] vectors) {
+    float[][] mass = whole.masses(rows, vectors);
+    return of(whole, select(whole.exact(), rows, mass, ENTRIES_A_SIDE, ENTRIES_A_SIDE), vectors);
   }
 
   /**
@@ -63,7 +53,7 @@ record Region(Comparison comparison, int[] ids, float[] start) {
    */
   static Region among(Comparison whole, float[][] scores, long[] entries, float[] start) {
     Graph share = whole.exact();
-    int[] candidates = select(share, scores, entries);
+    int[] candidates = select(share, Sweep.allRows(share), scores, entries);
     int[] isCandidate = new int[share.slots()];
     for (int v : candidates) {
       isCandidate[v] = 1;
@@ -109,10 +99,18 @@ record Region(Comparison comparison, int[] ids, float[] start) {
     return byVertex;
   }
 
-  private static int[] select(Graph share, float[][] scores, long... entries) {
-    IntUnaryOperator length = v -> Math.min(LONGEST_ROW, share.start()[v + 1] - share.start()[v]);
-    float[] least = Largest.thresholds(share, scores, length, entries);
-    return Indices.where(share.owned(), v -> scores[0][v] >= least[0] || scores[1][v] >= least[1]);
+  /** For each list of scores of these rows, the least that fits so many entries. Collective. */
+  static float[] thresholds(Graph share, int[] rows, float[][] scores, long... entries) {
+    int[] start = share.start();
+    IntUnaryOperator length = i -> Math.min(LONGEST_ROW, start[rows[i] + 1] - start[rows[i]]);
+    return Largest.thresholds(share.team(), scores, length, entries);
+  }
+
+  private static int[] select(Graph share, int[] rows, float[][] scores, long... entries) {
+    float[] least = thresholds(share, rows, scores, entries);
+    return Tables.select(
+        rows,
+        Indices.where(rows.length, i -> scores[0][i] >= least[0] || scores[1][i] >= least[1]));
   }
 
   private static int[] write(Comparison whole, int[] vertices, Partition places, float[] x) {

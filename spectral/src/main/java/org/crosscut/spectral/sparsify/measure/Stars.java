@@ -1,5 +1,7 @@
 package org.crosscut.spectral.sparsify.measure;
 
+import java.util.Arrays;
+import org.crosscut.base.Hoist;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
 import org.crosscut.spectral.sparsify.rows.Strip;
@@ -21,6 +23,8 @@ final class Stars {
    */
   private static final float ROUNDING_SLACK = 0.01f;
 
+  private static final int SUMS = 2 * ErrorProbe.SIDES;
+
   private final Strip strip;
   private final float limit;
 
@@ -31,7 +35,9 @@ final class Stars {
   private final float[] farChange;
 
   private final float[] follower;
-  private final float[] energy;
+
+  /** For each side, the exact energy and then its error. */
+  private final float[][] energy = new float[SUMS][];
 
   private Stars(Strip strip, float limit) {
     this.strip = strip;
@@ -41,7 +47,7 @@ final class Stars {
     this.far = strip.newFloats();
     this.farChange = strip.newFloats();
     this.follower = strip.newFloats();
-    this.energy = strip.newFloats();
+    Arrays.setAll(energy, _ -> strip.newFloats());
   }
 
   /** By side and owned vertex, the size of its star's error. Collective. */
@@ -75,7 +81,7 @@ final class Stars {
   private void judge(Comparison comparison, int[] diagonals, int from, int to, float[][] error) {
     int[] upper = strip.newInts();
     int[] lower = strip.newInts();
-    float[][] exact = new float[ErrorProbe.SIDES][to - from];
+    float[] sums = new float[(to - from) * SUMS];
     while (strip.next()) {
       strip.far(diagonals, upper);
       unpackInPlace(upper, lower);
@@ -86,20 +92,20 @@ final class Stars {
       subtractWeights();
       for (int side = 0; side < ErrorProbe.SIDES; side++) {
         follow(2 * side - 1);
-        energies(weight, far);
-        strip.addByRow(energy, exact[side], from);
-        energies(change, farChange);
-        strip.addByRow(energy, error[side], 0);
+        energies(weight, far, energy[2 * side]);
+        energies(change, farChange, energy[2 * side + 1]);
       }
+      addByRow(sums, from);
     }
-    for (int v = from; v < to; v++) {
+    for (int v = from, at = 0; v < to; v++, at += SUMS) {
       float ground = comparison.ground()[v];
-      error[0][v] = Magnitudes.max(0, -error[0][v] / (ground + exact[0][v - from]));
-      error[1][v] = Magnitudes.max(0, error[1][v] / (ground + exact[1][v - from]));
+      error[0][v] = Magnitudes.max(0, -sums[at + 1] / (ground + sums[at]));
+      error[1][v] = Magnitudes.max(0, sums[at + 3] / (ground + sums[at + 2]));
     }
   }
 
   private void unpackInPlace(int[] upper, int[] lower) {
+    Hoist.arrays(lower, upper);
     for (int i = 0, size = strip.size(); i < size; i++) {
       lower[i] = upper[i] << Short.SIZE;
       upper[i] &= -1 << Short.SIZE;
@@ -107,6 +113,7 @@ final class Stars {
   }
 
   private void subtractWeights() {
+    Hoist.arrays(change, weight);
     for (int i = 0, size = strip.size(); i < size; i++) {
       change[i] -= weight[i];
     }
@@ -114,20 +121,56 @@ final class Stars {
 
   /** Each neighbour's value, for an error in this direction. */
   private void follow(float sign) {
+    Hoist.arrays(follower, weight, change, far, farChange);
     for (int i = 0, size = strip.size(); i < size; i++) {
-      float stiffness = limit * far[i];
       follower[i] =
-          (limit * weight[i] - sign * change[i])
-              / Math.max(LEAST_STIFFNESS * stiffness, stiffness - sign * farChange[i]);
+          force(limit, sign, weight[i], change[i]) / stiffness(limit, sign, far[i], farChange[i]);
     }
   }
 
+  /** How strongly an edge draws one end towards the other's value. */
+  static float force(float limit, float sign, float weight, float change) {
+    return limit * weight - sign * change;
+  }
+
+  /** How strongly all edges of a vertex hold it at zero. */
+  static float stiffness(float limit, float sign, float degree, float change) {
+    return Math.max(LEAST_STIFFNESS * limit * degree, force(limit, sign, degree, change));
+  }
+
   /** Of each edge, and of the rest of its far end's edges. */
-  private void energies(float[] ofEdge, float[] ofFarEnd) {
+  private void energies(float[] ofEdge, float[] ofFarEnd, float[] energy) {
+    Hoist.arrays(follower, energy, ofEdge, ofFarEnd);
     for (int i = 0, size = strip.size(); i < size; i++) {
       float value = follower[i];
       energy[i] =
           ofEdge[i] * ((1 - value) * (1 - value)) + (ofFarEnd[i] - ofEdge[i]) * (value * value);
+    }
+  }
+
+  /** Sums all four columns in one loop, since most of a short row's cost is in ending it. */
+  private void addByRow(float[] sums, int offset) {
+    float[] exactLow = energy[0];
+    float[] errorLow = energy[1];
+    float[] exactHigh = energy[2];
+    float[] errorHigh = energy[3];
+    Hoist.arrays(sums, exactLow, errorLow, exactHigh, errorHigh);
+    for (int v = strip.firstRow(); v < strip.endRow(); v++) {
+      int at = (v - offset) * SUMS;
+      float first = sums[at];
+      float second = sums[at + 1];
+      float third = sums[at + 2];
+      float fourth = sums[at + 3];
+      for (int i = strip.from(v), to = strip.to(v); i < to; i++) {
+        first += exactLow[i];
+        second += errorLow[i];
+        third += exactHigh[i];
+        fourth += errorHigh[i];
+      }
+      sums[at] = first;
+      sums[at + 1] = second;
+      sums[at + 2] = third;
+      sums[at + 3] = fourth;
     }
   }
 }

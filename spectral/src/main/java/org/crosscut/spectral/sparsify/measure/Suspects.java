@@ -2,7 +2,9 @@ package org.crosscut.spectral.sparsify.measure;
 
 import static org.crosscut.spectral.sparsify.measure.ErrorProbe.SIDES;
 
+import java.util.Arrays;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.Indices;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.resistance.Remoteness;
 import org.crosscut.spectral.sparsify.rows.Sweep;
@@ -35,17 +37,26 @@ final class Suspects {
   private Suspects() {}
 
   /**
-   * Noise everywhere, for faults of any other shape, under a peak at each suspect. The peaks have
-   * one sign, so that two on a heavy pair do not cancel. Collective.
+   * By side, the owned vertices that are suspects. Collective.
    *
    * @param error that of {@link Stars#errors}
    */
+  static int[][] find(Graph share, float[][] error) {
+    float[] least = thresholds(share, error);
+    int[][] suspects = new int[SIDES][];
+    Arrays.setAll(
+        suspects, side -> Indices.where(share.owned(), v -> error[side][v] >= least[side]));
+    return suspects;
+  }
+
+  /**
+   * Noise everywhere, for faults of any other shape, under a peak at each suspect. The peaks have
+   * one sign, so that two on a heavy pair do not cancel. Collective.
+   */
   static float[] start(Comparison comparison, float[][] error, long seed) {
     Graph share = comparison.exact();
-    int vertices = share.partition().total();
-    int count = Math.clamp(vertices / VERTICES_FOR_EACH, 1, MOST_A_SIDE);
-    float peak = (float) Math.sqrt(EMPHASIS * vertices / count);
-    float[] least = Largest.thresholds(share, error, _ -> 1, count, count);
+    float peak = (float) Math.sqrt(EMPHASIS * share.partition().total() / count(share));
+    float[] least = thresholds(share, error);
     return underNoise(comparison, seed, (side, v) -> error[side][v] >= least[side] ? peak : 0);
   }
 
@@ -66,6 +77,14 @@ final class Suspects {
       }
     }
     return start;
+  }
+
+  private static float[] thresholds(Graph share, float[][] error) {
+    return Largest.thresholds(share.team(), error, _ -> 1, count(share), count(share));
+  }
+
+  private static int count(Graph share) {
+    return Math.clamp(share.partition().total() / VERTICES_FOR_EACH, 1, MOST_A_SIDE);
   }
 
   /** The noise alone gives every vertex about the same energy. */

@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify.resistance;
 import static org.crosscut.spectral.kernel.Block.INTS;
 import static org.crosscut.spectral.kernel.Block.WIDTH;
 
+import java.util.Arrays;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.graph.Graph;
@@ -27,8 +28,8 @@ final class CoarseRows {
   private final int bits;
   private final int rowBytes;
 
-  /** By level, its value in steps, as the upper half of a float. None is zero. */
-  private final int[] halves;
+  /** By two levels, their values in steps, as an int of a block. None is zero. */
+  private final int[] pairs;
 
   /** By owned vertex. */
   private final long[] codes;
@@ -42,11 +43,14 @@ final class CoarseRows {
     this.rows = rows;
     this.bits = bits;
     this.rowBytes = 1 + bits * WIDTH / Byte.SIZE;
-    this.halves = new int[1 << bits];
-    for (int level = 0; level < halves.length; level++) {
-      halves[level] = Float.floatToRawIntBits(level - (halves.length - 1) / 2f) >>> Short.SIZE;
-    }
+    this.pairs = new int[graph.team().size() == 1 ? 0 : 1 << 2 * bits];
+    Arrays.setAll(pairs, both -> half(both >>> bits) << Short.SIZE | half(both % (1 << bits)));
+
     this.codes = new long[graph.team().size() == 1 ? 0 : graph.owned()];
+  }
+
+  private int half(int level) {
+    return Float.floatToRawIntBits(level - ((1 << bits) - 1) / 2f) >>> Short.SIZE;
   }
 
   /** Leaves the owned rows as they are. Collective. */
@@ -128,7 +132,7 @@ final class CoarseRows {
 
   private int level(int floatBits, float perStep) {
     int level = (int) (Float.intBitsToFloat(floatBits) * perStep + (1 << (bits - 1)));
-    return Math.min(level, halves.length - 1);
+    return Math.min(level, (1 << bits) - 1);
   }
 
   /** A step is a power of two, so the values need only their exponents changed. */
@@ -136,11 +140,9 @@ final class CoarseRows {
     int exponent = (int) code & 0xff;
     int scale = stepOctave(exponent) * BOTH_DOUBLED;
     int isSent = -exponent >> 31;
-    int mask = halves.length - 1;
     for (int i = 0; i < INTS; i++) {
       int levels = (int) (code >>> (Byte.SIZE + 2 * bits * i));
-      int pair = halves[levels >>> bits & mask] << Short.SIZE | halves[levels & mask];
-      block[row * INTS + i] = (pair + scale) & isSent;
+      block[row * INTS + i] = (pairs[levels & (pairs.length - 1)] + scale) & isSent;
     }
   }
 

@@ -28,12 +28,14 @@ public final class CrossBankBound {
   private static final int SIGNIFICAND_BITS = 23;
   private static final int GRAIN = 1 << 16;
 
-  private final float[] vouched;
+  /** By slot. */
+  private final int[] classes;
+
   private final byte[] ghostBank;
   private final float[] rateOfPeer;
 
-  private CrossBankBound(float[] vouched, byte[] ghostBank, float[] rateOfPeer) {
-    this.vouched = vouched;
+  private CrossBankBound(int[] classes, byte[] ghostBank, float[] rateOfPeer) {
+    this.classes = classes;
     this.ghostBank = ghostBank;
     this.rateOfPeer = rateOfPeer;
   }
@@ -50,7 +52,7 @@ public final class CrossBankBound {
 
   /** The last class is infinite. */
   private static float resistanceOf(int octave) {
-    return Float.intBitsToFloat((octave == 0 ? CLASSES - 1 : octave) << SIGNIFICAND_BITS);
+    return Float.intBitsToFloat((octave | (octave - 1) >> 31 & CLASSES - 1) << SIGNIFICAND_BITS);
   }
 
   /** Collective. The classes are by owned slot, and only the ghosts' are read. */
@@ -61,22 +63,23 @@ public final class CrossBankBound {
       Resistances resistances,
       byte[] classes,
       Budget budget) {
-    float[] vouched = new float[share.slots()];
+    int[] bySlot = new int[share.slots()];
     Sweep.rows(
         share,
         (from, to) -> {
           for (int v = from; v < to; v++) {
-            vouched[v] = resistanceOf(ghostBank[v] == Sparsifier.OWN ? 0 : classes[v] & 0xff);
+            bySlot[v] = ghostBank[v] == Sparsifier.OWN ? 0 : classes[v] & 0xff;
           }
         });
-    share.roundAndRefresh(vouched, 1);
+    share.refresh(bySlot);
 
     Parallel.RangeSums ghosts =
         (from, to, into) -> {
           for (int v = from; v < to; v++) {
             int end = ghostBank[v] == Sparsifier.OWN ? 0 : share.start()[v + 1];
             for (int e = share.start()[v]; e < end; e++) {
-              float rate = rateOfEnds(resistances, share.target()[e], vouched[v], budget);
+              float rate =
+                  rateOfEnds(resistances, share.target()[e], resistanceOf(bySlot[v]), budget);
               into[ghostBank[v] * CLASSES + octaveAbove(rate)] += share.weight()[e];
             }
           }
@@ -87,7 +90,7 @@ public final class CrossBankBound {
     for (int peer = 0; peer < peers; peer++) {
       rateOfPeer[peer] = cheapestCrossing(total, peer * CLASSES, budget);
     }
-    return new CrossBankBound(vouched, ghostBank, rateOfPeer);
+    return new CrossBankBound(bySlot, ghostBank, rateOfPeer);
   }
 
   /** The rate that an edge needs for the two outer legs alone. */
@@ -117,7 +120,7 @@ public final class CrossBankBound {
 
   /** What the peer vouched for; infinite for an own account or a ghost without a class. */
   public float vouched(int slot) {
-    return vouched[slot];
+    return resistanceOf(classes[slot]);
   }
 
   /** The least sampling rate that the crossing to a ghost's bank allows. */

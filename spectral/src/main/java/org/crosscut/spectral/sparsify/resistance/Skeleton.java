@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.kernel.Kernel;
@@ -58,7 +59,7 @@ final class Skeleton {
     float[] weight = new float[target.length];
     Kernel.Matrix matrix = new Kernel.Matrix(vertex, start, target, weight);
     Parallel.forEach(runs.size(), i -> layOut(runs.get(i), i * Sweep.GRAIN, firstOfRun[i], matrix));
-    this.rows = Graph.ofRows(share.team(), share.partition(), start, target, weight);
+    this.rows = share.withRows(start, target, weight);
   }
 
   /**
@@ -129,7 +130,7 @@ final class Skeleton {
     }
     double inverse = 1 / sum;
     for (int i = 0; i < length; i++) {
-      into.target()[entry + i] = share.globalId(run.target[first + i]);
+      into.target()[entry + i] = run.target[first + i];
       into.weight()[entry + i] = (float) (run.weight[first + i] * inverse);
     }
     degree[v] = (float) sum;
@@ -144,6 +145,7 @@ final class Skeleton {
     float[] keptWeight = run.weight;
     int near = mark[v];
     int size = run.size;
+    Hoist.arrays(mark, target, keptTarget, keptWeight, weight);
     for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
       int far = mark[target[e]];
       float quantum = Magnitudes.value(Math.min(near >>> Character.SIZE, far >>> Character.SIZE));

@@ -2,6 +2,7 @@ package org.crosscut.spectral.sparsify.resistance;
 
 import java.util.Arrays;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
@@ -81,7 +82,7 @@ final class SlowModes {
       Skeleton skeleton, int[] occupied, Locality locality, int[] result, long seed) {
     Graph graph = skeleton.halo();
     Kernel.Matrix walk = skeleton.walk();
-    CoarseRows coarse = new CoarseRows(graph, occupied, STEP_BITS);
+    CoarseRows coarse = new CoarseRows(graph, graph.halo().seenByOthers(), STEP_BITS);
     int[] spare = Block.ofRows(graph.slots());
     int[] current = STEPS % 2 == 0 ? result : spare;
     int[] previous = STEPS % 2 == 0 ? spare : result;
@@ -180,6 +181,7 @@ final class SlowModes {
   }
 
   private static void addParts(int size, float[] parts, float[] sums) {
+    Hoist.arrays(sums, parts);
     for (int i = 0; i < size; i++) {
       int at = i * Block.INTS;
       sums[i] = (parts[at] + parts[at + 1]) + (parts[at + 2] + parts[at + 3]);

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify.rows;
 
+import org.crosscut.base.Hoist;
 import org.crosscut.graph.Graph;
 
 /** What a vertex's own row and its neighbours' degrees tell of it. */
@@ -120,6 +121,7 @@ public final class Locality {
 
   /** Leaves the bits of each pair's first number, and writes those of its second. */
   private static void unpackInPlace(int size, int[] pairs, int[] second) {
+    Hoist.arrays(second, pairs);
     for (int i = 0; i < size; i++) {
       second[i] = Magnitudes.bitsOf(pairs[i] & Character.MAX_VALUE);
       pairs[i] = Magnitudes.bitsOf(pairs[i] >>> Character.SIZE);
@@ -128,6 +130,7 @@ public final class Locality {
 
   private static void putInSeriesInPlace(
       int size, float[] rounded, float[] heaviest, float[] rest, float[] weight) {
+    Hoist.arrays(rest, heaviest, rounded, weight);
     for (int i = 0; i < size; i++) {
       float onward = rest[i] + (heaviest[i] - rounded[i]);
       weight[i] *= onward / (onward + weight[i]);

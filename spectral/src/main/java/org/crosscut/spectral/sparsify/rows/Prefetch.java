@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify.rows;
 
+import org.crosscut.base.Hoist;
 import org.crosscut.graph.Graph;
 
 /**
@@ -24,8 +25,19 @@ public final class Prefetch {
   /** The rows of a table that {@code rows[from..to)} name. */
   public static void rows(int[] table, int width, int[] rows, int from, int to) {
     int seen = 0;
+    Hoist.arrays(table, rows);
     for (int i = from; i < to; i++) {
       seen += table[rows[i] * width];
+    }
+    keep(seen);
+  }
+
+  /** The same, for a table of briefs. */
+  public static void rows(char[] table, int[] rows, int from, int to) {
+    int seen = 0;
+    Hoist.arrays(table, rows);
+    for (int i = from; i < to; i++) {
+      seen += table[rows[i]];
     }
     keep(seen);
   }
@@ -45,6 +57,7 @@ public final class Prefetch {
     int end = batchEnd(graph.start(), from, to);
     int[] target = graph.target();
     int seen = 0;
+    Hoist.arrays(table, target);
     for (int e = graph.start()[from], last = graph.start()[end]; e < last; e++) {
       seen += Float.floatToRawIntBits(table[target[e] * width]);
     }

@@ -3,6 +3,7 @@ package org.crosscut.spectral.sparsify.rows;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import org.crosscut.base.Hoist;
 import org.crosscut.graph.Graph;
 
 /**
@@ -97,12 +98,14 @@ public final class Strip {
 
   /** Gives each entry the value of the vertex that it leads to. */
   public void far(int[] bySlot, int[] into) {
+    Hoist.arrays(into, bySlot, target);
     for (int i = 0; i < size; i++) {
       into[i] = bySlot[target[first + i]];
     }
   }
 
   public void far(float[] bySlot, float[] into) {
+    Hoist.arrays(into, bySlot, target);
     for (int i = 0; i < size; i++) {
       into[i] = bySlot[target[first + i]];
     }
@@ -130,6 +133,7 @@ public final class Strip {
   }
 
   public void read(char[] byEntry, int[] into) {
+    Hoist.arrays(into, byEntry);
     for (int i = 0; i < size; i++) {
       into[i] = byEntry[first + i];
     }
@@ -140,6 +144,7 @@ public final class Strip {
   }
 
   public void write(int[] column, char[] byEntry) {
+    Hoist.arrays(byEntry, column);
     for (int i = 0; i < size; i++) {
       byEntry[first + i] = (char) column[i];
     }
@@ -156,6 +161,7 @@ public final class Strip {
 
   /** Adds each row's entries to its sum, which stands at the row's number less {@code offset}. */
   public void addByRow(float[] column, float[] sums, int offset) {
+    Hoist.arrays(column, sums);
     for (int row = firstRow; row < endRow; row++) {
       float sum = 0;
       for (int i = from(row), to = to(row); i < to; i++) {

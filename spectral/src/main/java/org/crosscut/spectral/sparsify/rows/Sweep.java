@@ -19,6 +19,15 @@ public final class Sweep {
     Parallel.forRange(graph.owned(), GRAIN, body);
   }
 
+  /** A new list of the owned vertices. */
+  public static int[] allRows(Graph graph) {
+    int[] rows = new int[graph.owned()];
+    for (int v = 0; v < rows.length; v++) {
+      rows[v] = v;
+    }
+    return rows;
+  }
+
   /** Visits the owned vertices and the halo. */
   public static void slots(Graph graph, Parallel.Range body) {
     Parallel.forRange(graph.slots(), GRAIN, body);

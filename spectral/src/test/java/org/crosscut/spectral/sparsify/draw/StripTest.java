@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.crosscut.base.Hashing;
@@ -59,6 +60,16 @@ class StripTest {
     LocalRates local = new LocalRates(graph, locality, bank, Budget.of(0.5, 2));
     EdgeRates rates =
         EdgeRates.of(graph, Resistances.estimate(graph, locality, 1), local, Budget.of(0.5, 2));
+    compareRates(graph, rates);
+    float[] raise = new float[graph.owned()];
+    Arrays.fill(raise, 0, raise.length / 2, 1.5f);
+    Arrays.fill(raise, raise.length / 2, raise.length, 1);
+    rates.raiseInPlace(raise);
+    compareRates(graph, rates);
+    return true;
+  }
+
+  private static void compareRates(Graph graph, EdgeRates rates) {
     Strip strip = new Strip(graph, 0, graph.owned());
     EdgeRates.Inner inner = rates.new Inner(strip);
     float[] rate = strip.newFloats();
@@ -75,7 +86,6 @@ class StripTest {
         assertEquals(isInner && rate[i] > 0, localRate[i] > 0);
       }
     }
-    return true;
   }
 
   private static boolean isGhost(int vertex) {
