@@ -3,13 +3,14 @@ package org.crosscut.cli;
 import java.util.List;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.Retirement;
+import org.crosscut.cluster.SiteKeys;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "retire",
     description = {
-      "Takes a worker out of its site for good, so that 'status' no longer expects it.",
+      "Takes a worker out of its site for good, and revokes its certificates.",
       "On real hosts, stop it first."
     },
     footer = {"  crosscut retire demo-cluster north-4"})
@@ -21,8 +22,14 @@ final class RetireCommand extends FolderAction {
   @Override
   void run(Terminal terminal) {
     try (LocalCluster cluster = localCluster()) {
+      String site = cluster.client().file().siteOf(node);
       List<String> changed = Retirement.retire(cluster, node);
       terminal.print("%s is retired.", node);
+      if (cluster.client().file().link() == null) {
+        terminal.print(
+            "Its keys work until you copy %s to the key folder of %s's voters. None need restart.",
+            SiteKeys.retiredFile(cluster.folder(), site), site);
+      }
       if (!changed.isEmpty()) {
         terminal.print(
             "The metrics count it as down until these nodes restart with their new node.json: %s.",

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
@@ -26,6 +27,7 @@ import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.LocalCluster.Lifetime;
 import org.crosscut.lab.generate.DatasetFiles;
 import org.crosscut.lab.generate.Payments;
+import org.crosscut.net.tls.Revoked;
 import org.crosscut.protocol.Manifest;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -202,6 +204,9 @@ class ThreeNodesASiteTest {
       refuse("not healthy", "status", folder(), "--check");
       succeed("retire", folder(), "bank1-5");
       assertFalse(succeed("status", folder(), "--check").contains("bank1-5"));
+      for (String node : List.of("bank1-1", "bank1-2", "bank1-3", "bank1-4")) {
+        assertTurnsAway(cluster, node, "bank1-5");
+      }
     }
   }
 
@@ -284,5 +289,13 @@ class ThreeNodesASiteTest {
 
   private static Manifest latest(SiteClient site) {
     return site.send(Request.get("/v1/clusterings/latest")).orFail().as(Manifest.class);
+  }
+
+  private static void assertTurnsAway(LocalCluster cluster, String node, String retired) {
+    Path heard = cluster.data(node).resolve("revoked");
+    assertTrue(Tasks.await(Duration.ofSeconds(30), () -> Files.exists(heard)), node);
+    assertEquals(
+        List.of(retired),
+        Stream.of(Folders.readJson(heard, Revoked[].class)).map(Revoked::node).toList());
   }
 }

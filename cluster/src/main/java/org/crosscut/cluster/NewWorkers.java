@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
@@ -43,12 +44,14 @@ public final class NewWorkers {
     return added;
   }
 
-  /** A retired worker's folder stays, so that its name, which it has a key for, is not reused. */
+  /** A retired worker's name is revoked for good, so it is not used again. */
   private static long lastNumber(ClusterFolder folder, String site) {
     List<String> listed =
         ClusterFile.read(folder.path()).site(site).all().map(ClusterFile.Node::name).toList();
+    Set<String> retired = SiteKeys.retired(folder, site);
     long last = listed.size();
     while (listed.contains(site + "-" + (last + 1))
+        || retired.contains(site + "-" + (last + 1))
         || Files.exists(folder.node(site + "-" + (last + 1)))) {
       last++;
     }

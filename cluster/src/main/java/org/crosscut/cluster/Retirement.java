@@ -10,7 +10,10 @@ import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.site.NodeConfig;
 
-/** Takes a worker out of a cluster's folder. It holds no data, and rounds already do without it. */
+/**
+ * Takes a worker out of a cluster's folder, and revokes its certificates. It holds no data, and
+ * rounds already do without it.
+ */
 public final class Retirement {
   private Retirement() {}
 
@@ -26,6 +29,7 @@ public final class Retirement {
     if (client.site(site).nodes().contains(worker)) {
       throw new Failure(worker + " is a voter, and a site's voters are fixed. See 'replace'.");
     }
+    SiteKeys.requireAuthority(folder, site);
     if (client.file().link() != null) {
       cluster.stop(worker);
     } else if (client.site(site).nodes().stream()
@@ -40,6 +44,7 @@ public final class Retirement {
 
   /** cluster.json goes last, so that a retirement that was cut short can be run again. */
   private static List<String> unlist(ClusterFolder folder, String site, String worker) {
+    SiteKeys.revoke(folder, site, worker);
     if (LocalSettings.exist(folder.path())) {
       LocalSettings.read(folder.path()).retiring(worker).write(folder.path());
     }

@@ -1,6 +1,7 @@
 package org.crosscut.cluster;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.net.tls.KeyFolders;
@@ -67,6 +69,28 @@ public final class SiteKeys {
     String site = ClusterFile.read(folder.path()).siteOf(node);
     requireAuthority(folder, site);
     return issue(folder, site, NodeConfig.read(folder.config(node)).self());
+  }
+
+  /** Lists a node as retired in the key folders that are here. */
+  static void revoke(ClusterFolder folder, String site, String node) {
+    try {
+      KeyFolders.retire(presentKeys(folder, ClusterFile.read(folder.path()), site), node);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static Set<String> retired(ClusterFolder folder, String site) {
+    try {
+      return KeyFolders.retired(folder.authority(site));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The list of a site's retired nodes, which a voter must be given. */
+  public static Path retiredFile(ClusterFolder folder, String site) {
+    return folder.authority(site).resolve(KeyFolders.RETIRED);
   }
 
   static Instant issue(ClusterFolder folder, String site, Member node) throws IOException {

@@ -217,11 +217,12 @@ public final class Rpc implements AutoCloseable {
   /**
    * Takes a connection out of the pool, or starts a new one, without blocking.
    *
-   * @throws RpcException if the node is unknown or this end is closed
+   * @throws RpcException if the node is unknown or retired, or this end is closed
    */
   public Channel lease(String node) {
     InetSocketAddress address = addresses.get(node);
     if (address == null) throw new RpcException("no address is known for node " + node);
+    if (credentials.isRetired(node)) throw new RpcException(node + " is retired");
     for (Channel pooled; (pooled = idle(node).pollFirst()) != null; ) {
       if (!pooled.broken()) return pooled;
     }
@@ -295,6 +296,7 @@ public final class Rpc implements AutoCloseable {
   private void serveFrame(Connection connection, String from)
       throws IOException, InterruptedException {
     Connection.Frame frame = connection.read(RpcHead.MAX_BODY_BYTES);
+    if (credentials.isRetired(from)) throw new ProtocolException(from + " is retired");
     RpcHead head = RpcHead.decode(frame.head());
     if (head.kind() == RpcHead.Kind.CALL) {
       serveCall(connection, from, head, frame.body());

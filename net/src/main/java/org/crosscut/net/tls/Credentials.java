@@ -7,9 +7,11 @@ import java.security.GeneralSecurityException;
 import java.security.PublicKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
@@ -19,6 +21,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509TrustManager;
+import org.crosscut.base.codec.Sha256;
 import org.crosscut.net.socket.Connection;
 import org.crosscut.net.socket.OtherRelease;
 import org.crosscut.net.socket.RawSocket;
@@ -41,6 +44,8 @@ public final class Credentials {
   private final Trust siteTrust;
   private final SSLContext siteContext;
   private final SSLContext consortiumContext;
+  private final List<String> authorityIds;
+  private final Set<Revoked> revoked = ConcurrentHashMap.newKeySet();
   private volatile X509Certificate authority;
 
   private Credentials(Path keys) throws IOException, GeneralSecurityException {
@@ -58,6 +63,8 @@ public final class Credentials {
     if (Set.copyOf(signers).size() < signers.size()) {
       throw new CertificateException("two sites of the consortium have the same authority");
     }
+    authorityIds = signers.stream().map(key -> Sha256.hexOf(key.getEncoded())).toList();
+    KeyFolders.retired(keys).forEach(name -> revoke(site, name));
     siteTrust = Trust.in(List.of(authority), peer -> noteRefused(peer, site));
     Identity own = readIdentity();
     node = nodeOf(own.certificate());
@@ -72,15 +79,17 @@ public final class Credentials {
   }
 
   /**
-   * Takes up a renewed certificate from the key folder. Open connections are not touched.
+   * Takes up newly retired nodes and a renewed certificate from the key folder. Renewal does not
+   * touch open connections.
    *
-   * @return whether there was one
+   * @return whether there was a certificate
    * @throws IOException if the new files are unfit; the old certificate then stays in use
    */
   public boolean refresh() throws IOException {
     return KeyWork.in(
         keys,
         () -> {
+          KeyFolders.retired(keys).forEach(name -> revoke(site, name));
           X509Certificate extended = readCertificate(KeyFolders.AUTHORITY_CERTIFICATE);
           if (extended.getPublicKey().equals(authority.getPublicKey())) authority = extended;
           if (readCertificate(KeyFolders.NODE_CERTIFICATE).equals(certificate())) return false;
@@ -90,6 +99,37 @@ public final class Credentials {
           keyManager.renew(next);
           return true;
         });
+  }
+
+  /** Turns away a site's node from now on. */
+  public void revoke(int ofSite, String name) {
+    revoked.add(new Revoked(authorityIds.get(ofSite), name));
+  }
+
+  public void revoke(Collection<Revoked> nodes) {
+    revoked.addAll(nodes);
+  }
+
+  /** At all sites. The set only grows. */
+  public Set<Revoked> revoked() {
+    return Set.copyOf(revoked);
+  }
+
+  /** The names of this site's revoked nodes. */
+  public List<String> retired() {
+    return revoked.stream().map(Revoked::node).filter(this::isRetired).distinct().sorted().toList();
+  }
+
+  /**
+   * Whether this site's node is revoked. A handshake cannot settle that, since connections last and
+   * sessions are resumed, so it is asked for each call.
+   */
+  public boolean isRetired(String name) {
+    return isRevoked(site, name);
+  }
+
+  private boolean isRevoked(int ofSite, String name) {
+    return !revoked.isEmpty() && revoked.contains(new Revoked(authorityIds.get(ofSite), name));
   }
 
   /** The certificate that this node presents. */
@@ -164,12 +204,15 @@ public final class Credentials {
   }
 
   /**
-   * The site whose authority signed a certificate. Names decide nothing here, since any site can
-   * put any name in a certificate.
+   * The site whose authority signed a certificate, unless it has retired that node. Names do not
+   * tell the site, since any can put any name in a certificate.
    */
   public int siteOf(X509Certificate peer) throws SSLPeerUnverifiedException {
     for (int candidate = 0; candidate < authorities.size(); candidate++) {
-      if (signed(authorities.get(candidate), peer)) return candidate;
+      if (signed(authorities.get(candidate), peer)) {
+        if (!isRevoked(candidate, nameOf(peer))) return candidate;
+        throw new SSLPeerUnverifiedException(nameOf(peer) + " is retired");
+      }
     }
     throw new SSLPeerUnverifiedException("no site of the consortium signed the certificate");
   }

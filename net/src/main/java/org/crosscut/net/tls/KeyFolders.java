@@ -1,5 +1,8 @@
 package org.crosscut.net.tls;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toCollection;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -18,22 +21,27 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.crosscut.base.files.Disk;
 
 /**
- * Writes the folders that hold a cluster's keys. Every file is PEM, with mode 0600.
+ * Writes the folders that hold a cluster's keys. Keys and certificates are PEM, with mode 0600.
  *
  * <pre>
- * a site's authority folder   ca.key  ca.pem  consortium.pem
- * a node's key folder         node.key  node.pem  ca.pem  consortium.pem
+ * a site's authority folder   ca.key  ca.pem  consortium.pem  retired
+ * a node's key folder         node.key  node.pem  ca.pem  consortium.pem  retired
  * </pre>
  *
  * <p>{@code consortium.pem} lists every site's {@code ca.pem} in site order, the hub last. No
- * running node needs {@code ca.key}; it only signs new and renewed nodes.
+ * running node needs {@code ca.key}; it only signs new and renewed nodes. {@code retired}, if it is
+ * there, has the name of one of the site's retired nodes on each line.
  */
 public final class KeyFolders {
   /** The certificate that verifies a site's nodes, and so its {@code https} addresses. */
   public static final String AUTHORITY_CERTIFICATE = "ca.pem";
+
+  public static final String RETIRED = "retired";
 
   static final String AUTHORITY_KEY = "ca.key";
   static final String CONSORTIUM = "consortium.pem";
@@ -126,8 +134,36 @@ public final class KeyFolders {
             Pem.writeCertificates(
                 node.keyFolder().resolve(CONSORTIUM), Pem.readCertificates(consortium));
           }
+          writeRetired(node.keyFolder(), retired(authorityFolder));
           return writeNode(node, authority);
         });
+  }
+
+  /** Adds a name to the authority's list of retired nodes, and gives the site's nodes that list. */
+  public static void retire(Site site, String name) throws IOException {
+    SortedSet<String> names = retired(site.authorityFolder());
+    names.add(name);
+    writeRetired(site.authorityFolder(), names);
+    for (Node node : site.nodes()) writeRetired(node.keyFolder(), names);
+  }
+
+  /** The names in a folder's list. */
+  public static SortedSet<String> retired(Path folder) throws IOException {
+    Path file = folder.resolve(RETIRED);
+    return Files.exists(file)
+        ? Files.readAllLines(file).stream()
+            .map(String::strip)
+            .filter(name -> !name.isEmpty())
+            .collect(toCollection(TreeSet::new))
+        : new TreeSet<>();
+  }
+
+  private static void writeRetired(Path folder, Set<String> names) throws IOException {
+    if (!names.isEmpty()) {
+      Disk.write(
+          Disk.createFolder(folder).resolve(RETIRED),
+          (String.join("\n", names) + "\n").getBytes(UTF_8));
+    }
   }
 
   /** The SHA-256 of an authority's certificate, as {@code openssl x509 -fingerprint} writes it. */

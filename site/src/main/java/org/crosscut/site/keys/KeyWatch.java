@@ -25,11 +25,13 @@ public final class KeyWatch {
 
   private final Node node;
   private final Expiries expiries;
+  private final Revocations revocations;
   private volatile @Nullable String unfitRenewal;
 
   private KeyWatch(Node node) {
     this.node = node;
     expiries = new Expiries(node);
+    revocations = new Revocations(node);
   }
 
   /** Reads a node's keys, and refuses ones that were made for another place in the consortium. */
@@ -56,7 +58,12 @@ public final class KeyWatch {
     node.troubles().watch("certificate", () -> Optional.ofNullable(watch.unfitRenewal));
     node.troubles().watch("version", watch::otherReleases);
     node.repeat("keys", PAUSE, watch::refresh);
+    watch.revocations.start();
     return watch;
+  }
+
+  public Revocations revocations() {
+    return revocations;
   }
 
   /** When certificates expire: this node's, its {@code authority}'s and its workers'. */
