@@ -152,9 +152,12 @@ public final class Search {
           // Pieces must be even, and only the power 1 keeps the tree from growing as one trunk.
           return votes / (root * (goal.pieces() ? root : Math.sqrt(root)));
         };
+    // Rings join last, so that a ring and the rest of its cluster are both among the sets.
     tree.join(
         (set, other, votes, money) ->
             label[tree.leaf(set)] == label[tree.leaf(other)]
+                    && !tree.body(set).ring()
+                    && !tree.body(other).ring()
                 ? closeness.of(set, other, votes, money)
                 : Double.NEGATIVE_INFINITY,
         1,
@@ -166,7 +169,7 @@ public final class Search {
                 : Double.NEGATIVE_INFINITY,
         1,
         0);
-    return Arrays.copyOf(BestSets.of(tree, objective, goal.k()), label.length);
+    return Arrays.copyOf(BestSets.of(tree, objective), label.length);
   }
 
   /** Each node without a label takes that to which it has most votes, or else one of its own. */
