@@ -5,6 +5,8 @@ import static org.crosscut.spectral.refine.ClusterTotals.CUT;
 import static org.crosscut.spectral.refine.ClusterTotals.FIELDS;
 import static org.crosscut.spectral.refine.ClusterTotals.VOLUME;
 
+import static org.crosscut.spectral.tuning.Tuning.TUNING;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -58,6 +60,9 @@ public final class Refinement {
 
   /** What a processor's edges count for: only those follow it who pay little else. */
   private static final float QUIET_SHARE = 0.04f;
+
+  /** As evidence, a one-off large payment is cut down as a vote is, but by no more than this. */
+  private static final float MOST_DAMPING = 4;
 
   private static final int TURNS = 2;
   private static final int ROWS_A_BATCH = 64;
@@ -299,10 +304,15 @@ public final class Refinement {
       evidence.clear();
       degree = 0;
       allEvidence = 0;
+      float all = 0;
+      for (int e = from; e < to; e++) {
+        all += neighbours.weights()[e];
+      }
       for (int e = from; e < to; e++) {
         boolean quiet = heard[e] < QUIET + k;
         float weight = neighbours.weights()[e] * (quiet ? QUIET_SHARE : 1);
-        add(quiet ? heard[e] - QUIET : heard[e], weight, (float) Math.sqrt(weight));
+        float limit = Math.max(TUNING.dampedShare() * (all - weight), weight / MOST_DAMPING);
+        add(quiet ? heard[e] - QUIET : heard[e], weight, Math.sqrt(Math.min(weight, limit)));
       }
       double unseen = Holds.ratio(hold[v]);
       add(firstLabel[v], unseen * degree, unseen * allEvidence);
