@@ -20,9 +20,10 @@ final class Smoothing {
   private static final int PATIENCE = 16;
 
   /**
-   * If a turn moves a smaller share of the vertices, there are few ties and nothing to wait for.
+   * If a turn moves a smaller share of the border, there are few ties and nothing to wait for. The
+   * border is taken as the vertices times the mean conductance.
    */
-  private static final double RESTLESS_SHARE = 0.0005;
+  private static final double RESTLESS_SHARE = 0.02;
 
   /** Nor is there once the conductances have risen by this factor. */
   private static final double MOST_RISE = 1.05;
@@ -49,8 +50,8 @@ final class Smoothing {
         }
       }
       double sum = conductances(ClusterTotals.measure(votes, accounts, label, count), first);
-      boolean hopeful =
-          moved > RESTLESS_SHARE * votes.partition().total() && sum < MOST_RISE * lowest;
+      double border = votes.partition().total() * sum / count;
+      boolean hopeful = moved > RESTLESS_SHARE * border && sum < MOST_RISE * lowest;
       boolean gained = sum < (1 - TUNING.leastSmoothingGain()) * lowest;
       idle = gained ? 0 : idle + (hopeful ? 1 : PATIENCE);
       if (sum < lowest) {
