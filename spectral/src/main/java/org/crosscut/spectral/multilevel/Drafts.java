@@ -57,11 +57,11 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     return recut(community, Core.of(graph, core.trees(), label, 0), goal(pieces, true), seed);
   }
 
-  /** The same communities with straighter borders. Rings stay as they are. */
+  /** The same communities with straighter borders. Rings and processors stay where they are. */
   Draft smoothed(Draft draft, long seed) {
     progress.stage("smooth");
     int[] open = bySlot(draft);
-    Arrays.setAll(open, v -> core.label()[v] == Regions.FREE ? open[v] : Regions.OUT);
+    Arrays.setAll(open, v -> core.label()[v] == Regions.FREE && !votes.isProcessor(v) ? open[v] : Regions.OUT);
     int[] label = Smoothing.of(votes.graph(), accounts, open, draft.communities(), seed);
     return new Draft(
         Vertices.map(graph.owned(), v -> label[v] < 0 ? draft.community()[v] : label[v]),

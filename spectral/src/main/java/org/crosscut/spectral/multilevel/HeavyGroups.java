@@ -44,17 +44,31 @@ final class HeavyGroups {
             wanted, Math.max(all / VERTICES_AN_ALLOWED_EDGE, (long) (MOST_HEAVY_SHARE * edges)));
     HeavyEdges heavy =
         HeavyEdges.gatherLinked(graph, degree, budget, v -> label[v] == Regions.FREE);
+    return labelInPlace(graph, heavy, label, 0, most);
+  }
+
+  /** The core with at most so many more rings, which are {@link Paths}. Collective. */
+  static Core withPaths(Graph whole, int[] accounts, float[] degree, Core core, int most) {
+    int[] label = core.label().clone();
+    Graph graph = Ungrouped.of(whole, accounts);
+    HeavyEdges paths = Paths.of(graph, degree, v -> label[v] == Regions.FREE);
+    int rings = labelInPlace(graph, paths, label, core.rings(), most);
+    return Core.of(graph, core.trees(), label, rings);
+  }
+
+  /** Numbers the groups from {@code first} on, and returns the next number. */
+  private static int labelInPlace(Graph graph, HeavyEdges heavy, int[] label, int first, int most) {
     int[] members = Collectives.broadcast(graph.team(), members(heavy, most));
     int groups = 0;
     for (int i = 0; i < members.length; i += 2) {
       int v = members[i] - graph.first();
       if (v >= 0 && v < graph.owned()) {
-        label[v] = members[i + 1];
+        label[v] = first + members[i + 1];
       }
       groups = Math.max(groups, members[i + 1] + 1);
     }
     graph.refresh(label);
-    return groups;
+    return first + groups;
   }
 
   /** At rank 0, pairs of a member's global id and its group. */

@@ -41,20 +41,31 @@ public record Multilevel(int[] label, int weak, boolean sketched) {
       Draft second = drafts.fromSketch(seed);
       draft = second.verdict().worth() > draft.verdict().worth() ? second : draft;
     }
-    for (int cut = 0; cut < TUNING.mostRecuts() && draft.verdict().unclear() > tolerated; cut++) {
-      Draft next = drafts.recut(draft, Hashing.mix(seed, cut));
-      if (next.verdict().gain() < TUNING.leastRecutGain()) {
-        break;
-      }
-      draft = next;
-    }
     if (draft.verdict().unclear() > tolerated) {
-      draft = drafts.smoothed(draft, seed);
+      core = HeavyGroups.withPaths(graph, accounts, degree, core, k);
+      drafts = new Drafts(graph, drafts.votes(), accounts, core, k, progress);
+      draft = clarified(drafts, draft, tolerated, seed);
     }
     progress.stage("refine");
     int[] label = new SpareLabels(graph, accounts, degree, core, drafts, k).filled(draft, seed);
+    ChainHalves.labelInPlace(graph, drafts.votes().inChain(), label);
     return new Multilevel(
         refined(graph, accounts, core, label, k, seed), draft.verdict().weak(), sketched);
+  }
+
+  /** Recuts while that gains and more labels are in doubt than tolerated, and then smooths. */
+  private static Draft clarified(Drafts drafts, Draft first, double tolerated, long seed) {
+    Draft draft = first;
+    for (int cut = 0; cut < TUNING.mostRecuts(); cut++) {
+      draft = drafts.recut(draft, Hashing.mix(seed, cut));
+      if (draft.verdict().unclear() <= tolerated) {
+        return draft;
+      }
+      if (draft.verdict().gain() < TUNING.leastRecutGain()) {
+        break;
+      }
+    }
+    return drafts.smoothed(draft, seed);
   }
 
   private static Core core(Graph graph, int[] accounts, double[] degree, int[] island, int k) {

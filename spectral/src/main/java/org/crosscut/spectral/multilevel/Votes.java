@@ -22,11 +22,12 @@ import org.crosscut.graph.Graph;
  *       It counts for very little, and so do the accounts inside a chain.
  * </ul>
  *
+ * @param kind by slot: {@link #LINK}, a processor's number of neighbours, or 0
  * @param inChain by owned vertex
  * @param noiseRetention what the best halves of a random graph with such weights would keep
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Votes(Graph graph, boolean[] inChain, double noiseRetention) {
+record Votes(Graph graph, int[] kind, boolean[] inChain, double noiseRetention) {
 
   /** A group may hold this many stretches of a chain, and has two neighbours for each. */
   private static final int MOST_STRETCHES = 3;
@@ -60,6 +61,7 @@ record Votes(Graph graph, boolean[] inChain, double noiseRetention) {
   /** The degrees are by slot, and the accounts by owned vertex. Collective. */
   static Votes of(Graph graph, float[] degree, int[] accounts, int k) {
     float[] vote = damped(graph, degree);
+    GroupVotes.raiseInPlace(graph, vote, accounts);
     int[] start = graph.start();
     double vertices = graph.partition().total();
     double most =
@@ -98,10 +100,13 @@ record Votes(Graph graph, boolean[] inChain, double noiseRetention) {
         };
     double[] sums = Collectives.sum(graph.team(), Parallel.sums(graph.owned(), GRAIN, 2, quiet));
     double spectralEdge = Math.min(1, 2 * Math.sqrt(sums[1] / sums[0]));
-    return new Votes(graph.withWeights(vote), inChain, BISECTION_SHARE * spectralEdge);
+    return new Votes(graph.withWeights(vote), kind, inChain, BISECTION_SHARE * spectralEdge);
   }
 
-  /** {@link #LINK}, a processor's number of neighbours, or 0. */
+  boolean isProcessor(int slot) {
+    return kind[slot] > LINK;
+  }
+
   private static int kind(int neighbours, int accounts, double most) {
     if (neighbours <= 2 * Math.min(accounts, MOST_STRETCHES)) {
       return LINK;

@@ -7,15 +7,15 @@
  * <ol>
  *   <li>{@code DanglingTrees} peels trees, which follow the vertex that they hang on. {@code
  *       HeavyGroups} and {@code HeavyLinkage} find rings. The {@code Core} is what is left.
- *   <li>{@code Votes} are weights in which large payments, processors and chains count for little.
+ *   <li>{@code Votes} are weights in which large payments, processors and chains count for little. {@code GroupVotes} corrects them where vertices are groups.
  *   <li>{@code Regions} and {@code Ballot} cover the core with regions, by plurality vote, and
  *       {@code Merging} joins those into about 3k {@code Aggregates}.
  *   <li>{@code Drafts} clusters the aggregates by their eigenvectors, and hands the result to the
  *       {@link org.crosscut.spectral.search.Search}. A weak {@code Draft} is made again from a
- *       {@link org.crosscut.spectral.sketch.Sketch}, and an unclear one is cut into new aggregates.
- *       {@code Smoothing} then straightens its borders.
+ *       {@link org.crosscut.spectral.sketch.Sketch}, and an unclear one is cut into new aggregates,
+ *       with light {@code Paths} as further rings. {@code Smoothing} then straightens its borders.
  *   <li>{@code SpareLabels} gives the labels that no community needs to pieces, by a {@code
- *       PiecePlan}, or to {@code TightPairs}.
+ *       PiecePlan}, or to {@code TightPairs}. {@code ChainHalves} then cuts chains in the middle.
  *   <li>{@link org.crosscut.spectral.refine.Refinement} moves single vertices.
  * </ol>
  *

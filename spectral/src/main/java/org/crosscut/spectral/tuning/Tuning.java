@@ -14,6 +14,7 @@ package org.crosscut.spectral.tuning;
  * @param fewestRingEdges the effective number of edges, below which a group is one payment
  * @param mostRingConductance less one over the ring's accounts
  * @param ringGap a ring takes no edge that is this many times lighter than its own
+ * @param pathShare a light edge may be in a ring too, if it has over this share at both ends
  * @param seedsACluster so that a community of a fifth of the mean size expects five
  * @param fewestSeeds since smaller regions lose fewer small communities
  * @param mostVerticesASeed since a region grows by one hop a turn
@@ -64,6 +65,7 @@ public record Tuning(
     double fewestRingEdges,
     double mostRingConductance,
     double ringGap,
+    float pathShare,
     int seedsACluster,
     int fewestSeeds,
     int mostVerticesASeed,
@@ -110,6 +112,7 @@ public record Tuning(
           /* fewestRingEdges= */ 3,
           /* mostRingConductance= */ 0.3,
           /* ringGap= */ 5,
+          /* pathShare= */ 0.35f,
           /* seedsACluster= */ 24,
           /* fewestSeeds= */ 10_000,
           /* mostVerticesASeed= */ 4096,

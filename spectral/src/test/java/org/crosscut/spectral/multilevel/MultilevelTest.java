@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.crosscut.base.Method;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Partition;
@@ -183,21 +182,41 @@ class MultilevelTest {
     assertRecovered(0.98, graph, solve(3, graph, COMMUNITIES));
   }
 
+  /** Whole chains would leave 92% of the grain that these halves have, and 95% is promised. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void chainsAreCutOnceAndLeaveTheCommunitiesAlone(int ranks) {
+  void everyAccountOfAChainIsWithItsNearerEnd(int ranks) {
     Planted graph = planted(0.2, 13);
     int[][] chains = {join(graph, 0, 6 * SIZE, 2500), join(graph, SIZE, 7 * SIZE, 2500)};
     int[] label = solve(ranks, graph, COMMUNITIES);
     assertRecovered(0.98, graph, label);
     for (int i = 0; i < chains.length; i++) {
-      int[] path =
-          Stream.of(new int[] {i * SIZE}, chains[i], new int[] {(i + 6) * SIZE})
-              .flatMapToInt(Arrays::stream)
-              .map(v -> label[v])
-              .toArray();
-      assertEquals(
-          1, IntStream.range(1, path.length).filter(at -> path[at] != path[at - 1]).count());
+      for (int at = 0; at < 2500; at++) {
+        if (Math.abs(at - 1250) > 4) {
+          assertEquals(label[(at < 1250 ? i : i + 6) * SIZE], label[chains[i][at]], "link " + at);
+        }
+      }
+    }
+  }
+
+  /** Whether these are among the heaviest edges would depend on a sample. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void lightChainsTakeSpareLabels(int ranks) {
+    Planted graph = new Planted(4, 200, 0.1, 0, 20);
+    int[][] chains = {join(graph, 0, 200, 15), join(graph, 1, 400, 20), join(graph, 2, 600, 25)};
+    int[] label = solve(ranks, graph, 7);
+    assertRecovered(0.99, graph, label);
+    for (int[] chain : chains) {
+      assertArrayEquals(chain, clusterOf(chain[0], label));
+    }
+  }
+
+  @Test
+  void communitiesShareTooFewLabelsEvenly() {
+    for (int seed = 0; seed < 6; seed++) {
+      int[] label = solve(1, new Planted(12, 100, 0.1, 2, seed), 4);
+      assertTrue(largest(label) < 550, largest(label) + " in one cluster");
     }
   }
 
