@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Named.named;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Method;
@@ -28,8 +30,10 @@ import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.hub.round.AuditGraph;
 import org.crosscut.lab.central.ClusterScores;
+import org.crosscut.lab.generate.Amounts;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.HardGraph;
+import org.crosscut.lab.generate.Payments;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.node.inprocess.InProcessRound;
@@ -39,12 +43,13 @@ import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Rounds in which the hub sees groups of accounts, held against the transfers themselves. */
 @Timeout(300)
@@ -61,12 +66,47 @@ class GroupsTest {
     opened.forEach(Rounds::close);
   }
 
+  static Stream<Named<Dataset>> grouped() {
+    Payments dense = new Payments(ACCOUNTS, 120L * ACCOUNTS, K, 1);
+    return Stream.of(
+        named("dense", HardGraph.DENSITY_4.build(ACCOUNTS, 1)),
+        named("hashed banks", HardGraph.HASHED_BANKS.build(ACCOUNTS, 1)),
+        named("dense and wide", dense.amounts(Amounts.logUniform(-8, 12)).rings(0).build()));
+  }
+
   @ParameterizedTest
-  @EnumSource(names = {"DENSITY_4", "HASHED_BANKS", "WIDE_AMOUNTS"})
-  void epsilonHoldsForVectorsThatAreConstantOnGroups(HardGraph graph) throws IOException {
-    Dataset data = graph.build(ACCOUNTS, 1);
+  @MethodSource("grouped")
+  void epsilonHoldsForVectorsThatAreConstantOnGroups(Dataset data) throws IOException {
     Rounds rounds = open(data);
     Result result = round(rounds, rounds.load(true), 1, G).attempt(new Switchboard(), _ -> 2);
+    int[] size = sizesOfGroupsThatKeepEpsilon(data, rounds, result);
+    assertTrue(Arrays.stream(size).filter(accounts -> accounts >= G).sum() > 0.75 * ACCOUNTS);
+  }
+
+  /** One payment is most of an account's money, and groups would cost half as much again. */
+  @Test
+  void accountsStayAloneWhereAFewEdgesDecideTheClusters() throws IOException {
+    Dataset data = HardGraph.WIDE_AMOUNTS.build(ACCOUNTS, 1);
+    Rounds rounds = open(data);
+    Result result = round(rounds, rounds.load(true), 1, G).attempt(new Switchboard(), _ -> 2);
+    int[] size = sizesOfGroupsThatKeepEpsilon(data, rounds, result);
+    assertTrue(Arrays.stream(size).anyMatch(accounts -> accounts >= G));
+    Rounds.Comparison comparison = rounds.compare(result, K, Method.MULTILEVEL, 1);
+    comparison.assertWithinTwice(K);
+    double ratio = comparison.ours().meanConductance(K) / comparison.central().meanConductance(K);
+    assertTrue(ratio < 1.2, "the mean conductance is " + ratio + " times the centralized run's");
+  }
+
+  @Test
+  void aCommunityOfGroupsGainsNothingBySwallowingARing() {
+    Dataset data = HardGraph.EQUAL_AMOUNTS.build(3000, 202);
+    Rounds rounds = open(data);
+    Result result = round(rounds, rounds.load(false), 202, G).attempt(new Switchboard(), site -> site == data.banks() ? 2 : 1);
+    rounds.compare(result, K, Method.MULTILEVEL, 202).assertWithinTwice(K);
+  }
+
+  private static int[] sizesOfGroupsThatKeepEpsilon(Dataset data, Rounds rounds, Result result)
+      throws IOException {
     Map<String, Integer> numbers = new HashMap<>();
     int[] group = groups(data, result, numbers);
     ByteArrayOutputStream csv = new ByteArrayOutputStream();
@@ -87,7 +127,7 @@ class GroupsTest {
     int[] size = new int[numbers.size()];
     Arrays.stream(group).forEach(number -> size[number]++);
     assertTrue(Arrays.stream(size).max().orElseThrow() < 2 * G);
-    assertTrue(Arrays.stream(size).filter(accounts -> accounts >= G).sum() > 0.75 * ACCOUNTS);
+    return size;
   }
 
   @ParameterizedTest

@@ -2,6 +2,8 @@ package org.crosscut.bank.round.groups;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.crosscut.bank.round.build.Share;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.Post;
@@ -23,6 +25,7 @@ import org.crosscut.spectral.rings.HeavyEdges;
  */
 final class HeavyEnds {
   private static final int ACCOUNTS_A_HEAVY_EDGE = 8;
+  private static final int SEVERAL_EDGES = 4;
 
   /**
    * A few rings can have all of a small bank's heavy edges. So it looks at half as many again,
@@ -47,7 +50,8 @@ final class HeavyEnds {
   static int[] find(Share share, RoundSpec spec) {
     Graph graph = share.graph();
     double[] degree = graph.degrees();
-    long budget = share.runs().ownAccounts() / ACCOUNTS_A_HEAVY_EDGE;
+    long usual = share.runs().ownAccounts() / ACCOUNTS_A_HEAVY_EDGE;
+    long budget = Math.max(usual, dominated(share, degree) - usual);
     long linked = Math.clamp(budget + budget / 2, FEWEST_LINKED_EDGES, MOST_LINKED_EDGES);
     int pairs = Math.ceilDiv(PAIRS_A_CLUSTER * spec.k(), spec.banks().size());
     return Tables.join(
@@ -56,8 +60,25 @@ final class HeavyEnds {
             budget < linked
                 ? ends(HeavyEdges.gatherLinked(graph, degree, linked, _ -> true))
                 : new int[0],
+            ends(BankRegions.paths(graph)),
             BankRegions.tightPairs(graph, share::isOwn, pairs),
             processors(share, spec.k())));
+  }
+
+  /**
+   * The own accounts that have most of their money on one of several edges. Where those are many, a
+   * few edges decide the clusters, and single moves could not undo what groups do to them.
+   */
+  private static long dominated(Share share, double[] degree) {
+    Graph graph = share.graph();
+    int[] start = graph.start();
+    IntPredicate isDominated =
+        v ->
+            share.isOwn(v)
+                && start[v + 1] - start[v] >= SEVERAL_EDGES
+                && IntStream.range(start[v], start[v + 1])
+                    .anyMatch(e -> 2 * graph.weight()[e] > degree[v]);
+    return Collectives.sum(graph.team(), Indices.where(graph.owned(), isDominated).length);
   }
 
   private static int[] ends(HeavyEdges heavy) {
