@@ -59,6 +59,20 @@ class OneNodeASiteTest {
         Set.copyOf(clusters));
   }
 
+  /** With no communities to find, any difference in the order of the vertices would show. */
+  @Test
+  void theSameInputAndSeedGiveTheSameLabels() throws IOException {
+    Path input = scratch.resolve("transfers");
+    DatasetFiles.write(new Payments(600, 6_000, 1, 1).banks(2).build(), input, true);
+    List<List<String>> labels = new ArrayList<>();
+    for (String out : List.of("first", "second")) {
+      succeed("run", input, "--k", 6, "--seed", 5, "--out", scratch.resolve(out));
+      labels.add(Files.readAllLines(scratch.resolve(out).resolve("labels.csv")));
+    }
+    assertEquals(601, labels.getFirst().size());
+    assertEquals(labels.getFirst(), labels.getLast());
+  }
+
   @Test
   void anImpossibleRoundIsRefusedAndExportsNothing() throws IOException {
     Path out = scratch.resolve("out");

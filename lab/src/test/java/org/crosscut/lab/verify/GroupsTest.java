@@ -101,7 +101,9 @@ class GroupsTest {
   void aCommunityOfGroupsGainsNothingBySwallowingARing() {
     Dataset data = HardGraph.EQUAL_AMOUNTS.build(3000, 202);
     Rounds rounds = open(data);
-    Result result = round(rounds, rounds.load(false), 202, G).attempt(new Switchboard(), site -> site == data.banks() ? 2 : 1);
+    Result result =
+        round(rounds, rounds.load(false), 202, G)
+            .attempt(new Switchboard(), site -> site == data.banks() ? 2 : 1);
     rounds.compare(result, K, Method.MULTILEVEL, 202).assertWithinTwice(K);
   }
 

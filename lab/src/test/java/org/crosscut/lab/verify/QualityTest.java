@@ -37,8 +37,11 @@ class QualityTest {
         arguments(named("majority", new Towns(12, 3500, 200, 8, 0.05, 0).build(SEED)), 12),
         arguments(
             named("merchants", new Towns(12, 300, 8, 0.05, 1).shopping(10, 3, 0.3, SEED)), 12),
-        arguments(named("few merchants", new Towns(20, 200, 8, 0.05, 1).shopping(10, 5, 0.2, SEED)), 20),
-        arguments(named("small merchants", new Towns(4, 200, 8, 0.05, 1.5).shopping(10, 5, 0.2, SEED)), 4),
+        arguments(
+            named("few merchants", new Towns(20, 200, 8, 0.05, 1).shopping(10, 5, 0.2, SEED)), 20),
+        arguments(
+            named("small merchants", new Towns(4, 200, 8, 0.05, 1.5).shopping(10, 5, 0.2, SEED)),
+            4),
         arguments(named("heavy mixing", new Towns(12, 300, 12, 0.4, 1.5).build(SEED)), 12),
         arguments(named("long chains", Towns.withChains(ten, 5, 600, 0)), 10),
         arguments(named("wide chains", Towns.withChains(five, 120, 19, 3)), 5),

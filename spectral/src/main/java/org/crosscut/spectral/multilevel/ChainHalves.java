@@ -27,7 +27,9 @@ final class ChainHalves {
   private final Graph graph;
   private final int[] links;
 
-  /** By owned gaze: the one that goes on from where it has reached, or ~label at the chain's end. */
+  /**
+   * By owned gaze: the one that goes on from where it has reached, or ~label at the chain's end.
+   */
   private final int[] next;
 
   /** By owned gaze: the edges that it has passed, and how many of those are cut. */
@@ -73,7 +75,8 @@ final class ChainHalves {
     for (int v : links) {
       int one = 2 * v;
       int other = one + 1;
-      if (Math.max(chains.next[one], chains.next[other]) < 0 && chains.cuts[one] + chains.cuts[other] == 1) {
+      if (Math.max(chains.next[one], chains.next[other]) < 0
+          && chains.cuts[one] + chains.cuts[other] == 1) {
         label[v] = ~chains.next[chains.edges[one] <= chains.edges[other] ? one : other];
       }
     }

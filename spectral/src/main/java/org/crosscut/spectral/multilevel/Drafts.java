@@ -61,7 +61,9 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
   Draft smoothed(Draft draft, long seed) {
     progress.stage("smooth");
     int[] open = bySlot(draft);
-    Arrays.setAll(open, v -> core.label()[v] == Regions.FREE && !votes.isProcessor(v) ? open[v] : Regions.OUT);
+    Arrays.setAll(
+        open,
+        v -> core.label()[v] == Regions.FREE && !votes.isProcessor(v) ? open[v] : Regions.OUT);
     int[] label = Smoothing.of(votes.graph(), accounts, open, draft.communities(), seed);
     return new Draft(
         Vertices.map(graph.owned(), v -> label[v] < 0 ? draft.community()[v] : label[v]),

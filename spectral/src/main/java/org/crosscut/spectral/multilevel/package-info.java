@@ -7,7 +7,8 @@
  * <ol>
  *   <li>{@code DanglingTrees} peels trees, which follow the vertex that they hang on. {@code
  *       HeavyGroups} and {@code HeavyLinkage} find rings. The {@code Core} is what is left.
- *   <li>{@code Votes} are weights in which large payments, processors and chains count for little. {@code GroupVotes} corrects them where vertices are groups.
+ *   <li>{@code Votes} are weights in which large payments, processors and chains count for little.
+ *       {@code GroupVotes} corrects them where vertices are groups.
  *   <li>{@code Regions} and {@code Ballot} cover the core with regions, by plurality vote, and
  *       {@code Merging} joins those into about 3k {@code Aggregates}.
  *   <li>{@code Drafts} clusters the aggregates by their eigenvectors, and hands the result to the

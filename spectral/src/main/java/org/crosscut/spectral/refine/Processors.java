@@ -35,7 +35,10 @@ final class Processors {
         graph.owned(),
         v -> {
           int own = label[v];
-          if (start[v + 1] - start[v] <= busy || own < 0 || own >= totals.k() || totals.accounts(own) < TUNING.fewestInRing()) {
+          if (start[v + 1] - start[v] <= busy
+              || own < 0
+              || own >= totals.k()
+              || totals.accounts(own) < TUNING.fewestInRing()) {
             return false;
           }
           double degree = 0;

@@ -4,7 +4,6 @@ import static org.crosscut.spectral.refine.ClusterTotals.ACCOUNTS;
 import static org.crosscut.spectral.refine.ClusterTotals.CUT;
 import static org.crosscut.spectral.refine.ClusterTotals.FIELDS;
 import static org.crosscut.spectral.refine.ClusterTotals.VOLUME;
-
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.ArrayList;
