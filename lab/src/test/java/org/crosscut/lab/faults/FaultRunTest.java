@@ -39,6 +39,7 @@ class FaultRunTest {
           Fault.Kind.PAUSE_WORKER,
           Fault.Kind.PART_WORKERS,
           Fault.Kind.SLOW_WORKER,
+          Fault.Kind.KILL_BUSY_WORKER,
           Fault.Kind.KILL_PORTER,
           Fault.Kind.PAUSE_PORTER);
 

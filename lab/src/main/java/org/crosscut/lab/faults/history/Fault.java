@@ -60,7 +60,9 @@ public record Fault(
     SLOW_WORKER,
     /** A follower of the hub, while it holds uploads that no rank has fetched. */
     KILL_PORTER,
-    PAUSE_PORTER;
+    PAUSE_PORTER,
+    /** In the middle of its work, where other blows fall as a stage begins. */
+    KILL_BUSY_WORKER;
 
     /** Whether other sites cannot reach the site meanwhile. */
     public boolean silencesSite() {
@@ -83,6 +85,7 @@ public record Fault(
 
     public boolean hitsWorkers() {
       return this == KILL_WORKER
+          || this == KILL_BUSY_WORKER
           || this == PAUSE_WORKER
           || this == BRIEF_PAUSE
           || this == PART_WORKERS

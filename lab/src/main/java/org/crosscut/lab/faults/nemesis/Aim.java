@@ -15,6 +15,7 @@ record Aim(Testbed bed, Blow blow, SplittableRandom random) {
   /** No round may be running, and then a worker is struck at rest. */
   private static final Duration WAIT_FOR_STAGE = Duration.ofSeconds(10);
 
+  private static final int LONGEST_HEAD_START_MILLIS = 500;
   private static final String RECEIVING = "sparsify";
   private static final String UPLOADED = "solve at hub";
   private static final List<String> BANK_STAGES =
@@ -47,6 +48,12 @@ record Aim(Testbed bed, Blow blow, SplittableRandom random) {
       case KILL_SITE, FAILING_DISKS -> voters;
       case LOST_HUB -> bed.nodes(blow.site());
       case KILL_WORKER, PAUSE_WORKER, BRIEF_PAUSE, SLOW_WORKER -> computing(1);
+      case KILL_BUSY_WORKER -> {
+        List<String> victim = computing(1);
+        release();
+        Tasks.sleep(Duration.ofMillis(random.nextInt(LONGEST_HEAD_START_MILLIS)));
+        yield victim;
+      }
       case PART_WORKERS -> computing(2);
       case SHORT_CUT, LONG_CUT, STALL_IN, STALL_OUT -> List.of();
     };

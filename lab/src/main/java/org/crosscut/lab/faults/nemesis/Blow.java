@@ -34,7 +34,7 @@ public record Blow(Fault.Kind kind, String site, Duration length, long seed) {
           case HUNG_DISK, FAILING_DISKS -> random.nextInt(12_000, 15_000);
           case FAILING_DISK, FULL_DISK, CLOCK_JUMP, PAUSE_WORKER, PART_WORKERS, SLOW_WORKER ->
               random.nextInt(4000, 13_000);
-          case KILL_WORKER, BRIEF_PAUSE -> random.nextInt(1000, 4000);
+          case KILL_WORKER, KILL_BUSY_WORKER, BRIEF_PAUSE -> random.nextInt(1000, 4000);
         };
     return new Blow(kind, site, Duration.ofMillis(millis), random.nextLong());
   }

@@ -26,7 +26,14 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
   void cause(SplittableRandom random, Reporter reporter) throws IOException {
     LocalCluster cluster = bed.cluster();
     switch (blow.kind()) {
-      case KILL_LEADER, KILL_FOLLOWER, KILL_PORTER, KILL_WORKER, KILL_MAJORITY, KILL_SITE -> kill();
+      case KILL_LEADER,
+          KILL_FOLLOWER,
+          KILL_PORTER,
+          KILL_WORKER,
+          KILL_BUSY_WORKER,
+          KILL_MAJORITY,
+          KILL_SITE ->
+          kill();
       case PAUSE_LEADER, PAUSE_FOLLOWER, PAUSE_PORTER, PAUSE_WORKER, BRIEF_PAUSE, SLOW_WORKER ->
           nodes.forEach(cluster::pause);
       case EMPTY_DISK, LOST_HUB -> {

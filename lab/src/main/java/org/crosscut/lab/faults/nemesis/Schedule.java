@@ -55,7 +55,8 @@ public record Schedule(List<List<Step>> bursts) {
               Map.entry(Fault.Kind.PART_WORKERS, 3),
               Map.entry(Fault.Kind.SLOW_WORKER, 2),
               Map.entry(Fault.Kind.KILL_PORTER, 4),
-              Map.entry(Fault.Kind.PAUSE_PORTER, 2)));
+              Map.entry(Fault.Kind.PAUSE_PORTER, 2),
+              Map.entry(Fault.Kind.KILL_BUSY_WORKER, 5)));
 
   private static final int MOST_BLOWS_A_BURST = 6;
   private static final int LONGEST_GAP_MILLIS = 2000;
