@@ -1,12 +1,12 @@
 package org.crosscut.hub.round;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.crosscut.base.Counts;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Narrow;
 import org.crosscut.base.codec.WeightCode;
-import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.hub.round.Tiling.Strip;
@@ -20,6 +20,8 @@ import org.crosscut.hub.round.Tiling.Strip;
  * <pre>
  * Entry = rowInStrip:15 neighbour:31 paid:1 step:10       paid: the neighbour is the payer
  * </pre>
+ *
+ * <p>Between ranks they go as three {@link Narrow} columns, in about 38 bits each.
  */
 final class FarEntries {
   private static final int STEP_BITS = 10;
@@ -97,23 +99,14 @@ final class FarEntries {
     List<Batch> made = Parallel.map(edges.size(), i -> batch(tiling, edges.get(i)));
     Partition strips = tiling.stripsByRank();
     int self = team.rank();
-    List<long[]> messages =
-        Parallel.map(team.size(), rank -> rank == self ? new long[0] : message(made, strips, rank));
-    long[][] arrived = Collectives.exchange(team, messages.toArray(long[][]::new));
+    List<byte[]> messages =
+        Parallel.map(team.size(), rank -> rank == self ? new byte[0] : pack(made, strips, rank));
+    byte[][] arrived = team.exchange(messages.toArray(byte[][]::new));
     // In the order of their sources, a row's entries are nearly sorted already.
-    List<Batch> batches = new ArrayList<>();
-    for (int rank = 0; rank < arrived.length; rank++) {
-      if (rank == self) {
-        batches.addAll(made);
-      } else {
-        int[] starts =
-            Arrays.stream(arrived[rank], 0, strips.count(self) + 1)
-                .mapToInt(s -> (int) s)
-                .toArray();
-        batches.add(new Batch(strips.first(self), starts, arrived[rank]));
-      }
-    }
-    return new FarEntries(batches);
+    List<List<Batch>> bySource =
+        Parallel.map(
+            team.size(), rank -> rank == self ? made : unpack(arrived[rank], strips.first(self)));
+    return new FarEntries(bySource.stream().flatMap(List::stream).toList());
   }
 
   private static Batch batch(Tiling tiling, StripEdges edges) {
@@ -149,23 +142,47 @@ final class FarEntries {
         | (step - WeightCode.MIN_STEP);
   }
 
-  /** Where each of the rank's strips begins, where the last one ends, and then the entries. */
-  private static long[] message(List<Batch> batches, Partition strips, int rank) {
+  /** Where each of the rank's strips begins and where the last one ends, and then the columns. */
+  private static byte[] pack(List<Batch> batches, Partition strips, int rank) {
     int first = strips.first(rank);
     int count = strips.count(rank);
     int entries = batches.stream().mapToInt(b -> b.start(first + count) - b.start(first)).sum();
-    long[] message = new long[count + 1 + entries];
-    int next = count + 1;
-    for (int i = 0; i < count; i++) {
-      message[i] = next;
-      for (Batch batch : batches) {
-        int length = batch.start(first + i + 1) - batch.start(first + i);
-        System.arraycopy(batch.entries, batch.start(first + i), message, next, length);
-        next += length;
-      }
+    if (entries == 0) {
+      return new byte[0];
     }
-    message[count] = next;
-    return message;
+    int[] starts = new int[count + 1];
+    int[] row = new int[entries];
+    int[] neighbour = new int[entries];
+    int[] rest = new int[entries];
+    for (int i = 0, next = 0; i < count; i++) {
+      for (Batch batch : batches) {
+        for (int at = batch.start(first + i), end = batch.start(first + i + 1); at < end; at++) {
+          row[next] = row(batch.entries[at]);
+          neighbour[next] = neighbour(batch.entries[at]);
+          rest[next++] = (int) batch.entries[at] & ((1 << NEIGHBOUR_SHIFT) - 1);
+        }
+      }
+      starts[i + 1] = next;
+    }
+    ByteWriter out = new ByteWriter(5 * entries);
+    List.of(starts, row, neighbour, rest).forEach(column -> out.writeBytes(Narrow.of(column)));
+    return out.toArray();
+  }
+
+  private static List<Batch> unpack(byte[] message, int firstStrip) {
+    if (message.length == 0) {
+      return List.of();
+    }
+    ByteReader in = new ByteReader(message);
+    int[] starts = Narrow.ints(in.readBytes());
+    int[] row = Narrow.ints(in.readBytes());
+    int[] neighbour = Narrow.ints(in.readBytes());
+    int[] rest = Narrow.ints(in.readBytes());
+    long[] entries = new long[row.length];
+    for (int i = 0; i < entries.length; i++) {
+      entries[i] = (long) row[i] << ROW_SHIFT | (long) neighbour[i] << NEIGHBOUR_SHIFT | rest[i];
+    }
+    return List.of(new Batch(firstStrip, starts, entries));
   }
 
   /** The entries of one of this rank's strips, ascending. */
