@@ -62,9 +62,7 @@ record HubErrands(FileStore files, Tenure<?, ?, ?> tenure, Juror juror)
 
   private static long vertices(RoundSpec spec, Courier courier, int bank) {
     return spec.hasGroups()
-        ? IntStream.of(GroupNumbers.decode(courier.receive(bank, GroupNumbers.SIZES_TOPIC)))
-            .asLongStream()
-            .sum()
+        ? GroupNumbers.decode(courier.receive(bank, GroupNumbers.SIZES_TOPIC), 1)[0]
         : UploadHeader.decode(courier.receive(bank, UploadHeader.TOPIC)).vertices();
   }
 }

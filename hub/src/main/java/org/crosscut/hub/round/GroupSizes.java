@@ -1,9 +1,12 @@
 package org.crosscut.hub.round;
 
 import java.util.Arrays;
+import java.util.List;
 import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
+import org.crosscut.graph.Tables;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.wire.GroupNumbers;
 
@@ -23,16 +26,14 @@ record GroupSizes(int total, int[] owned) {
 
   /** Collective. */
   static GroupSizes receive(Team team, Tiling tiling, Courier courier) {
-    int[] banks = tiling.banksOf(team.rank());
-    int[] owned = new int[tiling.vertices().count(team.rank())];
-    for (int i = 0, next = 0; i < banks.length; i++) {
-      byte[] message = courier.receive(banks[i], GroupNumbers.SIZES_TOPIC);
-      int[] sizes = GroupNumbers.decode(message, tiling.banks().count(banks[i]));
-      int from = tiling.vertices().first(team.rank()) + next - tiling.banks().first(banks[i]);
-      int length = Math.min(sizes.length - from, owned.length - next);
-      System.arraycopy(sizes, from, owned, next, length);
-      next += length;
-    }
+    List<Tiling.Strip> strips = tiling.strips(team.rank());
+    List<byte[]> pages =
+        courier.receiveAll(strips.stream().map(strip -> strip.said(GroupNumbers.SIZES_TOPIC)).toList());
+    int[] owned =
+        Tables.join(
+            Parallel.map(
+                strips.size(),
+                i -> strips.get(i).of(GroupNumbers.decode(pages.get(i), tiling.pageRows(strips.get(i))))));
     return new GroupSizes(Math.toIntExact(Collectives.sum(team, Indices.sum(owned))), owned);
   }
 }

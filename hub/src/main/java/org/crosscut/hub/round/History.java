@@ -16,7 +16,6 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.wire.EarlierLabels;
-import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.lasting.LastingIds;
@@ -63,12 +62,7 @@ final class History {
         i -> {
           Strip strip = own.get(told[i]);
           int[] read = EarlierLabels.decodePage(pages.get(i), merged.runsOfPage(told[i]));
-          System.arraycopy(
-              read,
-              strip.firstRow() % EdgePage.ROWS,
-              labels,
-              merged.firstSlot(strip),
-              strip.rows());
+          System.arraycopy(strip.of(read), 0, labels, merged.firstSlot(strip), strip.rows());
         });
     return labels;
   }

@@ -27,6 +27,11 @@ final class Tiling {
       return firstRow / EdgePage.ROWS;
     }
 
+    /** Its part of some values that are given for the rows of its page. */
+    int[] of(int[] page) {
+      return Arrays.copyOfRange(page, firstRow % EdgePage.ROWS, firstRow % EdgePage.ROWS + rows);
+    }
+
     /** What its bank says of its page. */
     Courier.From said(String topic) {
       return new Courier.From(bank, Topics.piece(topic, page()));
@@ -98,11 +103,6 @@ final class Tiling {
 
   List<Strip> strips(int rank) {
     return strips.subList(stripsByRank.first(rank), stripsByRank.first(rank + 1));
-  }
-
-  /** The banks of which this rank owns any row, ascending. */
-  int[] banksOf(int rank) {
-    return strips(rank).stream().mapToInt(Strip::bank).distinct().toArray();
   }
 
   /** The rows of the whole page that a strip is on. */

@@ -16,7 +16,7 @@ public final class GroupNumbers {
   /** Bank to bank: for each account that the receiver pays, its place in the list of groups. */
   public static final String GHOSTS_TOPIC = "ghost-groups";
 
-  /** Bank to hub: each row's number of accounts. */
+  /** Bank to hub: the number of its accounts, and in a piece for each page, each row's. */
   public static final String SIZES_TOPIC = "group-sizes";
 
   /** Bank to hub, as {@link ClusterSums}: the sums under the hub's own labels. */

@@ -46,8 +46,8 @@ public final class Grouping implements HubLink {
     this.atGroups = seats.at(groupSeat);
     int[] sizes = seats.table(0);
     atGroups.combineInto(sizes, accounts.table(1), Integer::sum);
-    int[] all = Collectives.gather(post.map().team(), Arrays.copyOf(sizes, seats.heldRows()));
-    post.tellHub(GroupNumbers.SIZES_TOPIC, () -> GroupNumbers.encode(all));
+    post.sendRows(GroupNumbers.SIZES_TOPIC, page -> GroupNumbers.encode(page.of(sizes)));
+    post.tellHub(GroupNumbers.SIZES_TOPIC, () -> GroupNumbers.encode(new int[] {accounts.rows()}));
     int[] leader = atGroups.fetch(most(seat -> accounts.first() + seat));
     int[] size = atGroups.fetch(sizes);
     this.leads = new int[groupSeat.length];
