@@ -28,12 +28,16 @@ record GroupSizes(int total, int[] owned) {
   static GroupSizes receive(Team team, Tiling tiling, Courier courier) {
     List<Tiling.Strip> strips = tiling.strips(team.rank());
     List<byte[]> pages =
-        courier.receiveAll(strips.stream().map(strip -> strip.said(GroupNumbers.SIZES_TOPIC)).toList());
+        courier.receiveAll(
+            strips.stream().map(strip -> strip.said(GroupNumbers.SIZES_TOPIC)).toList());
     int[] owned =
         Tables.join(
             Parallel.map(
                 strips.size(),
-                i -> strips.get(i).of(GroupNumbers.decode(pages.get(i), tiling.pageRows(strips.get(i))))));
+                i ->
+                    strips
+                        .get(i)
+                        .of(GroupNumbers.decode(pages.get(i), tiling.pageRows(strips.get(i))))));
     return new GroupSizes(Math.toIntExact(Collectives.sum(team, Indices.sum(owned))), owned);
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
@@ -45,18 +46,22 @@ final class LabelPost {
     this.limit = limit;
   }
 
-  /** The long messages leave first. {@code accounts} are by owned vertex. */
+  /** In the order in which the banks need them. {@code accounts} are by owned vertex. */
   void send(Courier courier, int[] accounts, int k) {
     boolean withGhosts = team.size() == 1;
+    tellBanks(courier, Assignment.TOPIC, new Assignment(limit, withGhosts)::encode);
     if (withGhosts) {
       sendGhostLabels(courier);
     }
     sendPages(courier, Holds.measure(merged.graph(), label, k, merged.paid()));
     byte[] totals = ClusterTotals.measure(merged.graph(), accounts, label, k).encode();
+    tellBanks(courier, Assignment.TOTALS_TOPIC, () -> Assignment.encodeTotals(totals));
+  }
+
+  private void tellBanks(Courier courier, String topic, Supplier<byte[]> message) {
     if (team.rank() == 0) {
-      byte[] encoded = new Assignment(limit, withGhosts, totals).encode();
-      IntStream.range(0, merged.layout().banks())
-          .forEach(b -> courier.send(b, Assignment.TOPIC, encoded));
+      byte[] body = message.get();
+      IntStream.range(0, merged.layout().banks()).forEach(bank -> courier.send(bank, topic, body));
     }
   }
 

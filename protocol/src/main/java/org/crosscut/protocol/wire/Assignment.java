@@ -9,8 +9,8 @@ import org.crosscut.base.codec.Envelope;
  * each {@link EdgePage} are one of the topic's {@linkplain Topics#piece pieces}.
  *
  * <pre>
- * Assignment = Envelope("assignment", 4, limit:varint withGhosts:bool
- *                       Symbols(length (high low)*))    the totals
+ * Assignment = Envelope("assignment", 4, limit:varint withGhosts:bool)
+ * Totals     = Envelope("assignment-totals", 1, Symbols(length (high low)*))
  * Page       = Envelope("assignment-page", 1, Symbols(Block*))
  * Block      = labels:{@link LabelRuns Run} hold*        for each block with rows on the page
  * </pre>
@@ -20,10 +20,12 @@ import org.crosscut.base.codec.Envelope;
  *
  * @param limit the number of clusters and islands
  * @param withGhosts whether the hub sends the {@link GhostLabels}; otherwise each ghost's bank does
- * @param totals the clusters' encoded cuts and volumes in the sparsifier; each byte goes as halves
  */
-public record Assignment(int limit, boolean withGhosts, byte[] totals) {
+public record Assignment(int limit, boolean withGhosts) {
   public static final String TOPIC = "assignment";
+
+  /** The hub sums these last, since the banks need them last. */
+  public static final String TOTALS_TOPIC = "assignment-totals";
 
   private static final String PAGE = "assignment-page";
 
@@ -31,28 +33,37 @@ public record Assignment(int limit, boolean withGhosts, byte[] totals) {
   private static final int TOTALS_PERIOD = 6;
 
   public byte[] encode() {
+    return Envelope.seal(
+        TOPIC, 4, new ByteWriter().writeVarInt(limit).writeBoolean(withGhosts).toArray());
+  }
+
+  public static Assignment decode(byte[] bytes) {
+    ByteReader in = Envelope.read(TOPIC, 4, bytes);
+    Assignment assignment = new Assignment(in.readVarInt(), in.readBoolean());
+    in.expectEnd();
+    return assignment;
+  }
+
+  /** Takes the clusters' encoded cuts and volumes in the sparsifier. Each byte goes as halves. */
+  public static byte[] encodeTotals(byte[] totals) {
     SymbolWriter out = new SymbolWriter(2 * totals.length);
     out.put(2 * TOTALS_PERIOD, totals.length);
     for (int i = 0; i < totals.length; i++) {
       out.put(2 * (i % TOTALS_PERIOD), totals[i] >> 4 & 0xf);
       out.put(2 * (i % TOTALS_PERIOD) + 1, totals[i] & 0xf);
     }
-    ByteWriter fields = new ByteWriter().writeVarInt(limit).writeBoolean(withGhosts);
-    return Envelope.seal(TOPIC, 4, out.writeTo(fields).toArray());
+    return out.seal(TOTALS_TOPIC, 1);
   }
 
-  public static Assignment decode(byte[] bytes) {
-    ByteReader fields = Envelope.read(TOPIC, 4, bytes);
-    int limit = fields.readVarInt();
-    boolean withGhosts = fields.readBoolean();
-    SymbolReader in = new SymbolReader(fields);
+  public static byte[] decodeTotals(byte[] bytes) {
+    SymbolReader in = SymbolReader.open(TOTALS_TOPIC, 1, bytes);
     byte[] totals = new byte[in.getCount(2 * TOTALS_PERIOD)];
     for (int i = 0; i < totals.length; i++) {
       int high = in.get(2 * (i % TOTALS_PERIOD));
       totals[i] = (byte) (high << 4 | in.get(2 * (i % TOTALS_PERIOD) + 1));
     }
     in.expectEnd();
-    return new Assignment(limit, withGhosts, totals);
+    return totals;
   }
 
   /**

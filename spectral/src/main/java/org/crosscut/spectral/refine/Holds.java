@@ -30,6 +30,9 @@ public final class Holds {
   /** An account that other banks pay this often, and mostly from other clusters, is a processor. */
   static final int PAYERS_OF_PROCESSOR = 32;
 
+  /** Stands above an id. */
+  private static final long PREFERRED = 1L << Integer.SIZE;
+
   private static final int GRAIN = 1 << 16;
 
   private Holds() {}
@@ -92,15 +95,15 @@ public final class Holds {
    * Collective.
    */
   public static byte[] pins(Graph graph, int[] label, int k, IntPredicate preferred) {
-    // Above an id stands whether it is preferred.
     long[] last = new long[k];
     Arrays.fill(last, -1);
     Parallel.RangeMap<long[]> lastAmong =
         (from, to) -> {
           long[] keys = last.clone();
-          for (int v = from; v < to; v++) {
-            if (label[v] >= 0 && label[v] < k) {
-              long key = (preferred.test(v) ? 1L << Integer.SIZE : 0) | (graph.first() + v);
+          // From the back, so that a cluster's first preferred vertex settles it.
+          for (int v = to - 1; v >= from; v--) {
+            if (label[v] >= 0 && label[v] < k && keys[label[v]] < PREFERRED) {
+              long key = (preferred.test(v) ? PREFERRED : 0) | (graph.first() + v);
               keys[label[v]] = Math.max(keys[label[v]], key);
             }
           }

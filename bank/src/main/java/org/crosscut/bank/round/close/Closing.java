@@ -2,6 +2,7 @@ package org.crosscut.bank.round.close;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.Brief;
 import org.crosscut.bank.round.Voters;
@@ -58,11 +59,12 @@ public record Closing(BuiltShare built, OwnNames names, Post post, HubLink hub) 
       Refining refining = new Refining(built.share(), post, hub, assigned);
       Watchlist list = hub.receiveWatchlist();
       table.label(refining.labels(), RingScoring.candidateOfRow(list, map.seats().rows()));
+      Supplier<LabelIndex.Rings> rings = evidence.of(table.members());
       RingScoring.answer(built, post, list);
       post.tellHub(RingOverlaps.TOPIC, table.ringOverlaps(since)::encode);
       refining.sendSums();
       progress.stage("score at hub");
-      return evidence.of(table.members());
+      return rings.get();
     }
   }
 }

@@ -11,6 +11,7 @@ import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
+import org.crosscut.protocol.wire.Assignment;
 import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.spectral.refine.ClusterTotals;
@@ -40,7 +41,8 @@ final class Refining {
     this.limit = assigned.assignment().limit();
     int[] label = map.toSlots(assigned.labels());
     byte[] hold = Sparsifying.narrow(map.toVertices(assigned.holds()));
-    ClusterTotals totals = ClusterTotals.decode(assigned.assignment().totals());
+    ClusterTotals totals =
+        ClusterTotals.decode(Assignment.decodeTotals(post.hearHub(Assignment.TOTALS_TOPIC)));
     refined = RawRefinement.refine(graph, share::isOwn, label, hold, totals, post.spec().seed());
     int[] moves = new int[graph.owned()];
     Arrays.setAll(moves, v -> refined[v] == label[v] ? UNMOVED : refined[v]);

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
@@ -25,11 +26,12 @@ import org.crosscut.ledger.Ring.Sum;
 import org.crosscut.ledger.Shards;
 import org.crosscut.ledger.Shards.Total;
 import org.crosscut.ledger.Snapshot;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The exact amounts that the bank's own members of ring candidates paid and received. The share has
  * only rounded weights and no mirrors, so each rank fetches some of the ledger's shards again while
- * the hub solves, and searches them while the hub scores.
+ * the hub solves, and searches them beside the last sums.
  *
  * <p>It never hears which accounts at other banks are members, so it cannot give that away.
  */
@@ -39,6 +41,10 @@ final class RingEvidence implements AutoCloseable {
   private final Weighting weights;
   private final Voters voters;
   private final Aside<List<Shard>> shards;
+
+  private @Nullable Aside<Evidence> search;
+
+  private record Evidence(List<Pair> pairs, List<Flow> flows) {}
 
   private record Shard(int number, byte[] owned, byte[] mirrors) {}
 
@@ -60,9 +66,23 @@ final class RingEvidence implements AutoCloseable {
     return new Shard(number, voters.shard(number), voters.mirrors(number));
   }
 
-  /** At rank 0, all ranks' members with their payments. Collective. */
-  Rings of(List<Member> members) {
+  /**
+   * Starts to search. The result waits for that, and has at rank 0 all ranks' members with their
+   * payments. Both are collective.
+   */
+  Supplier<Rings> of(List<Member> members) {
     Int2IntMap memberOfAccount = numbers(members);
+    Aside<Evidence> begun = new Aside<>("ring-evidence", () -> search(memberOfAccount));
+    search = begun;
+    return () ->
+        new Rings(
+            Gathering.atFirstRank(team, members, RingEvidence::write, RingEvidence::read),
+            Gathering.atFirstRank(
+                team, begun.await().pairs, Pair::write, in -> Pair.read(in, true)),
+            Gathering.atFirstRank(team, begun.await().flows, Flow::write, Flow::read));
+  }
+
+  private Evidence search(Int2IntMap memberOfAccount) {
     BitSet withMembers = new BitSet();
     memberOfAccount.keySet().forEach(account -> withMembers.set(account % Snapshot.SHARDS));
     List<Shard> own = shards.await().stream().filter(s -> withMembers.get(s.number)).toList();
@@ -94,10 +114,7 @@ final class RingEvidence implements AutoCloseable {
           flows,
           new Flow(memberOfAccount.get(total.account()), total.other(), Sum.ZERO, total.sum()));
     }
-    return new Rings(
-        Gathering.atFirstRank(team, members, RingEvidence::write, RingEvidence::read),
-        Gathering.atFirstRank(team, pairs, Pair::write, in -> Pair.read(in, true)),
-        Gathering.atFirstRank(team, List.copyOf(flows.values()), Flow::write, Flow::read));
+    return new Evidence(pairs, List.copyOf(flows.values()));
   }
 
   /** From the ledger's number to the member's, for all ranks' members that the ledger knows. */
@@ -134,5 +151,6 @@ final class RingEvidence implements AutoCloseable {
   @Override
   public void close() {
     shards.close();
+    if (search != null) search.close();
   }
 }
