@@ -49,6 +49,12 @@ record Aggregates(Graph graph, double[] faint, double[] volume, double[] account
         (v, sums) -> sums.addTotal(NodeRow.ACCOUNTS, accounts.applyAsDouble(v)));
   }
 
+  /** The same for single accounts, but with the weights of one row in {@code stride} only. */
+  static Aggregates sampled(Graph fine, int[] label, int count, int stride) {
+    return Contraction.of(
+        fine, label, count, stride, (_, sums) -> sums.addTotal(NodeRow.ACCOUNTS, stride));
+  }
+
   /** The volume on links is left to {@link Contraction}, which adds that of every edge. */
   Aggregates merged(Numbering joins) {
     double[] linked = graph.degrees();

@@ -3,10 +3,12 @@ package org.crosscut.spectral.multilevel;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntConsumer;
+import java.util.function.IntToDoubleFunction;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
@@ -46,6 +48,8 @@ final class Ballot {
 
   private final Queue<Teller> tellers = new ConcurrentLinkedQueue<>();
 
+  private float quorum;
+
   /**
    * @param closed labels below this get no votes
    * @param regions all labels are below this
@@ -71,9 +75,50 @@ final class Ballot {
     }
   }
 
-  /** Sets the factor on an open region's votes, which is 1 at first. */
-  void weigh(int region, double factor) {
-    appeal[OFFSET + region] = (float) factor;
+  /** Sets the factor on each open region's votes, which is 1 at first. */
+  void weigh(IntToDoubleFunction factor) {
+    for (int region = closed; region < regions; region++) {
+      appeal[OFFSET + region] = (float) factor.applyAsDouble(region);
+    }
+  }
+
+  /** From now on a free vertex stays so unless one region has this share of the votes in play. */
+  void demand(float share) {
+    quorum = share;
+  }
+
+  /** The owned vertices that have a region and vote no more. */
+  BitSet firm() {
+    long[] firm = new long[free.length];
+    Arrays.setAll(firm, word -> ~(unsettled[word] | free[word]));
+    return BitSet.valueOf(firm);
+  }
+
+  /** These owned vertices keep their regions without a vote. */
+  void excuse(BitSet firm) {
+    long[] words = firm.toLongArray();
+    for (int word = 0; word < words.length; word++) {
+      unsettled[word] &= ~words[word];
+    }
+  }
+
+  /**
+   * Polls and moves all voters, word after word, so that each hears of those before it. The graph
+   * has no halo. Returns what {@link #poll} does.
+   */
+  long[] sweep(long salt) {
+    Teller teller = idleTeller();
+    for (int word = 0; word < free.length; word++) {
+      moving[word] = teller.count(word, free[word] | unsettled[word], Hashing.mix(salt, word));
+      move(word);
+    }
+    tellers.add(teller);
+    return collectChanges();
+  }
+
+  private Teller idleTeller() {
+    Teller idle = tellers.poll();
+    return idle == null ? new Teller() : idle;
   }
 
   /**
@@ -89,8 +134,7 @@ final class Ballot {
         free.length,
         WORDS_A_TASK,
         (from, to) -> {
-          Teller idle = tellers.poll();
-          Teller teller = idle == null ? new Teller() : idle;
+          Teller teller = idleTeller();
           for (int word = from; word < to; word++) {
             long hash = Hashing.mix(salt, word);
             long voters = free[word] | (everyone ? unsettled[word] & (hash ^ side) : 0);
@@ -124,17 +168,24 @@ final class Ballot {
         moving.length,
         WORDS_A_TASK * Long.SIZE / 8,
         (from, to) -> {
-          forMoving(from, to, v -> label[v] = choice[v]);
           for (int word = from; word < to; word++) {
-            unsettled[word] |= moving[word];
-            free[word] &= ~moving[word];
+            move(word);
           }
         });
-    graph.refreshChanged(label, mark -> forMoving(0, moving.length, mark));
+    graph.refreshChanged(label, this::forMoving);
   }
 
-  private void forMoving(int fromWord, int toWord, IntConsumer action) {
-    for (int word = fromWord; word < toWord; word++) {
+  private void move(int word) {
+    for (long bits = moving[word]; bits != 0; bits &= bits - 1) {
+      int v = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      label[v] = choice[v];
+    }
+    free[word] &= ~moving[word];
+    unsettled[word] |= moving[word];
+  }
+
+  private void forMoving(IntConsumer action) {
+    for (int word = 0; word < moving.length; word++) {
       for (long bits = moving[word]; bits != 0; bits &= bits - 1) {
         action.accept(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
       }
@@ -158,8 +209,11 @@ final class Ballot {
       }
       int first = word * Long.SIZE;
       neighbours.clear();
-      for (long bits = voters; bits != 0; bits &= bits - 1) {
-        neighbours.addRow(first + Long.numberOfTrailingZeros(bits));
+      // Adding a run's lowest bit carries into the bit after the run.
+      for (long bits = voters, after; bits != 0; bits &= after) {
+        after = bits + Long.lowestOneBit(bits);
+        neighbours.addRows(
+            first + Long.numberOfTrailingZeros(bits), first + Long.numberOfTrailingZeros(after));
       }
       int[] heard = neighbours.lookUp(label);
       int from = 0;
@@ -206,8 +260,10 @@ final class Ballot {
         return 0;
       }
       int winner = (int) best ^ hash;
-      choice[v] = winner - OFFSET;
-      return votesFor(winner) >= TUNING.firmShare() * all ? 1 : 0;
+      float won = votesFor(winner);
+      boolean tooFew = quorum > 0 && won < quorum * (all - votesFor(OFFSET + Regions.OUT));
+      choice[v] = tooFew && label[v] == Regions.FREE ? Regions.FREE : winner - OFFSET;
+      return won >= TUNING.firmShare() * all ? 1 : 0;
     }
 
     /** Zero if they are another voter's, without a branch that would be a guess. */

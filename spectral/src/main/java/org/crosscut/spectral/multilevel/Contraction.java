@@ -64,17 +64,22 @@ final class Contraction {
    *     one count as cut
    */
   static Aggregates of(Graph fine, int[] label, int count, Summand summand) {
+    return of(fine, label, count, 1, summand);
+  }
+
+  /** The same from every {@code stride}-th row. */
+  static Aggregates of(Graph fine, int[] label, int count, int stride, Summand summand) {
     Contraction contraction = new Contraction(fine, count);
     Team team = fine.team();
-    long[] rows = contraction.ownRows(label, summand);
+    long[] rows = contraction.ownRows(label, stride, summand);
     if (team.size() > 1) {
       rows = Collectives.gather(team, contraction.wholeRows(team, rows));
     }
     return assemble(rows, team.rank() == 0 ? count : 0);
   }
 
-  private long[] ownRows(int[] label, Summand summand) {
-    Members members = Members.of(label, fine.owned(), count);
+  private long[] ownRows(int[] label, int stride, Summand summand) {
+    Members members = Members.of(label, fine.owned(), count, stride);
     long[] here = new long[count];
     Arrays.setAll(here, members::size);
     long[] size = Collectives.sum(fine.team(), here);

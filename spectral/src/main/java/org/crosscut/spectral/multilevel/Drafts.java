@@ -25,10 +25,10 @@ import org.crosscut.spectral.sketch.Sketch;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progress progress) {
-  /** From regions that grow around random seeds. */
+  /** From the communities that tiles show, and regions that grow around random seeds. */
   Draft fromSeeds(long seed) {
     progress.stage("regions");
-    return byEigenvectors(Regions::grow, seed);
+    return byEigenvectors(Regions::growWithHeadStart, seed);
   }
 
   /** From the cells of a spectral sketch. */

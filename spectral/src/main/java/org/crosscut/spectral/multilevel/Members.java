@@ -16,13 +16,20 @@ record Members(int[] start, int[] index) {
 
   /** Sorts the first n labels, and leaves out those not from 0 to {@code count - 1}. */
   static Members of(int[] label, int n, int count) {
+    return of(label, n, count, 1);
+  }
+
+  /** The same for every {@code stride}-th of them. */
+  static Members of(int[] label, int n, int count, int stride) {
     int wanted = Math.min(Parallel.threads(), n / (count + 1));
-    Partition stripes = Partition.even(n, Math.clamp(wanted, 1, MOST_STRIPES));
+    Partition stripes =
+        Partition.even(Math.ceilDiv(n, stride), Math.clamp(wanted, 1, MOST_STRIPES));
     int[][] next = new int[stripes.ranks()][count];
     Parallel.forEach(
         next.length,
         stripe -> {
-          for (int i = stripes.first(stripe), end = stripes.first(stripe + 1); i < end; i++) {
+          for (int at = stripes.first(stripe), end = stripes.first(stripe + 1); at < end; at++) {
+            int i = at * stride;
             if (label[i] >= 0 && label[i] < count) {
               next[stripe][label[i]]++;
             }
@@ -36,7 +43,8 @@ record Members(int[] start, int[] index) {
     Parallel.forEach(
         next.length,
         stripe -> {
-          for (int i = stripes.first(stripe), end = stripes.first(stripe + 1); i < end; i++) {
+          for (int at = stripes.first(stripe), end = stripes.first(stripe + 1); at < end; at++) {
+            int i = at * stride;
             if (label[i] >= 0 && label[i] < count) {
               index[next[stripe][label[i]]++] = i;
             }

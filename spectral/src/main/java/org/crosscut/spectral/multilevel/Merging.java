@@ -60,7 +60,7 @@ final class Merging {
   static Numbering toAbout(Aggregates nodes, int closed, int target, int spared) {
     Merging merging = new Merging(nodes, closed);
     double all = nodes.allAccounts();
-    for (double raise = 1; merging.count > SLACK * target; ) {
+    for (double raise = 1; isNeeded(merging.count, target); ) {
       int needed = merging.count - target;
       double cap =
           raise * all * Math.min(TUNING.mostUnevenness() / target, MOST_GROWTH / merging.count);
@@ -71,6 +71,11 @@ final class Merging {
       raise *= made < SLOW_PROGRESS * needed ? CAP_RAISE : 1;
     }
     return merging.joins;
+  }
+
+  /** Whether {@link #toAbout} would join any of so many nodes. */
+  static boolean isNeeded(int count, int target) {
+    return count > SLACK * target;
   }
 
   /** Runs one level, and returns the number of joins. */

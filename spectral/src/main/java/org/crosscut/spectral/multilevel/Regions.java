@@ -1,18 +1,15 @@
 package org.crosscut.spectral.multilevel;
 
-import static org.crosscut.spectral.multilevel.Ballot.TURNS_A_SWEEP;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import org.crosscut.base.Hashing;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
-import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.multilevel.Cover.Series;
 import org.crosscut.spectral.sketch.Cells;
 
 /**
@@ -23,9 +20,8 @@ import org.crosscut.spectral.sketch.Cells;
  * scattered and are outvoted, so regions become purer as they grow. This shrinks the graph a
  * hundredfold in one level, and sends nothing but labels and the regions' sizes.
  *
- * <p>The weights are {@link Votes}. So that no label floods several communities, votes for a large
- * region count less, and a <em>processor</em>, which has more neighbours than a cluster has
- * members, is never heard and gets a region to itself.
+ * <p>The weights are {@link Votes}. A <em>processor</em>, which has more neighbours than a cluster
+ * has members, would flood several communities. It is never heard, and gets a region to itself.
  *
  * <p>The constructor and all methods that change labels are collective.
  */
@@ -42,39 +38,37 @@ final class Regions {
   private static final double MOST_SEED_SHARE = 0.5;
 
   private static final int RESEEDING_FACTOR = 4;
-  private static final int GRAIN = 1 << 16;
+  private static final int STARTING_SWEEPS = 2;
+  private static final Series FILL = new Series(2, 0, Double.POSITIVE_INFINITY);
+
+  /** The votes that follow a head start end when a sweep would move less than this share. */
+  private static final double CALM_JOINING = 0.02;
+
+  private static final int JOINING_SWEEPS = 4;
 
   /**
-   * A series of turns.
-   *
-   * @param calmShare it ends early once a sweep would move less than this share of the vertices
-   * @param fewestRegionsACluster only free vertices vote once a turn would leave fewer regions
+   * Calm is judged on what a head start has left, or on this share, as some move in the rest too.
    */
-  private record Series(int mostSweeps, double calmShare, double fewestRegionsACluster) {}
+  private static final double LEAST_PURIFIED_SHARE = 0.25;
 
-  private static final Series START = new Series(2, 0, TUNING.nodesACluster());
-  private static final Series FILL = new Series(2, 0, Double.POSITIVE_INFINITY);
-  private static final Series PURIFY =
-      new Series(TUNING.purifyingSweeps(), TUNING.calmPurifying(), TUNING.nodesACluster() / 2.0);
+  private static final int GRAIN = 1 << 16;
 
   private final Graph graph;
+  private final int[] label;
+  private final Cover cover;
   private final int closed;
   private final int k;
   private final long vertices;
   private final long seed;
   private final int[] processors;
   private final int processorCount;
-  private final int[] label;
+  private boolean processorsOut;
 
-  /** By open region, its vertices on all ranks. */
-  private long[] size;
+  /** The share of the vertices that no head start has covered. */
+  private double uncovered = 1;
 
-  /**
-   * Whether they began as cells. Votes are then so close that size must weigh more to stop floods.
-   */
-  private boolean sparse;
-
-  private int turn;
+  /** The owned vertices that settled after a head start. Merging cannot unsettle them. */
+  private BitSet firm = new BitSet();
 
   /**
    * Starts with no regions but the closed ones.
@@ -86,11 +80,11 @@ final class Regions {
   Regions(Graph graph, int[] label, int closed, long vertices, int k, long seed) {
     this.graph = graph;
     this.label = label;
+    this.cover = new Cover(graph, label, closed, (double) vertices / k, seed);
     this.closed = closed;
     this.k = k;
     this.vertices = vertices;
     this.seed = seed;
-    this.size = new long[closed];
     double meanDegree = Collectives.sum(graph.team(), freeEntries()) / vertices;
     this.processors =
         freeWithMoreNeighbours(
@@ -102,11 +96,30 @@ final class Regions {
 
   /** The labels in use are those below this. */
   int count() {
-    return size.length;
+    return cover.count();
   }
 
   int closed() {
     return closed;
+  }
+
+  /**
+   * Puts every free vertex in a region: that of a community which {@link Tiles} finds, or else one
+   * grown from a random seed.
+   */
+  void growWithHeadStart() {
+    silenceProcessors();
+    int found = Tiles.labelInPlace(graph, label, closed, vertices, k, seed);
+    if (found > 0) {
+      cover.adopt(closed + found);
+      // A community that no tile has found must stay free, and not scatter over those found.
+      Ballot ballot = cover.ballot(closed);
+      ballot.demand(Tile.QUORUM);
+      cover.vote(ballot, new Series(JOINING_SWEEPS, CALM_JOINING * vertices, 0));
+      firm = ballot.firm();
+      uncovered = Math.max(1, vertices - processorCount - cover.covered()) / (double) vertices;
+    }
+    grow();
   }
 
   /** Puts every free vertex in a region, grown from a random seed. */
@@ -120,36 +133,34 @@ final class Regions {
     grow(wanted > MOST_SEED_SHARE ? 1 : Math.max(wanted, least));
   }
 
-  /** The same, with about this share of them as seeds. */
+  /** The same, with about this share of them as seeds. Older regions wait until those have met. */
   void grow(double seedShare) {
     if (seedShare < 1) {
-      mark(processors, OUT);
-      plant(seedShare);
-      vote(START);
-      voteWithoutProcessors(growth());
+      int first = count();
+      silenceProcessors();
+      cover.plant(seedShare);
+      cover.vote(cover.ballot(first), new Series(STARTING_SWEEPS, 0, wantedRegions()));
+      cover.vote(cover.ballot(first), growth());
+      restoreProcessors();
       vote(FILL);
     }
     // Labels spread slowly along chains and across geography, so what is left is seeded again.
-    for (double share = seedShare; plant(share); share *= RESEEDING_FACTOR) {
+    for (double share = seedShare; cover.plant(share); share *= RESEEDING_FACTOR) {
       vote(FILL);
     }
-    dropEmpty();
+    restoreProcessors();
+    cover.dropEmpty();
   }
 
   /** The same, from the cells that a function makes of the slots that are offered to it. */
   void growFrom(Function<IntPredicate, Cells> cellsOf) {
-    sparse = true;
-    mark(processors, OUT);
+    cover.expectFloods();
+    silenceProcessors();
     Cells cells = cellsOf.apply(slot -> label[slot] == FREE);
-    long[] own = new long[closed + cells.count()];
     for (int v = 0; v < graph.owned(); v++) {
-      if (label[v] == FREE) {
-        label[v] = closed + cells.cell()[v];
-        own[label[v]]++;
-      }
+      label[v] = label[v] == FREE ? closed + cells.cell()[v] : label[v];
     }
-    size = Collectives.sum(graph.team(), own);
-    graph.refresh(label);
+    cover.adopt(closed + cells.count());
     voteAgain(growth());
   }
 
@@ -160,57 +171,31 @@ final class Regions {
    * @param accounts by owned vertex
    */
   void merge(int[] region, int[] accounts) {
-    Aggregates nodes = Aggregates.of(graph, region, count(), v -> accounts[v]);
-    int[] number =
-        graph.team().rank() == 0
-            ? Merging.toAbout(
-                    nodes, closed, TUNING.nodesACluster() * k + TUNING.spareNodes(), k + k / 4)
-                .number()
-            : new int[0];
-    renumber(Collectives.broadcast(graph.team(), number));
-  }
-
-  private void renumber(int[] numberOfRegion) {
-    Parallel.forRange(
-        label.length,
-        GRAIN,
-        (from, to) -> {
-          for (int v = from; v < to; v++) {
-            label[v] = label[v] < 0 ? label[v] : numberOfRegion[label[v]];
-          }
-        });
-    long[] joined = new long[Arrays.stream(numberOfRegion).max().orElse(-1) + 1];
-    for (int region = 0; region < size.length; region++) {
-      if (size[region] > 0) {
-        joined[numberOfRegion[region]] += size[region];
-      }
+    int target = TUNING.nodesACluster() * k + TUNING.spareNodes();
+    if (Merging.isNeeded(count(), target)) {
+      Aggregates nodes = Aggregates.of(graph, region, count(), v -> accounts[v]);
+      int[] number =
+          graph.team().rank() == 0
+              ? Merging.toAbout(nodes, closed, target, k + k / 4).number()
+              : new int[0];
+      cover.renumber(Collectives.broadcast(graph.team(), number));
     }
-    size = joined;
   }
 
   /** Votes until nearly all have settled. After merging, neighbours agree far more often. */
   void purify() {
-    voteAgain(PURIFY);
+    double calm = TUNING.calmPurifying() * Math.max(uncovered, LEAST_PURIFIED_SHARE);
+    voteAgain(new Series(TUNING.purifyingSweeps(), calm * vertices, wantedRegions() / 2));
   }
 
   /** Parts each open region into its owned vertices that pass a test and those that do not. */
   void separate(IntPredicate test) {
-    int[] apart = Indices.where(graph.owned(), v -> label[v] >= closed && test.test(v));
-    int before = count();
-    long[] change = new long[2 * before];
-    for (int v : apart) {
-      change[label[v]]--;
-      label[v] += before;
-      change[label[v]]++;
-    }
-    long[] all = Collectives.sum(graph.team(), change);
-    if (Arrays.stream(all).allMatch(moved -> moved == 0)) {
-      return;
-    }
-    size = Arrays.copyOf(size, all.length);
-    Arrays.setAll(size, region -> size[region] + all[region]);
-    graph.refreshChanged(label, Arrays.stream(apart)::forEach);
-    dropEmpty();
+    cover.separate(test);
+  }
+
+  /** What the search needs to choose from. A head start's regions are whole, and need no choice. */
+  private double wantedRegions() {
+    return TUNING.nodesACluster() * k * uncovered;
   }
 
   /**
@@ -218,21 +203,33 @@ final class Regions {
    */
   private Series growth() {
     double calm = Math.clamp(TUNING.calmMovesACluster() * k / vertices, TUNING.calmGrowing(), 0.5);
-    return new Series(TUNING.growingSweeps(), calm, TUNING.nodesACluster());
+    return new Series(TUNING.growingSweeps(), calm * vertices * uncovered, wantedRegions());
   }
 
   private void voteAgain(Series series) {
-    voteWithoutProcessors(series);
-    dropEmpty();
+    silenceProcessors();
+    vote(series);
+    restoreProcessors();
+    cover.dropEmpty();
   }
 
-  private void voteWithoutProcessors(Series series) {
-    if (processorCount > 0) {
-      mark(processors, OUT);
+  private void vote(Series series) {
+    Ballot ballot = cover.ballot(closed);
+    ballot.excuse(firm);
+    cover.vote(ballot, series);
+  }
+
+  private void silenceProcessors() {
+    if (processorCount > 0 && !processorsOut) {
+      cover.remove(processors);
+      processorsOut = true;
     }
-    vote(series);
-    if (processorCount > 0) {
-      startRegions(processors);
+  }
+
+  private void restoreProcessors() {
+    if (processorsOut) {
+      cover.startRegions(processors);
+      processorsOut = false;
     }
   }
 
@@ -252,81 +249,5 @@ final class Regions {
   private int[] freeWithMoreNeighbours(double than) {
     int[] start = graph.start();
     return Indices.where(graph.owned(), v -> start[v + 1] - start[v] > than && label[v] == FREE);
-  }
-
-  private void mark(int[] owned, int state) {
-    long[] leaving = new long[count()];
-    for (int v : owned) {
-      if (label[v] >= 0) {
-        leaving[label[v]]++;
-      }
-      label[v] = state;
-    }
-    long[] left = Collectives.sum(graph.team(), leaving);
-    Arrays.setAll(size, region -> size[region] - left[region]);
-    graph.refreshChanged(label, Arrays.stream(owned)::forEach);
-  }
-
-  /** Starts regions at a share of the free vertices. False if there are no free vertices. */
-  private boolean plant(double share) {
-    int[] free = Indices.where(graph.owned(), v -> label[v] == FREE);
-    if (Collectives.sum(graph.team(), free.length) == 0) {
-      return false;
-    }
-    long salt = Hashing.mix(~seed, turn);
-    int[] drawn =
-        Indices.where(
-            free.length, i -> Hashing.unit(Hashing.mix(salt, graph.first() + free[i])) < share);
-    startRegions(Vertices.map(drawn.length, i -> free[drawn[i]]));
-    return true;
-  }
-
-  private void startRegions(int[] owned) {
-    Partition numbers = Partition.ofCounts(graph.team(), owned.length);
-    int before = count();
-    for (int i = 0; i < owned.length; i++) {
-      label[owned[i]] = before + numbers.first(graph.team().rank()) + i;
-    }
-    size = Arrays.copyOf(size, before + numbers.total());
-    Arrays.fill(size, before, size.length, 1);
-    graph.refreshChanged(label, Arrays.stream(owned)::forEach);
-  }
-
-  private void dropEmpty() {
-    int[] number = new int[count()];
-    for (int region = 0, kept = 0; region < number.length; region++) {
-      number[region] = region < closed || size[region] > 0 ? kept++ : -1;
-    }
-    renumber(number);
-  }
-
-  private void vote(Series series) {
-    double fewest = series.fewestRegionsACluster * k;
-    boolean everyone = fewest <= count();
-    Ballot ballot = new Ballot(graph, label, closed, count());
-    turn += Math.floorMod(-turn, TURNS_A_SWEEP);
-    for (int end = turn + TURNS_A_SWEEP * series.mostSweeps; turn < end; ) {
-      for (int region = closed; region < size.length; region++) {
-        double crowding = 1 + (double) size[region] * k / vertices;
-        ballot.weigh(region, 1 / (sparse ? crowding : Math.sqrt(crowding)));
-      }
-      long[] change = ballot.poll(seed, turn++, everyone);
-      long moved = change[count()];
-      if (everyone && leavesTooFew(change, fewest)) {
-        everyone = false;
-      } else {
-        ballot.apply();
-        Arrays.setAll(size, region -> size[region] + change[region]);
-        if (TURNS_A_SWEEP * moved <= series.calmShare * vertices) {
-          return;
-        }
-      }
-    }
-  }
-
-  /** With fewer communities than k, unchecked voting would leave too few regions to choose from. */
-  private boolean leavesTooFew(long[] change, double fewest) {
-    return closed + IntStream.range(closed, count()).filter(r -> size[r] + change[r] > 0).count()
-        < fewest;
   }
 }

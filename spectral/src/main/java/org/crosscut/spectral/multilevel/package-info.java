@@ -9,8 +9,10 @@
  *       HeavyGroups} and {@code HeavyLinkage} find rings. The {@code Core} is what is left.
  *   <li>{@code Votes} are weights in which large payments, processors and chains count for little.
  *       {@code GroupVotes} corrects them where vertices are groups.
- *   <li>{@code Regions} and {@code Ballot} cover the core with regions, by plurality vote, and
- *       {@code Merging} joins those into about 3k {@code Aggregates}.
+ *   <li>{@code Tiles} finds the communities that stand together in the order of the rows: each
+ *       {@code Tile} grows {@code Patches}, merges them, votes, and joins {@code Siblings}. {@code
+ *       Regions} makes a {@code Cover} of the rest by plurality {@code Ballot}, and {@code Merging}
+ *       joins those into at most about 3k {@code Aggregates}.
  *   <li>{@code Drafts} clusters the aggregates by their eigenvectors, and hands the result to the
  *       {@link org.crosscut.spectral.search.Search}. A weak {@code Draft} is made again from a
  *       {@link org.crosscut.spectral.sketch.Sketch}, and an unclear one is cut into new aggregates,

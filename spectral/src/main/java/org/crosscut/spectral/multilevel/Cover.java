@@ -1,0 +1,224 @@
+package org.crosscut.spectral.multilevel;
+
+import static org.crosscut.spectral.multilevel.Ballot.TURNS_A_SWEEP;
+import static org.crosscut.spectral.multilevel.Regions.FREE;
+
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.crosscut.base.Hashing;
+import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
+import org.crosscut.bsp.Partition;
+import org.crosscut.graph.Graph;
+
+/**
+ * The labels of {@link Regions}, with the regions' sizes, and the steps that change both together.
+ * The steps are collective, and leave the halo right.
+ */
+final class Cover {
+  private static final int GRAIN = 1 << 16;
+
+  /**
+   * A series of turns.
+   *
+   * @param calmMoves it ends early once a sweep would move no more vertices
+   * @param fewestRegions only free vertices vote once a turn would leave fewer
+   */
+  record Series(int mostSweeps, double calmMoves, double fewestRegions) {}
+
+  private final Graph graph;
+  private final int[] label;
+  private final int closed;
+  private final double cluster;
+  private final long seed;
+
+  /** By open region, its vertices on all ranks. */
+  private long[] size;
+
+  private boolean sparse;
+  private int turn;
+
+  /**
+   * @param label by slot, halo included; this object goes on to change it
+   * @param closed the labels below this are given, and neither spread nor change
+   * @param cluster the vertices in a mean cluster
+   */
+  Cover(Graph graph, int[] label, int closed, double cluster, long seed) {
+    this.graph = graph;
+    this.label = label;
+    this.closed = closed;
+    this.cluster = cluster;
+    this.seed = seed;
+    this.size = new long[closed];
+  }
+
+  /** The labels in use are those below this. */
+  int count() {
+    return size.length;
+  }
+
+  /** The vertices in open regions. */
+  long covered() {
+    return Arrays.stream(size).sum();
+  }
+
+  /** For votes so close that size must weigh more to stop floods. */
+  void expectFloods() {
+    sparse = true;
+  }
+
+  /** Takes note that the caller has given owned vertices any labels below {@code count}. */
+  void adopt(int count) {
+    long[] own = new long[count];
+    for (int v = 0; v < graph.owned(); v++) {
+      if (label[v] >= closed) {
+        own[label[v]]++;
+      }
+    }
+    size = Collectives.sum(graph.team(), own);
+    graph.refresh(label);
+  }
+
+  /** Joins regions. Every rank gives the same numbers. */
+  void renumber(int[] numberOfRegion) {
+    Parallel.forRange(
+        label.length,
+        GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            label[v] = label[v] < 0 ? label[v] : numberOfRegion[label[v]];
+          }
+        });
+    long[] joined = new long[Arrays.stream(numberOfRegion).max().orElse(-1) + 1];
+    for (int region = 0; region < size.length; region++) {
+      if (size[region] > 0) {
+        joined[numberOfRegion[region]] += size[region];
+      }
+    }
+    size = joined;
+  }
+
+  void dropEmpty() {
+    int[] number = new int[count()];
+    int kept = 0;
+    for (int region = 0; region < number.length; region++) {
+      number[region] = region < closed || size[region] > 0 ? kept++ : -1;
+    }
+    if (kept < number.length) {
+      renumber(number);
+    }
+  }
+
+  /** Parts each open region into its owned vertices that pass a test and those that do not. */
+  void separate(IntPredicate test) {
+    int[] apart = Indices.where(graph.owned(), v -> label[v] >= closed && test.test(v));
+    int before = count();
+    long[] change = new long[2 * before];
+    for (int v : apart) {
+      change[label[v]]--;
+      label[v] += before;
+      change[label[v]]++;
+    }
+    long[] all = Collectives.sum(graph.team(), change);
+    if (Arrays.stream(all).allMatch(moved -> moved == 0)) {
+      return;
+    }
+    size = Arrays.copyOf(size, all.length);
+    Arrays.setAll(size, region -> size[region] + all[region]);
+    graph.refreshChanged(label, Arrays.stream(apart)::forEach);
+    dropEmpty();
+  }
+
+  /** Makes these owned vertices take no part. */
+  void remove(int[] owned) {
+    long[] leaving = new long[count()];
+    for (int v : owned) {
+      if (label[v] >= 0) {
+        leaving[label[v]]++;
+      }
+      label[v] = Regions.OUT;
+    }
+    long[] left = Collectives.sum(graph.team(), leaving);
+    Arrays.setAll(size, region -> size[region] - left[region]);
+    graph.refreshChanged(label, Arrays.stream(owned)::forEach);
+  }
+
+  /** Starts regions at a share of the free vertices. False if there are no free vertices. */
+  boolean plant(double share) {
+    int[] free = Indices.where(graph.owned(), v -> label[v] == FREE);
+    if (Collectives.sum(graph.team(), free.length) == 0) {
+      return false;
+    }
+    long salt = Hashing.mix(~seed, turn);
+    int[] drawn =
+        Indices.where(
+            free.length, i -> Hashing.unit(Hashing.mix(salt, graph.first() + free[i])) < share);
+    startRegions(Vertices.map(drawn.length, i -> free[drawn[i]]));
+    return true;
+  }
+
+  /** Gives each of these owned vertices, which have none, a region of its own. */
+  void startRegions(int[] owned) {
+    Partition numbers = Partition.ofCounts(graph.team(), owned.length);
+    int before = count();
+    for (int i = 0; i < owned.length; i++) {
+      label[owned[i]] = before + numbers.first(graph.team().rank()) + i;
+    }
+    size = Arrays.copyOf(size, before + numbers.total());
+    Arrays.fill(size, before, size.length, 1);
+    graph.refreshChanged(label, Arrays.stream(owned)::forEach);
+  }
+
+  /** A ballot among the regions from {@code first} on. */
+  Ballot ballot(int first) {
+    return new Ballot(graph, label, first, count());
+  }
+
+  void vote(Ballot ballot, Series series) {
+    boolean everyone = series.fewestRegions <= count();
+    turn += Math.floorMod(-turn, TURNS_A_SWEEP);
+    for (int end = turn + TURNS_A_SWEEP * series.mostSweeps; turn < end; ) {
+      ballot.weigh(this::appeal);
+      long[] change = ballot.poll(seed, turn++, everyone);
+      if (everyone && leavesTooFew(change, series.fewestRegions)) {
+        everyone = false;
+      } else {
+        ballot.apply();
+        if (TURNS_A_SWEEP * resize(change) <= series.calmMoves) {
+          return;
+        }
+      }
+    }
+  }
+
+  /** The same for a graph without a halo, on one thread, in fewer sweeps. */
+  void voteInOrder(int mostSweeps, double calmMoves) {
+    Ballot ballot = ballot(closed);
+    for (int sweep = 0; sweep < mostSweeps; sweep++) {
+      ballot.weigh(this::appeal);
+      if (resize(ballot.sweep(Hashing.mix(seed, turn++))) <= calmMoves) {
+        return;
+      }
+    }
+  }
+
+  /** So that no label floods several communities, votes for a large region count less. */
+  private double appeal(int region) {
+    double crowding = 1 + size[region] / cluster;
+    return 1 / (sparse ? crowding : Math.sqrt(crowding));
+  }
+
+  /** Returns the number of moves. */
+  private long resize(long[] change) {
+    Arrays.setAll(size, region -> size[region] + change[region]);
+    return change[count()];
+  }
+
+  /** With fewer communities than k, unchecked voting would leave too few regions to choose from. */
+  private boolean leavesTooFew(long[] change, double fewest) {
+    return closed + IntStream.range(closed, count()).filter(r -> size[r] + change[r] > 0).count()
+        < fewest;
+  }
+}

@@ -1,0 +1,78 @@
+package org.crosscut.spectral.multilevel;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import org.crosscut.base.Method;
+import org.crosscut.graph.EdgeList;
+import org.crosscut.spectral.Planted;
+import org.crosscut.spectral.SmallGraphs;
+import org.crosscut.spectral.Solved;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TilesTest {
+  private static final int COMMUNITIES = 120;
+  private static final int SIZE = 600;
+  private static final int VERTICES = COMMUNITIES * SIZE;
+
+  private static Planted planted(double mixing) {
+    return new Planted(COMMUNITIES, SIZE, mixing, 1, 1);
+  }
+
+  private static EdgeList renumbered(Planted graph, IntUnaryOperator row) {
+    EdgeList edges = graph.edges().trimmed();
+    Arrays.setAll(edges.from(), i -> row.applyAsInt(edges.from()[i]));
+    Arrays.setAll(edges.to(), i -> row.applyAsInt(edges.to()[i]));
+    return edges;
+  }
+
+  private static int[] found(int ranks, EdgeList edges) {
+    return SmallGraphs.byVertex(
+        ranks,
+        VERTICES,
+        edges,
+        graph -> {
+          int[] label = Vertices.map(graph.slots(), _ -> Regions.FREE);
+          Tiles.labelInPlace(graph, label, 0, VERTICES, COMMUNITIES, 1);
+          return label;
+        });
+  }
+
+  private static void assertNoneFound(EdgeList edges) {
+    assertEquals(0, Arrays.stream(found(2, edges)).filter(label -> label >= 0).count());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void communitiesInOrderAreFoundWhole(int ranks) {
+    Planted graph = planted(0.05);
+    int[] label = Arrays.stream(found(ranks, graph.edges())).map(l -> l - Regions.FREE).toArray();
+    assertTrue(graph.recovered(label) > 0.9, "recovered " + graph.recovered(label));
+  }
+
+  @Test
+  void anOrderThatSaysNothingFindsNothing() {
+    assertNoneFound(renumbered(planted(0.05), v -> v % SIZE * COMMUNITIES + v / SIZE));
+  }
+
+  @Test
+  void tilesWhoseCommunitiesAreNotClearCountForNothing() {
+    assertNoneFound(planted(0.5).edges());
+  }
+
+  /** The first community's members are dealt among the rows of all the others. */
+  @Test
+  void aCommunityThatNoTileHoldsIsStillFound() {
+    Planted graph = planted(0.1);
+    IntUnaryOperator row =
+        v -> v < SIZE ? v * COMMUNITIES : v - SIZE + (v - SIZE) / (COMMUNITIES - 1) + 1;
+    int[] byRow =
+        Solved.labels(3, VERTICES, renumbered(graph, row), COMMUNITIES, Method.MULTILEVEL, 1);
+    double recovered = graph.recovered(Vertices.map(VERTICES, v -> byRow[row.applyAsInt(v)]));
+    assertTrue(recovered > 1 - 0.5 / COMMUNITIES, "recovered " + recovered);
+  }
+}
