@@ -64,7 +64,16 @@ public final class AttemptCourier implements Courier {
     Packet.Fingerprint body = await(site, inbox -> inbox.take(attempt.number(), topic));
     Inbox inbox = peer.apply(site).mail().inbox(attempt.round());
     if (inbox == null) throw aborted();
-    return Ticket.of(inbox.assembler().porterOf(body), attempt.round(), site, body);
+    String porter = inbox.assembler().porterOf(body);
+    return Ticket.of(Detours.NOBODY.equals(porter) ? null : porter, attempt.round(), site, body);
+  }
+
+  /**
+   * Has other sites send at once the bodies that went to an earlier leader here. Otherwise each
+   * comes only when it is received, which costs a round trip.
+   */
+  public void wantAll() {
+    peers.forEach(other -> other.wantAll(attempt.round()));
   }
 
   private interface Reading<T> {

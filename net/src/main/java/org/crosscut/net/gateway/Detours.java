@@ -15,6 +15,12 @@ final class Detours {
    */
   private static final int MOST_STALLS = Porter.LANES;
 
+  /**
+   * In place of a porter, for a body that went to an earlier leader. The team may have read it, and
+   * then needs only its label.
+   */
+  static final String NOBODY = "";
+
   private final long round;
   private final Map<Fingerprint, String> porters = new HashMap<>();
   private final Set<Fingerprint> lost = new HashSet<>();
@@ -30,6 +36,15 @@ final class Detours {
 
   void place(Fingerprint body, String porter) {
     if (!lost.contains(body)) porters.put(body, porter);
+  }
+
+  void withhold(Fingerprint body) {
+    if (!porters.containsKey(body)) place(body, NOBODY);
+  }
+
+  /** Returns whether the body was withheld until now. */
+  boolean release(Fingerprint body) {
+    return porters.remove(body, NOBODY);
   }
 
   @Nullable String porterOf(Fingerprint body) {

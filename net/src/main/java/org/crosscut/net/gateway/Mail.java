@@ -44,6 +44,7 @@ final class Mail {
   private Detours detours = new Detours(0);
   private final List<String> porterLanes = new ArrayList<>();
   private long roundsOver;
+  private long wantsAllOf;
   private int streamsUsed;
   private Holding heldThere = NOTHING_HELD;
   private volatile @Nullable Long chunkNanos;
@@ -162,6 +163,10 @@ final class Mail {
     if (inbox != null) Threads.POOL.execute(inbox.assembler()::forgetStream);
   }
 
+  synchronized void wantAll(long round) {
+    wantsAllOf = round;
+  }
+
   /** What to tell the other site's leader, if this one computes the round. */
   synchronized Optional<Holding> holding() {
     if (outbox == null || inbox == null) return Optional.empty();
@@ -170,7 +175,7 @@ final class Mail {
             .filter(body -> body.length() >= LEAST_ANNOUNCED_BYTES)
             .limit(Packet.MOST_HELD_BODIES)
             .toList();
-    return Optional.of(new Holding(inbox.round(), bodies));
+    return Optional.of(new Holding(inbox.round(), inbox.round() == wantsAllOf, bodies));
   }
 
   /** Sends from now on by another session, starting with what its far end lacks. */
@@ -189,7 +194,7 @@ final class Mail {
 
   synchronized void learn(Holding holding) {
     heldThere = holding;
-    if (outbox != null && outbox.start().round() == holding.round()) outbox.asked(holding.bodies());
+    if (outbox != null && outbox.start().round() == holding.round()) outbox.asked(holding);
     notifyAll();
   }
 

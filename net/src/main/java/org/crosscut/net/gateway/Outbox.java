@@ -1,5 +1,7 @@
 package org.crosscut.net.gateway;
 
+import java.util.stream.Collectors;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -134,6 +136,7 @@ final class Outbox {
       next = lacks.sequence();
       return;
     }
+    there.stream().filter(body -> body.length() > CHUNK_BYTES).forEach(detours::withhold);
     there.clear();
     if (stream.isEmpty()) return;
     start = new Position(start.round(), start.term(), start.stream() + 1, 0);
@@ -146,8 +149,13 @@ final class Outbox {
   }
 
   /** Hears that the receiver computes this round, and which bodies it has. */
-  void asked(List<Fingerprint> held) {
-    there.addAll(held);
+  void asked(Packet.Holding holding) {
+    there.addAll(holding.bodies());
+    if (holding.wantsAll()) {
+      Set<Fingerprint> released = offsets.keySet().stream().filter(detours::release).collect(Collectors.toSet());
+      // Until it was asked, no label had left the queue.
+      if (!unasked) byTopic.values().stream().filter(label -> released.contains(label.body())).forEach(bulk::add);
+    }
     unasked = false;
   }
 

@@ -20,7 +20,7 @@ import org.crosscut.net.socket.Connection;
  * Hello   = 0:u8 session:u64 lane:varint               first on each lane, from the dialler
  * State   = 1:u8 active:u8 term:varint probe:u8 Position
  * Signal  = 2:u8 number:varint
- * Holding = 3:u8 round:varint
+ * Holding = 3:u8 round:varint wantsAll:u8
  * Chunk   = 4:u8 Position Part
  * Parcel  = 5:u8 round:varint Label                    a whole message, to a porter
  * Lost    = 6:u8 round:varint Fingerprint
@@ -96,8 +96,16 @@ sealed interface Packet {
   /** A small message that may be lost. A session numbers its signals from 1. */
   record Signal(long number, byte[] body) implements Packet {}
 
-  /** The sender computes this round, and wants its messages. These bodies it has already. */
-  record Holding(long round, List<Fingerprint> bodies) implements Packet {}
+  /**
+   * The sender computes this round, and wants its messages. These bodies it has already.
+   *
+   * @param wantsAll whether it also wants, unasked, the long bodies that went to an earlier leader
+   */
+  record Holding(long round, boolean wantsAll, List<Fingerprint> bodies) implements Packet {
+    Holding(long round, List<Fingerprint> bodies) {
+      this(round, false, bodies);
+    }
+  }
 
   /** Part of a courier's message. */
   record Chunk(Position position, Part part, byte[] bytes) implements Packet {
@@ -133,7 +141,7 @@ sealed interface Packet {
   /** A whole message, named but not sent. */
   record Repeat(Label label) implements Part {}
 
-  /** A whole message, whose body the named node has acknowledged. */
+  /** A whole message, whose body the named node has acknowledged, or else {@link Detours#NOBODY}. */
   record Placed(Label label, String porter) implements Part {}
 
   default void writeTo(Connection connection) throws IOException {
@@ -163,7 +171,7 @@ sealed interface Packet {
         write(out.writeBoolean(state.probe()), state.lacks());
       }
       case Signal signal -> out.writeByte(2).writeVarLong(signal.number());
-      case Holding holding -> out.writeByte(3).writeVarLong(holding.round());
+      case Holding holding -> out.writeByte(3).writeVarLong(holding.round()).writeBoolean(holding.wantsAll());
       case Parcel parcel -> write(out.writeByte(5).writeVarLong(parcel.round()), parcel.label());
       case Lost lost -> write(out.writeByte(6).writeVarLong(lost.round()), lost.body());
       case Terms terms -> out.writeByte(7).writeVarInt(terms.leastBacklogBytes());
@@ -196,7 +204,7 @@ sealed interface Packet {
           case 0 -> new Hello(in.readLong(), in.readVarInt());
           case 1 -> new State(in.readBoolean(), in.readVarLong(), in.readBoolean(), position(in));
           case 2 -> new Signal(in.readVarLong(), body);
-          case 3 -> new Holding(in.readVarLong(), fingerprints(new ByteReader(body)));
+          case 3 -> new Holding(in.readVarLong(), in.readBoolean(), fingerprints(new ByteReader(body)));
           case 4 -> new Chunk(position(in), part(in), body);
           case 5 -> new Parcel(in.readVarLong(), label(in), body);
           case 6 -> new Lost(in.readVarLong(), fingerprint(in));

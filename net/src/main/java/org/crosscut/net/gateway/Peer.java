@@ -147,6 +147,11 @@ final class Peer {
     }
   }
 
+  synchronized void wantAll(long round) {
+    mail.wantAll(round);
+    announceHeldBodies();
+  }
+
   /** Sends long messages by this lane too, until it ends. */
   void servePorter(String node, Connection connection) throws IOException {
     PorterLane lane = new PorterLane(node, connection, mail);

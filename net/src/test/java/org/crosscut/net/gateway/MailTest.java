@@ -101,6 +101,7 @@ class MailTest {
     assertEquals(List.of(), drain(sender));
 
     successor.open(new AttemptId(7, 3), 1, 2);
+    successor.wantAll(7);
     sender.learn(successor.holding().orElseThrow());
     assertEquals(BODY.length, sender.unsentBytes());
     assertEquals(3, drain(sender).size());

@@ -83,6 +83,23 @@ class PorterTest {
   }
 
   @Test
+  void aTeamThatOutlivesTheHubsLeaderIsSentOnlyLabelsUntilItWantsAll() {
+    upload(sites.leader(0), 1);
+    readAll(open(sites.leader(HUB), 1, 1));
+    long before = receivedInAll();
+    sites.leader(HUB).close();
+    Gateway successor = sites.voter(HUB, 1);
+    successor.carry(0, ACCOUNTS);
+    successor.setActive(true, 2);
+    AttemptCourier heir = open(successor, 1, 2);
+    IntStream.range(0, PARTS.size()).forEach(part -> heir.locate(0, "part" + part));
+    assertEquals(before, receivedInAll(), 0.01 * UPLOAD_BYTES);
+
+    heir.wantAll();
+    await("the lost share has come", () -> receivedInAll() - received(0) >= UPLOAD_BYTES);
+  }
+
+  @Test
   void aBanksNewLeaderLearnsWhatThePortersHold() throws InterruptedException {
     upload(sites.leader(0), 1);
     AttemptCourier hub = open(sites.leader(HUB), 1, 1);

@@ -95,6 +95,7 @@ final class Job<R> {
     Needs needs = voter.role().needs(accounts);
     Staffing staffing = new Staffing(voter.node(), roll, spec.round(), needs);
     Optional<Legacy> legacy = staffing.inherit(since, teamEnded::isDone);
+    if (legacy.isEmpty() && attempt.number() > 1) courier.wantAll();
     List<String> nodes =
         legacy.isPresent()
             ? legacy.get().seats().stream().map(Seat::node).toList()
