@@ -1,7 +1,5 @@
 package org.crosscut.net.gateway;
 
-import java.util.stream.Collectors;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
 import org.crosscut.net.gateway.Packet.Fingerprint;
@@ -152,9 +151,13 @@ final class Outbox {
   void asked(Packet.Holding holding) {
     there.addAll(holding.bodies());
     if (holding.wantsAll()) {
-      Set<Fingerprint> released = offsets.keySet().stream().filter(detours::release).collect(Collectors.toSet());
+      Set<Fingerprint> released =
+          offsets.keySet().stream().filter(detours::release).collect(Collectors.toSet());
       // Until it was asked, no label had left the queue.
-      if (!unasked) byTopic.values().stream().filter(label -> released.contains(label.body())).forEach(bulk::add);
+      if (!unasked)
+        byTopic.values().stream()
+            .filter(label -> released.contains(label.body()))
+            .forEach(bulk::add);
     }
     unasked = false;
   }

@@ -141,7 +141,9 @@ sealed interface Packet {
   /** A whole message, named but not sent. */
   record Repeat(Label label) implements Part {}
 
-  /** A whole message, whose body the named node has acknowledged, or else {@link Detours#NOBODY}. */
+  /**
+   * A whole message, whose body the named node has acknowledged, or else {@link Detours#NOBODY}.
+   */
   record Placed(Label label, String porter) implements Part {}
 
   default void writeTo(Connection connection) throws IOException {
@@ -171,7 +173,8 @@ sealed interface Packet {
         write(out.writeBoolean(state.probe()), state.lacks());
       }
       case Signal signal -> out.writeByte(2).writeVarLong(signal.number());
-      case Holding holding -> out.writeByte(3).writeVarLong(holding.round()).writeBoolean(holding.wantsAll());
+      case Holding holding ->
+          out.writeByte(3).writeVarLong(holding.round()).writeBoolean(holding.wantsAll());
       case Parcel parcel -> write(out.writeByte(5).writeVarLong(parcel.round()), parcel.label());
       case Lost lost -> write(out.writeByte(6).writeVarLong(lost.round()), lost.body());
       case Terms terms -> out.writeByte(7).writeVarInt(terms.leastBacklogBytes());
@@ -204,7 +207,8 @@ sealed interface Packet {
           case 0 -> new Hello(in.readLong(), in.readVarInt());
           case 1 -> new State(in.readBoolean(), in.readVarLong(), in.readBoolean(), position(in));
           case 2 -> new Signal(in.readVarLong(), body);
-          case 3 -> new Holding(in.readVarLong(), in.readBoolean(), fingerprints(new ByteReader(body)));
+          case 3 ->
+              new Holding(in.readVarLong(), in.readBoolean(), fingerprints(new ByteReader(body)));
           case 4 -> new Chunk(position(in), part(in), body);
           case 5 -> new Parcel(in.readVarLong(), label(in), body);
           case 6 -> new Lost(in.readVarLong(), fingerprint(in));

@@ -283,8 +283,11 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     for (Heard next = heard.poll(); next != null; next = heard.poll()) {
       if (leader != null) {
         leader.decider.hear(next.site, next.signal, next.atMillis);
- int site = next.site;
- node.keys().revocations().hear(site, next.signal).ifPresent(news -> leader.tenure.signal(site, news));
+        int site = next.site;
+        node.keys()
+            .revocations()
+            .hear(site, next.signal)
+            .ifPresent(news -> leader.tenure.signal(site, news));
       }
     }
     S state = state();

@@ -51,6 +51,7 @@ public final class Worker {
   private List<Member> members = List.of();
   private String team = "";
   private long round;
+  private long endedRound;
   private long collectedRound;
   private int ranks;
   private int since;
@@ -131,8 +132,11 @@ public final class Worker {
     if (node.inRound() && heard.over() >= round) {
       leaveTeam("the round is over");
       byRank.clear();
-      slowness.endRound();
       node.leaveRound();
+    }
+    if (round > endedRound && heard.over() >= round) {
+      endedRound = round;
+      slowness.endRound();
     }
     stopping.removeIf(RankRun::over);
   }

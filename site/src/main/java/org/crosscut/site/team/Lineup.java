@@ -14,9 +14,9 @@ import org.crosscut.site.NodeConfig.Member;
  * Which of a site's nodes compute, as {@code self} arranges it when it leads. No node is given a
  * rank that its heap cannot hold.
  *
- * <p>Where there are enough workers, only they compute, and the slowest few are kept as spares.
- * Otherwise voters do too, but of those on one machine only one. With all the cores it is faster
- * than they would be together, and the others need neither its heap nor its compiled code.
+ * <p>Where there are enough workers, only they compute, and a few are kept as spares. Otherwise
+ * voters do too, but of those on one machine only one. With all the cores it is faster than they
+ * would be together, and the others need neither its heap nor its compiled code.
  *
  * <p>A round's pauses hold up every client of the node that runs it. So the leader leaves its place
  * to a follower on its machine. If it has clients, it also leaves it empty while followers compute
@@ -32,6 +32,9 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
   private static final int FEWEST_WORKERS_USED = 3;
 
   private static final int WORKERS_A_SPARE = 48;
+
+  /** Cold workers in place of warm ones made a round 1.44 times as long. */
+  private static final double AS_SLOW_AS_COLD = 1.5;
 
   /**
    * A node that answers.
@@ -181,10 +184,20 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
     return workers(available).count() >= Math.clamp(useful, 1, WORKERS_TO_SPARE_VOTERS);
   }
 
+  /**
+   * Those that are warm and not markedly slow keep their order, and so mostly their ranks. Then
+   * come the cold ones, and then the slow.
+   */
   private static Stream<Member> workers(Collection<Candidate> available) {
-    return available.stream()
-        .filter(node -> !node.member.voter())
-        .sorted(Comparator.comparingLong(Candidate::slowness))
+    List<Candidate> workers = available.stream().filter(node -> !node.member.voter()).toList();
+    long[] known =
+        workers.stream().mapToLong(Candidate::slowness).filter(ms -> ms > 0).sorted().toArray();
+    double tolerated = known.length == 0 ? 0 : AS_SLOW_AS_COLD * known[(known.length - 1) / 2];
+    return workers.stream()
+        .sorted(
+            Comparator.<Candidate>comparingLong(
+                    node -> node.slowness > tolerated ? node.slowness : 0)
+                .thenComparing(node -> node.slowness == Slowness.COLD))
         .map(Candidate::member);
   }
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -116,10 +117,19 @@ class LineupTest {
   }
 
   @Test
-  void theWorkerThatWasSlowestIsTheNextRoundsSpareUntilItsRecordHasFaded() {
+  void aWorkerThatWasMarkedlySlowWhenWarmIsTheSpareUntilItsRecordHasFaded() {
+    assertEquals(List.of("w3", "w3", "w1", "w1", "w3"), spares(20_000, 40_000, 21_000, 28_000));
+  }
+
+  @Test
+  void aColdSpareDoesNotReplaceAWorkerThatIsOnlyALittleSlow() {
+    assertEquals(Collections.nCopies(5, "w3"), spares(20_000, 30_000, 21_000, 28_000));
+  }
+
+  /** The spare in each of five rounds. */
+  private static List<String> spares(long... cpuMillis) {
     List<Member> all = withWorkers(4, A);
     List<Slowness> records = Stream.generate(Slowness::new).limit(4).toList();
-    long[] cpuMillis = {20_000, 30_000, 21_000, 28_000};
     List<String> spares = new ArrayList<>();
     for (int round = 0; round < 5; round++) {
       List<Candidate> available =
@@ -133,7 +143,7 @@ class LineupTest {
         records.get(n).endRound();
       }
     }
-    assertEquals(List.of("w3", "w1", "w1", "w3", "w1"), spares);
+    return spares;
   }
 
   @Test
