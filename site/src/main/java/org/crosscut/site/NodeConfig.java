@@ -95,7 +95,8 @@ public record NodeConfig(
    * @param largeRoundAccounts at the hub, the size from which a round has porters and patient
    *     elections. By default it is 20 million: below that the leader carries all in about a
    *     second, and the porters' handshakes would be wasted. Lower it if the hub's voters are weak,
-   *     or to rehearse faults on a small graph (journal/porters.md).
+   *     or to rehearse faults on a small graph (journal/porters.md). A bank that knows so many
+   *     accounts sends early pairs, as it does anyway from 20 million pairs.
    */
   public record Policy(
       int keptClusterings,

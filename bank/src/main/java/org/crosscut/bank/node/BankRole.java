@@ -206,10 +206,10 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
                       c.files().labels(),
                       name -> new Brief.Earlier(name, open(voter, name).round())))
               .orElse(null);
+      Brief brief = Brief.of(spec, ledger.snapshot(spec.round()), secret, earlier, blocks(voter));
       briefed =
           new Briefed(
-              spec.round(),
-              Brief.of(spec, ledger.snapshot(spec.round()), secret, earlier, blocks(voter)));
+              spec.round(), brief.calledLarge(config.policy().callsLarge(brief.accounts())));
     }
     return briefed.brief;
   }

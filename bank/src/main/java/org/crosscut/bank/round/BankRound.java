@@ -54,14 +54,15 @@ public final class BankRound {
       BuiltShare built = opening.build(keptShare, roomBytes);
       try (BlockFiles blocks = new BlockFiles(team, brief, built, voters)) {
         Optional<BankResult> result =
-            upload(opening, built, courier, progress).run(brief.earlier(), voters, progress);
+            upload(opening, built, brief, courier, progress).run(brief.earlier(), voters, progress);
         List<String> files = blocks.await();
         return result.map(found -> found.withBlocks(files));
       }
     }
   }
 
-  private Closing upload(Opening opening, BuiltShare built, Courier courier, Progress progress) {
+  private Closing upload(
+      Opening opening, BuiltShare built, Brief brief, Courier courier, Progress progress) {
     Share share = built.share();
     Supplier<Post> post =
         () -> new Post(spec, bank, opening.cuts(), courier, opening.aligned(built).map());
@@ -71,7 +72,7 @@ public final class BankRound {
       progress.stage("sample");
       return new Closing(built, names, post.get(), Grouping.upload(share, post.get()));
     }
-    new Sparsifying(share, post, progress).upload(spec, bank);
+    new Sparsifying(share, post, progress).upload(spec, bank, brief.isLarge());
     return new Closing(built, opening.aligned(built).names(), post.get(), new HubPost(post.get()));
   }
 }

@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param greetings by receiver
  * @param earlier the bank's last label table, if it has one that can be read
  * @param blocks the files of its {@link KeptBlocks}, or none
+ * @param isLarge whether the bank's policy calls the round large, whatever its share's size
  */
 public record Brief(
     long cut,
     int accounts,
     List<Greeting> greetings,
     @Nullable Earlier earlier,
-    List<String> blocks) {
+    List<String> blocks,
+    boolean isLarge) {
   /** A stored label table, and the round that made it. */
   public record Earlier(String table, long round) {}
 
@@ -38,6 +40,11 @@ public record Brief(
         accounts,
         Greeting.toEachBank(spec, snapshot.position(), slices, secret),
         earlier,
-        blocks);
+        blocks,
+        false);
+  }
+
+  public Brief calledLarge(boolean large) {
+    return new Brief(cut, accounts, greetings, earlier, blocks, large);
   }
 }

@@ -120,7 +120,7 @@ final class Delivery {
       sink.accept(new Layer(part, layer.body()));
       if (withRepairs
           ? bodies.size() < indexes.get().get(part.bank).layers(part.number)
-          : layer.early() && bodies.size() == 1) {
+          : layer.early() && bodies.size() < Upload.MOST_LAYERS) {
         due.add(part);
       } else {
         entries.put(part, Upload.entry(bodiesOfPart.remove(part)));

@@ -27,6 +27,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Method;
@@ -129,6 +130,33 @@ class RoundTest {
     assertEquals(
         List.of("upload", "upload/0", "upload/1", "upload/2", "upload/3"),
         topics.stream().sorted().toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aLargeRoundSendsItsPairsBeforeTheirWeights(int ranks) {
+    Switchboard links = new Switchboard();
+    Result result = round(PAYMENTS, true, 1).calledLarge().attempt(links, _ -> ranks);
+    assertTableIsTrue(PAYMENTS, result);
+    for (int bank = 0; bank < HUB; bank++) {
+      int sender = bank;
+      Map<String, ByteBuffer> sent = bodies(links, m -> m.from() == sender && isUpload(m));
+      List<Integer> bytes =
+          Stream.of("", "/1", "/2")
+              .map(layer ->
+                  Objects.requireNonNull(sent.get(sender + ">3 upload/1" + layer)).remaining())
+              .toList();
+      assertTrue(bytes.get(0) > bytes.get(1) && bytes.get(0) > bytes.get(2), bytes.toString());
+    }
+    Result plain = round(PAYMENTS, true, 1).attempt(new Switchboard(), _ -> ranks);
+    assertEquals(meanConductance(plain), meanConductance(result), 0.01);
+  }
+
+  private static double meanConductance(Result result) {
+    return Outcome.decode(result.hub().outcome()).clusters().stream()
+        .mapToDouble(cluster -> cluster.cut() / cluster.volume())
+        .average()
+        .orElseThrow();
   }
 
   @Test

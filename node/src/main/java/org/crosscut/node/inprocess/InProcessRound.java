@@ -42,6 +42,8 @@ public final class InProcessRound {
   private IntFunction<@Nullable LabelTable> previousLabels = _ -> null;
   private IntFunction<List<byte[]>> previousBlocks = _ -> List.of();
 
+  private boolean isLarge;
+
   private record Node(int site, int rank) {}
 
   /** What the sites would store. */
@@ -75,6 +77,12 @@ public final class InProcessRound {
     return after(
         Outcome.decode(earlier.hub.outcome()),
         bank -> LabelTable.of(earlier.banks.get(bank).labelTable()));
+  }
+
+  /** Has the banks send early pairs, however small their shares are. */
+  public InProcessRound calledLarge() {
+    isLarge = true;
+    return this;
   }
 
   /** Forgets what one node has kept, as a restart would. */
@@ -158,7 +166,7 @@ public final class InProcessRound {
             earlier == null ? null : new Brief.Earlier("", earlier.round()),
             previousBlocks.apply(bank).stream().map(file -> voters.store(0, file)).toList());
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
-    node.run(team, courier, brief, voters, stages, Long.MAX_VALUE)
+    node.run(team, courier, brief.calledLarge(isLarge), voters, stages, Long.MAX_VALUE)
         .ifPresent(result -> results.put(bank, files(result)));
   }
 

@@ -64,7 +64,7 @@ public record Rehearsal(boolean hub, boolean team) {
     Parallel.alone(
         () -> later.after(first.attempt(firstLinks, _ -> 1)).attempt(laterLinks, _ -> 1));
     if (team) {
-      round(3, k, snapshots).attempt(new Switchboard(), _ -> 2);
+      round(3, k, snapshots).calledLarge().attempt(new Switchboard(), _ -> 2);
     }
     for (int bank = 0; bank < BANKS.size(); bank++) {
       int site = hub ? BANKS.size() : bank;

@@ -9,18 +9,19 @@ import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 
 /**
- * An {@link EdgePage} that is sent in <em>layers</em> while its sample grows: the early pairs, then
- * the others with all weights, and then what a repair has changed. No pair is sent twice.
+ * An {@link EdgePage} that is sent in <em>layers</em> while its sample grows: early pairs in up to
+ * two, then the others with all weights, and then what a repair has changed. No pair is sent twice.
  *
  * <pre>
  * Layers = EdgePage Layer*
- * Layer  = Envelope("edge-layer", 1, added:bytes anew:bool Symbols(anew ? Weights : change*))
+ * Layer  = Envelope("edge-layer", 1, added:bytes Steps?)        without Steps, all stay zero
+ * Steps  = anew:bool Symbols(anew ? Weights : change*)
  * added  = an EdgePage of the new pairs, with every step zero
  * Weights = usualStep step*       of all pairs so far, as in an EdgePage
  * change = a pair's step, less its last one or zero; one for each pair so far
  * </pre>
  *
- * <p>A first layer of early pairs has every step zero too, which takes no bits.
+ * <p>A layer of early pairs has every step zero too, which takes no bits.
  *
  * @param index the page's number in its bank
  * @param rows the bank's
@@ -47,6 +48,9 @@ public record EdgeLayers(int index, int rows, int targets) {
   /** The same, given what the earlier layers decode to. */
   public byte[] encode(EdgePage before, EdgePage page, int[] blockStarts) {
     EdgePage added = added(before, page);
+    if (before.target().length + added.target().length != page.target().length) {
+      throw new IllegalArgumentException("page " + index + " has lost a pair");
+    }
     boolean anew = Arrays.stream(before.step()).allMatch(step -> step == 0);
     SymbolWriter out = new SymbolWriter(page.step().length);
     if (anew) {
@@ -65,6 +69,12 @@ public record EdgeLayers(int index, int rows, int targets) {
     return Envelope.seal(NAME, 1, out.writeTo(layer.writeBoolean(anew)).toArray());
   }
 
+  /** A later layer of early pairs, of which the earlier layers have none. */
+  public byte[] encodePairs(EdgePage added, int[] blockStarts) {
+    return Envelope.seal(
+        NAME, 1, new ByteWriter().writeBytes(added.encode(blockStarts, targets)).toArray());
+  }
+
   /** {@code blockStarts} is told what {@link EdgePage#decode} tells it. */
   public EdgePage decode(List<byte[]> layers, IntConsumer blockStarts) {
     EdgePage page = EdgePage.decode(layers.getFirst(), index, rows, targets, blockStarts);
@@ -78,8 +88,10 @@ public record EdgeLayers(int index, int rows, int targets) {
   public EdgePage add(EdgePage before, byte[] layer) {
     ByteReader in = Envelope.read(NAME, 1, layer);
     EdgePage page = merged(before, EdgePage.decode(in.readBytes(), index, rows, targets, _ -> {}));
-    boolean anew = in.readBoolean();
-    readSteps(page, anew, new SymbolReader(in));
+    if (in.remaining() > 0) {
+      boolean anew = in.readBoolean();
+      readSteps(page, anew, new SymbolReader(in));
+    }
     in.expectEnd();
     return page;
   }
@@ -96,20 +108,23 @@ public record EdgeLayers(int index, int rows, int targets) {
     in.expectEnd();
   }
 
-  private static EdgePage added(EdgePage before, EdgePage page) {
+  /** The pairs of a page that an earlier one lacks, with every step zero. */
+  public static EdgePage added(EdgePage before, EdgePage page) {
     int[] start = new int[page.rows() + 1];
     int[] target = new int[page.target().length];
     for (int i = 0, size = 0; i < page.rows(); i++) {
       int old = before.start()[i];
-      for (int e = page.start()[i]; e < page.start()[i + 1]; e++) {
-        if (old < before.start()[i + 1] && before.target()[old] == page.target()[e]) {
-          old++;
-        } else {
-          target[size++] = page.target()[e];
-        }
+      int e = page.start()[i];
+      for (int oldEnd = before.start()[i + 1], end = page.start()[i + 1];
+          old < oldEnd && e < end; ) {
+        int lead = page.target()[e] - before.target()[old];
+        target[size] = page.target()[e];
+        size += lead >>> 31;
+        e += (lead - 1) >>> 31;
+        old += ~lead >>> 31;
       }
-      if (old < before.start()[i + 1]) {
-        throw new IllegalArgumentException("row " + (page.firstRow() + i) + " has lost a pair");
+      while (e < page.start()[i + 1]) {
+        target[size++] = page.target()[e++];
       }
       start[i + 1] = size;
     }
@@ -117,7 +132,8 @@ public record EdgeLayers(int index, int rows, int targets) {
     return new EdgePage(page.firstRow(), start, Arrays.copyOf(target, size), new int[size]);
   }
 
-  private static EdgePage merged(EdgePage first, EdgePage second) {
+  /** The pairs of two pages that share none. */
+  public static EdgePage merged(EdgePage first, EdgePage second) {
     int[] start = new int[first.rows() + 1];
     int[] target = new int[first.target().length + second.target().length];
     int[] step = new int[target.length];

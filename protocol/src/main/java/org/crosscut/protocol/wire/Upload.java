@@ -41,9 +41,12 @@ public final class Upload {
   /** The topic of the index. */
   public static final String TOPIC = "upload";
 
+  /** Two of early pairs, one with the weights, and one for repairs. */
+  public static final int MOST_LAYERS = 4;
+
   private static final int VERSION = 3;
   private static final int PART_VERSION = 2;
-  private static final int MOST_LAYERS = 3;
+
   private static final String PART = "upload-part";
 
   private final Stamp stamp;
@@ -134,7 +137,7 @@ public final class Upload {
     return part(round, bank, cut, number, body, false);
   }
 
-  /** {@code early} says that it is a first layer with no weights, which another must follow. */
+  /** {@code early} says that it is a layer with no weights, which another must follow. */
   public static byte[] part(
       long round, int bank, long cut, int number, byte[] body, boolean early) {
     ByteWriter head = new ByteWriter().writeBoolean(early).writeVarLong(round).writeVarInt(bank);

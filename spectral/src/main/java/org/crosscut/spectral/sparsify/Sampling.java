@@ -41,20 +41,28 @@ public final class Sampling {
     draw.begin(prepared.hasEarlyPairs());
   }
 
+  /** As below, with no more early pairs. */
+  public Sample finish(byte[] ghostClasses, Consumer<List<EdgeList>> ahead) {
+    return finish(ghostClasses, _ -> {}, ahead);
+  }
+
   /**
    * Finishes the sample, measures it, and repairs until the measured error is within the limit.
    * Collective.
    *
    * @param ghostClasses by owned vertex, the class that a ghost's bank sent, or {@link
    *     Sparsifier#NO_CLASS}; the entries of own accounts are ignored
+   * @param early is given nearly all further pairs once they are drawn, if there were early pairs.
+   *     It may be given some of those again
    * @param ahead is given the first sample's edges before they are measured, if they are likely to
    *     pass. A repair only adds to them and changes weights. It is called on all ranks or none
    * @throws Refusal on every rank, if no repair brings the error within the limit
    */
-  public Sample finish(byte[] ghostClasses, Consumer<List<EdgeList>> ahead) {
+  public Sample finish(
+      byte[] ghostClasses, Consumer<List<EdgeList>> early, Consumer<List<EdgeList>> ahead) {
     float[] ground = vouch(ghostClasses);
     double limit = prepared.budget().limit();
-    long boundedEdges = draw.finish(limit);
+    long boundedEdges = draw.finish(limit, early);
     for (int repairs = 0; repairs <= MAX_REPAIRS; repairs++) {
       kept.fitAndRoundInPlace();
       if (repairs == 0 && remoteness.isLargeAndPlain()) {

@@ -38,9 +38,9 @@ public final class Sparsifier {
    *
    * @param share no edge joins two ghosts
    * @param ghostBank by slot, a ghost's bank, which is below {@code banks}, or else {@link #OWN}
-   * @param early is given pairs that the sample is sure to have, before the slow resistances are
-   *     estimated. They are between slots, and their weights mean nothing. It is null on all ranks
-   *     or none
+   * @param early is given most pairs that the sample is sure to have, before the slow resistances
+   *     are estimated. They are between slots, and their weights mean nothing. It is null on all
+   *     ranks or none
    * @throws Refusal on every rank, if epsilon is below {@link #MIN_EPSILON}
    */
   public static Prepared prepare(

@@ -34,6 +34,27 @@ class GrowingSampleTest {
   }
 
   @Test
+  void nearlyAllOtherPairsAreKnownBeforeTheFit() {
+    EdgeList edges = payments();
+    byte[] bank = new byte[2 * ACCOUNTS];
+    Arrays.fill(bank, 0, ACCOUNTS, Sparsifier.OWN);
+    for (int i = 0; i < edges.size(); i += 5) {
+      edges.to()[i] += ACCOUNTS;
+    }
+    byte[] classes = new byte[bank.length];
+    Arrays.fill(classes, (byte) Math.getExponent(0x1p127f / 2000));
+    Graph graph = Graph.build(Team.SOLO, Partition.even(bank.length, 1), List.of(edges));
+    List<EdgeList> early = new ArrayList<>();
+    Sampling sampling = Prepared.of(graph, bank, 1, BUDGET, 1, early::addAll).begin();
+    int first = graphOf(graph, early).entries();
+    Graph kept = graphOf(graph, sampling.finish(classes, early::addAll, _ -> {}).kept());
+    assertTrue(has(kept, graphOf(graph, early)));
+    int both = graphOf(graph, early).entries();
+    String sizes = List.of(first, both, kept.entries()).toString();
+    assertTrue(first < 0.92 * kept.entries() && both > 0.975 * kept.entries(), sizes);
+  }
+
+  @Test
   void earlyPairsOutliveRepairs() {
     Graph graph = HardCase.EQUAL_AMOUNTS.build(1).whole();
     List<EdgeList> early = new ArrayList<>();
@@ -86,7 +107,7 @@ class GrowingSampleTest {
     KeptWeights kept = new KeptWeights(graph, prepared.resistances(), rates, BUDGET);
     Draw draw = new Draw(graph, prepared.resistances(), rates, kept, 1);
     draw.begin(false);
-    draw.finish(BUDGET.limit());
+    draw.finish(BUDGET.limit(), _ -> {});
     kept.fitAndRoundInPlace();
     float[] before = kept.byEntry().clone();
     draw.repair(factor, BUDGET.limit(), 0);

@@ -68,28 +68,36 @@ final class Pages {
   }
 
   /**
-   * Adds a layer to each page in this rank's range. Collective.
+   * Sends edges to their pages' ranks, and returns what {@link #addLayer} needs. Collective.
    *
-   * @param edges between the share's slots, with every pair of the earlier layers; they are used up
+   * @param edges between the share's slots; they are used up
    */
-  void addLayer(List<EdgeList> edges, boolean isEarly) {
-    long[][] arrived = Collectives.exchange(map.team(), deal(edges, seatOfSlot, coders));
-    Parallel.forEach(
-        early.length,
-        i -> {
-          EdgePage page = collect(arrived, i, first() + i, map.seats().rows());
-          layersOfPage.get(i).add(encode(i, page));
-          early[i] = isEarly ? page : null;
-        });
+  long[][] route(List<EdgeList> edges) {
+    return Collectives.exchange(map.team(), deal(edges, seatOfSlot, coders));
   }
 
-  private byte[] encode(int i, EdgePage page) {
+  /**
+   * Codes the next layer of this rank's {@code i}-th page. Unless the edges are early, they have
+   * every pair of the earlier layers. Threads may code different pages at once.
+   */
+  byte[] addLayer(int i, long[][] routed, boolean isEarly) {
+    EdgePage page = collect(routed, i, first() + i, map.seats().rows());
     EdgeLayers coder = new EdgeLayers(first() + i, map.seats().rows(), map.seats().total());
     int[] blockStarts = map.roster().blockStarts();
+    List<byte[]> layers = layersOfPage.get(i);
     EdgePage before = early[i];
-    return before == null
-        ? coder.encode(layersOfPage.get(i), page, blockStarts)
-        : coder.encode(before, page, blockStarts);
+    if (before == null) {
+      layers.add(coder.encode(layers, page, blockStarts));
+      early[i] = isEarly ? page : null;
+    } else if (isEarly) {
+      EdgePage added = EdgeLayers.added(before, page);
+      layers.add(coder.encodePairs(added, blockStarts));
+      early[i] = EdgeLayers.merged(before, added);
+    } else {
+      layers.add(coder.encode(before, page, blockStarts));
+      early[i] = null;
+    }
+    return layers.getLast();
   }
 
   /** For each rank: where each of its pages begins, where the last one ends, and then the edges. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** From a share to its upload: resistances, classes, the sample and its coding. All collective. */
 public final class Sparsifying {
   /**
-   * Early pairs cost a second walk, a second coding and 3% more bytes. That pays in a share whose
+   * Early pairs cost a second walk, two more codings and 4% more bytes. That pays in a share whose
    * upload takes a second or more.
    */
   private static final long FEWEST_ENTRIES_FOR_EARLY_PAIRS = 40_000_000;
@@ -38,16 +38,26 @@ public final class Sparsifying {
   }
 
   public void upload(RoundSpec spec, int bank) {
+    upload(spec, bank, false);
+  }
+
+  /** {@code isLarge} asks for early pairs whatever the share's size. */
+  public void upload(RoundSpec spec, int bank, boolean isLarge) {
     long entries = Collectives.sum(share.graph().team(), (long) share.graph().entries());
     try {
-      upload(spec, bank, entries >= FEWEST_ENTRIES_FOR_EARLY_PAIRS);
+      sample(spec, bank, isLarge || entries >= FEWEST_ENTRIES_FOR_EARLY_PAIRS);
+
     } finally {
       if (uploading != null) uploading.close();
     }
   }
 
   /** The inner edges are drawn while the classes travel. */
-  private void upload(RoundSpec spec, int bank, boolean withEarlyPairs) {
+  private void sample(RoundSpec spec, int bank, boolean withEarlyPairs) {
+    if (withEarlyPairs) {
+      // The roster keeps the link busy until the first pairs are drawn.
+      uploading();
+    }
     progress.stage(withEarlyPairs ? "local resistances" : "resistances");
     Prepared prepared =
         Sparsifier.prepare(
@@ -62,13 +72,12 @@ public final class Sparsifying {
     sendClasses(aligned, prepared.classes());
     Uploading uploads = uploading();
     Sampling sampling = prepared.begin();
-    uploads.conclude(sampling.finish(receiveClasses(aligned), this::sendAhead));
+    uploads.conclude(sampling.finish(receiveClasses(aligned), uploads::sendEarly, this::sendAhead));
   }
 
   private void sendEarly(List<EdgeList> pairs) {
-    Uploading uploads = uploading();
     progress.stage("early pairs");
-    uploads.sendEarly(pairs);
+    uploading().sendEarly(pairs);
     progress.stage("resistances");
   }
 

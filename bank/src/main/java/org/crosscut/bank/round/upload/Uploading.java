@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Codes and sends a sample as it grows. Each rank sends the parts that it has coded. The header and
- * the roster leave at once. Early pairs, a sample that has yet to be measured, and its repair are
- * each one more layer on the pages. The hub works on them as they come, but sends no label until
- * the index follows.
+ * the roster leave at once. Each draw of early pairs, a sample that has yet to be measured, and its
+ * repair are each one more layer on the pages. The hub works on them as they come, but sends no
+ * label until the index follows.
  */
 final class Uploading implements AutoCloseable {
   private final Post post;
@@ -30,10 +30,10 @@ final class Uploading implements AutoCloseable {
   private final Pages pages;
 
   private int layers;
-  private boolean hasEarlyPairs;
+
   private boolean hasWeights;
 
-  /** The last layer on its way to the gateway, which takes all ranks' and so needs some time. */
+  /** The last layer is coded and sent meanwhile, mostly while the rank waits for the others. */
   private @Nullable Aside<Boolean> sending;
 
   /** Sends what no sample changes. Collective. */
@@ -42,31 +42,30 @@ final class Uploading implements AutoCloseable {
     this.team = post.map().team();
     this.roster = post.map().roster();
     post.tellHub(UploadHeader.TOPIC, header(Map.of())::encode);
-    send(roster.firstPage(), 0, roster.pages());
+    send(roster.firstPage(), 0, roster.pages(), false);
     this.pages = new Pages(post.map());
   }
 
-  /** The pairs all weigh one, whose step is zero. Collective. */
+  /** The pairs all weigh one, whose step is zero. Some may have been sent before. Collective. */
   void sendEarly(List<EdgeList> pairs) {
-    hasEarlyPairs = true;
-    addLayer(pairs);
+    addLayer(pairs, true);
   }
 
   /** Collective. */
   void sendAhead(List<EdgeList> unmeasured) {
     hasWeights = true;
-    addLayer(unmeasured);
+    addLayer(unmeasured, false);
   }
 
   /** Sends what has not gone ahead of the sample that passed, and then its index. Collective. */
   void conclude(Sample sample) {
     if (!hasWeights || sample.repairs() > 0) {
-      addLayer(sample.kept());
+      addLayer(sample.kept(), false);
     }
+    awaitSent();
     byte[] entries =
         Packed.join(
             entries(roster.pages().stream().map(List::of).toList()), entries(pages.layersOfPage()));
-    awaitSent();
     post.tellHub(
         Upload.TOPIC,
         () ->
@@ -87,14 +86,26 @@ final class Uploading implements AutoCloseable {
     }
   }
 
-  private void addLayer(List<EdgeList> edges) {
-    pages.addLayer(edges, hasEarlyPairs && layers == 0);
-    List<byte[]> bodies = pages.layersOfPage().stream().map(List::getLast).toList();
-    int first = roster.count() + pages.first();
+  private void addLayer(List<EdgeList> edges, boolean early) {
 
+    long[][] routed = pages.route(edges);
     int layer = layers++;
     awaitSent();
-    sending = new Aside<>("upload", () -> send(first, layer, bodies));
+    sending = new Aside<>("upload", () -> codeAndSend(routed, layer, early));
+  }
+
+  /** A few pages at a time, so that the link need not wait for the last. */
+  private boolean codeAndSend(long[][] routed, int layer, boolean early) {
+    int count = pages.layersOfPage().size();
+    for (int done = 0; done < count; done += Parallel.threads()) {
+      int first = done;
+      List<byte[]> bodies =
+          Parallel.map(
+              Math.min(Parallel.threads(), count - first),
+              i -> pages.addLayer(first + i, routed, early));
+      send(roster.count() + pages.first() + first, layer, bodies, early);
+    }
+    return true;
   }
 
   private UploadHeader header(Map<String, Double> errors) {
@@ -125,14 +136,12 @@ final class Uploading implements AutoCloseable {
   }
 
   /** One layer of some consecutive parts. */
-  private boolean send(int first, int layer, List<byte[]> bodies) {
+  private void send(int first, int layer, List<byte[]> bodies, boolean early) {
     RoundSpec spec = post.spec();
-    boolean early = hasEarlyPairs && layer == 0;
     for (int i = 0; i < bodies.size(); i++) {
       byte[] part =
           Upload.part(spec.round(), post.bank(), post.cut(), first + i, bodies.get(i), early);
       post.courier().send(spec.hub(), Upload.partTopic(first + i, layer), part);
     }
-    return true;
   }
 }

@@ -57,7 +57,7 @@ class UploadingTest {
   @Test
   void aSampleThatPassesIsSentOnce() {
     assertEquals(Set.of("upload-header", "upload/0"), unread.keySet());
-    List<EdgeList> edges = edgeTo(1);
+    List<EdgeList> edges = edgesTo(1);
     uploading.sendAhead(edges);
     uploading.awaitSent();
     assertEquals(Set.of("upload-header", "upload/0", "upload/1"), unread.keySet());
@@ -91,14 +91,33 @@ class UploadingTest {
   }
 
   @Test
+  void aSecondLayerOfEarlyPairsMayRepeatOrLackTheFirsts() {
+    uploading.sendEarly(edgesTo(1, 5, 7));
+    uploading.sendEarly(edgesTo(3, 5, 9));
+    uploading.sendAhead(edgesTo(1, 2, 3, 5, 7, 9));
+    uploading.conclude(sample(edgesTo(1, 2, 3, 4, 5, 7, 9), 1));
+    assertEquals(
+        List.of(true, true, false, false),
+        List.of(isEarly(1, 0), isEarly(1, 1), isEarly(1, 2), isEarly(1, 3)));
+    assertArrayEquals(new int[] {1, 2, 3, 4, 5, 7, 9}, hubReads().target());
+  }
+
+  @Test
+  void aSampleThatLacksAnEarlyPairIsNotSent() {
+    uploading.sendEarly(edgesTo(1, 5));
+    uploading.sendAhead(edgesTo(1, 2, 6));
+    assertThrows(IllegalArgumentException.class, uploading::awaitSent);
+  }
+
+  @Test
   void aLayerOfAnotherSampleIsRefused() {
-    uploading.sendEarly(edgeTo(1));
+    uploading.sendEarly(edgesTo(1));
     uploading.awaitSent();
     byte[] foreign = unread.get("upload/1");
     unread.clear();
     Uploading other = uploading();
-    other.sendEarly(edgeTo(2));
-    other.conclude(sample(edgeTo(2), 0));
+    other.sendEarly(edgesTo(2));
+    other.conclude(sample(edgesTo(2), 0));
     unread.put("upload/1", foreign);
     assertThrows(FormatException.class, this::hubReads);
   }
@@ -130,9 +149,9 @@ class UploadingTest {
     return new Sample(() -> edges, 0.25, 0, repairs);
   }
 
-  private static List<EdgeList> edgeTo(int row) {
+  private static List<EdgeList> edgesTo(int... rows) {
     EdgeList edges = new EdgeList();
-    edges.add(0, row, 1);
+    Arrays.stream(rows).forEach(row -> edges.add(0, row, 1));
     return List.of(edges);
   }
 

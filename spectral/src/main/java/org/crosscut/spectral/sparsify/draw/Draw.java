@@ -1,8 +1,12 @@
 package org.crosscut.spectral.sparsify.draw;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
@@ -10,6 +14,7 @@ import org.crosscut.spectral.components.Components;
 import org.crosscut.spectral.sparsify.resistance.Resistances;
 import org.crosscut.spectral.sparsify.rows.Strip;
 import org.crosscut.spectral.sparsify.rows.Sweep;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One sample of a share's edges, at their {@link Quanta}.
@@ -35,6 +40,9 @@ public final class Draw {
   /** The forest's edges that reconnect the sample, at their own weights. */
   private List<EdgeList> bridges = List.of();
 
+  /** After an early draw, the inner edges that it may lack: each a row and one of its entries. */
+  private @Nullable List<EdgeList> sinceEarly;
+
   public Draw(Graph share, Resistances resistances, EdgeRates rates, KeptWeights kept, long seed) {
     this.share = share;
     this.resistances = resistances;
@@ -50,19 +58,30 @@ public final class Draw {
    * @param afterEarly whether the pairs of an {@link EarlyDraw} with this seed must be kept
    */
   public void begin(boolean afterEarly) {
-    Twins.copyInPlace(
-        share, quantum, Sweep.map(share, (from, to) -> decideInner(from, to, afterEarly)));
+    List<Decided> runs = Sweep.map(share, (from, to) -> decideInner(from, to, afterEarly));
+    List<EdgeList> raised = new ArrayList<>();
+    runs.forEach(run -> raised.addAll(List.of(run.chosenEarly, run.chosen)));
+    Twins.copyInPlace(share, quantum, raised);
+    if (afterEarly) {
+      sinceEarly = runs.stream().flatMap(run -> Stream.of(run.madeWhole, run.chosen)).toList();
+    }
   }
 
   /**
    * Samples the boundary edges, and mends what chance has done. Collective.
    *
    * @param limit the error that the sample is meant to stay within
+   * @param early after an early draw, is given the pairs that it may lack, before any is mended
    * @return the number of pairs that were sampled by the cross-bank bound
    */
-  public long finish(double limit) {
+  public long finish(double limit, Consumer<List<EdgeList>> early) {
     LongAdder bounded = new LongAdder();
     List<EdgeList> boundary = Sweep.map(share, (from, to) -> decideBoundary(from, to, bounded));
+    if (sinceEarly != null) {
+      List<EdgeList> entries = Stream.concat(sinceEarly.stream(), boundary.stream()).toList();
+      sinceEarly = null;
+      early.accept(Parallel.map(entries.size(), i -> asPairs(entries.get(i))));
+    }
     Twins.copyInPlace(share, quantum, boundary);
     topUp(limit, 1);
     int[] component = Components.of(share.withWeights(quantum));
@@ -85,6 +104,15 @@ public final class Draw {
     topUp(limit, 2 + repairs);
   }
 
+  /** Between slots, and each of weight one. */
+  private EdgeList asPairs(EdgeList entries) {
+    EdgeList pairs = new EdgeList(entries.size());
+    for (int i = 0; i < entries.size(); i++) {
+      pairs.addIf(1, entries.from()[i], share.target()[entries.to()[i]], 1);
+    }
+    return pairs;
+  }
+
   private void topUp(double limit, int draw) {
     kept.tallyAll();
     add(Sweep.map(share, (from, to) -> topUp(from, to, SHORTFALL_IN_LIMITS * limit, draw)));
@@ -94,23 +122,35 @@ public final class Draw {
     kept.tally(Twins.copyInPlace(share, quantum, chosen));
   }
 
-  /** Both ends see for themselves which edges stay whole, so only raised ones are listed. */
-  private EdgeList decideInner(int from, int to, boolean afterEarly) {
+  /**
+   * Rows and entries of inner edges. Both ends see for themselves which edges stay whole.
+   *
+   * @param chosenEarly raised by the early walk
+   * @param chosen raised by the last walk
+   * @param madeWhole light at the early rates, and whole at the last
+   */
+  private record Decided(EdgeList chosenEarly, EdgeList chosen, EdgeList madeWhole) {}
+
+  private Decided decideInner(int from, int to, boolean afterEarly) {
+
     Decider decider = new Decider(from, to);
     EdgeRates.Inner inner = rates.new Inner(decider.strip);
     EarlyDraw early = afterEarly ? new EarlyDraw(share, inner.columns(), seed) : null;
+    Decided decided =
+        new Decided(new EdgeList(afterEarly ? to - from : 0), decider.chosen, new EdgeList());
     Runnable decide =
         () -> {
           inner.write(decider.rate);
           decider.keepHeavy();
           if (early != null) {
-            early.pick(decider::raiseEarly);
+            early.pick((v, place) -> decider.raiseEarly(v, place, decided.chosenEarly));
+            early.listLight(decider.whole, decided.madeWhole);
             early.conditionInPlace(decider.probability);
           }
           decider.raiseLight();
         };
     rates.local().forEachStrip(decider.strip, from, to, false, decide);
-    return decider.chosen;
+    return decided;
   }
 
   /** Lists every kept edge, as the payers have dropped them all. */
@@ -169,9 +209,9 @@ public final class Draw {
     }
 
     /** Raises an early pair, unless it has come to stay whole. */
-    void raiseEarly(int v, int place) {
+    void raiseEarly(int v, int place, EdgeList into) {
       if (whole[place] == 0) {
-        chosen.add(v, strip.first() + place, 1 / rate[place]);
+        into.add(v, strip.first() + place, 1 / rate[place]);
         probability[place] = 0;
       }
     }

@@ -23,6 +23,7 @@ public final class EarlyDraw {
   private final float[] rate;
   private final float[] probability;
   private final float[] whole;
+  private final int[] places;
   private final Walk walk = new Walk();
 
   /** Is given a row and a place in the strip. */
@@ -38,6 +39,7 @@ public final class EarlyDraw {
     this.rate = strip.newFloats();
     this.probability = strip.newFloats();
     this.whole = strip.newFloats();
+    this.places = strip.newInts();
   }
 
   /** Each pair once over the team, between slots. Their weights mean nothing. */
@@ -81,6 +83,20 @@ public final class EarlyDraw {
       for (int i = strip.from(v); (i = walk.next(probability, i, to)) < to; i++) {
         pick.accept(v, i);
       }
+    }
+  }
+
+  /** Lists the entries that have just been walked, and whose mark is positive. */
+  void listLight(float[] mark, EdgeList into) {
+    Hoist.arrays(probability, mark, whole);
+    for (int i = 0, size = strip.size(); i < size; i++) {
+      whole[i] = Math.min(probability[i], mark[i]);
+    }
+    for (int i = 0, count = strip.listPositive(whole, places), v = strip.firstRow();
+        i < count;
+        i++) {
+      v = strip.rowOf(places[i], v);
+      into.add(v, strip.first() + places[i], 1);
     }
   }
 

@@ -211,9 +211,7 @@ public final class KeptWeights {
     EdgeList edges = new EdgeList((share.start()[to] - share.start()[from]) / 4);
     while (strip.next()) {
       strip.read(byEntry, weight);
-      strip.asBits(weight, places);
-      flagKeptInPlace(strip.size(), places);
-      int count = strip.listInPlace(places);
+      int count = strip.listPositive(weight, places);
       edges.makeRoom(count);
       for (int i = 0, v = strip.firstRow(); i < count; i++) {
         v = strip.rowOf(places[i], v);
@@ -224,11 +222,5 @@ public final class KeptWeights {
       }
     }
     return edges;
-  }
-
-  private static void flagKeptInPlace(int size, int[] weight) {
-    for (int i = 0; i < size; i++) {
-      weight[i] = Math.min(weight[i], 1);
-    }
   }
 }

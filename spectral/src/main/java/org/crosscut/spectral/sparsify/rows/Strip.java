@@ -182,6 +182,15 @@ public final class Strip {
     return count;
   }
 
+  /** Lists the places of a column's positive numbers, and returns how many there are. */
+  public int listPositive(float[] column, int[] places) {
+    asBits(column, places);
+    for (int i = 0; i < size; i++) {
+      places[i] = Math.min(Math.max(0, places[i]), 1);
+    }
+    return listInPlace(places);
+  }
+
   /** The row of a place, which is no earlier than {@code row}. */
   public int rowOf(int place, int row) {
     int found = row;
