@@ -38,6 +38,8 @@ record Merged(
     delivery.rosters(decoded::read);
     GhostVertices tickets = decoded.tickets();
     delivery.pages(decoded::read);
+    // Rank 0 names the stage, and may have no page of its own to wait for.
+    var _ = Collectives.sum(team, 0L);
     progress.stage("merge");
     List<StripRows> rows = rows(team, tiling, decoded.edges(tickets));
     int[] firstEntry = new int[rows.size() + 1];
