@@ -40,8 +40,8 @@ final class Jury {
   /** A log that works has taken the refusal by then. */
   private static final long LOGGING_MILLIS = 400;
 
-  /** With no leader nobody listens, so a bank gets all the time that the promise leaves. */
-  private static final long UNWATCHED_OUTAGE_MILLIS = Timing.OUTAGE_MILLIS + 1000;
+  /** With no leader nobody listens, so a bank gets a little more time. */
+  private static final long UNWATCHED_OUTAGE_MILLIS = Timing.OUTAGE_MILLIS + 500;
 
   private record Proposed(Refused refusal, long atMillis) {}
 

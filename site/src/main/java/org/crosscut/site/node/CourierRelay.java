@@ -2,11 +2,13 @@ package org.crosscut.site.node;
 
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.crosscut.net.gateway.AttemptCourier;
 import org.crosscut.net.gateway.Ticket;
 import org.crosscut.net.socket.Threads;
@@ -23,9 +25,9 @@ import org.crosscut.protocol.Json;
  * </pre>
  */
 final class CourierRelay {
-  private static final String SEND = "site.relay-send";
-  private static final String AWAIT = "site.relay-await";
-  private static final String RECEIVE = "site.relay-receive";
+  static final String SEND = "site.relay-send";
+  static final String AWAIT = "site.relay-await";
+  static final String RECEIVE = "site.relay-receive";
 
   /**
    * Sends, and likewise fetches: enough to hide the round trips. Each holds a connection, and a
@@ -34,7 +36,7 @@ final class CourierRelay {
   private static final int AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
 
   private final TeamCalls calls;
-  private final Porters porters;
+  private final Function<Ticket, Optional<byte[]>> porters;
   private final Consumer<Throwable> onFailure;
   private final Semaphore fetches = new Semaphore(AT_ONCE, true);
   private final Arrivals arrivals;
@@ -43,7 +45,11 @@ final class CourierRelay {
   private CompletableFuture<Void> flushed = CompletableFuture.allOf();
 
   /** {@code onFailure} hears why a send failed, since its caller has gone on. */
-  CourierRelay(TeamCalls calls, int seat, Porters porters, Consumer<Throwable> onFailure) {
+  CourierRelay(
+      TeamCalls calls,
+      int seat,
+      Function<Ticket, Optional<byte[]>> porters,
+      Consumer<Throwable> onFailure) {
     this.porters = porters;
     this.calls = calls;
     this.arrivals = new Arrivals(seat, question -> calls.start(AWAIT, "", question));
@@ -115,7 +121,7 @@ final class CourierRelay {
   byte[] fetch(String key, Ticket ticket) {
     fetches.acquireUninterruptibly();
     try {
-      return porters.fetch(ticket).orElseGet(() -> calls.call(RECEIVE, key, TeamCalls.NOTHING));
+      return porters.apply(ticket).orElseGet(() -> calls.call(RECEIVE, key, TeamCalls.NOTHING));
     } finally {
       fetches.release();
     }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -44,7 +45,7 @@ final class Liaison implements Courier {
 
   private final Rpc rpc;
   private final Seat seat;
-  private final Porters porters;
+  private final Function<Ticket, Optional<byte[]>> porters;
   private final Consumer<String> onFailure;
   private final AtomicInteger receiving = new AtomicInteger();
   private final LongAdder sentBytes = new LongAdder();
@@ -98,7 +99,12 @@ final class Liaison implements Courier {
 
   /** {@code onFailure} hears of what goes wrong while the program is not in a call here. */
   Liaison(
-      Rpc rpc, Seat seat, Porters porters, String leader, String desk, Consumer<String> onFailure) {
+      Rpc rpc,
+      Seat seat,
+      Function<Ticket, Optional<byte[]>> porters,
+      String leader,
+      String desk,
+      Consumer<String> onFailure) {
     this.rpc = rpc;
     this.seat = seat;
     this.porters = porters;

@@ -50,7 +50,7 @@ final class RankRun {
         new Liaison(
             node.rpc(),
             seat,
-            new Porters(node),
+            new Porters(node)::fetch,
             leader,
             plan.desk(),
             reason -> giveUp(Kind.ABORTED, reason));
