@@ -29,7 +29,7 @@ import org.crosscut.graph.Graph;
  */
 public final class Refinement {
   /** The cut that a move against all of the evidence must save, in mean degrees. */
-  private static final double PRICE = 4;
+  private static final double PRICE = 6;
 
   /** A cluster of fewer accounts gives up no more for a move with the evidence than this one. */
   private static final double SMALL_CLUSTER_ACCOUNTS = 50;
