@@ -43,6 +43,13 @@ class QualityTest {
             named("small merchants", new Towns(4, 200, 8, 0.05, 1.5).shopping(10, 5, 0.2, SEED)),
             4),
         arguments(named("heavy mixing", new Towns(12, 300, 12, 0.4, 1.5).build(SEED)), 12),
+        arguments(named("small towns", new Towns(10, 40, 8, 0.3, 2).build(12)), 10),
+        arguments(named("loose pairs", new Towns(4, 200, 8, 0.1, 0).build(12)), 8),
+        arguments(
+            named(
+                "chains in noise",
+                Towns.withChains(new Towns(3, 300, 4, 0.5, 0).build(22), 3, 22, 0)),
+            10),
         arguments(named("long chains", Towns.withChains(ten, 5, 600, 0)), 10),
         arguments(named("wide chains", Towns.withChains(five, 120, 19, 3)), 5),
         arguments(named("wide amounts", new Towns(4, 500, 8, 0.15, 3).build(SEED)), 4),

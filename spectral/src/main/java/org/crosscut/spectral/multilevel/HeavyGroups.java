@@ -1,5 +1,8 @@
 package org.crosscut.spectral.multilevel;
 
+import static org.crosscut.spectral.tuning.Tuning.TUNING;
+
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
@@ -44,36 +47,51 @@ final class HeavyGroups {
             wanted, Math.max(all / VERTICES_AN_ALLOWED_EDGE, (long) (MOST_HEAVY_SHARE * edges)));
     HeavyEdges heavy =
         HeavyEdges.gatherLinked(graph, degree, budget, v -> label[v] == Regions.FREE);
-    return labelInPlace(graph, heavy, label, 0, most);
+    return labelInPlace(graph, members(heavy, most, all), label, 0);
   }
 
-  /** The core with at most so many more rings, which are {@link Paths}. Collective. */
+  /** The core with {@link Paths} as rings too: at most so many, new or extended. Collective. */
   static Core withPaths(Graph whole, int[] accounts, float[] degree, Core core, int most) {
     int[] label = core.label().clone();
     Graph graph = Ungrouped.of(whole, accounts);
-    HeavyEdges paths = Paths.of(graph, degree, v -> label[v] == Regions.FREE);
-    int rings = labelInPlace(graph, paths, label, core.rings(), most);
+    long all = Collectives.sum(graph.team(), Indices.sum(accounts));
+    HeavyEdges paths = Paths.of(graph, degree, v -> label[v] != Regions.OUT);
+    int rings = labelInPlace(graph, members(paths, most, all), label, core.rings());
     return Core.of(graph, core.trees(), label, rings);
   }
 
-  /** Numbers the groups from {@code first} on, and returns the next number. */
-  private static int labelInPlace(Graph graph, HeavyEdges heavy, int[] label, int first, int most) {
-    int[] members = Collectives.broadcast(graph.team(), members(heavy, most));
-    int groups = 0;
-    for (int i = 0; i < members.length; i += 2) {
-      int v = members[i] - graph.first();
-      if (v >= 0 && v < graph.owned()) {
-        label[v] = first + members[i + 1];
-      }
-      groups = Math.max(groups, members[i + 1] + 1);
+  /**
+   * A group that meets one of the {@code rings} there are adds its free members to it, and any
+   * other is a new one. Returns the number of rings.
+   */
+  private static int labelInPlace(Graph graph, int[] atRankZero, int[] label, int rings) {
+    int[] members = Collectives.broadcast(graph.team(), atRankZero);
+    int pairs = members.length / 2;
+    int[] own =
+        Indices.where(pairs, i -> graph.partition().owner(members[2 * i]) == graph.team().rank());
+    long[] ring =
+        new long[1 + IntStream.range(0, pairs).map(i -> members[2 * i + 1]).max().orElse(-1)];
+    Arrays.fill(ring, Regions.FREE);
+    for (int i : own) {
+      int group = members[2 * i + 1];
+      ring[group] = Math.max(ring[group], label[members[2 * i] - graph.first()]);
+    }
+    ring = rings == 0 ? ring : Collectives.reduce(graph.team(), ring, Math::max);
+    int count = rings;
+    for (int group = 0; group < ring.length; group++) {
+      ring[group] = ring[group] == Regions.FREE ? count++ : ring[group];
+    }
+    for (int i : own) {
+      int v = members[2 * i] - graph.first();
+      label[v] = label[v] == Regions.FREE ? (int) ring[members[2 * i + 1]] : label[v];
     }
     graph.refresh(label);
-    return first + groups;
+    return count;
   }
 
   /** At rank 0, pairs of a member's global id and its group. */
-  private static int[] members(HeavyEdges heavy, int most) {
-    int[] group = HeavyLinkage.groups(heavy, most);
+  private static int[] members(HeavyEdges heavy, int k, long accounts) {
+    int[] group = HeavyLinkage.groups(heavy, k, TUNING.mostRingCut() * accounts / k);
     return IntStream.range(0, group.length)
         .filter(i -> group[i] >= 0)
         .flatMap(i -> IntStream.of(heavy.ids()[i], group[i]))

@@ -46,14 +46,19 @@ final class HeavyLinkage {
     this.cyclic = new boolean[degree.length];
   }
 
-  /** Each vertex's group, or -1. At most {@code most} groups, numbered by ascending conductance. */
-  static int[] groups(HeavyEdges heavy, int most) {
+  /**
+   * Each vertex's group, or -1. At most {@code most} groups, numbered by ascending conductance.
+   *
+   * @param mostCut in a group's own mean degrees. Where amounts are wide, heavy edges link whole
+   *     communities by chance, and a ring is never split again.
+   */
+  static int[] groups(HeavyEdges heavy, int most, double mostCut) {
     HeavyLinkage linkage = new HeavyLinkage(heavy.edges(), heavy.degree());
     linkage.link(heavy.heaviestFirst());
     for (int round = 0; round < PRUNING_ROUNDS; round++) {
       linkage.prune();
     }
-    return linkage.best(most);
+    return linkage.best(most, mostCut);
   }
 
   private void link(int[] order) {
@@ -120,7 +125,10 @@ final class HeavyLinkage {
     return name >= 0 && name == group[edges.to()[edge]];
   }
 
-  /** Drops members with most of their weight outside, such as a busy account that was paid once. */
+  /**
+   * Drops members with far more weight outside, such as a busy account that was paid once. The end
+   * of a chain has about half, and stays.
+   */
   private void prune() {
     double[] kept = new double[degree.length];
     for (int i = 0; i < edges.size(); i++) {
@@ -129,10 +137,10 @@ final class HeavyLinkage {
         kept[edges.to()[i]] += edges.weight()[i];
       }
     }
-    Arrays.setAll(group, v -> 2 * kept[v] >= degree[v] ? group[v] : -1);
+    Arrays.setAll(group, v -> kept[v] > TUNING.pathShare() * degree[v] ? group[v] : -1);
   }
 
-  private int[] best(int most) {
+  private int[] best(int most, double mostCut) {
     Arrays.fill(members, 0);
     Arrays.fill(inside, 0);
     Arrays.fill(squares, 0);
@@ -148,7 +156,7 @@ final class HeavyLinkage {
         .forEach(i -> addInside(group[edges.from()[i]], edges.weight()[i]));
     int[] chosen =
         IntStream.range(0, degree.length)
-            .filter(this::isRing)
+            .filter(name -> isRing(name) && conductance(name) * members[name] <= mostCut)
             .boxed()
             .sorted(Comparator.comparingDouble(this::conductance))
             .limit(most)

@@ -53,7 +53,10 @@ public record Multilevel(int[] label, int weak, boolean sketched) {
         refined(graph, accounts, core, label, k, seed), draft.verdict().weak(), sketched);
   }
 
-  /** Recuts while that gains and more labels are in doubt than tolerated, and then smooths. */
+  /**
+   * Recuts while that gains and more labels are in doubt than tolerated, and then smooths, unless
+   * those labels are only spare.
+   */
   private static Draft clarified(Drafts drafts, Draft first, double tolerated, long seed) {
     Draft draft = first;
     for (int cut = 0; cut < TUNING.mostRecuts(); cut++) {
@@ -65,7 +68,8 @@ public record Multilevel(int[] label, int weak, boolean sketched) {
         break;
       }
     }
-    return drafts.smoothed(draft, seed);
+    int spare = drafts.k() - draft.communities();
+    return draft.verdict().unclear() - spare > tolerated ? drafts.smoothed(draft, seed) : draft;
   }
 
   private static Core core(Graph graph, int[] accounts, double[] degree, int[] island, int k) {

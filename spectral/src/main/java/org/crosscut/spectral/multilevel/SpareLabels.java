@@ -40,24 +40,35 @@ record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Draft
             .toArray();
     PiecePlan plan =
         PiecePlan.of(Arrays.stream(largestFirst).mapToLong(c -> size[c]).toArray(), inTrees, spare);
-    // With equal amounts no pair is tight. Parts of a map then cut far less, and so do a few pieces
-    // of one community.
-    boolean map = 2 * draft.verdict().adjacent() > size.length;
-    if ((map || spare <= TUNING.fewSpare()) && pairs.worstConductance(spare) > TUNING.loosePair()) {
-      long ringSized = Arrays.stream(size).sum() / k / 4;
-      long large = map ? Arrays.stream(size).filter(members -> members > ringSized).count() : 1;
-      plan = new PiecePlan((int) Math.max(large, plan.communities()), spare);
-    }
     int[] cut = Arrays.copyOf(largestFirst, plan.communities());
+    int labels = plan.labels();
+    if (pairs.worstConductance(spare) > TUNING.loosePair()) {
+      cut = inPlaceOfPairs(draft, size, largestFirst, cut);
+      labels = spare;
+    }
     int[] filled = label;
     ClusterTotals inUse = totals;
     if (cut.length > 0) {
-      filled = withPieces(draft, cut, plan.labels(), seed);
+      filled = withPieces(draft, cut, labels, seed);
       inUse = ClusterTotals.measure(graph, accounts, filled, k);
       pairs = pairs(filled, inUse);
     }
     pairs.labelInPlace(filled, k, unused(inUse));
     return filled;
+  }
+
+  /**
+   * The communities to cut where no pair is tight, as with equal amounts. Parts of a map then cut
+   * far less. So do pieces of any one community, and the smallest that will do loses least.
+   */
+  private int[] inPlaceOfPairs(Draft draft, long[] size, int[] largestFirst, int[] planned) {
+    long mean = Arrays.stream(size).sum() / k;
+    if (2 * draft.verdict().adjacent() > size.length) {
+      return Arrays.stream(largestFirst).filter(c -> size[c] > mean / 4).toArray();
+    }
+    long least = Math.max(mean, 2L * TUNING.fewestAccounts() * (k - size.length + 1));
+    int large = (int) Arrays.stream(size).filter(members -> members >= least).count();
+    return planned.length > 0 || large == 0 ? planned : new int[] {largestFirst[large - 1]};
   }
 
   private int[] withPieces(Draft draft, int[] cut, int labels, long seed) {

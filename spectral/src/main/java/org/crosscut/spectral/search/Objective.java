@@ -25,7 +25,10 @@ final class Objective {
   /** A smaller set owes its retention to one payment, and only some runs would happen on it. */
   private final double fewestAccounts;
 
-  /** The worth of a cluster of the mean size, and of the mean account's retention at the start. */
+  /**
+   * The worth of a cluster of the mean size, and of the mean account's retention at the start. It
+   * is well above that of noise, or cuts through noise would outbid rings.
+   */
   private final double usual;
 
   /** One less the same mean of the retention of money. */
@@ -39,7 +42,8 @@ final class Objective {
     this.usualLoss =
         Arrays.stream(start).mapToDouble(c -> c.size() * (1 - moneyRetention(c))).sum()
             / all.size();
-    this.usual = Math.sqrt(all.size() / goal.k()) * sum / all.size();
+    double least = TUNING.usualOverNoise() * power(goal.noiseRetention());
+    this.usual = Math.sqrt(all.size() / goal.k()) * Math.max(sum / all.size(), least);
   }
 
   double worth(Body body) {

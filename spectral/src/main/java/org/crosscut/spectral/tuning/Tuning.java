@@ -13,6 +13,7 @@ package org.crosscut.spectral.tuning;
  * @param mostInRing accounts
  * @param fewestRingEdges the effective number of edges, below which a group is one payment
  * @param mostRingConductance less one over the ring's accounts
+ * @param mostRingCut its conductance times its accounts, as a share of a mean cluster's accounts
  * @param ringGap a ring takes no edge that is this many times lighter than its own
  * @param pathShare a light edge may be in a ring too, if it has over this share at both ends
  * @param seedsACluster so that a community of a fifth of the mean size expects five
@@ -33,6 +34,7 @@ package org.crosscut.spectral.tuning;
  * @param patience a region waits if its closest neighbour with room is less than this share as
  *     close as a full one
  * @param moneyShare of a cluster's retention; the rest is by votes
+ * @param usualOverNoise a usual cluster is worth at least this many times a cut through noise
  * @param ringWorth a ring's worth in usual clusters, where labels are plenty
  * @param scarceLabels at this k a ring is worth half of that
  * @param tightWorth the same for any other set that cuts nothing
@@ -52,8 +54,7 @@ package org.crosscut.spectral.tuning;
  *     expected to keep
  * @param grainSlack pieces are cut until the grain is within this share of the best
  * @param pairFloor pairs with less than this share of the median community's conductance come last
- * @param fewSpare this many spare labels go to pieces if pairs are loose
- * @param loosePair the conductance from which they are
+ * @param loosePair from this conductance on, spare labels go to pieces instead
  */
 public record Tuning(
     float dampedShare,
@@ -64,6 +65,7 @@ public record Tuning(
     int mostInRing,
     double fewestRingEdges,
     double mostRingConductance,
+    double mostRingCut,
     double ringGap,
     float pathShare,
     int seedsACluster,
@@ -82,6 +84,7 @@ public record Tuning(
     double mostUnevenness,
     double patience,
     double moneyShare,
+    double usualOverNoise,
     double ringWorth,
     double scarceLabels,
     double tightWorth,
@@ -99,7 +102,6 @@ public record Tuning(
     double pieceRetention,
     double grainSlack,
     double pairFloor,
-    int fewSpare,
     double loosePair) {
   public static final Tuning TUNING =
       new Tuning(
@@ -111,6 +113,7 @@ public record Tuning(
           /* mostInRing= */ 128,
           /* fewestRingEdges= */ 3,
           /* mostRingConductance= */ 0.3,
+          /* mostRingCut= */ 0.075,
           /* ringGap= */ 5,
           /* pathShare= */ 0.35f,
           /* seedsACluster= */ 24,
@@ -129,6 +132,7 @@ public record Tuning(
           /* mostUnevenness= */ 3,
           /* patience= */ 0.5,
           /* moneyShare= */ 0.3,
+          /* usualOverNoise= */ 1.5,
           /* ringWorth= */ 0.5,
           /* scarceLabels= */ 10,
           /* tightWorth= */ 0.25,
@@ -137,7 +141,7 @@ public record Tuning(
           /* leastPrice= */ 0.1,
           /* welcomeShare= */ 0.25,
           /* doubtfulShare= */ 0.02,
-          /* blurredShare= */ 0.2,
+          /* blurredShare= */ 0.33,
           /* cellsACluster= */ 8,
           /* mostRecuts= */ 3,
           /* leastRecutGain= */ 0.005,
@@ -146,6 +150,5 @@ public record Tuning(
           /* pieceRetention= */ 0.35,
           /* grainSlack= */ 0.08,
           /* pairFloor= */ 0.33,
-          /* fewSpare= */ 3,
           /* loosePair= */ 0.6);
 }

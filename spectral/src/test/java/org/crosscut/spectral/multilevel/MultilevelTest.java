@@ -205,6 +205,10 @@ class MultilevelTest {
   void lightChainsTakeSpareLabels(int ranks) {
     Planted graph = new Planted(4, 200, 0.1, 0, 20);
     int[][] chains = {join(graph, 0, 200, 15), join(graph, 1, 400, 20), join(graph, 2, 600, 25)};
+    // Each end now has a little under half of its money in the chain.
+    for (int i = 0; i < chains.length; i++) {
+      graph.chain(2, i, chains[i][0]);
+    }
     int[] label = solve(ranks, graph, 7);
     assertRecovered(0.99, graph, label);
     for (int[] chain : chains) {
@@ -352,7 +356,7 @@ class MultilevelTest {
     double[] degree = new double[20];
     Arrays.fill(degree, 210);
     int[] group =
-        HeavyLinkage.groups(new HeavyEdges(IntStream.range(0, 20).toArray(), degree, edges), 10);
+        HeavyLinkage.groups(new HeavyEdges(IntStream.range(0, 20).toArray(), degree, edges), 10, 1);
     assertEquals(10, clusterOf(0, group).length);
     assertArrayEquals(new int[] {0, 1}, Arrays.stream(group).distinct().sorted().toArray());
   }
