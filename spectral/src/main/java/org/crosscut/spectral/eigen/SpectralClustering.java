@@ -26,6 +26,11 @@ public final class SpectralClustering {
    */
   private static final int BLOCK_NODES = 128;
 
+  private static final int FEWEST_BLOCK_NODES = 32;
+
+  /** Beyond 750 nodes the blocks shrink, since one rank solves them all. */
+  private static final int NODES_BY_BLOCK_NODES = 750 * BLOCK_NODES;
+
   /**
    * Pivoting spends a seed on each eigenvector, and so halves a ring that has two low ones. Random
    * starts seldom do, and gain most in the embedding weighted by degree.
@@ -134,7 +139,8 @@ public final class SpectralClustering {
       throw new IllegalArgumentException(
           "needs a whole graph and k from 1 to its " + nodes + " nodes, got k = " + k);
     }
-    return new BlockwiseClustering(graph, cut, volume, StrongBlocks.of(graph, BLOCK_NODES))
+    int blockNodes = Math.clamp(NODES_BY_BLOCK_NODES / nodes, FEWEST_BLOCK_NODES, BLOCK_NODES);
+    return new BlockwiseClustering(graph, cut, volume, StrongBlocks.of(graph, blockNodes))
         .cluster(k);
   }
 

@@ -1,6 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.search.Search;
@@ -42,30 +43,26 @@ record Aggregates(Graph graph, double[] faint, double[] volume, double[] account
    * @param accounts by owned vertex
    */
   static Aggregates of(Graph fine, int[] label, int count, IntToDoubleFunction accounts) {
-    return Contraction.of(
-        fine,
-        label,
-        count,
-        (v, sums) -> sums.addTotal(NodeRow.ACCOUNTS, accounts.applyAsDouble(v)));
+    return Contraction.of(List.of(weighting(fine, accounts)), label, count).getFirst();
   }
 
-  /** The same for single accounts, but with the weights of one row in {@code stride} only. */
-  static Aggregates sampled(Graph fine, int[] label, int count, int stride) {
-    return Contraction.of(
-        fine, label, count, stride, (_, sums) -> sums.addTotal(NodeRow.ACCOUNTS, stride));
+  /** The accounts are by owned vertex. */
+  static Contraction.Layer weighting(Graph fine, IntToDoubleFunction accounts) {
+    return new Contraction.Layer(
+        fine, (v, sums) -> sums.addTotal(NodeRow.ACCOUNTS, accounts.applyAsDouble(v)));
   }
 
   /** The volume on links is left to {@link Contraction}, which adds that of every edge. */
   Aggregates merged(Numbering joins) {
     double[] linked = graph.degrees();
-    return Contraction.of(
-        graph,
-        joins.number(),
-        joins.count(),
+    Contraction.Summand totals =
         (node, sums) -> {
           sums.addTotal(NodeRow.FAINT, faint[node]);
           sums.addTotal(NodeRow.VOLUME, volume[node] - linked[node]);
           sums.addTotal(NodeRow.ACCOUNTS, accounts[node]);
-        });
+        };
+    return Contraction.of(
+            List.of(new Contraction.Layer(graph, totals)), joins.number(), joins.count())
+        .getFirst();
   }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntConsumer;
 import java.util.function.IntToDoubleFunction;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
@@ -30,6 +31,7 @@ final class Ballot {
   private static final int OFFSET = -Regions.FREE;
 
   private static final int WORDS_A_TASK = 64;
+  private static final float ROUNDING_SLACK = 1.01f;
 
   private final Graph graph;
   private final int[] label;
@@ -75,7 +77,7 @@ final class Ballot {
     }
   }
 
-  /** Sets the factor on each open region's votes, which is 1 at first. */
+  /** Sets the factor on each open region's votes, which is 1 at first and never more. */
   void weigh(IntToDoubleFunction factor) {
     for (int region = closed; region < regions; region++) {
       appeal[OFFSET + region] = (float) factor.applyAsDouble(region);
@@ -202,6 +204,9 @@ final class Ballot {
     private final Neighbours neighbours = new Neighbours(graph);
     private int stamp;
 
+    /** Whether {@link #staysFirm} is worth trying. It changes no outcome. */
+    private boolean manyAreFirm;
+
     /** Returns those of one word's voters that would move. */
     long count(int word, long voters, long hash) {
       if (voters == 0) {
@@ -222,6 +227,11 @@ final class Ballot {
       for (long bits = voters; bits != 0; bits &= bits - 1) {
         int v = first + Long.numberOfTrailingZeros(bits);
         int to = from + graph.start()[v + 1] - graph.start()[v];
+        if (manyAreFirm && staysFirm(v, heard, from, to)) {
+          firm |= 1L << v;
+          from = to;
+          continue;
+        }
         int outcome = vote(v, heard, from, to, (int) Long.rotateLeft(hash, v));
         from = to;
         int differs = choice[v] == label[v] ? 0 : 1;
@@ -231,8 +241,30 @@ final class Ballot {
         firm |= (long) (outcome & ~differs) << v;
       }
       unsettled[word] &= ~firm;
+      manyAreFirm = 2 * Long.bitCount(firm) > Long.bitCount(voters);
       change[OFFSET + regions] += Long.bitCount(moves);
       return moves;
+    }
+
+    /**
+     * Whether the voter's own region is sure to win with a firm share. A tally would be slowest
+     * just then, as each vote would wait for the sum before it to be stored.
+     */
+    private boolean staysFirm(int v, int[] heard, int from, int to) {
+      float[] weight = neighbours.weights();
+      Hoist.arrays(heard, weight);
+      int region = label[v];
+      float all = 0;
+      float own = 0;
+      for (int e = from; e < to; e++) {
+        int differs = heard[e] ^ region;
+        all += weight[e];
+        own +=
+            Float.intBitsToFloat(
+                Float.floatToRawIntBits(weight[e]) & ~((differs | -differs) >> 31));
+      }
+      return own >= TUNING.firmShare() * all
+          && own * appeal[OFFSET + region] > ROUNDING_SLACK * (all - own);
     }
 
     /**
@@ -244,15 +276,19 @@ final class Ballot {
         Arrays.fill(votes, 0);
       }
       float[] weight = neighbours.weights();
+      long[] tally = votes;
+      float[] factor = appeal;
+      int own = stamp;
+      Hoist.arrays(heard, weight, tally, factor);
       float all = 0;
       long best = 0;
       for (int e = from; e < to; e++) {
         int region = OFFSET + heard[e];
         float vote = weight[e];
-        float sum = votesFor(region) + vote;
-        votes[region] = above(sum, stamp);
+        float sum = current(tally[region], own) + vote;
+        tally[region] = above(sum, own);
         all += vote;
-        long behind = above(sum * appeal[region], region ^ hash) - best;
+        long behind = above(sum * factor[region], region ^ hash) - best;
         best += behind & ~(behind >> 63);
       }
       if (best >>> Integer.SIZE == 0) {
@@ -266,11 +302,15 @@ final class Ballot {
       return won >= TUNING.firmShare() * all ? 1 : 0;
     }
 
-    /** Zero if they are another voter's, without a branch that would be a guess. */
     private float votesFor(int region) {
-      int stale = (int) votes[region] ^ stamp;
-      return Float.intBitsToFloat((int) (votes[region] >>> 32) & ~((stale | -stale) >> 31));
+      return current(votes[region], stamp);
     }
+  }
+
+  /** The votes, or zero if they are another voter's, without a branch that would be a guess. */
+  private static float current(long stamped, int stamp) {
+    int stale = (int) stamped ^ stamp;
+    return Float.intBitsToFloat((int) (stamped >>> 32) & ~((stale | -stale) >> 31));
   }
 
   private static long above(float value, int low) {

@@ -10,7 +10,6 @@ import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
-import org.crosscut.spectral.refine.Neighbours;
 import org.crosscut.spectral.refine.Tally;
 
 /**
@@ -24,7 +23,7 @@ import org.crosscut.spectral.refine.Tally;
 final class Contraction {
   private static final int FEWEST_LINKS_A_NODE = 24;
 
-  /** Up to this many nodes keep all their links. Beyond, a node's number falls with the square. */
+  /** Up to this many nodes keep all their links. Beyond, a node's number falls with the cube. */
   private static final double MOST_COMPLETE_NODES = 750;
 
   /**
@@ -40,45 +39,65 @@ final class Contraction {
     void add(int vertex, NodeRow sums);
   }
 
+  /** One set of weights on the fine graph's edges, with what its vertices add. */
+  record Layer(Graph fine, Summand summand) {}
+
+  /** Writes a node's row in each layer, or none. */
   private interface RowMaker {
-    void make(int node, NodeRow sums, Neighbours scratch, LongArrayList rows);
+    void make(int node, NodeRow[] sums, Borders scratch, LongArrayList rows);
   }
 
+  private final List<Layer> layers;
   private final Graph fine;
+  private final int[] label;
   private final int count;
   private final int mostLinks;
   private final Tally.Pool tallies;
 
-  private Contraction(Graph fine, int count) {
-    this.fine = fine;
+  private Contraction(List<Layer> layers, int[] label, int count, int mostLinks) {
+    this.layers = layers;
+    this.fine = layers.getFirst().fine;
+    this.label = label;
     this.count = count;
-    double excess = Math.max(1, count / MOST_COMPLETE_NODES);
-    this.mostLinks = (int) Math.max(FEWEST_LINKS_A_NODE, MOST_COMPLETE_NODES / (excess * excess));
+    this.mostLinks = mostLinks;
     this.tallies = new Tally.Pool(count);
   }
 
   /**
-   * At rank 0, a node for each label below {@code count}; elsewhere, no nodes. Collective.
+   * For each layer: at rank 0, a node for each label below {@code count}; elsewhere, no nodes.
+   * Collective.
    *
    * @param label by slot; vertices with any other are left out, but edges to those with a higher
    *     one count as cut
    */
-  static Aggregates of(Graph fine, int[] label, int count, Summand summand) {
-    return of(fine, label, count, 1, summand);
+  static List<Aggregates> of(List<Layer> layers, int[] label, int count) {
+    double excess = Math.max(1, count / MOST_COMPLETE_NODES);
+    double links = Math.max(FEWEST_LINKS_A_NODE, MOST_COMPLETE_NODES / (excess * excess * excess));
+    return new Contraction(layers, label, count, (int) links).sum(1);
   }
 
-  /** The same from every {@code stride}-th row. */
-  static Aggregates of(Graph fine, int[] label, int count, int stride, Summand summand) {
-    Contraction contraction = new Contraction(fine, count);
+  /** The same from one row in {@code stride}, and with few links however few the nodes. */
+  static Aggregates rough(Layer layer, int[] label, int count, int stride) {
+    return new Contraction(List.of(layer), label, count, FEWEST_LINKS_A_NODE)
+        .sum(stride)
+        .getFirst();
+  }
+
+  private List<Aggregates> sum(int stride) {
     Team team = fine.team();
-    long[] rows = contraction.ownRows(label, stride, summand);
-    if (team.size() > 1) {
-      rows = Collectives.gather(team, contraction.wholeRows(team, rows));
-    }
-    return assemble(rows, team.rank() == 0 ? count : 0);
+    long[] own = ownRows(stride);
+    long[] rows = team.size() == 1 ? own : Collectives.gather(team, wholeRows(team, own));
+    int[] starts = starts(rows);
+    return Parallel.map(
+        layers.size(),
+        layer ->
+            assemble(
+                rows,
+                Vertices.map(starts.length / layers.size(), i -> starts[i * layers.size() + layer]),
+                team.rank() == 0 ? count : 0));
   }
 
-  private long[] ownRows(int[] label, int stride, Summand summand) {
+  private long[] ownRows(int stride) {
     Members members = Members.of(label, fine.owned(), count, stride);
     long[] here = new long[count];
     Arrays.setAll(here, members::size);
@@ -86,18 +105,21 @@ final class Contraction {
     return rows(
         0,
         count,
-        (node, sums, neighbours, rows) -> {
+        (node, sums, borders, rows) -> {
           for (int at = members.start()[node]; at < members.start()[node + 1]; at += ROWS_A_BATCH) {
             int end = Math.min(at + ROWS_A_BATCH, members.start()[node + 1]);
-            neighbours.addRows(members.index(), at, end);
-            for (int i = at; i < end; i++) {
-              summand.add(members.index()[i], sums);
+            borders.read(node, members.index(), at, end);
+            for (int layer = 0; layer < sums.length; layer++) {
+              Summand summand = layers.get(layer).summand;
+              for (int i = at; i < end; i++) {
+                summand.add(members.index()[i], sums[layer]);
+              }
+              borders.addTo(sums[layer], layers.get(layer).fine.weight());
             }
-            sums.addTotal(NodeRow.VOLUME, sums.addEdges(neighbours, label, count));
           }
-          if (members.size(node) > 0) {
+          for (int layer = 0; members.size(node) > 0 && layer < sums.length; layer++) {
             double share = Math.min(1, (double) FULL_ROWS_A_NODE * members.size(node) / size[node]);
-            sums.moveTo(rows, node, (int) Math.ceil(share * mostLinks));
+            sums[layer].moveTo(rows, node, (int) Math.ceil(share * mostLinks));
           }
         });
   }
@@ -123,9 +145,12 @@ final class Contraction {
         ranges.first(team.rank() + 1),
         (node, sums, _, rows) -> {
           for (int at = byNode.start()[node]; at < byNode.start()[node + 1]; at++) {
-            sums.addRow(parts, starts[byNode.index()[at]]);
+            int row = byNode.index()[at];
+            sums[row % sums.length].addRow(parts, starts[row]);
           }
-          sums.moveTo(rows, node, mostLinks);
+          for (NodeRow layer : sums) {
+            layer.moveTo(rows, node, mostLinks);
+          }
         });
   }
 
@@ -137,12 +162,13 @@ final class Contraction {
             grain,
             (first, end) -> {
               LongArrayList rows = new LongArrayList();
-              Neighbours scratch = new Neighbours(fine);
-              try (NodeRow sums = new NodeRow(tallies)) {
-                for (int node = from + first; node < from + end; node++) {
-                  maker.make(node, sums, scratch, rows);
-                }
+              Borders scratch = new Borders(fine, label);
+              NodeRow[] sums = new NodeRow[layers.size()];
+              Arrays.setAll(sums, _ -> new NodeRow(tallies, count));
+              for (int node = from + first; node < from + end; node++) {
+                maker.make(node, sums, scratch, rows);
               }
+              Arrays.stream(sums).forEach(NodeRow::close);
               return rows;
             }));
   }
@@ -166,11 +192,10 @@ final class Contraction {
   }
 
   /** A link that only one end kept is given back to the other, out of its faint weight. */
-  private static Aggregates assemble(long[] rows, int count) {
+  private static Aggregates assemble(long[] rows, int[] starts, int count) {
     double[][] totals = new double[NodeRow.TOTALS][count];
     double[] kept = new double[count];
     int[] rowOf = new int[count];
-    int[] starts = starts(rows);
     for (int row : starts) {
       rowOf[NodeRow.node(rows, row)] = row;
     }

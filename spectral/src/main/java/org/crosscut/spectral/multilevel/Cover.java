@@ -71,13 +71,16 @@ final class Cover {
 
   /** Takes note that the caller has given owned vertices any labels below {@code count}. */
   void adopt(int count) {
-    long[] own = new long[count];
-    for (int v = 0; v < graph.owned(); v++) {
-      if (label[v] >= closed) {
-        own[label[v]]++;
-      }
-    }
-    size = Collectives.sum(graph.team(), own);
+    Parallel.RangeSums members =
+        (from, to, into) -> {
+          for (int v = from; v < to; v++) {
+            if (label[v] >= closed) {
+              into[label[v]]++;
+            }
+          }
+        };
+    double[] own = Parallel.sums(graph.owned(), GRAIN << 2, count, members);
+    size = Collectives.sum(graph.team(), Arrays.stream(own).mapToLong(Math::round).toArray());
     graph.refresh(label);
   }
 

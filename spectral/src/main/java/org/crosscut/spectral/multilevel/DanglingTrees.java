@@ -60,7 +60,7 @@ final class DanglingTrees {
 
   /** A copy of the labels by slot, with each tree in that of the vertex it hangs on. Collective. */
   int[] inherit(int[] coreLabel) {
-    int[] label = Vertices.map(coreLabel.length, slot -> coreLabel[slot]);
+    int[] label = coreLabel.clone();
     // Pointer jumping: a negative entry names an ancestor, and each step doubles its distance.
     int[] waiting = peeled;
     for (int v : waiting) {

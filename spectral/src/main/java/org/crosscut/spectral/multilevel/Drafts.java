@@ -3,6 +3,7 @@ package org.crosscut.spectral.multilevel;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
@@ -123,8 +124,15 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     Team team = graph.team();
     int[] node = core.trees().inherit(label);
     IntToDoubleFunction size = v -> accounts[v] * votes.weightOfAccounts(v);
-    Aggregates byVotes = Aggregates.of(votes.graph(), node, regions.count(), size);
-    Aggregates byMoney = Aggregates.of(graph, node, regions.count(), v -> accounts[v]);
+    List<Aggregates> layers =
+        Contraction.of(
+            List.of(
+                Aggregates.weighting(votes.graph(), size),
+                Aggregates.weighting(graph, v -> accounts[v])),
+            node,
+            regions.count());
+    Aggregates byVotes = layers.getFirst();
+    Aggregates byMoney = layers.getLast();
     Search.Found found =
         team.rank() > 0
             ? Search.Found.ELSEWHERE

@@ -2,7 +2,6 @@ package org.crosscut.spectral.multilevel;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import org.crosscut.spectral.refine.Neighbours;
 import org.crosscut.spectral.refine.Tally;
 
 /**
@@ -24,11 +23,13 @@ final class NodeRow implements AutoCloseable {
   /** The bins below the heaviest link's that are told apart: a factor of 65,536. */
   private static final int BINS = 64;
 
+  private final int nodes;
   private final Tally weights;
   private final double[] totals = new double[TOTALS];
   private final int[] linksInBin = new int[BINS];
 
-  NodeRow(Tally.Pool tallies) {
+  NodeRow(Tally.Pool tallies, int nodes) {
+    this.nodes = nodes;
     this.weights = tallies.take();
   }
 
@@ -69,25 +70,13 @@ final class NodeRow implements AutoCloseable {
     totals[which] += amount;
   }
 
-  /**
-   * Adds the edges to those neighbours that have a label, clears them, and returns the weight
-   * added. A label that is no node makes an edge faint.
-   */
-  double addEdges(Neighbours neighbours, int[] label, int nodes) {
-    int[] other = neighbours.lookUp(label);
-    float[] weight = neighbours.weights();
-    double volume = 0;
-    for (int at = 0; at < neighbours.size(); at++) {
-      if (other[at] >= nodes) {
-        totals[FAINT] += weight[at];
-        volume += weight[at];
-      } else if (other[at] >= 0) {
-        weights.add(other[at], weight[at]);
-        volume += weight[at];
-      }
+  /** A label that is no node makes the link faint. */
+  void addLink(int other, float weight) {
+    if (other < nodes) {
+      weights.add(other, weight);
+    } else {
+      totals[FAINT] += weight;
     }
-    neighbours.clear();
-    return volume;
   }
 
   void addRow(long[] rows, int row) {
@@ -103,11 +92,11 @@ final class NodeRow implements AutoCloseable {
   void moveTo(LongArrayList rows, int node, int mostLinks) {
     int heaviest = 0;
     for (int place = 0; place < weights.size(); place++) {
-      heaviest = Math.max(heaviest, weights.label(place) == node ? 0 : bin(place));
+      heaviest = Math.max(heaviest, bin(place));
     }
     Arrays.fill(linksInBin, 0);
     for (int place = 0; place < weights.size(); place++) {
-      linksInBin[depth(place, heaviest)] += weights.label(place) == node ? 0 : 1;
+      linksInBin[depth(place, heaviest)]++;
     }
     int lastDepth = 0;
     int roomInLast = mostLinks;
@@ -119,9 +108,9 @@ final class NodeRow implements AutoCloseable {
     for (int place = 0; place < weights.size(); place++) {
       int other = weights.label(place);
       int depth = depth(place, heaviest);
-      if (other != node && (depth < lastDepth || (depth == lastDepth && roomInLast-- > 0))) {
+      if (depth < lastDepth || (depth == lastDepth && roomInLast-- > 0)) {
         rows.add((long) other << 32 | Float.floatToRawIntBits((float) weights.sum(other)));
-      } else if (other != node) {
+      } else {
         totals[FAINT] += weights.sum(other);
       }
     }

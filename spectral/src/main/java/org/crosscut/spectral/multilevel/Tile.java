@@ -99,8 +99,9 @@ record Tile(Graph graph, EdgeList heldOut, int[] label, int atHome, int offered)
     Cover cover = new Cover(graph, label, 0, cluster, seed);
     cover.adopt(patches);
     int k = (int) Math.ceil(atHome / cluster);
+    int stride = Math.max(1, patchSize / ROWS_A_PATCH);
     Aggregates nodes =
-        Aggregates.sampled(graph, label, patches, Math.max(1, patchSize / ROWS_A_PATCH));
+        Contraction.rough(Aggregates.weighting(graph, _ -> stride), label, patches, stride);
     cover.renumber(Merging.toAbout(nodes, 0, TUNING.nodesACluster() * k, k + k / 4).number());
     cover.voteInOrder(TUNING.purifyingSweeps(), CALM_SHARE * atHome);
     cover.dropEmpty();

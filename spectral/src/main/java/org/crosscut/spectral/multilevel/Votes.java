@@ -3,6 +3,7 @@ package org.crosscut.spectral.multilevel;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
@@ -70,37 +71,94 @@ record Votes(Graph graph, int[] kind, boolean[] inChain, double noiseRetention) 
             TUNING.processorInMeanDegrees()
                 * Collectives.sum(graph.team(), graph.entries())
                 / vertices);
-    int owned = graph.owned();
-    int[] kind =
-        Vertices.map(
-            graph.slots(), v -> v < owned ? kind(start[v + 1] - start[v], accounts[v], most) : 0);
+    int[] kind = new int[graph.slots()];
+    Parallel.forRange(
+        graph.owned(),
+        GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            kind[v] = kind(start[v + 1] - start[v], accounts[v], most);
+          }
+        });
     int[] odd = Indices.where(graph.owned(), v -> kind[v] > 0);
     graph.refreshChanged(kind, Arrays.stream(odd)::forEach);
     boolean[] inChain = new boolean[graph.owned()];
+    long[] processors = processorsAsBits(kind);
     Parallel.RangeSums quiet =
         (from, to, sums) -> {
+          quietProcessors(graph, from, to, kind, processors, most, vote);
           for (int v = from; v < to; v++) {
-            double sum = 0;
-            double squares = 0;
-            for (int e = start[v]; e < start[v + 1]; e++) {
-              int theirs = kind[graph.target()[e]];
-              int busier = Math.max(kind[v], theirs);
-              if (busier > LINK) {
-                vote[e] *= (float) (most / busier * most / busier);
-              } else if (kind[v] == LINK && theirs == LINK) {
-                vote[e] *= TUNING.chainShare();
-                inChain[v] = true;
-              }
-              sum += vote[e];
-              squares += (double) vote[e] * vote[e];
-            }
-            sums[0] += sum;
-            sums[1] += sum > 0 ? squares / sum : 0;
+            inChain[v] = kind[v] == LINK && quietChain(graph, v, kind, vote);
           }
+          addSquares(start, from, to, vote, sums);
         };
     double[] sums = Collectives.sum(graph.team(), Parallel.sums(graph.owned(), GRAIN, 2, quiet));
     double spectralEdge = Math.min(1, 2 * Math.sqrt(sums[1] / sums[0]));
     return new Votes(graph.withWeights(vote), kind, inChain, BISECTION_SHARE * spectralEdge);
+  }
+
+  /** By slot. Unlike the kinds, these fit the cache. */
+  private static long[] processorsAsBits(int[] kind) {
+    long[] bits = new long[Math.ceilDiv(kind.length, Long.SIZE)];
+    Parallel.forRange(
+        kind.length,
+        GRAIN << 4,
+        (from, to) -> {
+          for (int slot = from; slot < to; slot++) {
+            if (kind[slot] > LINK) {
+              bits[slot / Long.SIZE] |= 1L << slot;
+            }
+          }
+        });
+    return bits;
+  }
+
+  private static void quietProcessors(
+      Graph graph, int from, int to, int[] kind, long[] processors, double most, float[] vote) {
+    int[] start = graph.start();
+    int[] target = graph.target();
+    Hoist.arrays(target, processors);
+    for (int v = from; v < to; ) {
+      // Most rows are no processor's, and are read in one flat loop.
+      int own = kind[v];
+      int first = start[v++];
+      while (own <= LINK && v < to && kind[v] <= LINK) {
+        v++;
+      }
+      for (int e = first, end = start[v]; e < end; e++) {
+        if (own > LINK || (processors[target[e] >>> 6] & 1L << target[e]) != 0) {
+          int busier = Math.max(own, kind[target[e]]);
+          vote[e] *= (float) (most / busier * most / busier);
+        }
+      }
+    }
+  }
+
+  /** Returns whether the link has another for a neighbour. */
+  private static boolean quietChain(Graph graph, int link, int[] kind, float[] vote) {
+    boolean any = false;
+    for (int e = graph.start()[link]; e < graph.start()[link + 1]; e++) {
+      if (kind[graph.target()[e]] == LINK) {
+        vote[e] *= TUNING.chainShare();
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  /** Adds up the rows' votes, and for each row their squares over their sum. */
+  private static void addSquares(int[] start, int from, int to, float[] vote, double[] sums) {
+    Hoist.arrays(start, vote);
+    for (int v = from; v < to; v++) {
+      double sum = 0;
+      double squares = 0;
+      for (int e = start[v], end = start[v + 1]; e < end; e++) {
+        sum += vote[e];
+        squares += (double) vote[e] * vote[e];
+      }
+      sums[0] += sum;
+      sums[1] += sum > 0 ? squares / sum : 0;
+    }
   }
 
   boolean isProcessor(int slot) {
@@ -137,30 +195,33 @@ record Votes(Graph graph, int[] kind, boolean[] inChain, double noiseRetention) 
   }
 
   private static float[] damped(Graph graph, float[] degree) {
+    float[] vote = new float[graph.entries()];
+    Parallel.forRange(graph.owned(), GRAIN >> 4, (from, to) -> damp(graph, degree, from, to, vote));
+    return vote;
+  }
+
+  private static void damp(Graph graph, float[] degree, int from, int to, float[] vote) {
     int[] start = graph.start();
     int[] target = graph.target();
     float[] weight = graph.weight();
-    float[] vote = new float[graph.entries()];
-    Parallel.forRange(
-        graph.owned(),
-        GRAIN >> 4,
-        (from, to) -> {
-          // A flat loop first, for the reason given in Neighbours.
-          for (int e = start[from]; e < start[to]; e++) {
-            vote[e] = degree[target[e]];
-          }
-          for (int v = from; v < to; v++) {
-            for (int e = start[v]; e < start[v + 1]; e++) {
-              vote[e] = Math.min(degree[v], vote[e]);
-            }
-          }
-          for (int e = start[from]; e < start[to]; e++) {
-            float limit =
-                Math.max(
-                    TUNING.dampedShare() * (vote[e] - weight[e]), weight[e] / TUNING.mostDamping());
-            vote[e] = (float) Math.sqrt(Math.min(weight[e], limit));
-          }
-        });
-    return vote;
+    Hoist.arrays(start, target, weight, degree, vote);
+    int first = start[from];
+    int end = start[to];
+    // A flat loop first, for the reason given in Neighbours.
+    for (int e = first; e < end; e++) {
+      vote[e] = degree[target[e]];
+    }
+    for (int v = from; v < to; v++) {
+      float own = degree[v];
+      for (int e = start[v], last = start[v + 1]; e < last; e++) {
+        vote[e] = Math.min(own, vote[e]);
+      }
+    }
+    float share = TUNING.dampedShare();
+    float mostDamping = TUNING.mostDamping();
+    for (int e = first; e < end; e++) {
+      float limit = Math.max(share * (vote[e] - weight[e]), weight[e] / mostDamping);
+      vote[e] = (float) Math.sqrt(Math.min(weight[e], limit));
+    }
   }
 }
