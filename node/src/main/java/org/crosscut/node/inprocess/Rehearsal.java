@@ -18,15 +18,18 @@ import org.crosscut.protocol.RoundSpec;
  * A small round on made-up payments, which has a node compile its code before a real round needs
  * it. A first round otherwise costs several times a later one.
  *
- * <p>A first and a later round each run once, with no parallel loops, since threads in code that is
- * still being profiled fight over its counters. Then only one kind of site's part is repeated,
- * against the messages that it got.
+ * <p>For a node that computes alone, a first and a later round each run once, with no parallel
+ * loops, since threads in code that is still being profiled fight over its counters. Then only one
+ * kind of site's part is repeated, against the messages that it got. A team takes other paths, so
+ * its nodes run several nights in teams.
  *
  * @param hub whether that part is the hub's or a bank's
  * @param team whether real rounds are shared among several nodes
  */
 public record Rehearsal(boolean hub, boolean team) {
   private static final List<String> BANKS = List.of("a", "b", "c");
+  private static final int TEAM_RANKS = 3;
+  private static final int TEAM_ROUNDS = 6;
 
   /** Replaces, and then deletes, the scratch folder. An interruption ends it early. */
   public void run(Path scratch) {
@@ -57,15 +60,31 @@ public record Rehearsal(boolean hub, boolean team) {
     MadeUpPayments.fill(ledgers, BANKS, communities);
     List<Snapshot> snapshots = ledgers.stream().map(LocalLedger::cut).toList();
     int k = communities + MadeUpPayments.RINGS;
+    if (team) {
+      Parallel.alone(() -> rehearseInTeams(k, snapshots));
+    } else {
+      rehearseAlone(k, snapshots);
+    }
+  }
+
+  private static void rehearseInTeams(int k, List<Snapshot> snapshots) {
+    InProcessRound.Result last = inTeams(round(1, k, snapshots));
+    for (int night = 2; night <= TEAM_ROUNDS; night++) {
+      last = inTeams(round(night, k, snapshots).after(last));
+    }
+  }
+
+  private static InProcessRound.Result inTeams(InProcessRound round) {
+    return round.calledLarge().attempt(new Switchboard(), _ -> TEAM_RANKS);
+  }
+
+  private void rehearseAlone(int k, List<Snapshot> snapshots) {
     InProcessRound first = round(1, k, snapshots);
     InProcessRound later = round(2, k, snapshots);
     Switchboard firstLinks = new Switchboard();
     Switchboard laterLinks = new Switchboard();
     Parallel.alone(
         () -> later.after(first.attempt(firstLinks, _ -> 1)).attempt(laterLinks, _ -> 1));
-    if (team) {
-      round(3, k, snapshots).calledLarge().attempt(new Switchboard(), _ -> 2);
-    }
     for (int bank = 0; bank < BANKS.size(); bank++) {
       int site = hub ? BANKS.size() : bank;
       first.replay(site, firstLinks);
