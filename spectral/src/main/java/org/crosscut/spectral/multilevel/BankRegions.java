@@ -4,6 +4,7 @@ import static org.crosscut.spectral.multilevel.Regions.FREE;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.rings.HeavyEdges;
@@ -36,7 +37,7 @@ public final class BankRegions {
     Graph votes = Votes.of(share, Votes.sharedDegrees(share, share.degrees()), ones, k).graph();
     Regions regions = new Regions(votes, label, 0, vertices, k, seed);
     regions.grow(Math.min(MOST_SEED_SHARE, (double) TUNING.seedsACluster() * k / vertices));
-    regions.merge(label, ones);
+    regions.merge(UnaryOperator.identity(), ones, TUNING.spareNodes());
     regions.purify();
     return withoutSmall(votes, label, regions.count(), isOwn, least, seed);
   }

@@ -87,7 +87,7 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     Regions regions = new Regions(votes.graph(), label, core.rings(), core.free(), k, seed);
     growth.accept(regions);
     progress.stage("aggregates");
-    regions.merge(core.trees().inherit(label), accounts);
+    regions.merge(core.trees()::inherit, accounts, TUNING.spareNodes());
     progress.stage("purify");
     regions.purify();
     // A chain is too quiet to be voted out of a region, and would follow it to any cluster.
@@ -109,7 +109,7 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     Regions regions =
         new Regions(votes.within(community), label, part.rings(), part.free(), parts, seed);
     regions.grow();
-    regions.merge(core.trees().inherit(label), accounts);
+    regions.merge(core.trees()::inherit, accounts, TUNING.spareNodes());
     long[] own = new long[regions.count()];
     for (int v = 0; v < graph.owned(); v++) {
       if (label[v] >= 0) {

@@ -5,6 +5,7 @@ import static org.crosscut.spectral.tuning.Tuning.TUNING;
 import java.util.BitSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
@@ -167,13 +168,14 @@ final class Regions {
   /**
    * Joins the regions until a few for each cluster are left; see {@link Merging}.
    *
-   * @param region by slot: the labels, and perhaps regions for vertices that take no part in voting
+   * @param widen makes the labels by slot that count, with any vertices that take no part in voting
    * @param accounts by owned vertex
+   * @param spare so many more are left
    */
-  void merge(int[] region, int[] accounts) {
-    int target = TUNING.nodesACluster() * k + TUNING.spareNodes();
+  void merge(UnaryOperator<int[]> widen, int[] accounts, int spare) {
+    int target = TUNING.nodesACluster() * k + spare;
     if (Merging.isNeeded(count(), target)) {
-      Aggregates nodes = Aggregates.of(graph, region, count(), v -> accounts[v]);
+      Aggregates nodes = Aggregates.of(graph, widen.apply(label), count(), v -> accounts[v]);
       int[] number =
           graph.team().rank() == 0
               ? Merging.toAbout(nodes, closed, target, k + k / 4).number()
