@@ -1,5 +1,6 @@
 package org.crosscut.graph;
 
+import org.crosscut.base.Hoist;
 import java.util.Arrays;
 import org.crosscut.base.Counts;
 
@@ -79,6 +80,7 @@ final class BucketSorter {
 
   private int[] rowStarts(int from, int to, int rows) {
     int[] starts = new int[rows];
+    Hoist.arrays(starts, row);
     for (int e = from; e < to; e++) {
       starts[row[e]]++;
     }
@@ -86,20 +88,20 @@ final class BucketSorter {
     return starts;
   }
 
-  private long key(int e) {
-    return (long) target[e] << Integer.SIZE
-        | Integer.toUnsignedLong(Float.floatToRawIntBits(weight[e]));
+  private static long key(int target, float weight) {
+    return (long) target << Integer.SIZE | Integer.toUnsignedLong(Float.floatToRawIntBits(weight));
   }
 
   private void copy(int from, int count) {
     System.arraycopy(row, from, rowsByCell, 0, count);
     for (int i = 0; i < count; i++) {
-      keysByCell[i] = key(from + i);
+      keysByCell[i] = key(target[from + i], weight[from + i]);
     }
   }
 
   private void findCells(int from, int count, int middle) {
     Arrays.fill(nextOfCell, 0);
+    Hoist.arrays(target, cells, nextOfCell);
     for (int i = 0; i < count; i++) {
       int span = target[from + i] - middle;
       int below = span >> 31;
@@ -111,14 +113,17 @@ final class BucketSorter {
   }
 
   private void dealToCells(int from, int count) {
+    Hoist.arrays(target, weight, row);
+    Hoist.arrays(cells, nextOfCell, keysByCell, rowsByCell);
     for (int i = 0; i < count; i++) {
       int place = nextOfCell[cells[i]]++;
-      keysByCell[place] = key(from + i);
+      keysByCell[place] = key(target[from + i], weight[from + i]);
       rowsByCell[place] = row[from + i];
     }
   }
 
   private void dealToRows(int count, int[] next) {
+    Hoist.arrays(keys, next, rowsByCell, keysByCell);
     for (int i = 0; i < count; i++) {
       keys[next[rowsByCell[i]]++] = keysByCell[i];
     }
@@ -141,6 +146,7 @@ final class BucketSorter {
   private int writeRow(int begin, int end, int firstOut) {
     int out = firstOut;
     double sum = 0;
+    Hoist.arrays(keys, target, weight);
     for (int i = begin, last = -1; i < end; i++) {
       int neighbour = (int) (keys[i] >>> Integer.SIZE);
       float its = Float.intBitsToFloat((int) keys[i]);

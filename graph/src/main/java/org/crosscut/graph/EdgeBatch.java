@@ -1,5 +1,6 @@
 package org.crosscut.graph;
 
+import org.crosscut.base.Hoist;
 import java.util.Arrays;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -130,6 +131,7 @@ record EdgeBatch(Shape shape, int size, byte[] message, int at) implements EdgeS
     float[] weight = buffer.weight();
     long leadMask = (1L << Byte.SIZE * shape.leadBytes) - 1;
     int fromMask = (int) ((1L << Byte.SIZE * shape.fromBytes) - 1);
+    Hoist.arrays(message, from, to, weight);
     for (int i = 0, next = at, last = 0; i < size; i++) {
       long lead = (long) Packed.LONGS.get(message, next);
       long rest = (long) Packed.LONGS.get(message, next + shape.leadBytes);

@@ -1,5 +1,6 @@
 package org.crosscut.graph;
 
+import org.crosscut.base.Hoist;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -79,7 +80,8 @@ final class EdgeRouter {
     int[] from = slice.edges().from();
     int[] to = slice.edges().to();
     float[] weight = slice.edges().weight();
-    for (int i = slice.from(); i < slice.to(); i++) {
+    Hoist.arrays(from, to, weight, inner, crossing);
+    for (int i = slice.from(), end = slice.to(); i < end; i++) {
       int a = owners.of(from[i]);
       int b = owners.of(to[i]);
       int code = EdgeBatch.code(weight[i]);

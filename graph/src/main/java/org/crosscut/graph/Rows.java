@@ -1,5 +1,6 @@
 package org.crosscut.graph;
 
+import org.crosscut.base.Hoist;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -120,7 +121,8 @@ final class Rows {
   }
 
   private void count(EdgeSlice slice, int[] row, int[] other, int[] counts) {
-    for (int i = slice.from(); i < slice.to(); i++) {
+    Hoist.arrays(row, other, counts);
+    for (int i = slice.from(), end = slice.to(); i < end; i++) {
       if (row[i] != other[i]) {
         counts[(row[i] - first) >> shift]++;
       }
@@ -130,7 +132,9 @@ final class Rows {
   private void deal(EdgeSlice slice, int[] row, int[] other, int[] cursor, char[] rowInBucket) {
     float[] itsWeight = slice.edges().weight();
     int mask = (1 << shift) - 1;
-    for (int i = slice.from(); i < slice.to(); i++) {
+    Hoist.arrays(row, other, cursor, itsWeight);
+    Hoist.arrays(rowInBucket, target, weight);
+    for (int i = slice.from(), end = slice.to(); i < end; i++) {
       if (row[i] != other[i]) {
         int entry = cursor[(row[i] - first) >> shift]++;
         rowInBucket[entry] = (char) ((row[i] - first) & mask);

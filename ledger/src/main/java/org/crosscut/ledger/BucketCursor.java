@@ -1,7 +1,6 @@
 package org.crosscut.ledger;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 
@@ -9,7 +8,6 @@ import java.util.function.IntFunction;
 final class BucketCursor {
   private final int buckets;
   private final IntFunction<Bucket> open;
-  private final LongArrayList hashes = new LongArrayList();
   private final IntArrayList nameFrom = new IntArrayList();
   private final IntArrayList nameTo = new IntArrayList();
   private final IntArrayList clusters = new IntArrayList();
@@ -27,12 +25,10 @@ final class BucketCursor {
 
   /** The cluster of the account whose name is the given range, or -1. */
   int clusterOf(byte[] bytes, int from, int to) {
-    long hash = LabelTable.hash(bytes, from, to);
-    moveTo(Names.rangeOf(hash, buckets));
-    for (int tried = 0; tried < hashes.size(); tried++) {
-      int entry = likely + tried - (likely + tried < hashes.size() ? 0 : hashes.size());
-      if (hashes.getLong(entry) == hash
-          && Arrays.equals(names, nameFrom.getInt(entry), nameTo.getInt(entry), bytes, from, to)) {
+    moveTo(Names.rangeOf(LabelTable.hash(bytes, from, to), buckets));
+    for (int tried = 0; tried < clusters.size(); tried++) {
+      int entry = likely + tried - (likely + tried < clusters.size() ? 0 : clusters.size());
+      if (Arrays.equals(names, nameFrom.getInt(entry), nameTo.getInt(entry), bytes, from, to)) {
         likely = entry + 1;
         return clusters.getInt(entry);
       }
@@ -51,7 +47,6 @@ final class BucketCursor {
     }
     bucket = wanted;
     likely = 0;
-    hashes.clear();
     nameFrom.clear();
     nameTo.clear();
     clusters.clear();
@@ -59,7 +54,6 @@ final class BucketCursor {
     Bucket accounts = open.apply(bucket);
     names = accounts.names();
     while (accounts.next()) {
-      hashes.add(LabelTable.hash(names, accounts.nameFrom(), accounts.nameTo()));
       nameFrom.add(accounts.nameFrom());
       nameTo.add(accounts.nameTo());
       clusters.add(accounts.cluster());

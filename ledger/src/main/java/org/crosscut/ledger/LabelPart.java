@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
-import java.util.function.ObjIntConsumer;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.store.BlockFile;
@@ -22,8 +21,13 @@ public final class LabelPart {
   /** The log names every part's two files, for each clustering that is kept. */
   private static final int MOST_PARTS = 128;
 
-  private final Names names;
+  /** In the table's order, and so its blocks of names. */
+  private final Names sorted;
+
+  /** The accounts in that order, and each one's place in it. */
   private final int[] order;
+
+  private final int[] place;
 
   /** Where in {@link #order} each bucket ends. */
   private final int[] ends;
@@ -31,12 +35,14 @@ public final class LabelPart {
   /** {@code accounts} is the size of the whole table. */
   public LabelPart(int accounts, Names names) {
     long[] hashes = names.hashes(LabelTable::hash);
-    int buckets = buckets(accounts);
-    this.names = names;
-    this.order = names.order(hashes, count(accounts));
-    this.ends = new int[buckets / count(accounts)];
-    for (long hash : hashes) {
-      ends[Names.rangeOf(hash, buckets) % ends.length]++;
+    int parts = count(accounts);
+    this.order = names.order(hashes, parts);
+    this.sorted = names.copy(order);
+    this.place = new int[order.length];
+    this.ends = new int[buckets(accounts) / parts];
+    for (int i = 0; i < order.length; i++) {
+      place[order[i]] = i;
+      ends[Names.rangeOf(hashes[i] * parts, ends.length)]++;
     }
     Arrays.setAll(ends, bucket -> ends[bucket] + (bucket == 0 ? 0 : ends[bucket - 1]));
   }
@@ -57,34 +63,30 @@ public final class LabelPart {
     return count(accounts) * (accounts / count(accounts) / ACCOUNTS_A_BUCKET + 1);
   }
 
-  public Names names() {
-    return names;
+  public byte[] name(int account) {
+    return sorted.get(place[account]);
   }
 
   /** Most of the part's bytes, and known long before the labels. */
   public byte[] namesFile() {
-    return file(
-        LabelTable.NAMES_FORMAT, names.bytes().length, (out, account) -> names.write(account, out));
+    int[] blockEnds = Arrays.stream(ends).map(end -> end == 0 ? 0 : sorted.to()[end - 1]).toArray();
+    return file(LabelTable.NAMES_FORMAT, sorted.bytes(), blockEnds);
   }
 
   /** {@code candidate} gives an account's ring candidate, or {@link LabelTable#NO_CANDIDATE}. */
   public byte[] labelsFile(int[] cluster, IntUnaryOperator candidate) {
-    return file(
-        LabelTable.LABELS_FORMAT,
-        3 * cluster.length,
-        (out, account) -> Bucket.writeLabel(cluster[account], candidate.applyAsInt(account), out));
-  }
-
-  private byte[] file(String format, int aboutBytes, ObjIntConsumer<ByteWriter> entry) {
-    ByteWriter out = new ByteWriter(aboutBytes);
+    ByteWriter out = new ByteWriter(3 * cluster.length);
     int[] blockEnds = new int[ends.length];
     for (int bucket = 0, next = 0; bucket < ends.length; bucket++) {
-      while (next < ends[bucket]) {
-        entry.accept(out, order[next++]);
+      for (; next < ends[bucket]; next++) {
+        Bucket.writeLabel(cluster[order[next]], candidate.applyAsInt(order[next]), out);
       }
       blockEnds[bucket] = out.size();
     }
-    byte[] blocks = out.toArray();
+    return file(LabelTable.LABELS_FORMAT, out.toArray(), blockEnds);
+  }
+
+  private static byte[] file(String format, byte[] blocks, int[] blockEnds) {
     List<BlockFile.Index> index = List.of(BlockFile.Index.of(blocks, blockEnds));
     return Packed.join(blocks, BlockFile.ending(format, LabelTable.VERSION, index));
   }
@@ -96,9 +98,9 @@ public final class LabelPart {
   public int[] clustersIn(byte[] excerpt, Int2IntMap candidates) {
     BucketCursor cursor = Excerpt.decode(excerpt).cursor();
     int[] clusters = new int[order.length];
-    for (int account : order) {
-      clusters[account] =
-          cursor.clusterOf(names.bytes(), names.from()[account], names.to()[account]);
+    for (int i = 0; i < order.length; i++) {
+      int account = order[i];
+      clusters[account] = cursor.clusterOf(sorted.bytes(), sorted.from()[i], sorted.to()[i]);
       if (clusters[account] >= 0 && cursor.candidate() != LabelTable.NO_CANDIDATE) {
         candidates.put(account, cursor.candidate());
       }

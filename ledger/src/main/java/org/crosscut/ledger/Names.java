@@ -61,6 +61,21 @@ public record Names(byte[] bytes, int[] from, int[] to) {
     return some;
   }
 
+  /**
+   * The same, copied end to end as {@link #read} expects them. That misses the cache once for each,
+   * and spares every later pass over them.
+   */
+  public Names copy(int[] places) {
+    Names some = select(places);
+    ByteWriter out = new ByteWriter(bytes.length + places.length);
+    for (int i = 0; i < places.length; i++) {
+      int length = some.to[i] - some.from[i];
+      some.to[i] = some.write(i, out).size();
+      some.from[i] = some.to[i] - length;
+    }
+    return new Names(out.toArray(), some.from, some.to);
+  }
+
   /** Which of so many equal ranges of the unsigned hashes has this one. */
   public static int rangeOf(long hash, int ranges) {
     return (int) Math.unsignedMultiplyHigh(hash, ranges);

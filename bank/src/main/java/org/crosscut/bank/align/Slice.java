@@ -42,7 +42,13 @@ public record Slice(int bank, int number, Names names, long[] hash, int[] vertex
 
   /** The places of the accounts that a peer pays, ascending. */
   public int[] paidBy(int peer) {
-    return Indices.where(size(), account -> (payers[account] >>> peer & 1) != 0);
+    int[] places = new int[size()];
+    int count = 0;
+    for (int account = 0; account < places.length; account++) {
+      places[count] = account;
+      count += (int) (payers[account] >>> peer) & 1;
+    }
+    return Arrays.copyOf(places, count);
   }
 
   /** The account's place, or -1. */

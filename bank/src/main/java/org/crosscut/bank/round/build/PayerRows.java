@@ -1,5 +1,6 @@
 package org.crosscut.bank.round.build;
 
+import org.crosscut.base.Hoist;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -50,14 +51,23 @@ record PayerRows(Graph rows) {
         i -> {
           EdgeList pairs = lists.get(i);
           System.arraycopy(pairs.weight(), 0, weight, offset[i], pairs.size());
-          for (int pair = 0; pair < pairs.size(); pair++) {
-            start[i * perShard + pairs.from()[pair] / Snapshot.SHARDS]++;
-            target[offset[i] + pair] = places.of(pairs.to()[pair]);
-          }
+          countRows(pairs, start, i * perShard);
+          places.of(pairs.to(), pairs.size(), target, offset[i]);
           lists.set(i, NO_PAIRS);
         });
     Counts.toStartsInPlace(start);
     return new PayerRows(Graph.ofScatteredRows(team, places.partition(), start, target, weight));
+  }
+
+  /** Each payer's pairs follow each other. */
+  private static void countRows(EdgeList pairs, int[] lengths, int firstRow) {
+    int[] payer = pairs.from();
+    for (int first = 0, end = 0, size = pairs.size(); first < size; first = end) {
+      while (end < size && payer[end] == payer[first]) {
+        end++;
+      }
+      lengths[firstRow + payer[first] / Snapshot.SHARDS] = end - first;
+    }
   }
 
   /** For each owned slot, the number of pairs in which it pays or is paid. Collective. */
@@ -72,6 +82,7 @@ record PayerRows(Graph rows) {
 
   private void count(int from, int to, int[] bySlot) {
     int[] payee = rows.target();
+    Hoist.arrays(payee, bySlot);
     for (int e = rows.start()[from], end = rows.start()[to]; e < end; e++) {
       bySlot[payee[e]]++;
     }
@@ -136,6 +147,7 @@ record PayerRows(Graph rows) {
     int[] start = rows.start();
     int[] payee = rows.target();
     int[] found = new int[Math.min(SIFTED, start[to] - start[from]) + 1];
+    Hoist.arrays(payee, isWanted, label, highest);
     for (int first = start[from], v = from; first < start[to]; first += found.length) {
       int count = 0;
       for (int e = first, end = first + Math.min(found.length, start[to] - first); e < end; e++) {
@@ -185,6 +197,7 @@ record PayerRows(Graph rows) {
         payee.length,
         GRAIN,
         (from, to) -> {
+          Hoist.arrays(payee, vertex);
           for (int e = from; e < to; e++) {
             payee[e] = vertex[payee[e]];
           }

@@ -1,5 +1,6 @@
 package org.crosscut.bank.round.build;
 
+import org.crosscut.base.Hoist;
 import java.util.Arrays;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
@@ -21,13 +22,14 @@ public final class Places {
 
   private final Team team;
   private final int accounts;
+  private final int perShard;
   private final Partition readers;
   private final Partition pages;
   private final Partition lines;
 
   /** {@code accounts} is the dictionary's size. */
   public Places(Team team, int accounts) {
-    int perShard = Math.ceilDiv(accounts, Snapshot.SHARDS);
+    this.perShard = Math.ceilDiv(accounts, Snapshot.SHARDS);
     this.team = team;
     this.accounts = accounts;
     this.readers = Partition.even(Snapshot.SHARDS, team.size());
@@ -48,7 +50,7 @@ public final class Places {
   }
 
   public int perShard() {
-    return lines.total();
+    return perShard;
   }
 
   /** The places that each rank owns. The last of a shard may have no account. */
@@ -58,6 +60,14 @@ public final class Places {
 
   int of(int id) {
     return id % Snapshot.SHARDS * perShard() + id / Snapshot.SHARDS;
+  }
+
+  /** Writes the places of the first ids, from {@code into[first]} on. */
+  void of(int[] ids, int count, int[] into, int first) {
+    Hoist.arrays(ids, into);
+    for (int i = 0; i < count; i++) {
+      into[first + i] = of(ids[i]);
+    }
   }
 
   /** The length of an array by id, counted from the first of this rank's pages. */

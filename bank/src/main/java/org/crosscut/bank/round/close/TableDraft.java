@@ -95,7 +95,7 @@ public final class TableDraft implements AutoCloseable {
         Arrays.stream(Indices.where(rows.length, i -> candidateOfRow.containsKey(rows[i])))
             .mapToObj(i -> {
               int part = accountsOfParts.owner(i);
-              byte[] name = parts.get(part).names().get(i - accountsOfParts.first(part));
+              byte[] name = parts.get(part).name(i - accountsOfParts.first(part));
               return new LabelIndex.Member(rows[i], name, cluster[i], candidateOfRow.get(rows[i]));
             })
             .toList();
