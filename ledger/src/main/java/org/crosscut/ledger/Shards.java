@@ -1,5 +1,8 @@
 package org.crosscut.ledger;
 
+import org.crosscut.ledger.store.RunIndex;
+import java.util.function.Function;
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -75,7 +78,19 @@ public final class Shards {
     return totals(shard, accounts, Run::major, Run::minor);
   }
 
-  /** Likewise, the shard's mirrors to some accounts. */
+  /** Reads a shard through, so that the pairs that a few accounts pay are then found at once. */
+  public static Function<int[], List<Total>> index(byte[] bytes) {
+    ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
+    int shard = in.readVarInt();
+    List<RunIndex> runs = Segments.read(in).stream().map(RunIndex::new).toList();
+    return accounts -> {
+      int[] lines =
+          Arrays.stream(accounts).filter(a -> a % COUNT == shard).map(a -> a / COUNT).sorted().toArray();
+      return paidBy(encode(shard, runs.stream().map(run -> run.select(lines)).toList()), _ -> true);
+    };
+  }
+
+  /** As {@link #paidBy}, the shard's mirrors to some accounts. */
   public static List<Total> mirroredTo(byte[] mirrors, IntPredicate accounts) {
     return totals(mirrors, accounts, Run::minor, Run::major);
   }

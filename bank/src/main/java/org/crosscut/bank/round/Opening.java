@@ -35,12 +35,19 @@ import org.jspecify.annotations.Nullable;
  * names.
  */
 final class Opening implements AutoCloseable {
+  /** Of a rank's room, the part for bytes as the voters store them. */
+  private static final int ROOM_OVER_READ_BYTES = 12;
+
+  /** The same, of the room that the share will leave. */
+  private static final int SPARE_OVER_HELD_BYTES = 3;
+
   private final RoundSpec spec;
   private final int bank;
   private final Team team;
   private final Courier courier;
   private final Brief brief;
-  private final Voters voters;
+  private final HeldShards voters;
+  private final long roomBytes;
   private final Progress progress;
   private final Places places;
   private List<Greeting> heard = List.of();
@@ -54,36 +61,44 @@ final class Opening implements AutoCloseable {
       Courier courier,
       Brief brief,
       Voters voters,
-      Progress progress) {
+      Progress progress,
+      long roomBytes) {
     this.spec = spec;
     this.bank = bank;
     this.team = team;
     this.courier = courier;
     this.brief = brief;
-    this.voters = voters;
+    // A team of one is mostly a voter, which has the shards anyway.
+    this.voters = new HeldShards(voters, team.size() == 1 ? 0 : roomBytes / ROOM_OVER_READ_BYTES);
+    this.roomBytes = roomBytes;
     this.progress = progress;
     this.places = new Places(team, brief.accounts());
   }
 
   /** The share, which an earlier attempt may have kept. Its alignment has begun. Collective. */
-  BuiltShare build(Kept<BuiltShare> kept, long roomBytes) {
+  BuiltShare build(Kept<BuiltShare> kept) {
     progress.stage("names");
     IntStream.range(0, spec.hub())
         .filter(peer -> peer != bank && team.rank() == 0)
         .forEach(peer -> brief.greetings().get(peer).send(courier, peer));
-    BuiltShare built = kept.get(team, brief.cut(), () -> buildAnew(roomBytes));
+    BuiltShare built = kept.get(team, brief.cut(), this::buildAnew);
     if (alignment == null) {
       try (Cut cut = new Cut(false)) {
-        cut.numbered(built.vertexOfPlace());
+        cut.numbered(built.vertexOfPlace(), 0);
       }
     }
     return built;
   }
 
-  private BuiltShare buildAnew(long roomBytes) {
+  private BuiltShare buildAnew() {
     try (Cut cut = new Cut(true)) {
       return BuiltShare.of(team, spec.hub(), places, cut, roomBytes);
     }
+  }
+
+  /** For the rest of the round. They may answer from what was read for the share. */
+  Voters voters() {
+    return voters;
   }
 
   /** Each bank's, once the share is built. */
@@ -119,7 +134,7 @@ final class Opening implements AutoCloseable {
       pages = plan(places.pages(), voters::namePage);
       shards = withPairs ? plan(places.readers(), voters::shard) : voters::shard;
       mirrors = plan(places.readers(), voters::mirrors);
-      reading = new ReadAhead(reads);
+      reading = new ReadAhead(reads, roomBytes / ROOM_OVER_READ_BYTES);
     }
 
     private IntFunction<byte[]> plan(Partition numbers, IntFunction<byte[]> read) {
@@ -163,7 +178,8 @@ final class Opening implements AutoCloseable {
     }
 
     @Override
-    public void numbered(int[] vertexOfPlace) {
+    public void numbered(int[] vertexOfPlace, long spareBytes) {
+      voters.limit(spareBytes / SPARE_OVER_HELD_BYTES);
       if (accounts == null) slice();
       Supplier<List<Slice>> slices =
           Objects.requireNonNull(accounts).toSlices(vertexOfPlace, mirrors);

@@ -1,68 +1,96 @@
 package org.crosscut.bank.round;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
 import org.jspecify.annotations.Nullable;
 
-/** Makes reads in order on another thread, so that the voters never wait for a rank to compute. */
+/** Makes reads in order on other threads, so that the voters never wait for a rank to compute. */
 final class ReadAhead implements AutoCloseable {
-  private final byte[] @Nullable [] replies;
-  private final Aside<Boolean> reading;
-  private boolean hasEnded;
+  private static final int MOST_THREADS = 4;
 
-  ReadAhead(List<Supplier<byte[]>> reads) {
+  private final List<Supplier<byte[]>> reads;
+  private final long mostBytes;
+  private final byte[] @Nullable [] replies;
+  private final List<Aside<Boolean>> readers;
+
+  // Guarded by this, as are the replies.
+  private int begun;
+  private int lastAwaited = -1;
+  private long heldBytes;
+  private @Nullable RuntimeException failure;
+
+  /** While so many bytes have yet to be taken, only a read that is awaited begins. */
+  ReadAhead(List<Supplier<byte[]>> reads, long mostBytes) {
+    this.reads = reads;
+    this.mostBytes = mostBytes;
     this.replies = new byte[reads.size()][];
-    this.reading = new Aside<>("read-ahead", () -> readAll(reads));
+    this.readers =
+        Stream.generate(() -> new Aside<>("read-ahead", this::readAll))
+            .limit(Math.min(MOST_THREADS, Parallel.threads()))
+            .toList();
   }
 
-  /** Waits for a read, and hands over its bytes. It throws what any read has thrown. */
-  byte[] take(int read) {
-    byte[] reply = await(read);
-    if (reply == null) {
-      reading.await();
-      throw new IllegalStateException("read " + read + " was taken before");
-    }
+  /** Waits for a read and hands over its bytes, once. It throws what any read has thrown. */
+  synchronized byte[] take(int read) {
+    lastAwaited = Math.max(lastAwaited, read);
+    notifyAll();
+    await(() -> replies[read] != null);
+    byte[] reply = replies[read];
+    replies[read] = null;
+    heldBytes -= reply.length;
+    notifyAll();
     return reply;
   }
 
-  private synchronized byte @Nullable [] await(int read) {
+  private boolean readAll() {
     try {
-      while (replies[read] == null && !hasEnded) {
+      for (int read = next(); read < reads.size(); read = next()) {
+        put(read, reads.get(read).get());
+      }
+    } catch (RuntimeException e) {
+      fail(e);
+    } catch (Error e) {
+      fail(new IllegalStateException("a read failed", e));
+    }
+    return true;
+  }
+
+  private synchronized int next() {
+    await(() -> heldBytes < mostBytes || begun <= lastAwaited || begun >= reads.size());
+    return begun++;
+  }
+
+  private synchronized void put(int read, byte[] reply) {
+    replies[read] = reply;
+    heldBytes += reply.length;
+    notifyAll();
+  }
+
+  private synchronized void fail(RuntimeException cause) {
+    if (failure == null) failure = cause;
+    notifyAll();
+  }
+
+  private synchronized void await(BooleanSupplier condition) {
+    try {
+      while (failure == null && !condition.getAsBoolean()) {
         wait();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Aborted("interrupted", e);
     }
-    byte[] reply = replies[read];
-    replies[read] = null;
-    return reply;
-  }
-
-  private boolean readAll(List<Supplier<byte[]>> reads) {
-    try {
-      Parallel.forEach(reads.size(), read -> put(read, reads.get(read).get()));
-      return true;
-    } finally {
-      end();
-    }
-  }
-
-  private synchronized void put(int read, byte[] reply) {
-    replies[read] = reply;
-    notifyAll();
-  }
-
-  private synchronized void end() {
-    hasEnded = true;
-    notifyAll();
+    if (failure != null) throw failure;
   }
 
   @Override
   public void close() {
-    reading.close();
+    fail(new Aborted("the reading was called off"));
+    readers.forEach(Aside::close);
   }
 }

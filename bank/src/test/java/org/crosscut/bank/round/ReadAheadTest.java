@@ -1,5 +1,7 @@
 package org.crosscut.bank.round;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -20,10 +22,25 @@ class ReadAheadTest {
           voter.acquireUninterruptibly();
           throw failure;
         };
-    try (ReadAhead reading = new ReadAhead(List.of(() -> new byte[] {7}, failing))) {
+    try (ReadAhead reading = new ReadAhead(List.of(() -> new byte[] {7}, failing), 100)) {
       assertArrayEquals(new byte[] {7}, reading.take(0));
       voter.release();
       assertSame(failure, assertThrows(Aborted.class, () -> reading.take(1)));
+    }
+  }
+
+  @Test
+  void beyondItsRoomItReadsOnlyWhatIsAwaited() {
+    AtomicInteger awaited = new AtomicInteger();
+    List<Supplier<byte[]>> reads =
+        IntStream.range(0, 20)
+            .<Supplier<byte[]>>mapToObj(read -> () -> new byte[] {(byte) (awaited.get() - read)})
+            .toList();
+    try (ReadAhead reading = new ReadAhead(reads, 0)) {
+      for (int read = 0; read < reads.size(); read++) {
+        awaited.set(read);
+        assertArrayEquals(new byte[] {0}, reading.take(read));
+      }
     }
   }
 }

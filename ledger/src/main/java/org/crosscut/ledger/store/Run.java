@@ -99,6 +99,17 @@ public final class Run {
       remaining = in.readVarInt();
     }
 
+    /** From a sum within the run, given the key before it and how many sums are left. */
+    Reader(byte[] run, int position, long keyBefore, int remaining) {
+      this.in = new ByteReader(run, position, run.length);
+      this.key = keyBefore;
+      this.remaining = remaining;
+    }
+
+    int position() {
+      return in.position();
+    }
+
     boolean next() {
       if (remaining == 0) {
         in.expectEnd();

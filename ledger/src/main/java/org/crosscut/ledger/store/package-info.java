@@ -5,7 +5,8 @@
  * org.crosscut.ledger.store.Decimal} sum for each key. New rows go to a {@code Memtable}, which
  * becomes an immutable {@code Segment} of sorted {@link org.crosscut.ledger.store.Run}s; {@code
  * MergePolicy} says which segments to fold together, and {@link org.crosscut.ledger.store.Sums}
- * reads any number of runs as one. {@link org.crosscut.ledger.store.Dictionary} numbers byte
+ * reads any number of runs as one. A {@link org.crosscut.ledger.store.RunIndex} finds a few keys in
+ * one. {@link org.crosscut.ledger.store.Dictionary} numbers byte
  * strings in {@code Page}s, finds them by its {@code Index} and shows them to a {@code Visitor}.
  * {@link org.crosscut.ledger.store.BlockFile} is the checksummed container of large files.
  *

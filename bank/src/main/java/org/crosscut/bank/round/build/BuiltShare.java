@@ -27,8 +27,9 @@ public record BuiltShare(Share share, int[] vertexOfPlace, byte @Nullable [] fou
     Payments payments = numbered.payments;
     long beside = ShareMemory.besideShare(payments.payer().length, payments.payee().length);
     Balance balance = Balance.of(team, numbered.runs, payments);
-    ShareMemory.require(team, beside + balance.bytes()[team.rank()], roomBytes);
-    source.numbered(payments.payer());
+    long expected = beside + balance.bytes()[team.rank()];
+    ShareMemory.require(team, expected, roomBytes);
+    source.numbered(payments.payer(), roomBytes - expected);
     Graph graph = Graph.build(team, balance.partition(), List.of(payments.edges()));
     long real = ShareMemory.bytes(graph.owned(), graph.slots() - graph.owned(), graph.entries());
     ShareMemory.require(team, beside + real, roomBytes);

@@ -17,6 +17,10 @@ public interface ShareSource {
   /** The round that is being built for. */
   long round();
 
-  /** Hears each owned place's vertex, or -1, before the rows are sorted. Collective. */
-  void numbered(int[] vertexOfPlace);
+  /**
+   * Hears each owned place's vertex, or -1, before the rows are sorted. Collective.
+   *
+   * @param spareBytes how much of this rank's room the round is expected to leave
+   */
+  void numbered(int[] vertexOfPlace, long spareBytes);
 }

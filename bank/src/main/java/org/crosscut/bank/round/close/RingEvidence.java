@@ -1,5 +1,6 @@
 package org.crosscut.bank.round.close;
 
+import java.util.function.Function;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The exact amounts that the bank's own members of ring candidates paid and received. The share has
- * only rounded weights and no mirrors, so each rank fetches some of the ledger's shards again while
+ * only rounded weights and no mirrors, so each rank indexes some of the ledger's shards while
  * the hub solves, and searches them beside the last sums.
  *
  * <p>It never hears which accounts at other banks are members, so it cannot give that away.
@@ -46,7 +47,7 @@ final class RingEvidence implements AutoCloseable {
 
   private record Evidence(List<Pair> pairs, List<Flow> flows) {}
 
-  private record Shard(int number, byte[] owned, byte[] mirrors) {}
+  private record Shard(int number, Function<int[], List<Total>> paidBy, byte[] mirrors) {}
 
   private record Found(List<Total> owned, List<Total> mirrored) {}
 
@@ -63,7 +64,7 @@ final class RingEvidence implements AutoCloseable {
   }
 
   private Shard fetch(int number) {
-    return new Shard(number, voters.shard(number), voters.mirrors(number));
+    return new Shard(number, Shards.index(voters.shard(number)), voters.mirrors(number));
   }
 
   /**
@@ -84,14 +85,15 @@ final class RingEvidence implements AutoCloseable {
 
   private Evidence search(Int2IntMap memberOfAccount) {
     BitSet withMembers = new BitSet();
-    memberOfAccount.keySet().forEach(account -> withMembers.set(account % Snapshot.SHARDS));
+    int[] accounts = memberOfAccount.keySet().toIntArray();
+    Arrays.stream(accounts).forEach(account -> withMembers.set(account % Snapshot.SHARDS));
     List<Shard> own = shards.await().stream().filter(s -> withMembers.get(s.number)).toList();
     List<Found> found =
         Parallel.map(
             own.size(),
             i ->
                 new Found(
-                    Shards.paidBy(own.get(i).owned, memberOfAccount::containsKey),
+                    own.get(i).paidBy.apply(accounts),
                     Shards.mirroredTo(own.get(i).mirrors, memberOfAccount::containsKey)));
 
     List<Total> paid = found.stream().flatMap(shard -> shard.owned.stream()).toList();

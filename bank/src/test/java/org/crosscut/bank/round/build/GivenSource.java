@@ -14,5 +14,5 @@ record GivenSource(
   }
 
   @Override
-  public void numbered(int[] vertexOfPlace) {}
+  public void numbered(int[] vertexOfPlace, long spareBytes) {}
 }
