@@ -37,7 +37,7 @@ final class BucketSorter {
   private char[] cells = new char[0];
   private long[] keys = new long[0];
 
-  /** The arrays are by entry, with rows counted from each bucket's first. */
+  /** The arrays are by entry, and {@code row} has the lowest bits of a global id. It is used up. */
   BucketSorter(int[] target, float[] weight, char[] row, int vertices) {
     this.target = target;
     this.weight = weight;
@@ -60,7 +60,7 @@ final class BucketSorter {
       rowsByCell = new char[keys.length];
       cells = new char[keys.length];
     }
-    int[] ends = rowStarts(from, to, rows);
+    int[] ends = rowStarts(from, to, firstRow, rows);
     if (count < SHORTEST_MEAN_DEALT * rows) {
       copy(from, count);
     } else {
@@ -78,10 +78,12 @@ final class BucketSorter {
     return (bits - Float.floatToRawIntBits(1 << FINE_BITS)) >>> (FLOAT_FRACTION_BITS - FINE_BITS);
   }
 
-  private int[] rowStarts(int from, int to, int rows) {
+  /** From here on the entries' rows are counted from the first. */
+  private int[] rowStarts(int from, int to, int firstRow, int rows) {
     int[] starts = new int[rows];
     Hoist.arrays(starts, row);
     for (int e = from; e < to; e++) {
+      row[e] = (char) (row[e] - firstRow);
       starts[row[e]]++;
     }
     Counts.toStartsInPlace(starts);

@@ -30,7 +30,7 @@ record EdgeBatch(Shape shape, int size, byte[] message, int at) implements EdgeS
   /** Lower codes are hundredths. The rest are this much above a float's bits. */
   private static final int FIRST_FLOAT = 1 << HUNDREDTHS_BITS;
 
-  private static final double HUNDREDTH = 0.01;
+  private static final float HUNDRED = 100;
 
   /** What the sender and the receiver both know of a batch. */
   record Shape(boolean isForBothEnds, int firstFrom, int fromBytes, int firstTo, int leadBytes) {
@@ -101,15 +101,15 @@ record EdgeBatch(Shape shape, int size, byte[] message, int at) implements EdgeS
   }
 
   static int code(float weight) {
-    int hundredths = (int) (100.0 * weight + 0.5);
-    return hundredths >>> HUNDREDTHS_BITS == 0 && (float) (hundredths * HUNDREDTH) == weight
+    int hundredths = (int) (HUNDRED * weight + 0.5f);
+    return hundredths >>> HUNDREDTHS_BITS == 0 && hundredths / HUNDRED == weight
         ? hundredths
         : Float.floatToRawIntBits(weight) + FIRST_FLOAT;
   }
 
   private static float weight(int code) {
     return code >>> HUNDREDTHS_BITS == 0
-        ? (float) (code * HUNDREDTH)
+        ? code / HUNDRED
         : Float.intBitsToFloat(code - FIRST_FLOAT);
   }
 

@@ -12,14 +12,12 @@ import org.crosscut.bsp.Partition;
 /**
  * Sorts edges into compressed rows, with global ids as targets.
  *
- * <p>Entries are first dealt into buckets of neighbouring rows, and a {@link BucketSorter} then
+ * <p>Entries are first dealt into {@link Buckets} of neighbouring rows, and a {@link BucketSorter} then
  * sorts each bucket in cache.
  */
 final class Rows {
   private static final int FEWEST_EDGES_A_TASK = 1 << 17;
   private static final int TASKS_A_THREAD = 2;
-  private static final int ENTRIES_A_BUCKET = 1 << 13;
-  private static final int MOST_BUCKETS = 1 << 11;
   private static final int BUCKETS_A_TASK = 16;
 
   /** Arrays that parallel edges have left emptier than this are replaced by shorter ones. */
@@ -27,8 +25,6 @@ final class Rows {
 
   private final int first;
   private final int rows;
-  private final int shift;
-  private final int buckets;
   private final int[] start;
   private int[] target = new int[0];
   private float[] weight = new float[0];
@@ -38,13 +34,9 @@ final class Rows {
     void visit(EdgeSlice slice, int[] row, int[] other);
   }
 
-  private Rows(int first, int rows, long edges) {
+  private Rows(int first, int rows) {
     this.first = first;
     this.rows = rows;
-    long wanted = Math.clamp(2 * edges / ENTRIES_A_BUCKET, 1, MOST_BUCKETS);
-    int bits = Long.SIZE - Long.numberOfLeadingZeros(rows / wanted);
-    this.shift = Math.min(bits, Character.SIZE);
-    this.buckets = Math.ceilDiv(rows, 1 << shift);
     this.start = new int[rows + 1];
   }
 
@@ -52,7 +44,7 @@ final class Rows {
   static Rows sort(List<? extends EdgeSource> sources, Partition partition, int rank) {
     long edges = sources.stream().mapToLong(EdgeSource::size).sum();
     long edgesATask = Math.max(FEWEST_EDGES_A_TASK, edges / (TASKS_A_THREAD * Parallel.threads()));
-    Rows result = new Rows(partition.first(rank), partition.count(rank), edges);
+    Rows result = new Rows(partition.first(rank), partition.count(rank));
     result.fill(EdgeSource.tasks(List.<EdgeSource>copyOf(sources), edgesATask), partition.total());
     return result;
   }
@@ -70,43 +62,45 @@ final class Rows {
   }
 
   private void fill(List<List<EdgeSource>> tasks, int vertices) {
-    int[][] cursors =
-        Parallel.map(tasks.size(), i -> countByBucket(tasks.get(i))).toArray(int[][]::new);
-    int[] bucketStart = new int[buckets + 1];
-    for (int bucket = 0; bucket < buckets; bucket++) {
+    List<int[]> counts = Parallel.map(tasks.size(), i -> countByGranule(tasks.get(i)));
+    Buckets buckets = Buckets.of(rows, counts);
+    int[][] cursors = counts.stream().map(buckets::add).toArray(int[][]::new);
+    int[] bucketStart = new int[buckets.count() + 1];
+    for (int bucket = 0; bucket < buckets.count(); bucket++) {
       bucketStart[bucket + 1] = Counts.toStartsInPlace(cursors, bucket, bucketStart[bucket]);
     }
-    int entries = bucketStart[buckets];
+    int entries = bucketStart[buckets.count()];
     target = new int[entries];
     weight = new float[entries];
-    char[] rowInBucket = new char[entries];
-    Parallel.forEach(tasks.size(), i -> deal(tasks.get(i), cursors[i], rowInBucket));
-    int[] kept = new int[buckets + 1];
+    char[] lowRow = new char[entries];
+    Parallel.forEach(
+        tasks.size(),
+        i ->
+            forEachSide(
+                tasks.get(i),
+                (edges, row, other) -> deal(edges, row, other, buckets, cursors[i], lowRow)));
+    int[] firstRow = buckets.firstRow();
+    int[] kept = new int[buckets.count() + 1];
     Parallel.forRange(
-        buckets,
+        buckets.count(),
         BUCKETS_A_TASK,
         (from, to) -> {
-          BucketSorter sorter = new BucketSorter(target, weight, rowInBucket, vertices);
+          BucketSorter sorter = new BucketSorter(target, weight, lowRow, vertices);
           for (int b = from; b < to; b++) {
-            int count = Math.min(rows - (b << shift), 1 << shift);
-            int[] ends =
-                sorter.sort(bucketStart[b], bucketStart[b + 1], first + (b << shift), count);
-            System.arraycopy(ends, 0, start, (b << shift) + 1, count);
+            int count = firstRow[b + 1] - firstRow[b];
+            int[] ends = sorter.sort(bucketStart[b], bucketStart[b + 1], first + firstRow[b], count);
+            System.arraycopy(ends, 0, start, firstRow[b] + 1, count);
             kept[b] = ends[count - 1];
           }
         });
     Counts.toStartsInPlace(kept);
-    closeGaps(bucketStart, kept);
+    closeGaps(firstRow, bucketStart, kept);
   }
 
-  private int[] countByBucket(List<EdgeSource> sources) {
-    int[] counts = new int[buckets];
+  private int[] countByGranule(List<EdgeSource> sources) {
+    int[] counts = new int[Math.ceilDiv(rows, 1 << Buckets.shift(rows))];
     forEachSide(sources, (edges, row, other) -> count(edges, row, other, counts));
     return counts;
-  }
-
-  private void deal(List<EdgeSource> sources, int[] cursor, char[] rowInBucket) {
-    forEachSide(sources, (edges, row, other) -> deal(edges, row, other, cursor, rowInBucket));
   }
 
   private static void forEachSide(List<EdgeSource> sources, Side action) {
@@ -121,6 +115,7 @@ final class Rows {
   }
 
   private void count(EdgeSlice slice, int[] row, int[] other, int[] counts) {
+    int shift = Buckets.shift(rows);
     Hoist.arrays(row, other, counts);
     for (int i = slice.from(), end = slice.to(); i < end; i++) {
       if (row[i] != other[i]) {
@@ -129,15 +124,16 @@ final class Rows {
     }
   }
 
-  private void deal(EdgeSlice slice, int[] row, int[] other, int[] cursor, char[] rowInBucket) {
+  private void deal(EdgeSlice slice, int[] row, int[] other, Buckets buckets, int[] cursor, char[] lowRow) {
     float[] itsWeight = slice.edges().weight();
-    int mask = (1 << shift) - 1;
+    char[] bucketOf = buckets.ofGranule();
+    int shift = buckets.shift();
     Hoist.arrays(row, other, cursor, itsWeight);
-    Hoist.arrays(rowInBucket, target, weight);
+    Hoist.arrays(lowRow, bucketOf, target, weight);
     for (int i = slice.from(), end = slice.to(); i < end; i++) {
       if (row[i] != other[i]) {
-        int entry = cursor[(row[i] - first) >> shift]++;
-        rowInBucket[entry] = (char) ((row[i] - first) & mask);
+        int entry = cursor[bucketOf[(row[i] - first) >> shift]]++;
+        lowRow[entry] = (char) row[i];
         target[entry] = other[i];
         weight[entry] = itsWeight[i];
       }
@@ -145,7 +141,8 @@ final class Rows {
   }
 
   /** Moves each bucket from where it was dealt to {@code keptStart}, and its rows' ends with it. */
-  private void closeGaps(int[] bucketStart, int[] keptStart) {
+  private void closeGaps(int[] firstRow, int[] bucketStart, int[] keptStart) {
+    int buckets = firstRow.length - 1;
     int[] oldTarget = target;
     float[] oldWeight = weight;
     IntConsumer move =
@@ -153,8 +150,7 @@ final class Rows {
           int length = keptStart[b + 1] - keptStart[b];
           System.arraycopy(oldTarget, bucketStart[b], target, keptStart[b], length);
           System.arraycopy(oldWeight, bucketStart[b], weight, keptStart[b], length);
-          int end = (int) Math.min(rows, (b + 1L) << shift);
-          for (int row = b << shift; row < end; row++) {
+          for (int row = firstRow[b]; row < firstRow[b + 1]; row++) {
             start[row + 1] += keptStart[b];
           }
         };
