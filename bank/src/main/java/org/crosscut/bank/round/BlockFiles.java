@@ -23,7 +23,7 @@ final class BlockFiles implements AutoCloseable {
   BlockFiles(Team team, Brief brief, BuiltShare built, Voters voters) {
     byte[] file = built.foundBlocks();
     this.team = team;
-    this.given = team.size() > 1 ? brief.blocks() : List.of();
+    this.given = brief.blocks();
     this.storing =
         file == null ? null : new Aside<>("blocks", () -> voters.store(team.rank(), file));
   }

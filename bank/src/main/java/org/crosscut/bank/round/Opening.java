@@ -152,9 +152,7 @@ final class Opening implements AutoCloseable {
 
     @Override
     public Optional<KeptBlocks> keptBlocks() {
-      return team.size() == 1
-          ? Optional.empty()
-          : KeptBlocks.read(team, places, spec.round(), brief.blocks(), voters::file);
+      return KeptBlocks.read(team, places, spec.round(), brief.blocks(), voters::file);
     }
 
     @Override

@@ -165,10 +165,12 @@ class RoundTest {
     IntUnaryOperator ranks = site -> site == 0 ? 11 : 1 + site % 2;
     Result first = round(data, true, 1).attempt(new Switchboard(), _ -> 1);
     Result expected = round(data, true, 2).after(first).attempt(new Switchboard(), ranks);
-    Result found = round(data, false, 2).after(first).attempt(new Switchboard(), ranks);
+    // Stored blocks go by a ledger's own ids, so each ledger has its own first round.
+    Result firstWithout = round(data, false, 1).attempt(new Switchboard(), _ -> 1);
+    Result found = round(data, false, 2).after(firstWithout).attempt(new Switchboard(), ranks);
     assertArrayEquals(expected.hub().outcome(), found.hub().outcome());
     assertEquals(stored(expected), stored(found));
-    Result again = round(data, false, 2).after(first).attempt(new Switchboard(), ranks);
+    Result again = round(data, false, 2).after(firstWithout).attempt(new Switchboard(), ranks);
     assertEquals(indexes(found), indexes(again));
     assertEquals(headers(expected), headers(found));
   }

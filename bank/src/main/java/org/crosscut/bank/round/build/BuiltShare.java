@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A share with what ties it to the ledger.
  *
  * @param vertexOfPlace for each owned place, its vertex, or -1 if it has no edge
- * @param foundBlocks this rank's file of {@link KeptBlocks}, unless it used an earlier round's. A
- *     team of one finds blocks with no message, and so quickly that it keeps none.
+ * @param foundBlocks this rank's file of {@link KeptBlocks}, unless it used an earlier round's.
  */
 public record BuiltShare(Share share, int[] vertexOfPlace, byte @Nullable [] foundBlocks) {
   /**
@@ -50,10 +49,9 @@ public record BuiltShare(Share share, int[] vertexOfPlace, byte @Nullable [] fou
     Numbering numbering = Numbering.of(team, banks, hash, degree, neighbourhood);
     Runs runs = numbering.runs();
     Payments payments = payers.renumberInPlace(numbering.vertex());
-    boolean keeps = resumed.isEmpty() && team.size() > 1;
     return new Numbered(
         runs,
         payments,
-        keeps ? KeptBlocks.of(team, source.round(), runs, payments, hash).encode(places) : null);
+        resumed.isEmpty() ? KeptBlocks.of(team, source.round(), runs, payments, hash).encode(places) : null);
   }
 }
