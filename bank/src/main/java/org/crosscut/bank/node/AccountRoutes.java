@@ -1,10 +1,14 @@
 package org.crosscut.bank.node;
 
+import java.util.function.Supplier;
+import java.nio.file.Path;
+import java.util.List;
 import io.javalin.http.Context;
 import java.util.Objects;
 import java.util.Optional;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.ledger.LabelTable;
+import org.crosscut.net.store.FileStore;
 import org.crosscut.ledger.rows.Ibans;
 import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.outcome.Outcome;
@@ -28,6 +32,7 @@ final class AccountRoutes {
       @Nullable String ring) {}
 
   private final String bank;
+  private final FileStore files;
   private final ServedClusterings servedClusterings;
   private final Opened<String, LabelTable> tables;
 
@@ -36,6 +41,7 @@ final class AccountRoutes {
       ServedClusterings servedClusterings,
       Opened<String, LabelTable> tables) {
     this.bank = voter.node().config().site();
+    this.files = voter.files();
     this.servedClusterings = servedClusterings;
     this.tables = tables;
   }
@@ -95,7 +101,13 @@ final class AccountRoutes {
   }
 
   private void pseudonyms(Context request) {
-    byte[] kept = servedClusterings.audit(request);
-    Api.csv(request, out -> AuditPseudonyms.writeCsv(kept, out));
+    List<Supplier<byte[]>> parts =
+        AuditPseudonyms.parts(
+            servedClusterings.audit(request),
+            name -> {
+              Path file = files.get(name);
+              return () -> ServedClusterings.read(file);
+            });
+    Api.csv(request, out -> AuditPseudonyms.writeCsv(parts, out));
   }
 }

@@ -1,5 +1,7 @@
 package org.crosscut.bank.node;
 
+import org.crosscut.bank.round.names.AuditPseudonyms;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -233,10 +235,13 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     BankResult result = BankResult.decode(results.getFirst());
     Snapshot snapshot = ledger.snapshot(spec.round());
     Long windowStart = config.policy().window() == null ? null : snapshot.windowStart();
+    List<String> parts =
+        Stream.concat(result.labelParts().stream(), result.auditParts().stream()).toList();
+    byte[] audit = spec.audit() ? AuditPseudonyms.encodeIndex(result.auditParts()) : null;
     return new Participant.Result(
         new Manifest.Cut(snapshot.position(), snapshot.transfers(), snapshot.amount(), windowStart),
         voter
-            .store(null, result.labelIndex(), result.labelParts(), result.auditPseudonyms())
+            .store(null, result.labelIndex(), parts, audit)
             .withBlocks(result.blocks()));
   }
 }

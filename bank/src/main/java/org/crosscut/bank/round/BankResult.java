@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a bank must store before the hub may publish the round.
@@ -12,37 +11,30 @@ import org.jspecify.annotations.Nullable;
  * @param labelIndex the file that makes a {@code LabelTable} of the parts
  * @param labelParts the names of the parts' files, which the voters already have
  * @param blocks likewise those of the blocks for the next round
- * @param auditPseudonyms encoded {@code AuditPseudonyms}, if the round is audited
+ * @param auditParts likewise those of the {@code AuditPseudonyms}, if the round is audited
  */
 public record BankResult(
-    byte[] labelIndex,
-    List<String> labelParts,
-    List<String> blocks,
-    byte @Nullable [] auditPseudonyms) {
-  public BankResult(byte[] labelIndex, List<String> labelParts, byte @Nullable [] auditPseudonyms) {
-    this(labelIndex, labelParts, List.of(), auditPseudonyms);
-  }
-
+    byte[] labelIndex, List<String> labelParts, List<String> blocks, List<String> auditParts) {
   BankResult withBlocks(List<String> files) {
-    return new BankResult(labelIndex, labelParts, files, auditPseudonyms);
+    return new BankResult(labelIndex, labelParts, files, auditParts);
   }
 
   /** For the way from rank 0 to the leader. */
   public byte[] encode() {
     ByteWriter out = new ByteWriter().writeBytes(labelIndex);
-    for (List<String> files : List.of(labelParts, blocks)) {
+    for (List<String> files : List.of(labelParts, blocks, auditParts)) {
       out.writeVarInt(files.size());
       files.forEach(out::writeString);
     }
-    return (auditPseudonyms == null ? out : out.writeBytes(auditPseudonyms)).toArray();
+    return out.toArray();
   }
 
   public static BankResult decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    return new BankResult(
-        in.readBytes(),
-        Stream.generate(in::readString).limit(in.readVarInt()).toList(),
-        Stream.generate(in::readString).limit(in.readVarInt()).toList(),
-        in.remaining() == 0 ? null : in.readBytes());
+    return new BankResult(in.readBytes(), names(in), names(in), names(in));
+  }
+
+  private static List<String> names(ByteReader in) {
+    return Stream.generate(in::readString).limit(in.readVarInt()).toList();
   }
 }

@@ -28,7 +28,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
@@ -194,7 +193,7 @@ class RoundTest {
     List<Object> stored = new ArrayList<>();
     for (InProcessRound.BankFiles bank : result.banks()) {
       bank.labelTable().stream().skip(1).map(ByteBuffer::wrap).forEach(stored::add);
-      stored.add(ByteBuffer.wrap(bank.auditPseudonyms()));
+      stored.add(ByteBuffer.wrap(bank.pseudonymsCsv()));
       LabelTable table = LabelTable.of(bank.labelTable());
       for (Candidate candidate : Outcome.decode(result.hub().outcome()).candidates()) {
         var ring = table.ring(candidate.group());
@@ -219,10 +218,11 @@ class RoundTest {
             .after(first)
             .attempt(new Switchboard(), site -> 1 + site);
     assertTableIsTrue(PAYMENTS, later);
-    assertEquals(List.of(), later.banks().get(0).blocks());
-    assertEquals(3, first.banks().get(1).blocks().size());
-    assertArrayEquals(
-        first.banks().get(1).blocks().toArray(), later.banks().get(1).blocks().toArray());
+    for (int bank = 0; bank < first.banks().size(); bank++) {
+      assertEquals(3, first.banks().get(bank).blocks().size());
+      assertArrayEquals(
+          first.banks().get(bank).blocks().toArray(), later.banks().get(bank).blocks().toArray());
+    }
   }
 
   @Test
@@ -454,11 +454,8 @@ class RoundTest {
         .collect(Collectors.toMap(RoundTest::address, message -> ByteBuffer.wrap(message.body())));
   }
 
-  private static List<String> pseudonyms(Result result, int bank) throws IOException {
-    ByteArrayOutputStream csv = new ByteArrayOutputStream();
-    AuditPseudonyms.writeCsv(
-        Objects.requireNonNull(result.banks().get(bank).auditPseudonyms()), csv);
-    return csv.toString(UTF_8).lines().skip(1).map(line -> line.split(",", 2)[1]).toList();
+  private static List<String> pseudonyms(Result result, int bank) {
+    return new String(result.banks().get(bank).pseudonymsCsv(), UTF_8).lines().skip(1).map(line -> line.split(",", 2)[1]).toList();
   }
 
   private static int[] labels(Dataset data, Result result) {

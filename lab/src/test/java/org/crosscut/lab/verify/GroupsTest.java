@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Method;
 import org.crosscut.base.Refusal;
@@ -248,8 +247,7 @@ class GroupsTest {
     Map<String, Integer> byName = new HashMap<>();
     for (int bank = 0; bank < data.banks(); bank++) {
       ByteArrayOutputStream csv = new ByteArrayOutputStream();
-      AuditPseudonyms.writeCsv(
-          Objects.requireNonNull(result.banks().get(bank).auditPseudonyms()), csv);
+      csv.writeBytes(result.banks().get(bank).pseudonymsCsv());
       for (String[] row : rows(csv)) {
         byName.put(
             row[1], numbers.computeIfAbsent("bank" + bank + "," + row[0], _ -> numbers.size()));

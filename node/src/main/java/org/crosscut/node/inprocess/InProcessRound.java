@@ -1,5 +1,10 @@
 package org.crosscut.node.inprocess;
 
+import org.crosscut.bank.round.names.AuditPseudonyms;
+import java.util.function.Supplier;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Instant;
@@ -55,7 +60,19 @@ public final class InProcessRound {
    * @param labelTable the files, as {@link LabelTable#of} takes them
    */
   public record BankFiles(
-      List<byte[]> labelTable, List<byte[]> blocks, byte @Nullable [] auditPseudonyms) {}
+      List<byte[]> labelTable, List<byte[]> blocks, List<byte[]> auditParts) {
+    /** As an audited bank serves them. */
+    public byte[] pseudonymsCsv() {
+      ByteArrayOutputStream csv = new ByteArrayOutputStream();
+      try {
+        AuditPseudonyms.writeCsv(
+            auditParts.stream().<Supplier<byte[]>>map(part -> () -> part).toList(), csv);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return csv.toByteArray();
+    }
+  }
 
   /** {@code snapshots} are by bank, and {@code progress} gives each site's listener. */
   public InProcessRound(RoundSpec spec, List<Snapshot> snapshots, IntFunction<Progress> progress) {
@@ -175,6 +192,6 @@ public final class InProcessRound {
     return new BankFiles(
         Stream.concat(Stream.of(result.labelIndex()), parts).toList(),
         result.blocks().stream().map(stored::get).toList(),
-        result.auditPseudonyms());
+        result.auditParts().stream().map(stored::get).toList());
   }
 }

@@ -1,5 +1,6 @@
 package org.crosscut.bank.round.close;
 
+import org.crosscut.bsp.Team;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -37,15 +38,22 @@ public record Closing(BuiltShare built, OwnNames names, Post post, HubLink hub) 
       long since = earlier == null ? Lineage.NO_ROUND : earlier.round();
       hub.sendEarlierLabels(
           since, earlier == null ? map.seats().table(-1) : table.labelsIn(earlier.table()));
-      byte[] audit = spec.audit() ? AuditPseudonyms.encode(map, names, hub.sentAs()) : null;
+      List<String> audit = spec.audit() ? storePseudonyms(voters) : List.of();
       LabelIndex.Rings rings = refine(table, since, voters, progress);
       List<String> files = table.awaitFiles();
       if (map.team().rank() > 0) {
         return Optional.empty();
       }
       byte[] index = LabelIndex.encode(spec.round(), map.seats().rows(), files, rings);
-      return Optional.of(new BankResult(index, files, audit));
+      return Optional.of(new BankResult(index, files, List.of(), audit));
     }
+  }
+
+  /** At rank 0, returns all ranks' files. */
+  private List<String> storePseudonyms(Voters voters) {
+    Team team = post.map().team();
+    byte[] part = AuditPseudonyms.encodePart(post.map(), names, hub.sentAs());
+    return Gathering.fileNames(team, List.of(voters.store(team.rank(), part)));
   }
 
   /** From the hub's labels to the last sums. At rank 0, returns the bank's part of the rings. */

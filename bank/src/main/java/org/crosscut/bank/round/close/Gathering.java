@@ -10,9 +10,14 @@ import org.crosscut.base.codec.Packed;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 
-/** Brings the parts of a label table's index together. */
+/** Brings the parts of a bank's result together. */
 final class Gathering {
   private Gathering() {}
+
+  /** At rank 0, the names of all ranks' files, by rank. Collective. */
+  static List<String> fileNames(Team team, List<String> own) {
+    return atFirstRank(team, own, (name, out) -> out.writeString(name), ByteReader::readString);
+  }
 
   /** At rank 0, all ranks' items, by rank. Collective. */
   static <T> List<T> atFirstRank(

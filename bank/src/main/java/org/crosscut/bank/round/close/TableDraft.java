@@ -14,7 +14,6 @@ import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
-import org.crosscut.base.codec.ByteReader;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Remote;
@@ -127,8 +126,7 @@ public final class TableDraft implements AutoCloseable {
         own.add(files.get(part));
       }
     }
-    return Gathering.atFirstRank(
-        map.team(), own, (name, out) -> out.writeString(name), ByteReader::readString);
+    return Gathering.fileNames(map.team(), own);
   }
 
   /** The accounts of this rank's parts that are in ring candidates, numbered by row. */
