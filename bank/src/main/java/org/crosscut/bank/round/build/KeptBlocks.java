@@ -21,7 +21,7 @@ import org.crosscut.ledger.Snapshot;
  * </pre>
  *
  * @param inside as {@link Inside} measured it then
- * @param block by owned place; zero for a ghost, for an account of no block, and for a newer one
+ * @param block by owned place; zero for an account of no block, and for a newer one
  */
 public record KeptBlocks(long round, float inside, int[] block) {
   private static final String FORMAT = "crosscut.blocks";
@@ -37,10 +37,7 @@ public record KeptBlocks(long round, float inside, int[] block) {
     IntUnaryOperator blockOf = runs.blockFinder();
     int[] vertex = payments.payer();
     int[] block = new int[vertex.length];
-    Arrays.setAll(
-        block,
-        p ->
-            vertex[p] >= 0 && AccountHashes.side(hash[p]) == 0 ? blockOf.applyAsInt(vertex[p]) : 0);
+    Arrays.setAll(block, p -> vertex[p] >= 0 ? blockOf.applyAsInt(vertex[p]) : 0);
     IntUnaryOperator ofPayee =
         pair -> {
           int payee = payments.payee()[pair];

@@ -96,8 +96,9 @@ final class Neighbourhoods {
     Neighbourhoods search = new Neighbourhoods(rows, hash, degree);
     int[] label = search.label;
     for (int v = 0; v < rows.owned(); v++) {
-      label[v] = kept.block()[v];
-      search.settled[v] = label[v] != NONE;
+      // Ghosts have no say in the check or the vote, and get their blocks after those.
+      label[v] = AccountHashes.side(hash[v]) == 0 ? kept.block()[v] : NONE;
+      search.settled[v] = kept.block()[v] != NONE;
       search.phase[v] = label[v] == NONE && rows.start()[v + 1] > rows.start()[v] ? 0 : NEVER;
     }
     Inside inside = new Inside(rows.team(), rows.start(), hash);
@@ -109,11 +110,13 @@ final class Neighbourhoods {
     search.move(1);
     // As in a first round, one that got no vote has a label of its own, which its ghosts can join.
     for (int v = 0; v < rows.owned(); v++) {
-      if (label[v] == NONE && degree[v] > 0 && AccountHashes.side(hash[v]) == 0) {
+      if (AccountHashes.side(hash[v]) != 0) {
+        label[v] = kept.block()[v];
+      } else if (label[v] == NONE && degree[v] > 0) {
         label[v] = ABOVE_ALL_BLOCKS | AccountHashes.tag(hash[v]);
       }
     }
-    search.join(payers);
+    search.join(payers, degree);
     return Optional.of(label);
   }
 
@@ -134,7 +137,7 @@ final class Neighbourhoods {
         rows.refreshChanged(search.label, mark -> moves.forEach(pairs -> movers(pairs, mark)));
       }
     }
-    search.join(payers);
+    search.join(payers, degree);
     return search.label;
   }
 
@@ -222,8 +225,8 @@ final class Neighbourhoods {
     return moves.toIntArray();
   }
 
-  private void join(PayerRows payers) {
-    int[] left = Indices.where(rows.owned(), v -> !settled[v]);
+  private void join(PayerRows payers, int[] degree) {
+    int[] left = Indices.where(rows.owned(), v -> !settled[v] && degree[v] > 0);
     int[] highest = payers.highestPayer(left, label);
     for (int v : left) {
       label[v] = highest[v] == NONE ? label[v] : highest[v];
