@@ -1,8 +1,8 @@
 package org.crosscut.graph;
 
-import org.crosscut.base.Hoist;
 import java.util.Arrays;
 import org.crosscut.base.Counts;
+import org.crosscut.base.Hoist;
 
 /**
  * Sorts the entries of a few neighbouring rows by row and then by target, and adds up parallel

@@ -1,7 +1,7 @@
 package org.crosscut.graph;
 
-import org.crosscut.base.Hoist;
 import java.util.Arrays;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;

@@ -1,10 +1,10 @@
 package org.crosscut.graph;
 
-import org.crosscut.base.Hoist;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.Packed;

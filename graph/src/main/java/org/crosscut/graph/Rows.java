@@ -1,19 +1,19 @@
 package org.crosscut.graph;
 
-import org.crosscut.base.Hoist;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.crosscut.base.Counts;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Partition;
 
 /**
  * Sorts edges into compressed rows, with global ids as targets.
  *
- * <p>Entries are first dealt into {@link Buckets} of neighbouring rows, and a {@link BucketSorter} then
- * sorts each bucket in cache.
+ * <p>Entries are first dealt into {@link Buckets} of neighbouring rows, and a {@link BucketSorter}
+ * then sorts each bucket in cache.
  */
 final class Rows {
   private static final int FEWEST_EDGES_A_TASK = 1 << 17;
@@ -88,7 +88,8 @@ final class Rows {
           BucketSorter sorter = new BucketSorter(target, weight, lowRow, vertices);
           for (int b = from; b < to; b++) {
             int count = firstRow[b + 1] - firstRow[b];
-            int[] ends = sorter.sort(bucketStart[b], bucketStart[b + 1], first + firstRow[b], count);
+            int[] ends =
+                sorter.sort(bucketStart[b], bucketStart[b + 1], first + firstRow[b], count);
             System.arraycopy(ends, 0, start, firstRow[b] + 1, count);
             kept[b] = ends[count - 1];
           }
@@ -124,7 +125,8 @@ final class Rows {
     }
   }
 
-  private void deal(EdgeSlice slice, int[] row, int[] other, Buckets buckets, int[] cursor, char[] lowRow) {
+  private void deal(
+      EdgeSlice slice, int[] row, int[] other, Buckets buckets, int[] cursor, char[] lowRow) {
     float[] itsWeight = slice.edges().weight();
     char[] bucketOf = buckets.ofGranule();
     int shift = buckets.shift();

@@ -108,6 +108,11 @@ final class Cut implements Snapshot {
   }
 
   @Override
+  public byte[] news(int partition, long[] segments) {
+    return ShardCopy.encodeNews(pairs.runs(round(), partition, ShardCopy.isAmong(segments)));
+  }
+
+  @Override
   public byte[] namePage(int page) {
     return accounts.page(page);
   }

@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * One bank's transfers, as a deterministic state machine over its log.
  *
  * <p>The log's apply thread makes every call that changes it, in log order. Any thread may call
- * {@link #stamp}, {@link #snapshot}, {@link #heldRounds}, {@link #compact} and the counts. A new
- * ledger is empty: after a restart, the log restores the last checkpoint and applies the entries
- * after it.
+ * {@link #stamp}, {@link #snapshot}, {@link #news}, {@link #heldRounds}, {@link #compact} and the
+ * counts. A new ledger is empty: after a restart, the log restores the last checkpoint and applies
+ * the entries after it.
  */
 public final class Ledger implements AutoCloseable {
   private static final int MEMTABLE_ROWS = 1 << 18;
@@ -134,6 +134,13 @@ public final class Ledger implements AutoCloseable {
       throw new Aborted("this node holds no cut for round " + round);
     }
     return snapshot;
+  }
+
+  /**
+   * What brings a {@link ShardCopy} with these segments near the end of the log. It never waits.
+   */
+  public byte[] news(int partition, long[] segments) {
+    return state.news(partition, segments);
   }
 
   /** The rounds that have been cut and not released, in ascending order. */

@@ -172,6 +172,10 @@ final class LedgerState implements AutoCloseable {
     return cuts.get(round);
   }
 
+  byte[] news(int partition, long[] segments) {
+    return ShardCopy.encodeNews(pairs.currentRuns(partition, ShardCopy.isAmong(segments)));
+  }
+
   List<Long> heldRounds() {
     return List.copyOf(cuts.keySet());
   }

@@ -1,11 +1,10 @@
 package org.crosscut.ledger;
 
-import org.crosscut.ledger.store.RunIndex;
-import java.util.function.Function;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongToIntFunction;
 import org.crosscut.base.Parallel;
@@ -18,6 +17,7 @@ import org.crosscut.graph.EdgeList;
 import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.PairStore;
 import org.crosscut.ledger.store.Run;
+import org.crosscut.ledger.store.RunIndex;
 import org.crosscut.ledger.store.Sums;
 
 /**
@@ -85,7 +85,11 @@ public final class Shards {
     List<RunIndex> runs = Segments.read(in).stream().map(RunIndex::new).toList();
     return accounts -> {
       int[] lines =
-          Arrays.stream(accounts).filter(a -> a % COUNT == shard).map(a -> a / COUNT).sorted().toArray();
+          Arrays.stream(accounts)
+              .filter(a -> a % COUNT == shard)
+              .map(a -> a / COUNT)
+              .sorted()
+              .toArray();
       return paidBy(encode(shard, runs.stream().map(run -> run.select(lines)).toList()), _ -> true);
     };
   }

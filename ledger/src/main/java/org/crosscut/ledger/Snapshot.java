@@ -41,6 +41,9 @@ public interface Snapshot {
    */
   byte[] mirrors(int shard);
 
+  /** What brings a {@link ShardCopy} with these segments to the cut. */
+  byte[] news(int partition, long[] segments);
+
   /** One {@link NamePage} of the accounts. This too costs the voter only a copy. */
   byte[] namePage(int page);
 

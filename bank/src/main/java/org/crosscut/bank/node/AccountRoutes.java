@@ -1,15 +1,15 @@
 package org.crosscut.bank.node;
 
-import java.util.function.Supplier;
+import io.javalin.http.Context;
 import java.nio.file.Path;
 import java.util.List;
-import io.javalin.http.Context;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.ledger.LabelTable;
-import org.crosscut.net.store.FileStore;
 import org.crosscut.ledger.rows.Ibans;
+import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;

@@ -26,18 +26,25 @@ public final class BankNode {
   private static final Duration HEAP_WATCH = Duration.ofSeconds(1);
 
   private static final Duration TIDY_EVERY = Duration.ofSeconds(1);
+  private static final Duration FOLLOW_EVERY = Duration.ofSeconds(15);
+
+  /** A share needs about ten times its stored pairs. */
+  private static final int HEAP_OVER_COPY = 12;
 
   private BankNode() {}
 
   public static Node start(NodeConfig config) throws IOException {
     Node node = new Node(config);
     var local = new AtomicReference<@Nullable VoterService>();
+    LedgerCopy copy = new LedgerCopy(Runtime.getRuntime().maxMemory() / HEAP_OVER_COPY);
     Worker worker =
         new Worker(
             node,
             spec ->
                 BankRole.computation(
-                    spec, config.siteNumber(), new VoterCalls(node, spec.round(), local.get())));
+                    spec,
+                    config.siteNumber(),
+                    new VoterCalls(node, spec.round(), local.get(), copy)));
     if (config.self().voter()) {
       Ledger ledger =
           node.own(new Ledger(node.path("ledger"), config.banks(), config.siteNumber()));
@@ -74,6 +81,14 @@ public final class BankNode {
       ReconciliationRoutes.add(api, voter, ledger);
       LossRoutes.add(api, voter, role);
       api.start();
+    } else {
+      VoterCalls calls = new VoterCalls(node, 0, null, copy);
+      node.repeat(
+          "follow-ledger",
+          FOLLOW_EVERY,
+          () -> {
+            if (!node.inRound()) calls.follow();
+          });
     }
     return node;
   }

@@ -1,7 +1,5 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.bank.round.names.AuditPseudonyms;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,11 +7,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.BankRound;
 import org.crosscut.bank.round.Brief;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.bank.round.build.ShareMemory;
+import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.ledger.LabelTable;
@@ -240,8 +240,6 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     byte[] audit = spec.audit() ? AuditPseudonyms.encodeIndex(result.auditParts()) : null;
     return new Participant.Result(
         new Manifest.Cut(snapshot.position(), snapshot.transfers(), snapshot.amount(), windowStart),
-        voter
-            .store(null, result.labelIndex(), parts, audit)
-            .withBlocks(result.blocks()));
+        voter.store(null, result.labelIndex(), parts, audit).withBlocks(result.blocks()));
   }
 }

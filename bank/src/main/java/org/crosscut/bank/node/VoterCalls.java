@@ -12,6 +12,8 @@ import org.crosscut.base.Aborted;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Segments;
+import org.crosscut.ledger.ShardCopy;
+import org.crosscut.ledger.Snapshot;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.node.Node;
 import org.jspecify.annotations.Nullable;
@@ -21,18 +23,33 @@ import org.jspecify.annotations.Nullable;
  * at all of them in turn.
  *
  * @param local this node's own service, if it is a voter, which is used without a call
+ * @param copy what this node holds of the ledger, if it is no voter
  */
-record VoterCalls(Node node, long round, @Nullable VoterService local) implements Voters {
+record VoterCalls(Node node, long round, @Nullable VoterService local, LedgerCopy copy)
+    implements Voters {
   private static final Duration LIMIT = Duration.ofSeconds(60);
 
   @Override
   public byte[] shard(int shard) {
-    return read(shard, request(VoterService.SHARD, shard));
+    return local == null ? fromCopy(shard) : read(shard, request(VoterService.SHARD, shard));
   }
 
   @Override
   public byte[] mirrors(int shard) {
-    return read(shard, request(VoterService.MIRRORS, shard));
+    return local == null
+        ? fromCopy(Snapshot.SHARDS + shard)
+        : read(shard, request(VoterService.MIRRORS, shard));
+  }
+
+  @Override
+  public void spare(long bytes) {
+    if (local == null) copy.limit(bytes);
+  }
+
+  /** Takes one turn of {@link LedgerCopy#follow}. Another voter's segments would all be new. */
+  void follow() {
+    copy.follow(held ->
+        call(held.partition(), 1, VoterService.READ, news(VoterService.NEWS, held).toArray()));
   }
 
   @Override
@@ -67,6 +84,15 @@ record VoterCalls(Node node, long round, @Nullable VoterService local) implement
         local == null ? call(part, VoterService.STORE, file) : local.store(file), UTF_8);
   }
 
+  private byte[] fromCopy(int partition) {
+    return copy.read(
+        round, partition, held -> read(partition, news(VoterService.NEWS_OF_CUT, held)));
+  }
+
+  private ByteWriter news(int kind, ShardCopy held) {
+    return request(kind, held.partition()).writeLongs(held.segments());
+  }
+
   private ByteWriter request(int kind, int number) {
     return new ByteWriter().writeVarLong(round).writeByte(kind).writeVarInt(number);
   }
@@ -78,9 +104,13 @@ record VoterCalls(Node node, long round, @Nullable VoterService local) implement
   }
 
   private byte[] call(int turn, String method, byte[] body) {
+    return call(turn, voters().size(), method, body);
+  }
+
+  private byte[] call(int turn, int tries, String method, byte[] body) {
     List<String> voters = voters();
     List<String> failures = new ArrayList<>();
-    for (int tried = 0; tried < voters.size(); tried++) {
+    for (int tried = 0; tried < tries; tried++) {
       String voter = voters.get((turn + tried) % voters.size());
       try {
         return node.callUnlessDown(voter, method, body, LIMIT).join();

@@ -25,6 +25,7 @@ import org.crosscut.site.http.ServedClusterings;
  * bank.read    round:varint kind:u8 number:varint Rest
  * Rest       = table:string parts:varint     for an excerpt
  *            | name:bytes* | accounts:ints   for numbers, and for holders
+ *            | segments:longs                for news, of the cut or of the present
  *            | file:string                   for a file; other kinds have none
  * bank.store   file                          replies with its content name
  * </pre>
@@ -40,6 +41,8 @@ final class VoterService {
   static final int NUMBERS = 4;
   static final int HOLDERS = 5;
   static final int FILE = 6;
+  static final int NEWS_OF_CUT = 7;
+  static final int NEWS = 8;
 
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final long MOST_UNSENT_BYTES = Runtime.getRuntime().maxMemory() / 16;
@@ -95,17 +98,21 @@ final class VoterService {
       return tables.apply(in.readString()).excerpt(number, in.readVarInt());
     }
     try {
+      if (kind == NEWS) {
+        return ledger.news(number, in.readLongs());
+      }
       Snapshot snapshot = ledger.snapshot(round);
       return switch (kind) {
         case SHARD -> snapshot.shard(number);
         case MIRRORS -> snapshot.mirrors(number);
+        case NEWS_OF_CUT -> snapshot.news(number, in.readLongs());
         case NAMES -> snapshot.namePage(number);
         case NUMBERS ->
             new ByteWriter()
                 .writeInts(snapshot.accounts().find(number, Segments.read(in)))
                 .toArray();
         case HOLDERS -> snapshot.accounts().banks(in.readInts());
-        default -> throw new IllegalArgumentException("expected a kind below 7, found " + kind);
+        default -> throw new IllegalArgumentException("expected a kind below 9, found " + kind);
       };
     } catch (FormatException e) {
       onDamage.accept(e);

@@ -50,11 +50,12 @@ public final class BankRound {
       Progress progress,
       long roomBytes) {
     team.renew(thisTeam);
-    try (Opening opening = new Opening(spec, bank, team, courier, brief, voters, progress, roomBytes)) {
+    try (Opening opening =
+        new Opening(spec, bank, team, courier, brief, voters, progress, roomBytes)) {
       BuiltShare built = opening.build(keptShare);
       try (BlockFiles blocks = new BlockFiles(team, brief, built, voters)) {
         Optional<BankResult> result =
-            upload(opening, built, brief, courier, progress).run(brief.earlier(), opening.voters(), progress);
+            upload(opening, built, brief, courier, progress).run(brief.earlier(), voters, progress);
         List<String> files = blocks.await();
         return result.map(found -> found.withBlocks(files));
       }

@@ -38,7 +38,7 @@ final class Opening implements AutoCloseable {
   /** Of a rank's room, the part for bytes as the voters store them. */
   private static final int ROOM_OVER_READ_BYTES = 12;
 
-  /** The same, of the room that the share will leave. */
+  /** The same, of the room that the share will leave. The rings' evidence copies them twice. */
   private static final int SPARE_OVER_HELD_BYTES = 3;
 
   private final RoundSpec spec;
@@ -46,7 +46,7 @@ final class Opening implements AutoCloseable {
   private final Team team;
   private final Courier courier;
   private final Brief brief;
-  private final HeldShards voters;
+  private final Voters voters;
   private final long roomBytes;
   private final Progress progress;
   private final Places places;
@@ -68,8 +68,7 @@ final class Opening implements AutoCloseable {
     this.team = team;
     this.courier = courier;
     this.brief = brief;
-    // A team of one is mostly a voter, which has the shards anyway.
-    this.voters = new HeldShards(voters, team.size() == 1 ? 0 : roomBytes / ROOM_OVER_READ_BYTES);
+    this.voters = voters;
     this.roomBytes = roomBytes;
     this.progress = progress;
     this.places = new Places(team, brief.accounts());
@@ -84,7 +83,8 @@ final class Opening implements AutoCloseable {
     BuiltShare built = kept.get(team, brief.cut(), this::buildAnew);
     if (alignment == null) {
       try (Cut cut = new Cut(false)) {
-        cut.numbered(built.vertexOfPlace(), 0);
+        cut.slice();
+        cut.align(built.vertexOfPlace());
       }
     }
     return built;
@@ -94,11 +94,6 @@ final class Opening implements AutoCloseable {
     try (Cut cut = new Cut(true)) {
       return BuiltShare.of(team, spec.hub(), places, cut, roomBytes);
     }
-  }
-
-  /** For the rest of the round. They may answer from what was read for the share. */
-  Voters voters() {
-    return voters;
   }
 
   /** Each bank's, once the share is built. */
@@ -177,14 +172,17 @@ final class Opening implements AutoCloseable {
 
     @Override
     public void numbered(int[] vertexOfPlace, long spareBytes) {
-      voters.limit(spareBytes / SPARE_OVER_HELD_BYTES);
-      if (accounts == null) slice();
+      voters.spare(spareBytes / SPARE_OVER_HELD_BYTES);
+      align(vertexOfPlace);
+      progress.stage("rows");
+    }
+
+    private void align(int[] vertexOfPlace) {
       Supplier<List<Slice>> slices =
           Objects.requireNonNull(accounts).toSlices(vertexOfPlace, mirrors);
       accounts = null;
       Aligner aligner = new Aligner(courier, bank, brief.greetings(), heard);
       alignment = new Aside<>("align", () -> Alignment.of(aligner, slices.get()));
-      progress.stage("rows");
     }
 
     @Override

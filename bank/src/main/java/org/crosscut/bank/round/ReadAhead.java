@@ -1,6 +1,7 @@
 package org.crosscut.bank.round;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -40,7 +41,7 @@ final class ReadAhead implements AutoCloseable {
     lastAwaited = Math.max(lastAwaited, read);
     notifyAll();
     await(() -> replies[read] != null);
-    byte[] reply = replies[read];
+    byte[] reply = Objects.requireNonNull(replies[read]);
     replies[read] = null;
     heldBytes -= reply.length;
     notifyAll();

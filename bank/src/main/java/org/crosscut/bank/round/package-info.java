@@ -3,7 +3,7 @@
  * the one program that every rank runs. It is given a {@link org.crosscut.bank.round.Brief}, reads
  * and stores through {@link org.crosscut.bank.round.Voters}, and ends in a {@link
  * org.crosscut.bank.round.BankResult}. Its {@code Opening} interleaves the first two stages, on a
- * cut that it has {@code ReadAhead} and may keep as {@code HeldShards}, and {@code BlockFiles} stores the blocks. Its stages are the
+ * cut that it has {@code ReadAhead}, and {@code BlockFiles} stores the blocks. Its stages are the
  * packages:
  *
  * <ol>

@@ -455,7 +455,11 @@ class RoundTest {
   }
 
   private static List<String> pseudonyms(Result result, int bank) {
-    return new String(result.banks().get(bank).pseudonymsCsv(), UTF_8).lines().skip(1).map(line -> line.split(",", 2)[1]).toList();
+    return new String(result.banks().get(bank).pseudonymsCsv(), UTF_8)
+        .lines()
+        .skip(1)
+        .map(line -> line.split(",", 2)[1])
+        .toList();
   }
 
   private static int[] labels(Dataset data, Result result) {

@@ -15,6 +15,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Unavailable;
@@ -112,6 +114,15 @@ public final class PairStore implements AutoCloseable {
 
   /** The runs whose {@link Sums} are one partition as it was pinned. */
   public List<byte[]> runs(long pin, int partition) {
+    return readPinned(pin, segments -> Segment.runs(segments, partition));
+  }
+
+  /** The same, for a reader that may have some segments' runs. */
+  public List<SegmentRun> runs(long pin, int partition, LongPredicate isKnown) {
+    return readPinned(pin, segments -> Segment.runs(segments, partition, isKnown));
+  }
+
+  private <T> T readPinned(long pin, Function<List<Segment>, T> read) {
     List<Segment> segments;
     synchronized (this) {
       segments = pins.get(pin);
@@ -120,7 +131,7 @@ public final class PairStore implements AutoCloseable {
       throw new Aborted("cut " + pin + " is no longer held");
     }
     try {
-      return Segment.runs(segments, partition);
+      return read.apply(segments);
     } catch (IllegalStateException unmapped) {
       throw new Aborted("cut " + pin + " was released while it was being read", unmapped);
     }
@@ -130,9 +141,18 @@ public final class PairStore implements AutoCloseable {
    * The runs of one partition in all epochs, with every row from before the last {@link #compact}.
    */
   public List<byte[]> runs(int partition) {
+    return readCurrent(segments -> Segment.runs(segments, partition));
+  }
+
+  /** The same, for a reader that may have some segments' runs. */
+  public List<SegmentRun> currentRuns(int partition, LongPredicate isKnown) {
+    return readCurrent(segments -> Segment.runs(segments, partition, isKnown));
+  }
+
+  private <T> T readCurrent(Function<List<Segment>, T> read) {
     for (List<Segment> segments = current(); !closed; ) {
       try {
-        return Segment.runs(segments, partition);
+        return read.apply(segments);
       } catch (IllegalStateException unmapped) {
         List<Segment> merged = current();
         if (merged.equals(segments)) {

@@ -9,9 +9,11 @@ import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +27,12 @@ final class Segment {
   private static final String FORMAT = "crosscut.segment";
   private static final int VERSION = 1;
   private static final int WRITE_BUFFER_BYTES = 1 << 18;
+  private static final SecureRandom IDS = new SecureRandom();
 
   /** How many sums there were in all when the merging thread last found few repeats. */
   long sampledAmong;
 
+  private final long id = IDS.nextLong();
   private final Path file;
   private @Nullable Memtable unsorted;
   private @Nullable Arena mapping;
@@ -64,6 +68,13 @@ final class Segment {
   /** One partition's run from each segment. */
   static List<byte[]> runs(List<Segment> segments, int partition) {
     return segments.stream().map(segment -> segment.run(partition)).toList();
+  }
+
+  /** The same, with no bytes for the segments that are known. */
+  static List<SegmentRun> runs(List<Segment> segments, int partition, LongPredicate isKnown) {
+    return segments.stream()
+        .map(one -> new SegmentRun(one.id, isKnown.test(one.id) ? null : one.run(partition)))
+        .toList();
   }
 
   byte[] run(int partition) {

@@ -6,13 +6,15 @@
  * becomes an immutable {@code Segment} of sorted {@link org.crosscut.ledger.store.Run}s; {@code
  * MergePolicy} says which segments to fold together, and {@link org.crosscut.ledger.store.Sums}
  * reads any number of runs as one. A {@link org.crosscut.ledger.store.RunIndex} finds a few keys in
- * one. {@link org.crosscut.ledger.store.Dictionary} numbers byte
- * strings in {@code Page}s, finds them by its {@code Index} and shows them to a {@code Visitor}.
- * {@link org.crosscut.ledger.store.BlockFile} is the checksummed container of large files.
+ * one. {@link org.crosscut.ledger.store.Dictionary} numbers byte strings in {@code Page}s, finds
+ * them by its {@code Index} and shows them to a {@code Visitor}. {@link
+ * org.crosscut.ledger.store.BlockFile} is the checksummed container of large files.
  *
  * <p>{@link org.crosscut.ledger.store.DigestTable} finds a {@link
  * org.crosscut.ledger.store.DigestRecord} among billions, in {@code DigestFile}s. Each of the two
  * stores has a {@code Tidier} to merge its files.
+ *
+ * <p>A reader that keeps runs knows each by its {@link org.crosscut.ledger.store.SegmentRun}.
  *
  * <p>Every file is written once into a {@link org.crosscut.ledger.store.Scratch} folder and never
  * changed, so a checkpoint is a set of hard links.

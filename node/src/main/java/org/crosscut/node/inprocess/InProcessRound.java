@@ -1,12 +1,10 @@
 package org.crosscut.node.inprocess;
 
-import org.crosscut.bank.round.names.AuditPseudonyms;
-import java.util.function.Supplier;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,10 +14,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.BankRound;
 import org.crosscut.bank.round.Brief;
+import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Progress;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Team;
@@ -59,8 +59,7 @@ public final class InProcessRound {
    *
    * @param labelTable the files, as {@link LabelTable#of} takes them
    */
-  public record BankFiles(
-      List<byte[]> labelTable, List<byte[]> blocks, List<byte[]> auditParts) {
+  public record BankFiles(List<byte[]> labelTable, List<byte[]> blocks, List<byte[]> auditParts) {
     /** As an audited bank serves them. */
     public byte[] pseudonymsCsv() {
       ByteArrayOutputStream csv = new ByteArrayOutputStream();

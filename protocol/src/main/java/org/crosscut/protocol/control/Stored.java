@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outcome absent while a bank is only prepared, since it comes with the commit
  * @param labels absent at the hub
- * @param labelParts the further files that {@code labels} lists, and those that a bank's {@code audit} does
+ * @param labelParts the further files that {@code labels} lists, and those that a bank's {@code
+ *     audit} does
  * @param blocks at a bank, files that only make the next round quicker
  * @param audit present only on a cluster that is audited
  */

@@ -52,6 +52,8 @@ public record BuiltShare(Share share, int[] vertexOfPlace, byte @Nullable [] fou
     return new Numbered(
         runs,
         payments,
-        resumed.isEmpty() ? KeptBlocks.of(team, source.round(), runs, payments, hash).encode(places) : null);
+        resumed.isEmpty()
+            ? KeptBlocks.of(team, source.round(), runs, payments, hash).encode(places)
+            : null);
   }
 }

@@ -1,12 +1,12 @@
 package org.crosscut.bank.round.build;
 
-import org.crosscut.base.Hoist;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntFunction;
 import org.crosscut.base.Counts;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Remote;

@@ -1,7 +1,7 @@
 package org.crosscut.bank.round.build;
 
-import org.crosscut.base.Hoist;
 import java.util.Arrays;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;

@@ -1,6 +1,5 @@
 package org.crosscut.bank.round.close;
 
-import org.crosscut.bsp.Team;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -14,6 +13,7 @@ import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.HubLink;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.base.Progress;
+import org.crosscut.bsp.Team;
 import org.crosscut.ledger.LabelIndex;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Lineage;

@@ -1,6 +1,5 @@
 package org.crosscut.bank.round.close;
 
-import java.util.function.Function;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Aside;
@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The exact amounts that the bank's own members of ring candidates paid and received. The share has
- * only rounded weights and no mirrors, so each rank indexes some of the ledger's shards while
- * the hub solves, and searches them beside the last sums.
+ * only rounded weights and no mirrors, so each rank indexes some of the ledger's shards while the
+ * hub solves, and searches them beside the last sums.
  *
  * <p>It never hears which accounts at other banks are members, so it cannot give that away.
  */

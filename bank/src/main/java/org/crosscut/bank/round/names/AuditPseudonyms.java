@@ -1,22 +1,22 @@
 package org.crosscut.bank.round.names;
 
-import org.crosscut.graph.Tables;
-import org.crosscut.bsp.Owners;
-import java.util.function.Supplier;
-import java.util.function.Function;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
+import org.crosscut.bsp.Owners;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
+import org.crosscut.graph.Tables;
 import org.crosscut.ledger.Names;
 import org.crosscut.ledger.rows.Cells;
 
@@ -67,7 +67,8 @@ public final class AuditPseudonyms {
   }
 
   /**
-   * The parts of a clustering's file. All are found at once, and each is read only when it is asked.
+   * The parts of a clustering's file. All are found at once, and each is read only when it is
+   * asked.
    *
    * @param find is given a content name
    */
