@@ -30,6 +30,7 @@ record StuckCheck(History history, Rounds rounds, Findings findings) {
     double usualSeconds = seconds.length == 0 ? 0 : seconds[seconds.length / 2];
     long limitMillis = Math.max(HANG_MILLIS, (long) (HANG_TIMES_USUAL * 1000 * usualSeconds));
     rounds.all().forEach(round -> checkEnds(round, limitMillis));
+    history.calls(Call.Kind.RECALL_ROUND).filter(Call::succeeded).forEach(this::checkEndsOnce);
     if (history.faults().isEmpty()) {
       return;
     }
@@ -62,6 +63,21 @@ record StuckCheck(History history, Rounds rounds, Findings findings) {
         round.id(),
         limitMillis / 1000,
         overdue.orElse(round.last().call()));
+  }
+
+  /** A voter that lags may still call the round running, but none may know another end. */
+  private void checkEndsOnce(Call recall) {
+    Rounds.Round round = rounds.find(recall.subject()).orElseThrow();
+    findings.expect(
+        Promise.NEVER_STUCK,
+        List.of("running", round.last().state())
+                .contains(history.json(recall).path("state").asString())
+            || history.had(
+                Fault.Kind.LOST_HUB, NodeConfig.HUB, round.askedMillis(), recall.answeredMillis()),
+        "round %d had been %s: %s",
+        round.id(),
+        round.last().state(),
+        recall);
   }
 
   private long lastChange(long beforeMillis) {

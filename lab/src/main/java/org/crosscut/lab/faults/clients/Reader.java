@@ -9,7 +9,7 @@ import org.crosscut.lab.faults.history.Workload;
 
 /**
  * An analyst at one node, who reads the latest clustering in several ways, and recent ones by
- * number.
+ * number. At the hub it also asks how the last round ended.
  *
  * @param bank its number, or -1 at the hub
  */
@@ -38,6 +38,10 @@ record Reader(Caller caller, Workload workload, int bank, RoundDriver rounds) {
       }
       if (draw < 2) {
         readNumbered(rounds.recent(draw));
+      }
+      int ended = rounds.ended();
+      if (bank < 0 && ended > 0) {
+        caller.call(Call.Kind.RECALL_ROUND, ended, Request.get("/v1/rounds/" + ended));
       }
       Tasks.sleep(PAUSE);
     }

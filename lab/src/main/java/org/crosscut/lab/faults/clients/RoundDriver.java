@@ -37,6 +37,7 @@ final class RoundDriver {
   private volatile boolean closing;
   private volatile boolean abandoned;
   private volatile boolean asking = true;
+  private volatile int ended;
   private final List<Integer> published = new CopyOnWriteArrayList<>();
 
   RoundDriver(ClusterClient cluster, Plan plan, HistoryWriter history, Reporter reporter) {
@@ -55,6 +56,11 @@ final class RoundDriver {
   int recent(int back) {
     int index = published.size() - 1 - back;
     return index < 0 ? 0 : published.get(index);
+  }
+
+  /** The newest round that was seen published or refused, or 0. */
+  int ended() {
+    return ended;
   }
 
   /** Ends with the first published round that is asked for from now on. */
@@ -89,12 +95,14 @@ final class RoundDriver {
         last = isLast ? Math.min(last, id) : last;
       } else if (reply != null && state.equals("published")) {
         link.ended(round, reply.json());
+        ended = round;
         newest = round++;
         published.add(newest);
         unexported.add(newest);
         Tasks.sleep(GAP);
       } else if (reply != null && state.equals("refused")) {
-        link.ended(round++, reply.json());
+        link.ended(round, reply.json());
+        ended = round++;
       } else {
         if (state.equals("running")) link.running(round, sentMillis);
         Tasks.sleep(POLL);

@@ -38,6 +38,8 @@ public record Call(
     BAD_BATCH,
     ASK_ROUND,
     POLL_ROUND,
+    /** The state of a round that has been seen to end. */
+    RECALL_ROUND,
     READ_MANIFEST,
     READ_CLUSTERS,
     READ_CANDIDATES,

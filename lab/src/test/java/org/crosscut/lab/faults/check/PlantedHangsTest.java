@@ -93,6 +93,17 @@ class PlantedHangsTest {
   }
 
   @Test
+  void aRoundThatEndsInTwoWaysIsCaughtUnlessTheHubWasLost() throws IOException {
+    poll(0, PUBLISHED);
+    call(Call.Kind.RECALL_ROUND, "hub-2", 1, 200, RUNNING);
+    assertClean();
+    call(Call.Kind.RECALL_ROUND, "hub-2", 9, 200, "{\"state\":\"refused\"}");
+    assertCaught("round 1 had been published");
+    fault(Kind.LOST_HUB, "hub", 2, 3, "hub-1", "hub-2");
+    assertClean();
+  }
+
+  @Test
   void aRefusalThatBlamesTheWrongBankIsCaught() throws IOException {
     poll(0, RUNNING);
     poll(14, "{\"state\":\"refused\",\"reason\":\"cannot reach south\"}");
