@@ -36,14 +36,24 @@ public final class Solver {
     if (k < 1) {
       throw new IllegalArgumentException("k must be at least 1, got " + k);
     }
-    int vertices = graph.partition().total();
-    if (vertices == 0) {
+    if (graph.partition().total() == 0) {
       throw new Refusal("there is nothing to cluster: no pair of accounts has a positive weight");
     }
     progress.stage("components");
-    Islands islands = Islands.split(graph, accounts, k);
+    return solve(graph, Islands.split(graph, accounts, k), accounts, k, method, seed, progress);
+  }
+
+  /** The same, for a graph whose islands are known. */
+  public static Solution solve(
+      Graph graph,
+      Islands islands,
+      int[] accounts,
+      int k,
+      Method method,
+      long seed,
+      Progress progress) {
     if (islands.clusteredVertices() < k) {
-      throw new Refusal(whyTooFew(vertices, islands, k));
+      throw new Refusal(whyTooFew(graph.partition().total(), islands, k));
     }
     int[] island = islands.number();
     Solution solution;

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Team;
 import org.crosscut.hub.round.Tiling.Strip;
@@ -82,7 +83,25 @@ final class Decoded {
     return GhostVertices.spread(team, layout, read);
   }
 
-  /** Once all is read, the edges of this rank's strips. Collective. */
+  /** The pairs of all pages, as far as they are read. */
+  long pairs() {
+    return Stream.of(pages).mapToLong(page -> page.target().length).sum();
+  }
+
+  /** By strip, the steps of its edges. */
+  List<int[]> steps() {
+    List<Strip> strips = tiling.strips(team.rank());
+    return Parallel.map(
+        pages.length,
+        i -> {
+          int first = strips.get(i).firstRow() - pages[i].firstRow();
+          int[] start = pages[i].start();
+          return Arrays.copyOfRange(
+              pages[i].step(), start[first], start[first + strips.get(i).rows()]);
+        });
+  }
+
+  /** Once the pairs are read, the edges of this rank's strips. Collective. */
   List<StripEdges> edges(GhostVertices tickets) {
     List<Strip> strips = tiling.strips(team.rank());
     List<StripEdges> edges =

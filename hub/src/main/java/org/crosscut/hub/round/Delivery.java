@@ -2,7 +2,6 @@ package org.crosscut.hub.round;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -36,6 +35,7 @@ final class Delivery {
   private final Tiling tiling;
   private final Supplier<List<Upload>> indexes;
   private final boolean withRepairs;
+  private final Map<Part, List<byte[]>> bodiesOfPart = new ConcurrentHashMap<>();
   private final Map<Part, byte[]> entries = new ConcurrentHashMap<>();
 
   /**
@@ -75,11 +75,30 @@ final class Delivery {
         bank -> IntStream.of(tiling.rosterPagesOf(rank, bank, layout.rosterPages(bank))), reader);
   }
 
-  /** The same for its pages of edges. Each page's layers come one after the other. */
-  void pages(Consumer<Layer> reader) {
+  /**
+   * The same for its pages of edges. Each page's layers come one after the other. A page that has
+   * all its pairs in early layers is left there for now.
+   */
+  void pairs(Consumer<Layer> reader) {
     deliver(
         bank ->
             IntStream.of(tiling.pagesOf(rank, bank)).map(page -> layout.rosterPages(bank) + page),
+        reader);
+  }
+
+  /** How many pages wait for their weights. */
+  int unfinished() {
+    return bodiesOfPart.size();
+  }
+
+  /** The rest of those pages. */
+  void weights(Consumer<Layer> reader) {
+    deliver(
+        bank ->
+            bodiesOfPart.keySet().stream()
+                .filter(p -> p.bank == bank)
+                .mapToInt(Part::number)
+                .sorted(),
         reader);
   }
 
@@ -109,7 +128,6 @@ final class Delivery {
 
   /** In the order in which they travel: each part's first layer, and then each one's next. */
   private void receive(List<Part> parts, Consumer<Layer> sink) {
-    Map<Part, List<byte[]>> bodiesOfPart = new HashMap<>();
     for (Queue<Part> due = new ArrayDeque<>(parts); !due.isEmpty(); ) {
       Part part = due.remove();
       List<byte[]> bodies = bodiesOfPart.computeIfAbsent(part, _ -> new ArrayList<>());
@@ -118,12 +136,14 @@ final class Delivery {
           Upload.Layer.open(round, part.bank, layout.cut(part.bank), part.number, sealed);
       bodies.add(layer.body());
       sink.accept(new Layer(part, layer.body()));
-      if (withRepairs
-          ? bodies.size() < indexes.get().get(part.bank).layers(part.number)
-          : layer.early() && bodies.size() < Upload.MOST_LAYERS) {
-        due.add(part);
-      } else {
+      boolean hasMore =
+          withRepairs
+              ? bodies.size() < indexes.get().get(part.bank).layers(part.number)
+              : layer.early() && bodies.size() <= Upload.MOST_EARLY_LAYERS;
+      if (!hasMore) {
         entries.put(part, Upload.entry(bodiesOfPart.remove(part)));
+      } else if (withRepairs || bodies.size() < Upload.MOST_EARLY_LAYERS) {
+        due.add(part);
       }
     }
   }

@@ -15,6 +15,7 @@ import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.Solver;
+import org.crosscut.spectral.components.Islands;
 
 /**
  * From the banks' uploads to a first solution. The hub merges and solves while the banks still
@@ -60,7 +61,7 @@ final class Solving {
             new Delivery(
                 spec.round(), team.rank(), courier, layout, tiling, indexes::await, withRepairs);
         Optional<Solved> solved =
-            solve(merge(delivery, roomBytes, progress), sizes, indexes, courier, progress);
+            solve(merge(delivery, sizes, roomBytes, progress), sizes, indexes, courier, progress);
         if (solved.isPresent()) {
           return solved.get();
         }
@@ -81,13 +82,14 @@ final class Solving {
     return uploads;
   }
 
-  private Merged merge(Delivery delivery, long roomBytes, Progress progress) {
+  private Merged merge(Delivery delivery, GroupSizes sizes, long roomBytes, Progress progress) {
     return keptMerged.get(
         team,
         delivery.layout().headers(),
         () -> {
           keptSolution.drop();
-          return Merged.of(team, delivery, roomBytes, progress);
+          return new Merging(team, delivery, roomBytes, progress)
+              .run(graph -> Islands.split(graph, sizes.owned(), spec.k()));
         });
   }
 
@@ -102,22 +104,19 @@ final class Solving {
       Courier courier,
       Progress progress) {
     try (Aside<History> history = new Aside<>("history", () -> new History(merged, courier))) {
-      Solution fresh =
-          keptSolution.get(
-              team,
-              null,
-              () ->
-                  Solver.solve(
-                      merged.graph(),
-                      sizes.owned(),
-                      spec.k(),
-                      spec.method(),
-                      spec.seed(),
-                      progress));
+      Solution fresh = keptSolution.get(team, null, () -> cluster(merged, sizes.owned(), progress));
       progress.stage("indexes");
       return merged.isOf(indexes.await())
           ? Optional.of(new Solved(indexes.await(), sizes, merged, fresh, history.await()))
           : Optional.empty();
     }
+  }
+
+  private Solution cluster(Merged merged, int[] accounts, Progress progress) {
+    Islands islands = merged.islands();
+    return islands == null
+        ? Solver.solve(merged.graph(), accounts, spec.k(), spec.method(), spec.seed(), progress)
+        : Solver.solve(
+            merged.graph(), islands, accounts, spec.k(), spec.method(), spec.seed(), progress);
   }
 }

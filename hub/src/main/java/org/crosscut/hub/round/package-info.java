@@ -7,7 +7,9 @@
  *       the vertices and cuts them into strips.
  *   <li>{@code Delivery} fetches a rank's parts of the uploads as they arrive, through a {@code
  *       Feed}, and {@code Decoded} reads them. {@code GhostVertices} finds the ghosts' vertices.
- *   <li>{@code StripEdges} and {@code FarEntries} then give {@code StripRows}.
+ *   <li>{@code StripEdges} and {@code FarEntries} then give {@code StripRows}, which make up {@code
+ *       MergedRows}. {@code Merging} builds them before the weights have come if it can, and {@code
+ *       LateWeights} fills those in.
  *   <li>The solver clusters the {@code Merged} graph. {@code Solving} runs all of this, and once
  *       more if the indexes name a repair.
  *   <li>{@code History} names the clusters after the last round's.

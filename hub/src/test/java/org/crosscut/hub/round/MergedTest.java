@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -20,20 +21,24 @@ import org.crosscut.base.Aborted;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.wire.EdgeLayers;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Roster;
 import org.crosscut.protocol.wire.RosterPage;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
+import org.crosscut.spectral.components.Islands;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The merge against the plain sum of the edges that the banks uploaded. */
@@ -49,6 +54,7 @@ class MergedTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final EdgeList all = new EdgeList();
+  private final Map<List<Integer>, Float> amounts = new HashMap<>();
   private final int[] paidEdges = new int[IntStream.of(ROWS).sum()];
   private final Map<String, CompletableFuture<byte[]>> mail = new ConcurrentHashMap<>();
   private final List<Sealed> uploads = uploads();
@@ -72,6 +78,19 @@ class MergedTest {
   @ValueSource(ints = {1, 2, 7, 17})
   void anyTeamBuildsTheSumOfTheUploads(int ranks) {
     IntStream.range(0, BANKS).forEach(this::post);
+    assertSumOfUploads(ranks, false);
+  }
+
+  /** Bank 2 sends its weights at once, as a small one does. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "7, true", "17, true", "7, false"})
+  void weightsThatFollowTheirPairsGiveTheSameGraph(int ranks, boolean allPairsEarly) {
+    post(2);
+    IntStream.of(0, 1, 3).forEach(bank -> postInLayers(bank, allPairsEarly || bank > 0));
+    assertSumOfUploads(ranks, allPairsEarly);
+  }
+
+  private void assertSumOfUploads(int ranks, boolean builtAhead) {
     LocalTeams.run(
         ranks,
         team -> {
@@ -85,6 +104,7 @@ class MergedTest {
           int entries = expected.entries();
           assertTrue(Arrays.equals(expected.target(), 0, entries, found.target(), 0, entries));
           assertTrue(Arrays.equals(expected.weight(), 0, entries, found.weight(), 0, entries));
+          assertEquals(builtAhead, merged.islands() != null);
           assertPaidByOtherBanks(merged);
           return true;
         });
@@ -96,7 +116,7 @@ class MergedTest {
     int earlyPages = IntStream.of(ROWS).skip(1).map(EdgePage::count).sum();
     AtomicInteger read = new AtomicInteger();
     delivery(Team.SOLO, () -> {})
-        .pages(_ -> {
+        .pairs(_ -> {
           if (read.incrementAndGet() == earlyPages) {
             post(0);
           }
@@ -112,7 +132,7 @@ class MergedTest {
           throw new Refusal("too large");
         };
     LocalTeams.run(
-        3, team -> assertThrows(Refusal.class, () -> delivery(team, refuse).pages(_ -> {})));
+        3, team -> assertThrows(Refusal.class, () -> delivery(team, refuse).pairs(_ -> {})));
   }
 
   @Test
@@ -141,7 +161,7 @@ class MergedTest {
         7,
         team -> {
           delivery(team, () -> {}).rosters(_ -> fetched.incrementAndGet());
-          delivery(team, () -> {}).pages(_ -> fetched.incrementAndGet());
+          delivery(team, () -> {}).pairs(_ -> fetched.incrementAndGet());
           return true;
         });
     int parts = uploads.stream().mapToInt(upload -> upload.parts().size()).sum();
@@ -169,6 +189,9 @@ class MergedTest {
     for (EdgeList paid : merged.paid()) {
       for (int i = 0; i < paid.size(); i++) {
         counts[paid.to()[i]]++;
+        assertEquals(
+            amounts.get(List.of(graph.globalId(paid.from()[i]), graph.globalId(paid.to()[i]))),
+            paid.weight()[i]);
         int payer = merged.tiling().banks().owner(graph.globalId(paid.from()[i]));
         assertTrue(payer != merged.tiling().banks().owner(graph.globalId(paid.to()[i])));
       }
@@ -178,7 +201,8 @@ class MergedTest {
   }
 
   private Merged merge(Team team, long roomBytes) {
-    return Merged.of(team, delivery(team, () -> {}), roomBytes, Progress.NONE);
+    return new Merging(team, delivery(team, () -> {}), roomBytes, Progress.NONE)
+        .run(graph -> Islands.split(graph, new int[graph.owned()], 2));
   }
 
   private Delivery delivery(Team team, Runnable admit) {
@@ -217,6 +241,40 @@ class MergedTest {
     for (int number = 0; number < upload.parts().size(); number++) {
       slot(bank, Upload.partTopic(number, 0)).complete(upload.parts().get(number));
     }
+  }
+
+  /** The upload again, with each page as two layers of pairs and one of weights. */
+  private void postInLayers(int bank, boolean allPairsEarly) {
+    Upload whole = Upload.open(uploads.get(bank).index(), 1, bank);
+    int[] blockStarts = {0, ROWS[bank]};
+    List<byte[]> entries = new ArrayList<>();
+    for (int number = 0; number < whole.parts(); number++) {
+      List<byte[]> layers = whole.layersOf(number, uploads.get(bank).parts().get(number));
+      if (number >= whole.rosterPages()) {
+        EdgeLayers coder = whole.header().page(number - whole.rosterPages());
+        EdgePage page = coder.decode(layers, _ -> {});
+        EdgePage first = pairsOfFirstRows(page, page.rows() / 2);
+        EdgePage early = pairsOfFirstRows(page, allPairsEarly ? page.rows() : page.rows() - 1);
+        layers =
+            List.of(
+                coder.encode(List.of(), first, blockStarts),
+                coder.encodePairs(EdgeLayers.added(first, early), blockStarts),
+                coder.encode(early, page, blockStarts));
+      }
+      for (int layer = 0; layer < layers.size(); layer++) {
+        byte[] part = Upload.part(1, bank, 1, number, layers.get(layer), layer + 1 < layers.size());
+        slot(bank, Upload.partTopic(number, layer)).complete(part);
+      }
+      entries.add(Upload.entry(layers));
+    }
+    byte[] joined = Packed.join(entries.toArray(byte[][]::new));
+    slot(bank, Upload.TOPIC).complete(Upload.index(1, bank, whole.header(), joined, 3));
+  }
+
+  private static EdgePage pairsOfFirstRows(EdgePage page, int rows) {
+    int size = page.start()[rows];
+    int[] start = IntStream.of(page.start()).map(at -> Math.min(at, size)).toArray();
+    return new EdgePage(page.firstRow(), start, Arrays.copyOf(page.target(), size), new int[size]);
   }
 
   /** Each bank is one block, so a row is its pseudonym. Every row is on every peer's list. */
@@ -273,6 +331,7 @@ class MergedTest {
           steps.add(step);
           start[i + 1]++;
           all.add(vertex(bank, row), vertex(far, end), WeightCode.weight(step));
+          amounts.put(List.of(vertex(bank, row), vertex(far, end)), WeightCode.weight(step));
           paidEdges[vertex(far, end)] += list < 0 ? 0 : 1;
         }
       }

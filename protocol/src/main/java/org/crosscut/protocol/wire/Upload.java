@@ -41,8 +41,11 @@ public final class Upload {
   /** The topic of the index. */
   public static final String TOPIC = "upload";
 
-  /** Two of early pairs, one with the weights, and one for repairs. */
-  public static final int MOST_LAYERS = 4;
+  /** If a page has this many layers of early pairs, its weights mostly add no pair. */
+  public static final int MOST_EARLY_LAYERS = 2;
+
+  /** One more has the weights, and one is for repairs. */
+  private static final int MOST_LAYERS = MOST_EARLY_LAYERS + 2;
 
   private static final int VERSION = 3;
   private static final int PART_VERSION = 2;

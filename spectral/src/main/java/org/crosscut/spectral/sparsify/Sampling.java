@@ -52,8 +52,8 @@ public final class Sampling {
    *
    * @param ghostClasses by owned vertex, the class that a ghost's bank sent, or {@link
    *     Sparsifier#NO_CLASS}; the entries of own accounts are ignored
-   * @param early is given nearly all further pairs once they are drawn, if there were early pairs.
-   *     It may be given some of those again
+   * @param early is given all further pairs once they are drawn, if there were early pairs. It may
+   *     be given some of those again, and some twice
    * @param ahead is given the first sample's edges before they are measured, if they are likely to
    *     pass. A repair only adds to them and changes weights. It is called on all ranks or none
    * @throws Refusal on every rank, if no repair brings the error within the limit

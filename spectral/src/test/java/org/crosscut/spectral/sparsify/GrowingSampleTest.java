@@ -34,7 +34,7 @@ class GrowingSampleTest {
   }
 
   @Test
-  void nearlyAllOtherPairsAreKnownBeforeTheFit() {
+  void allOtherPairsAreKnownBeforeTheFit() {
     EdgeList edges = payments();
     byte[] bank = new byte[2 * ACCOUNTS];
     Arrays.fill(bank, 0, ACCOUNTS, Sparsifier.OWN);
@@ -51,7 +51,7 @@ class GrowingSampleTest {
     assertTrue(has(kept, graphOf(graph, early)));
     int both = graphOf(graph, early).entries();
     String sizes = List.of(first, both, kept.entries()).toString();
-    assertTrue(first < 0.92 * kept.entries() && both > 0.975 * kept.entries(), sizes);
+    assertTrue(first < 0.92 * kept.entries() && both == kept.entries(), sizes);
   }
 
   @Test

@@ -158,10 +158,18 @@ final class Pages {
     long[] keys = Counts.sortByRow(ranges, ROW_SHIFT, start);
     int[] target = new int[keys.length];
     int[] step = new int[keys.length];
-    for (int e = 0; e < keys.length; e++) {
-      target[e] = (int) (keys[e] >>> STEP_BITS);
-      step[e] = (short) keys[e];
+    int size = 0;
+    for (int row = 1, e = 0; row < start.length; row++) {
+      for (; e < start[row]; e++) {
+        target[size] = (int) (keys[e] >>> STEP_BITS);
+        step[size] = (short) keys[e];
+        // An early pair may come from both its ends.
+        size += e > 0 && keys[e] == keys[e - 1] ? 0 : 1;
+      }
+      start[row] = size;
     }
-    return new EdgePage(firstRow, start, target, step);
+    return size == keys.length
+        ? new EdgePage(firstRow, start, target, step)
+        : new EdgePage(firstRow, start, Arrays.copyOf(target, size), Arrays.copyOf(step, size));
   }
 }

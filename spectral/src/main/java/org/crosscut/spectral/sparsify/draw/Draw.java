@@ -71,22 +71,23 @@ public final class Draw {
    * Samples the boundary edges, and mends what chance has done. Collective.
    *
    * @param limit the error that the sample is meant to stay within
-   * @param early after an early draw, is given the pairs that it may lack, before any is mended
+   * @param early after an early draw, is given all pairs that it may lack; some more than once
    * @return the number of pairs that were sampled by the cross-bank bound
    */
   public long finish(double limit, Consumer<List<EdgeList>> early) {
     LongAdder bounded = new LongAdder();
     List<EdgeList> boundary = Sweep.map(share, (from, to) -> decideBoundary(from, to, bounded));
-    if (sinceEarly != null) {
-      List<EdgeList> entries = Stream.concat(sinceEarly.stream(), boundary.stream()).toList();
-      sinceEarly = null;
-      early.accept(Parallel.map(entries.size(), i -> asPairs(entries.get(i))));
-    }
     Twins.copyInPlace(share, quantum, boundary);
-    topUp(limit, 1);
+    List<EdgeList> toppedUp = topUp(limit, 1);
     int[] component = Components.of(share.withWeights(quantum));
     bridges = resistances.forest().select((v, e) -> reconnects(v, e, component));
     add(bridges);
+    if (sinceEarly != null) {
+      List<EdgeList> entries =
+          Stream.of(sinceEarly, boundary, toppedUp, bridges).flatMap(List::stream).toList();
+      sinceEarly = null;
+      early.accept(Parallel.map(entries.size(), i -> asPairs(entries.get(i))));
+    }
     return Collectives.sum(share.team(), bounded.sum());
   }
 
@@ -113,9 +114,12 @@ public final class Draw {
     return pairs;
   }
 
-  private void topUp(double limit, int draw) {
+  private List<EdgeList> topUp(double limit, int draw) {
     kept.tallyAll();
-    add(Sweep.map(share, (from, to) -> topUp(from, to, SHORTFALL_IN_LIMITS * limit, draw)));
+    List<EdgeList> added =
+        Sweep.map(share, (from, to) -> topUp(from, to, SHORTFALL_IN_LIMITS * limit, draw));
+    add(added);
+    return added;
   }
 
   private void add(List<EdgeList> chosen) {
