@@ -204,7 +204,7 @@ class ThreeNodesASiteTest {
       refuse("not healthy", "status", folder(), "--check");
       succeed("retire", folder(), "bank1-5");
       assertFalse(succeed("status", folder(), "--check").contains("bank1-5"));
-      for (String node : List.of("bank1-1", "bank1-2", "bank1-3", "bank1-4")) {
+      for (String node : cluster.nodes()) {
         assertTurnsAway(cluster, node, "bank1-5");
       }
     }
