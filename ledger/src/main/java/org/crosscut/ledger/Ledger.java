@@ -7,6 +7,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Supplier;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.store.HeapWatch;
 import org.crosscut.ledger.store.Scratch;
@@ -90,11 +91,19 @@ public final class Ledger implements AutoCloseable {
    */
   public Sightings search(byte[] csv) {
     Batch batch = BatchParser.parse(members, "", csv, new Terms("", true, null));
+    LedgerState searched;
     Supplier<Sightings> search;
     synchronized (this) {
-      search = state.search(batch);
+      searched = state;
+      search = searched.search(batch);
     }
-    return search.get();
+    Sightings seen = search.get();
+    synchronized (this) {
+      if (searched != state) {
+        throw new Unavailable("the ledger was restored meanwhile");
+      }
+    }
+    return seen;
   }
 
   /** As of the last applied batch. It never waits. */

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteReader;
@@ -14,25 +16,27 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.ledger.store.Dictionary;
 import org.crosscut.ledger.store.HeapWatch;
+import org.crosscut.ledger.store.LongLog;
 import org.crosscut.ledger.store.PairStore;
 import org.crosscut.ledger.store.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All that a {@link Ledger} holds, so that a restore can replace it in one step. A checkpoint is
- * the file {@code ledger.manifest}, version 3, beside the pages and segments that it names:
+ * the file {@code ledger.manifest}, version 4, beside the pages and segments that it names:
  *
  * <pre>
  * Manifest = Envelope(members:string totals:List Window accounts:Dictionary KeyTable Store
- *                     count:varint Cut{count} Ages spelledAsSent:varint Watermark loadedRows:Store)
+ *                     count:varint Cut{count} Ages spelledAsSent:varint Watermark LongLog)
  * </pre>
  *
- * <p>Version 1 ends before {@code Ages}, and version 2 before {@code Watermark}.
+ * <p>Version 1 ends before {@code Ages}, and version 2 before {@code Watermark}. Version 3 has a
+ * second store in place of the {@link LoadedRows}, which is dropped.
  */
 final class LedgerState implements AutoCloseable {
   private static final String MANIFEST_FILE = "ledger.manifest";
   private static final String FORMAT = "crosscut.ledger";
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   /** A key takes several times the heap of a row. */
   private static final int ROWS_A_KEY = 8;
@@ -46,7 +50,7 @@ final class LedgerState implements AutoCloseable {
   private final Spellings spellings = new Spellings(accounts);
   private final KeyTable keys;
   private final PairStore pairs;
-  private final PairStore loadedRows;
+  private final LongLog loadedRows;
   private final RowLoader loader;
   private final Map<Long, Cut> cuts = new ConcurrentSkipListMap<>();
   private volatile List<PeerTotals> totals;
@@ -58,7 +62,7 @@ final class LedgerState implements AutoCloseable {
     this.scratch = scratch;
     keys = new KeyTable(scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY), ages, window);
     pairs = new PairStore(scratch, memtableRows);
-    loadedRows = new PairStore(scratch, memtableRows);
+    loadedRows = new LongLog(scratch, memtableRows);
     loader = new RowLoader(members.self(), accounts, pairs);
     totals = IntStream.range(0, members.names().size()).mapToObj(PeerTotals::zero).toList();
   }
@@ -90,7 +94,8 @@ final class LedgerState implements AutoCloseable {
     provenance.add(origin, position, stamp.dateMillis());
     Verdict verdict = save(position, stamp, batch);
     if (origin.part() != null) {
-      LoadedRows.add(loadedRows, origin.part().id(), new OwnedRows(batch.rows(), members.self()));
+      LoadedRows.add(
+          loadedRows, position, origin.part().id(), new OwnedRows(batch.rows(), members.self()));
     }
     return verdict;
   }
@@ -114,11 +119,12 @@ final class LedgerState implements AutoCloseable {
   Supplier<Sightings> search(Batch batch) {
     List<Load> loads = provenance.loads();
     Accounts old = new Accounts(spellings, keys.hasDatedTransfers() ? spellings.covered() : 0);
-    compact();
+    Consumer<LongConsumer> loaded = loadedRows.reading();
+    pairs.compact();
     return () -> {
       OldPairs sums = OldPairs.find(pairs, old, new OwnedRows(batch.rows(), members.self()));
       return new Sightings(
-          LoadedRows.find(loadedRows, loads, new OwnedRows(batch.rows(), members.self())),
+          LoadedRows.find(loaded, loads, new OwnedRows(batch.rows(), members.self())),
           sums.alone(),
           sums.among());
     };
@@ -136,7 +142,6 @@ final class LedgerState implements AutoCloseable {
   private Verdict save(long position, Stamp stamp, Batch batch) throws IOException {
     if (window.add(position, stamp.dateMillis(), batch.ownedRows(), batch.ownedAmount())) {
       pairs.startEpoch(position);
-      loadedRows.startEpoch(position);
     }
     boolean asSent = batch.origin().length == 0;
     loader.load(asSent ? batch.rows() : spellings.asStored(batch.rows()));
@@ -160,7 +165,7 @@ final class LedgerState implements AutoCloseable {
     }
     Window.View view = window.cut(round, position, stamp, windowDays);
     pairs.keepEpochs(window.epochIds());
-    loadedRows.keepEpochs(window.epochIds());
+    loadedRows.forgetBefore(window.erasedBefore());
     provenance.forgetBefore(window.erasedBefore());
     pairs.pin(round, view.start());
     Cut.Header header =
@@ -207,8 +212,7 @@ final class LedgerState implements AutoCloseable {
   }
 
   boolean compact() {
-    boolean rowsAreTidy = loadedRows.compact();
-    return pairs.compact() && rowsAreTidy && keys.isTidy();
+    return pairs.compact() && keys.isTidy();
   }
 
   void checkpoint(Path folder) throws IOException {
@@ -253,12 +257,17 @@ final class LedgerState implements AutoCloseable {
     spellings.cover(version == 1 ? accounts.size() : manifest.readVarInt());
     if (version > 2) {
       watermark = Watermark.read(manifest);
-      loadedRows.restore(folder, manifest);
     } else {
       watermark =
           Watermark.ofRowsAlone(
               totals.stream().mapToLong(peer -> peer.ownedRows() + peer.mirroredRows()).sum());
-      window.epochIds().forEach(loadedRows::startEpoch);
+    }
+    if (version == 3) {
+      try (PairStore dropped = new PairStore(scratch, 1)) {
+        dropped.restore(folder, manifest);
+      }
+    } else if (version > 3) {
+      loadedRows.restore(folder, manifest);
     }
     manifest.expectEnd();
     measureHeap();
@@ -267,7 +276,7 @@ final class LedgerState implements AutoCloseable {
   @Override
   public void close() {
     pairs.close();
-    loadedRows.close();
+    loadedRows.forgetBefore(Long.MAX_VALUE);
     keys.close();
   }
 

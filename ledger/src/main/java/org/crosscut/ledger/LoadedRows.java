@@ -1,96 +1,66 @@
 package org.crosscut.ledger;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
-
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.crosscut.base.Hashing;
-import org.crosscut.ledger.store.Decimal;
-import org.crosscut.ledger.store.PairStore;
-import org.crosscut.ledger.store.Sums;
+import org.crosscut.ledger.store.LongLog;
 
 /**
  * A digest of each owned row that came in a {@link Load}, for as long as the row is in the graph,
  * so that any part of a file is known again in any order. No reply of the log depends on it.
  *
- * <p>It is a second {@link PairStore}, with the same epochs. A row's partition and the high bits of
- * its key are 43 bits of its digest, and the low bits of the key are a hash of its load's id.
+ * <p>Each is one long in a {@link LongLog}: 44 bits of the row's digest, above a hash of its load's
+ * id. Sorting them would slow every load for the sake of a few searches.
  */
 final class LoadedRows {
-  private static final int PARTITION_BITS = Integer.numberOfTrailingZeros(PairStore.PARTITIONS);
-  private static final int ROW_BITS = 34;
-  private static final int LOAD_BITS = 20;
-  private static final int LOAD_MASK = (1 << LOAD_BITS) - 1;
+  private static final long LOAD_MASK = (1 << 20) - 1;
+
+  /** Nearly all look-ups miss, which a sparse table tells at once. */
+  private static final float SPARSE = 1 / 32f;
 
   private LoadedRows() {}
 
-  static void add(PairStore store, String loadId, OwnedRows rows) {
-    int load = hashOf(loadId);
-    Decimal once = new Decimal().set(1, 0);
+  static void add(LongLog log, long position, String loadId, OwnedRows rows) {
+    long load = hashOf(loadId);
     while (rows.next()) {
-      long digest = rows.digest();
-      store.add(partitionOf(digest), rowOf(digest) << LOAD_BITS | load, once);
+      log.add((rows.digest() & ~LOAD_MASK) | load, position);
     }
   }
 
   /** For each of the loads that saved any of the rows, the numbers of those, ascending. */
-  static Map<String, List<Integer>> find(PairStore store, List<Load> loads, OwnedRows rows) {
-    LongArrayList digests = new LongArrayList();
-    while (rows.next()) {
-      digests.add(rows.digest());
+  static Map<String, List<Integer>> find(
+      Consumer<LongConsumer> reading, List<Load> loads, OwnedRows rows) {
+    Long2ObjectMap<List<Integer>> sought = new Long2ObjectOpenHashMap<>(16, SPARSE);
+    for (int row = 0; rows.next(); row++) {
+      sought.computeIfAbsent(rows.digest() & ~LOAD_MASK, _ -> new ArrayList<>()).add(row);
     }
-    Map<Integer, List<Integer>> byLoad = new HashMap<>();
-    IntStream.range(0, digests.size())
-        .boxed()
-        .collect(groupingBy(row -> partitionOf(digests.getLong(row))))
-        .forEach(
-            (partition, sought) -> scan(new Sums(store.runs(partition)), sought, digests, byLoad));
+    Map<Long, Set<Integer>> byLoad = new HashMap<>();
+    reading.accept(stored -> {
+      List<Integer> equal = sought.get(stored & ~LOAD_MASK);
+      if (equal != null) {
+        byLoad.computeIfAbsent(stored & LOAD_MASK, _ -> new TreeSet<>()).addAll(equal);
+      }
+    });
     Map<String, List<Integer>> found = new TreeMap<>();
     for (Load load : loads) {
-      List<Integer> seen = byLoad.get(hashOf(load.id()));
+      Set<Integer> seen = byLoad.get(hashOf(load.id()));
       if (seen != null) {
-        found.put(load.id(), seen.stream().sorted().toList());
+        found.put(load.id(), List.copyOf(seen));
       }
     }
     return found;
   }
 
-  private static void scan(
-      Sums stored,
-      List<Integer> sought,
-      LongArrayList digests,
-      Map<Integer, List<Integer>> byLoad) {
-    Map<Long, List<Integer>> equal =
-        sought.stream()
-            .collect(groupingBy(row -> rowOf(digests.getLong(row)), TreeMap::new, toList()));
-    boolean more = stored.next();
-    for (Map.Entry<Long, List<Integer>> rows : equal.entrySet()) {
-      for (long row = rows.getKey();
-          more && stored.key() >>> LOAD_BITS <= row;
-          more = stored.next()) {
-        if (stored.key() >>> LOAD_BITS == row) {
-          int load = (int) stored.key() & LOAD_MASK;
-          byLoad.computeIfAbsent(load, _ -> new ArrayList<>()).addAll(rows.getValue());
-        }
-      }
-    }
-  }
-
-  private static int partitionOf(long digest) {
-    return (int) (digest >>> (Long.SIZE - PARTITION_BITS));
-  }
-
-  private static long rowOf(long digest) {
-    return digest & ((1L << ROW_BITS) - 1);
-  }
-
-  private static int hashOf(String loadId) {
-    return (int) Hashing.mix(0, loadId.hashCode()) & LOAD_MASK;
+  private static long hashOf(String loadId) {
+    return Hashing.mix(0, loadId.hashCode()) & LOAD_MASK;
   }
 }

@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.files.Disk;
 import org.crosscut.ledger.Load.Rows;
 import org.crosscut.ledger.store.Decimal;
 import org.junit.jupiter.api.AfterEach;
@@ -109,6 +111,24 @@ class ProvenanceTest {
     assertEquals(Map.of("load", List.of(1, 3, 4)), search(sought).byLoad());
     passDays(22, 30);
     assertEquals(Map.of(), search(sought).byLoad());
+  }
+
+  @Test
+  void theDigestsOfALargeLoadAreInFilesThatGoWithItsTransfers() throws IOException {
+    String[] rows =
+        IntStream.range(1, 201).mapToObj("a,x,a,y,%d"::formatted).toArray(String[]::new);
+    submit("key", part(1, 200), rows);
+    bank.restart();
+    assertEquals(Map.of("load", IntStream.range(0, 200).boxed().toList()), search(rows).byLoad());
+    assertEquals(3, filesOfDigests());
+    passDays(34, 30);
+    assertEquals(0, filesOfDigests());
+  }
+
+  private long filesOfDigests() throws IOException {
+    return Disk.list(bank.checkpoint()).stream()
+        .filter(file -> file.toString().endsWith(".longs"))
+        .count();
   }
 
   @Test

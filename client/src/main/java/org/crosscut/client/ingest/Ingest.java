@@ -29,7 +29,7 @@ import org.crosscut.ledger.Sightings;
 public final class Ingest implements AutoCloseable {
   private static final Request HOLDINGS = Request.get("/v1/loads");
 
-  /** A search reads up to half of what a bank keeps of its files. */
+  /** A search reads eight bytes for each row that a bank has loaded. */
   private static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(5);
 
   private final List<String> banks;
@@ -204,7 +204,8 @@ public final class Ingest implements AutoCloseable {
     file.sample()
         .rows()
         .forEach((bank, rows) -> {
-          List<Earlier> suspects = planner.suspects(Objects.requireNonNull(held.get(bank)).loads());
+          List<Earlier> suspects =
+              planner.suspects(Objects.requireNonNull(held.get(bank)).loads(), rows);
           Sightings seen =
               suspects.isEmpty() && !upgraded.contains(bank)
                   ? Sightings.NONE

@@ -112,9 +112,11 @@ final class Planner {
         .orElseGet(() -> new Plan(List.of(own(bankRows, new Rows(1, bankRows))), "", false));
   }
 
-  /** The loads whose rows would count twice if they were in the file. */
-  List<Earlier> suspects(List<Load> loads) {
+  /** The loads that may have some of these rows of the file, which would then count twice. */
+  List<Earlier> suspects(List<Load> loads, List<Sample.Row> rows) {
     return comparable(loads).stream()
+        .filter(
+            earlier -> rows.stream().anyMatch(row -> file.mayShareDay(row.day(), earlier.file())))
         .filter(earlier -> matches(earlier).noneMatch(Match::isAnotherNight))
         .toList();
   }
