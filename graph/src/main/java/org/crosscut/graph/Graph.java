@@ -152,6 +152,18 @@ public final class Graph {
     halo.refresh(bySlot);
   }
 
+  /** Fills the halo slots with their owners' values. Collective. */
+  public void refresh(byte[] bySlot) {
+    halo.refresh(
+        1,
+        (vertices, from, to, message) -> {
+          for (int i = from; i < to; i++) {
+            message[i] = bySlot[vertices[i]];
+          }
+        },
+        (message, row, slot, count) -> System.arraycopy(message, row, bySlot, slot, count));
+  }
+
   /**
    * Refreshes a halo that was right until its owners changed some vertices, and sends only those.
    * Collective.

@@ -8,7 +8,6 @@ import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.Budget;
 import org.crosscut.spectral.sparsify.resistance.Resistances;
 import org.crosscut.spectral.sparsify.rows.Magnitudes;
-import org.crosscut.spectral.sparsify.rows.Prefetch;
 import org.crosscut.spectral.sparsify.rows.Strip;
 import org.crosscut.spectral.sparsify.rows.Sweep;
 
@@ -31,6 +30,9 @@ public final class KeptWeights {
    * A vertex that lost most of its edges is left short, rather than hung on the few that remain.
    */
   private static final float MAX_PULL = 1;
+
+  /** A pull is a byte of such steps, so that the table of them stays in the cache. */
+  private static final float PULL_STEP = MAX_PULL / Byte.MAX_VALUE;
 
   /** No edge is fitted to less than this part of its weight, so none vanishes. */
   private static final float LEAST_PART = 0.25f;
@@ -114,25 +116,27 @@ public final class KeptWeights {
 
   /** Fits the degrees, then rounds to the weight code. Collective. */
   public void fitAndRoundInPlace() {
-    float[] pull = new float[share.slots()];
-    float[] spare = new float[share.slots()];
+    byte[] pull = new byte[share.slots()];
+    byte[] spare = new byte[share.slots()];
     for (int sweep = 0; sweep < FIT_SWEEPS; sweep++) {
-      float[] before = pull;
-      float[] after = spare;
+      byte[] before = pull;
+      byte[] after = spare;
       boolean first = sweep == 0;
       Sweep.rows(
           share,
           (from, to) -> {
-            for (int v = from, fetched = first ? to : from; v < to; v++) {
-              fetched = v < fetched ? fetched : Prefetch.neighbours(share, v, to, before, 1);
-              after[v] = room[v] > 0 ? nextPull(v, before[v], first ? 0 : gift(v, before)) : 0;
+            float[] gift = first ? new float[to - from] : gifts(from, to, before);
+            for (int v = from; v < to; v++) {
+              after[v] =
+                  room[v] > 0 ? nextPull(v, before[v] * PULL_STEP, gift[v - from] * PULL_STEP) : 0;
             }
           });
-      share.roundAndRefresh(after, 1);
+      share.refresh(after);
+
       pull = after;
       spare = before;
     }
-    float[] last = pull;
+    byte[] last = pull;
     Sweep.rows(share, (from, to) -> apply(from, to, last));
   }
 
@@ -141,23 +145,36 @@ public final class KeptWeights {
     return Sweep.map(share, this::list);
   }
 
-  /** What the neighbours' pulls add to a vertex's degree. */
-  private float gift(int v, float[] pull) {
-    int[] target = share.target();
-    float gift = 0;
-    Hoist.arrays(byEntry, pull, target);
-    for (int e = share.start()[v], end = share.start()[v + 1]; e < end; e++) {
-      gift += byEntry[e] * pull[target[e]];
+  /** What the neighbours' pulls, in steps, add to the degrees of a run of vertices. */
+  private float[] gifts(int from, int to, byte[] pull) {
+    Strip strip = new Strip(share, from, to);
+    float[] quantum = strip.newFloats();
+    float[] gift = strip.newFloats();
+    float[] sums = new float[to - from];
+    while (strip.next()) {
+      strip.read(byEntry, quantum);
+      strip.far(pull, gift);
+      multiplyInPlace(strip.size(), quantum, gift);
+      strip.addByRow(gift, sums, from);
     }
-    return gift;
+    return sums;
   }
 
-  private float nextPull(int v, float pull, float gift) {
+  private static void multiplyInPlace(int size, float[] factor, float[] numbers) {
+    Hoist.arrays(factor, numbers);
+    for (int i = 0; i < size; i++) {
+      numbers[i] *= factor[i];
+    }
+  }
+
+  private byte nextPull(int v, float pull, float gift) {
     float wanted = (missing[v] - gift) / room[v];
-    return Math.clamp(pull + DAMPING * (wanted - pull), -MAX_PULL, MAX_PULL);
+    return (byte)
+        Math.round(Math.clamp(pull + DAMPING * (wanted - pull), -MAX_PULL, MAX_PULL) / PULL_STEP);
   }
 
-  private void apply(int from, int to, float[] pull) {
+  private void apply(int from, int to, byte[] pull) {
+
     Strip strip = new Strip(share, from, to);
     float[] weight = strip.newFloats();
     float[] quantum = strip.newFloats();
@@ -185,7 +202,9 @@ public final class KeptWeights {
     Hoist.arrays(quantum, nearPull, farPull, weight);
     for (int i = 0; i < size; i++) {
       float raised = Math.max(weight[i], quantum[i]);
-      weight[i] = Math.max(raised + quantum[i] * (nearPull[i] + farPull[i]), LEAST_PART * raised);
+      weight[i] =
+          Math.max(
+              raised + quantum[i] * (PULL_STEP * (nearPull[i] + farPull[i])), LEAST_PART * raised);
     }
   }
 

@@ -104,7 +104,7 @@ public final class Strip {
     }
   }
 
-  public void far(float[] bySlot, float[] into) {
+  public void far(byte[] bySlot, float[] into) {
     Hoist.arrays(into, bySlot, target);
     for (int i = 0; i < size; i++) {
       into[i] = bySlot[target[first + i]];
@@ -118,7 +118,7 @@ public final class Strip {
     }
   }
 
-  public void near(float[] bySlot, float[] into) {
+  public void near(byte[] bySlot, float[] into) {
     for (int row = firstRow; row < endRow; row++) {
       Arrays.fill(into, from(row), to(row), bySlot[row]);
     }

@@ -26,10 +26,10 @@ class StripTest {
   @Test
   void rowsOfAnyLengthAreCoveredOnce() {
     Graph graph = graph(Team.SOLO);
-    float[] id = new float[VERTICES];
+    byte[] id = new byte[VERTICES];
     float[] expected = new float[VERTICES];
     for (int v = 0; v < VERTICES; v++) {
-      id[v] = v % 100;
+      id[v] = (byte) (v % 100);
       for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {
         expected[v] += v % 100 + graph.target()[e] % 100;
       }
