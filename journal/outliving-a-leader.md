@@ -65,6 +65,9 @@ I read the leader's side for anything that grows faster than the team. A plan is
 calls open, so a cold start or a new leader costs about 1,300 handshakes, within the hub's patience. The one cost found was measured instead: keep-alives every 3 s on 600 connections took 11% of an idle worker's core. Inside a site
 they now begin after 20 s.
 
+I also feared that a window of 8 MB over the twelve lanes of four porters would leave the link idle. Through the link process at 200 Mbit/s and 250 ms, 240 MB took 9.9 s against 9.6, with parts of 0.1 to 3 MB.
+The leader took 10 to 21% of them.
+
 ## Porters at any size
 
 No whole-round test had porters, which began at 20 million accounts. Using them always would cost six handshakes a bank with three voters, and eighteen with seven, out of a fixed allowance of 128 KiB. Patience would also add 5 s to every

@@ -25,6 +25,11 @@ Treating every restart as a refusal would close that, and cost a round for each 
 
 A hub that has a leader again after 7 to 13 s counts only 6.5 of them against a bank, which may have been electing too. That refusal can still be late.
 
+## A deaf bank that still sends
+
+Run again, seed 911396 found another late refusal, at 16.5 s. Data from a bank excuses its missing heartbeats, and it also excused the bank's own report that it heard nothing from the hub. At full size a whole upload could have
+passed first. The report now counts by itself. A peer's report of silence is still excused while the bank uploads, since a shared line that is full can starve the heartbeats between banks too.
+
 ## Saying why
 
 In such spells the status said only "waiting for a leader". A voter without one now asks the others twice a second what holds each back: its disk, its survey, a log that lacks entries, or another leader. The refusal gives the same words.

@@ -121,14 +121,16 @@ final class Banks {
 
   /**
    * The unreachable banks that have been silent for too long for a round to wait. It does wait for
-   * one whose data is arriving, since that data may be what keeps its heartbeats from passing.
+   * one whose data is arriving, since that data may be what keeps its heartbeats from passing. But
+   * its data says nothing of whether it hears the hub.
    */
   List<Integer> out(long nowMillis) {
+    Silence silence = silence(nowMillis);
     return IntStream.range(0, hearing.hasListened(nowMillis) ? count : 0)
         .filter(bank ->
-            Math.max(hearing.silentMillis(bank, nowMillis), silenceAtPeers(bank, nowMillis))
-                > Timing.OUTAGE_MILLIS)
-        .filter(bank -> millisSinceData.applyAsLong(bank) > Timing.OUTAGE_MILLIS)
+            silence.millisBySite().getOrDefault(bank, 0L) > Timing.OUTAGE_MILLIS
+                || Math.min(silenceAtPeers(bank, nowMillis), millisSinceData.applyAsLong(bank))
+                    > Timing.OUTAGE_MILLIS)
         .boxed()
         .toList();
   }

@@ -42,6 +42,17 @@ class BrokenLinksTest {
         world.hub.state.ended().stream().map(HubState.Ended::refusal).toList());
   }
 
+  @Test
+  void theUploadOfABankThatHearsNothingDoesNotPutOffTheRefusal() {
+    world.deaf = 0;
+    world.hub.request();
+    world.time.every(500, () -> world.hub.leaders.getFirst().receiveData(0));
+    world.time.runFor(15_000);
+    assertEquals(
+        List.of("cannot reach bank0"),
+        world.hub.state.ended().stream().map(HubState.Ended::refusal).toList());
+  }
+
   /** In a large round the hub's voters wait 5 s before they elect. */
   @ParameterizedTest
   @ValueSource(longs = {1_000, 3_000, 6_500})
