@@ -42,8 +42,29 @@ Then I read rank 0's log: 1.1 CPU-seconds for all of `refine`, and 0.6 for the r
 A layer says whether it is the last before the measurement, and carries its round, bank, cut and place. So the hub needs the index only to vouch for what it has read. Each rank keeps its parts' hashes, and one sum
 says whether all agree. The same test judges a graph that was kept from an earlier attempt. The indexes are awaited on another thread all along, because an upload that breaks the bound is held up but must be refused.
 
-Rosters and early pairs are now decoded, and the table of ghosts is spread, while the link is still busy: that is about half of the merge's CPU. The price is a second merge and solve after any repair. The eight manifests
-that were kept from separate machines list none at any bank.
+Rosters and early pairs are now decoded, and the table of ghosts is spread, while the link is still busy: that is about half of the merge's CPU. The price is a second merge and solve after any repair.
+
+**At full size this was the wrong cure.** Once the banks were faster, a run on separate machines showed their measurement ending about 12 s before their last page arrived: the link sets the pace.
+And errors of 0.39 to 0.43, against a limit of 0.44, make a repair somewhere likely on about one night in four. So a page that had early pairs now waits for its bank's index, and reads any repair before the only solve.
+Solving ahead remains for shares too small for early pairs, such as the stand-in's.
+
+## Rows before weights
+
+The weights are a fifth of an upload, or about 7 s of the link, and come last. The second layer of early pairs lacked up to 2.5% of the pairs. It now leaves after the top-up, and has them all (354e988). So the hub looks up ghosts, builds rows and halo, and finds the
+islands while the weights travel. If they bring a pair after all, as a repair does, it builds afresh from the decoded pages.
+
+| How the weights get into the rows | Verdict |
+|---|---|
+| Deal the far entries again, and keep only look-ups and halo | Hides under half. Not built. |
+| Carry each edge's number through the sort | A far entry has 7 spare bits. Not built. |
+| **Each rank sends its steps in the order of its rows, and the receiver has sorted its entries to match** | No ids travel. The same graph to the bit. |
+
+| Eight ranks, from the last page to the islands | CPU s | MB | Exchanges |
+|---|--:|--:|--:|
+| Weights with their pairs, without the components | 1.5 | 52.6 | 4 |
+| Weights last, with the components | 0.6 | 3.8 | 1 |
+
+The plan for that exchange adds about 0.8 CPU-seconds before the last page. By arithmetic all the work ahead takes 6 s on 320 ranks, so it only just fits.
 
 ## Ghosts' labels go from bank to bank
 
@@ -73,5 +94,4 @@ The times are arithmetic. The round's bytes are the same, but each bank is now t
 
 - **No trip between sites was removed.** The critical path has eight: the request, the upload, the labels, the changes, the sums, the commit, "served", and with a team the ghosts' labels.
   [Round control](round-control.md#what-is-left-on-the-links) says why the last ones stay.
-- Ghosts' vertices are looked up only after the last page. Doing that for the early pairs would hide part of about 9 MB a rank at full size.
-- The halo is laid out after the last page too, since its order depends on every entry.
+- Dangling trees need no weights either, but are still peeled after the last page.

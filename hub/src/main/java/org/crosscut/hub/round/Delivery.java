@@ -2,9 +2,11 @@ package org.crosscut.hub.round;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -41,8 +43,8 @@ final class Delivery {
   /**
    * @param indexes waits for all of them. Its failure ends a delivery, since an upload that is too
    *     large for the bound is held up, but must be refused.
-   * @param withRepairs whether to fetch all the layers that the indexes name. Otherwise a page ends
-   *     with its first layer that has weights, which its bank may still be measuring.
+   * @param withRepairs whether to fetch all the layers that the indexes name. Otherwise a page that
+   *     had no early pairs ends with its first layer, which its bank may still be measuring.
    */
   Delivery(
       long round,
@@ -128,23 +130,34 @@ final class Delivery {
 
   /** In the order in which they travel: each part's first layer, and then each one's next. */
   private void receive(List<Part> parts, Consumer<Layer> sink) {
+    Set<Part> weighed = new HashSet<>();
     for (Queue<Part> due = new ArrayDeque<>(parts); !due.isEmpty(); ) {
       Part part = due.remove();
       List<byte[]> bodies = bodiesOfPart.computeIfAbsent(part, _ -> new ArrayList<>());
+      if (weighed.contains(part) && !hasRepair(part, bodies.size())) {
+        entries.put(part, Upload.entry(bodiesOfPart.remove(part)));
+        continue;
+      }
       byte[] sealed = courier.receive(part.bank, Upload.partTopic(part.number, bodies.size()));
       Upload.Layer layer =
           Upload.Layer.open(round, part.bank, layout.cut(part.bank), part.number, sealed);
       bodies.add(layer.body());
       sink.accept(new Layer(part, layer.body()));
-      boolean hasMore =
-          withRepairs
-              ? bodies.size() < indexes.get().get(part.bank).layers(part.number)
-              : layer.early() && bodies.size() <= Upload.MOST_EARLY_LAYERS;
-      if (!hasMore) {
-        entries.put(part, Upload.entry(bodiesOfPart.remove(part)));
-      } else if (withRepairs || bodies.size() < Upload.MOST_EARLY_LAYERS) {
+      if (!layer.early() || bodies.size() > Upload.MOST_EARLY_LAYERS) {
+        weighed.add(part);
+      }
+      if (weighed.contains(part) || bodies.size() < Upload.MOST_EARLY_LAYERS) {
         due.add(part);
       }
     }
+  }
+
+  /**
+   * A bank that sends early pairs is held up by its link, and has measured its sample by the time
+   * that the weights are here. So its index is worth the wait.
+   */
+  private boolean hasRepair(Part part, int layersRead) {
+    return (withRepairs || layersRead > 1)
+        && layersRead < indexes.get().get(part.bank).layers(part.number);
   }
 }

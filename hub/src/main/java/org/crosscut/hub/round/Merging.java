@@ -47,7 +47,7 @@ final class Merging {
     });
   }
 
-  /** Reads the weights. Empty if they bring further pairs. */
+  /** Reads the weights. Empty if they, or a repair, bring further pairs. */
   private Optional<Merged> pairsFirst(GhostVertices tickets, Function<Graph, Islands> split) {
     long pairs = decoded.pairs();
     Plan plan = plan(decoded.edges(tickets));

@@ -19,7 +19,8 @@ import org.crosscut.spectral.components.Islands;
 
 /**
  * From the banks' uploads to a first solution. The hub merges and solves while the banks still
- * measure their samples, and reads the indexes last. If one names a repair, it goes again.
+ * measure their samples, and reads the indexes last. If one names a repair that has not been read,
+ * it goes again.
  *
  * <p>A later attempt takes the last one's graph and solution for its first try, if the team and the
  * headers are the same. No step depends on when a message came, so a rank can be replayed.

@@ -73,21 +73,21 @@ class SolvingTest {
   }
 
   @BeforeEach
-  void sendAhead() {
+  void announce() {
     courier.send(1, UploadHeader.TOPIC, new UploadHeader(ROWS, PEERS, Map.of()).encode());
     courier.send(1, Upload.partTopic(0, 0), Upload.part(1, 0, 1, 0, roster));
-    sendLayer(EARLY);
-    sendLayer(SAMPLE);
   }
 
   @Test
   void aSampleThatPassesIsSolvedOnceAndBeforeItsIndexComes() {
+    sendLayer(SAMPLE);
     assertEquals(entries(SAMPLE), solve(() -> sendIndex(0.3)));
     assertEquals(1, Collections.frequency(stages, "components"));
   }
 
   @Test
   void aRepairHasTheHubGoAgainWithTheAddedLayer() {
+    sendLayer(SAMPLE);
     Runnable repair =
         () -> {
           sendLayer(REPAIRED);
@@ -98,14 +98,24 @@ class SolvingTest {
   }
 
   @Test
+  void afterEarlyPairsARepairIsReadBeforeTheOnlySolve() {
+    IntStream.of(EARLY - 1, EARLY, SAMPLE, REPAIRED).forEach(this::sendLayer);
+    sendIndex(0.3);
+    assertEquals(entries(REPAIRED), solve(() -> {}));
+    assertEquals(1, Collections.frequency(stages, "components"));
+  }
+
+  @Test
   void aSampleThatFailsItsMeasurementIsRefusedThoughSolved() {
+    sendLayer(SAMPLE);
     Refusal refusal = assertThrows(Refusal.class, () -> solve(() -> sendIndex(0.6)));
     assertTrue(String.valueOf(refusal.getMessage()).contains("measured an error of 0.600"));
   }
 
   @Test
   void partsThatTheIndexDoesNotNameFail() {
-    layers.set(1, new byte[1]);
+    sendLayer(SAMPLE);
+    layers.set(0, new byte[1]);
     assertThrows(FormatException.class, () -> solve(() -> sendIndex(0.3)));
   }
 
@@ -144,12 +154,12 @@ class SolvingTest {
             .flatMap(row -> IntStream.range(row + 1, Math.min(ROWS, row + 1 + reach)))
             .toArray();
     int[] step = new int[target.length];
-    Arrays.fill(step, reach - EARLY);
+    Arrays.fill(step, Math.max(0, reach - EARLY));
     byte[] body =
         new EdgeLayers(0, ROWS, ROWS)
             .encode(layers, new EdgePage(0, start, target, step), ROSTER.blockStarts());
     courier.send(
-        1, Upload.partTopic(1, layers.size()), Upload.part(1, 0, 1, 1, body, reach == EARLY));
+        1, Upload.partTopic(1, layers.size()), Upload.part(1, 0, 1, 1, body, reach <= EARLY));
     layers.add(body);
   }
 
