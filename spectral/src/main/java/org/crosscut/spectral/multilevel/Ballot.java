@@ -51,6 +51,7 @@ final class Ballot {
   private final Queue<Teller> tellers = new ConcurrentLinkedQueue<>();
 
   private float quorum;
+  private boolean together;
 
   /**
    * @param closed labels below this get no votes
@@ -87,6 +88,11 @@ final class Ballot {
   /** From now on a free vertex stays so unless one region has this share of the votes in play. */
   void demand(float share) {
     quorum = share;
+  }
+
+  /** Nearly all will stay, so the next poll asks both halves: it then reads the rows in order. */
+  void expectCalm() {
+    together = true;
   }
 
   /** The owned vertices that have a region and vote no more. */
@@ -132,6 +138,8 @@ final class Ballot {
   long[] poll(long seed, int turn, boolean everyone) {
     long salt = Hashing.mix(seed, turn / TURNS_A_SWEEP, graph.first());
     long side = turn % TURNS_A_SWEEP == 0 ? 0 : -1L;
+    long both = together ? -1L : 0;
+    together = false;
     Parallel.forRange(
         free.length,
         WORDS_A_TASK,
@@ -139,7 +147,7 @@ final class Ballot {
           Teller teller = idleTeller();
           for (int word = from; word < to; word++) {
             long hash = Hashing.mix(salt, word);
-            long voters = free[word] | (everyone ? unsettled[word] & (hash ^ side) : 0);
+            long voters = free[word] | (everyone ? unsettled[word] & (hash ^ side | both) : 0);
             moving[word] = teller.count(word, voters, hash);
           }
           tellers.add(teller);

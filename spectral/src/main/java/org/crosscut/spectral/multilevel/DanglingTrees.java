@@ -7,6 +7,8 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Remote;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Tables;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Peels leaves, round after round, so that each dangling tree follows the vertex that it hangs on.
@@ -31,6 +33,9 @@ final class DanglingTrees {
   private final int[] carried;
   private int[] peeled = new int[0];
 
+  /** Reaches the vertex that each of those hangs on. Null if no rank has peeled any. */
+  private @Nullable Remote anchors;
+
   private DanglingTrees(Graph graph, int[] accounts, long mostAccounts) {
     this.graph = graph;
     this.mostAccounts = mostAccounts;
@@ -44,14 +49,32 @@ final class DanglingTrees {
   static DanglingTrees peel(Graph graph, int[] accounts, long mostAccounts) {
     DanglingTrees trees = new DanglingTrees(graph, accounts, mostAccounts);
     int[] leaves = Indices.where(graph.owned(), trees::isLeaf);
-    for (int round = 0; round < MOST_ROUNDS; round++) {
-      if (Collectives.sum(graph.team(), leaves.length) == 0) {
-        break;
-      }
+    int round = 0;
+    for (; round < MOST_ROUNDS && Collectives.sum(graph.team(), leaves.length) > 0; round++) {
       leaves = trees.remove(leaves);
     }
-    trees.peeled = Indices.where(graph.owned(), trees::isPeeled);
+    if (round > 0) {
+      trees.peeled = Indices.where(graph.owned(), trees::isPeeled);
+      trees.anchors = trees.findAnchors();
+    }
     return trees;
+  }
+
+  /** Pointer jumping: each step doubles the distance to the ancestor that a vertex knows. */
+  private Remote findAnchors() {
+    int[] ancestor =
+        Vertices.map(graph.owned(), v -> isPeeled(v) ? parent[v] : graph.first() + v);
+    while (true) {
+      int[] known = Tables.select(ancestor, peeled);
+      Remote remote = new Remote(graph.team(), graph.partition(), known);
+      int[] further = remote.fetch(ancestor);
+      if (Collectives.sum(graph.team(), Arrays.equals(known, further) ? 0L : 1L) == 0) {
+        return remote;
+      }
+      for (int i = 0; i < peeled.length; i++) {
+        ancestor[peeled[i]] = further[i];
+      }
+    }
   }
 
   boolean isPeeled(int v) {
@@ -61,20 +84,13 @@ final class DanglingTrees {
   /** A copy of the labels by slot, with each tree in that of the vertex it hangs on. Collective. */
   int[] inherit(int[] coreLabel) {
     int[] label = coreLabel.clone();
-    // Pointer jumping: a negative entry names an ancestor, and each step doubles its distance.
-    int[] waiting = peeled;
-    for (int v : waiting) {
-      label[v] = -2 - parent[v];
-    }
-    while (Collectives.sum(graph.team(), waiting.length) > 0) {
-      int[] ancestors = Arrays.stream(waiting).map(v -> -2 - label[v]).toArray();
-      int[] theirs = new Remote(graph.team(), graph.partition(), ancestors).fetch(label);
-      for (int i = 0; i < waiting.length; i++) {
-        label[waiting[i]] = theirs[i];
+    if (anchors != null) {
+      int[] theirs = anchors.fetch(label);
+      for (int i = 0; i < peeled.length; i++) {
+        label[peeled[i]] = theirs[i];
       }
-      waiting = Arrays.stream(waiting).filter(v -> label[v] < -1).toArray();
+      graph.refreshChanged(label, Arrays.stream(peeled)::forEach);
     }
-    graph.refreshChanged(label, Arrays.stream(peeled)::forEach);
     return label;
   }
 

@@ -45,12 +45,12 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
 
   /** Cuts the communities into new aggregates, and searches on from where the draft was. */
   Draft recut(Draft draft, long seed) {
-    return recut(bySlot(draft), core, goal(k, false), seed);
+    return recut(draft.community(), core, goal(k, false), seed);
   }
 
   /** Cuts the chosen communities into so many pieces in all. Other vertices get no label. */
   Draft pieces(Draft draft, boolean[] chosen, int pieces, long seed) {
-    int[] community = bySlot(draft);
+    int[] community = draft.community();
     int[] label =
         Vertices.map(
             community.length,
@@ -61,21 +61,14 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
   /** The same communities with straighter borders. Rings and processors stay where they are. */
   Draft smoothed(Draft draft, long seed) {
     progress.stage("smooth");
-    int[] open = bySlot(draft);
+    int[] open = draft.community().clone();
     Arrays.setAll(
         open,
         v -> core.label()[v] == Regions.FREE && !votes.isProcessor(v) ? open[v] : Regions.OUT);
     int[] label = Smoothing.of(votes.graph(), accounts, open, draft.communities(), seed);
     return new Draft(
-        Vertices.map(graph.owned(), v -> label[v] < 0 ? draft.community()[v] : label[v]),
+        Vertices.map(graph.slots(), v -> label[v] < 0 ? draft.community()[v] : label[v]),
         draft.verdict());
-  }
-
-  /** The communities by slot, but for trees. */
-  int[] bySlot(Draft draft) {
-    int[] community = Arrays.copyOf(draft.community(), graph.slots());
-    graph.refresh(community);
-    return community;
   }
 
   private Goal goal(int clusters, boolean pieces) {
@@ -140,7 +133,7 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
                 byVotes.layer(), byMoney.layer(), regions.closed(), first.apply(byVotes), goal);
     int[] ofNode = Collectives.broadcast(team, found.label());
     return new Draft(
-        Vertices.map(graph.owned(), v -> label[v] < 0 ? -1 : ofNode[label[v]]),
+        Vertices.relabel(label, ofNode),
         Verdict.of(Collectives.broadcast(team, found.verdict().fields())));
   }
 }

@@ -116,6 +116,7 @@ final class Regions {
       // A community that no tile has found must stay free, and not scatter over those found.
       Ballot ballot = cover.ballot(closed);
       ballot.demand(Tile.QUORUM);
+      ballot.expectCalm();
       cover.vote(ballot, new Series(JOINING_SWEEPS, CALM_JOINING * vertices, 0));
       firm = ballot.firm();
       uncovered = Math.max(1, vertices - processorCount - cover.covered()) / (double) vertices;

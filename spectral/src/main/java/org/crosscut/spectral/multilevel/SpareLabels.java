@@ -21,7 +21,7 @@ import org.crosscut.spectral.refine.ClusterTotals;
 record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Drafts drafts, int k) {
   /** Labels by slot, trees included, with all k in use. */
   int[] filled(Draft draft, long seed) {
-    int[] label = withTrees(draft.community());
+    int[] label = core.trees().inherit(draft.community());
     int spare = k - draft.communities();
     if (spare == 0) {
       return label;
@@ -76,7 +76,7 @@ record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Draft
     Arrays.stream(cut).forEach(c -> chosen[c] = true);
     int[] free = Indices.where(chosen.length + labels, c -> c >= chosen.length || chosen[c]);
     int[] piece = drafts.pieces(draft, chosen, free.length, seed).community();
-    return withTrees(
+    return core.trees().inherit(
         Vertices.map(piece.length, v -> piece[v] < 0 ? draft.community()[v] : free[piece[v]]));
   }
 
@@ -86,11 +86,5 @@ record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Draft
 
   private int[] unused(ClusterTotals totals) {
     return Indices.where(k, c -> totals.accounts(c) == 0);
-  }
-
-  private int[] withTrees(int[] owned) {
-    int[] label = Arrays.copyOf(owned, graph.slots());
-    graph.refresh(label);
-    return core.trees().inherit(label);
   }
 }

@@ -34,6 +34,15 @@ final class Vertices {
 
   /** The new label for each old one, and -1 for a negative one. */
   static int[] relabel(int[] label, int[] newOfOld) {
-    return map(label.length, v -> label[v] < 0 ? -1 : newOfOld[label[v]]);
+    int[] values = new int[label.length];
+    Parallel.forRange(
+        label.length,
+        GRAIN,
+        (from, to) -> {
+          for (int v = from; v < to; v++) {
+            values[v] = label[v] < 0 ? -1 : newOfOld[label[v]];
+          }
+        });
+    return values;
   }
 }
