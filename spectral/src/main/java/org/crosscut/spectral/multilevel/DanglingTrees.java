@@ -62,8 +62,7 @@ final class DanglingTrees {
 
   /** Pointer jumping: each step doubles the distance to the ancestor that a vertex knows. */
   private Remote findAnchors() {
-    int[] ancestor =
-        Vertices.map(graph.owned(), v -> isPeeled(v) ? parent[v] : graph.first() + v);
+    int[] ancestor = Vertices.map(graph.owned(), v -> isPeeled(v) ? parent[v] : graph.first() + v);
     while (true) {
       int[] known = Tables.select(ancestor, peeled);
       Remote remote = new Remote(graph.team(), graph.partition(), known);

@@ -26,6 +26,9 @@ final class Merging {
   /** A level that makes less than this share of the joins needed raises the cap. */
   private static final double SLOW_PROGRESS = 0.25;
 
+  /** A third of a random community cuts more than this. */
+  private static final double FRAGMENT_CONDUCTANCE = 0.4;
+
   private static final double CAP_RAISE = 1.3;
   private static final double AFFINITY_TO_CLOSED = 0.1;
   private static final int GRAIN = 1 << 7;
@@ -42,8 +45,9 @@ final class Merging {
    * One level's rules.
    *
    * @param spared this many of the best nodes ask for no partner
+   * @param leastConductance nor do those with less
    */
-  private record Level(int target, int spared, double capAccounts) {}
+  private record Level(int target, int spared, double capAccounts, double leastConductance) {}
 
   private Merging(Aggregates nodes, int closed) {
     this.nodes = nodes;
@@ -62,15 +66,31 @@ final class Merging {
     double all = nodes.allAccounts();
     for (double raise = 1; isNeeded(merging.count, target); ) {
       int needed = merging.count - target;
-      double cap =
-          raise * all * Math.min(TUNING.mostUnevenness() / target, MOST_GROWTH / merging.count);
-      int made = merging.join(new Level(target, Math.max(spared, merging.count / 10), cap));
+      double cap = merging.cap(raise * all, target);
+      int made = merging.join(new Level(target, Math.max(spared, merging.count / 10), cap, 0));
       if (made == 0 && cap >= all) {
         break;
       }
       raise *= made < SLOW_PROGRESS * needed ? CAP_RAISE : 1;
     }
     return merging.joins;
+  }
+
+  /**
+   * The same, but it stops short of the target sooner than exceed the cap or join a node that keeps
+   * most of its weight. That is for part of a graph, which may hold any number of communities.
+   */
+  static Numbering fragments(Aggregates nodes, int target) {
+    Merging merging = new Merging(nodes, 0);
+    double all = nodes.allAccounts();
+    for (int made = 1; made > 0 && isNeeded(merging.count, target); ) {
+      made = merging.join(new Level(target, 0, merging.cap(all, target), FRAGMENT_CONDUCTANCE));
+    }
+    return merging.joins;
+  }
+
+  private double cap(double allAccounts, int target) {
+    return allAccounts * Math.min(TUNING.mostUnevenness() / target, MOST_GROWTH / count);
   }
 
   /** Whether {@link #toAbout} would join any of so many nodes. */
@@ -83,8 +103,9 @@ final class Merging {
     if (pending != null) {
       nodes = nodes.merged(pending);
     }
-    int[] partner = partners(level);
-    long[] order = bestFirst();
+    double[] cut = nodes.cuts();
+    int[] partner = partners(level, cut);
+    long[] order = bestFirst(cut);
     double[] accounts = nodes.accounts().clone();
     DisjointSets sets = new DisjointSets(order.length);
     for (int place = order.length - 1; place >= level.spared && count > level.target; place--) {
@@ -104,8 +125,7 @@ final class Merging {
   }
 
   /** Keys with a node in the lower half, in ascending order of how bad a cluster it would be. */
-  private long[] bestFirst() {
-    double[] cut = nodes.cuts();
+  private long[] bestFirst(double[] cut) {
     long[] keys = new long[cut.length];
     for (int node = 0; node < keys.length; node++) {
       double badness =
@@ -117,14 +137,15 @@ final class Merging {
     return keys;
   }
 
-  private int[] partners(Level level) {
+  private int[] partners(Level level, double[] cut) {
     int[] partner = new int[nodes.count()];
     Parallel.forRange(
         partner.length,
         GRAIN,
         (from, to) -> {
           for (int node = from; node < to; node++) {
-            partner[node] = partner(node, level);
+            boolean whole = cut[node] < level.leastConductance * nodes.volume()[node];
+            partner[node] = whole ? -1 : partner(node, level);
           }
         });
     return partner;

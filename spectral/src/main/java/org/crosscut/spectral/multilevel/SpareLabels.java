@@ -76,8 +76,9 @@ record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Draft
     Arrays.stream(cut).forEach(c -> chosen[c] = true);
     int[] free = Indices.where(chosen.length + labels, c -> c >= chosen.length || chosen[c]);
     int[] piece = drafts.pieces(draft, chosen, free.length, seed).community();
-    return core.trees().inherit(
-        Vertices.map(piece.length, v -> piece[v] < 0 ? draft.community()[v] : free[piece[v]]));
+    return core.trees()
+        .inherit(
+            Vertices.map(piece.length, v -> piece[v] < 0 ? draft.community()[v] : free[piece[v]]));
   }
 
   private TightPairs pairs(int[] label, ClusterTotals totals) {

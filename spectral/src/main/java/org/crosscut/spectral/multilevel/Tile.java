@@ -42,6 +42,9 @@ record Tile(Graph graph, EdgeList heldOut, int[] label, int atHome, int offered)
    */
   private static final double LEAST_KEPT_SHARE = 0.85;
 
+  /** {@link Siblings} costs their cube. So many are left only of a graph like a heap of chains. */
+  private static final int MOST_REGIONS = 1024;
+
   private static final Numbering NONE = new Numbering(new int[0], 0);
 
   /** Copies so many rows, from one on, without the edges that lead to others. */
@@ -102,7 +105,10 @@ record Tile(Graph graph, EdgeList heldOut, int[] label, int atHome, int offered)
     int stride = Math.max(1, patchSize / ROWS_A_PATCH);
     Aggregates nodes =
         Contraction.rough(Aggregates.weighting(graph, _ -> stride), label, patches, stride);
-    cover.renumber(Merging.toAbout(nodes, 0, TUNING.nodesACluster() * k, k + k / 4).number());
+    cover.renumber(Merging.fragments(nodes, TUNING.nodesACluster() * k).number());
+    if (cover.count() > MOST_REGIONS) {
+      return NONE;
+    }
     cover.voteInOrder(TUNING.purifyingSweeps(), CALM_SHARE * atHome);
     cover.dropEmpty();
     cover.renumber(Siblings.of(heldOut, label, cover.count()).number());

@@ -12,7 +12,7 @@ import org.crosscut.spectral.SmallGraphs;
 import org.crosscut.spectral.Solved;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TilesTest {
   private static final int COMMUNITIES = 120;
@@ -30,27 +30,30 @@ class TilesTest {
     return edges;
   }
 
-  private static int[] found(int ranks, EdgeList edges) {
+  private static int[] found(int ranks, int k, EdgeList edges) {
     return SmallGraphs.byVertex(
         ranks,
         VERTICES,
         edges,
         graph -> {
           int[] label = Vertices.map(graph.slots(), _ -> Regions.FREE);
-          Tiles.labelInPlace(graph, label, 0, VERTICES, COMMUNITIES, 1);
+          Tiles.labelInPlace(graph, label, 0, VERTICES, k, 1);
           return label;
         });
   }
 
   private static void assertNoneFound(EdgeList edges) {
-    assertEquals(0, Arrays.stream(found(2, edges)).filter(label -> label >= 0).count());
+    assertEquals(
+        0, Arrays.stream(found(2, COMMUNITIES, edges)).filter(label -> label >= 0).count());
   }
 
+  /** A bank's smallest communities stand together, so a tile may hold far more than k suggests. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 5})
-  void communitiesInOrderAreFoundWhole(int ranks) {
+  @CsvSource({"1, 120", "5, 120", "5, 24"})
+  void communitiesInOrderAreFoundWhole(int ranks, int k) {
     Planted graph = planted(0.05);
-    int[] label = Arrays.stream(found(ranks, graph.edges())).map(l -> l - Regions.FREE).toArray();
+    int[] label =
+        Arrays.stream(found(ranks, k, graph.edges())).map(l -> l - Regions.FREE).toArray();
     assertTrue(graph.recovered(label) > 0.9, "recovered " + graph.recovered(label));
   }
 
