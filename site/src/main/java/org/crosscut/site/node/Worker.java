@@ -111,8 +111,7 @@ public final class Worker {
   }
 
   private long roomBytes() {
-    return Shortfall.roomBytes(
-        Runtime.getRuntime().maxMemory(), heldBytes(), node.config().self().voter());
+    return Shortfall.roomBytes(Runtime.getRuntime().maxMemory(), heldBytes(), node.lineup());
   }
 
   private void follow(String leader, Orders heard) {

@@ -16,10 +16,11 @@ public final class Shortfall {
   /** Less at a voter, which must outlive an estimate that is too low. */
   private static final double VOTER_SHARE = 0.75;
 
-  /** What any node holds beside its data: connections, buffers and, at a voter, the log's cache. */
-  private static final long WORKER_OWN_BYTES = 24 << 20;
+  /** What any node holds beside its data: connections and buffers. */
+  private static final long OWN_BYTES = 24 << 20;
 
-  private static final long VOTER_OWN_BYTES = 64 << 20;
+  /** At a bank's voter, also batches in progress and the log's cache. The hub's log is tiny. */
+  private static final long OWN_BYTES_WITH_CLIENTS = 64 << 20;
 
   /** Beyond any real site, so that the search for a team that fits ends. */
   private static final int MOST_RANKS = 4096;
@@ -29,8 +30,9 @@ public final class Shortfall {
   private Shortfall() {}
 
   /** What a node with this limit on its heap can give a rank, beside what it holds for itself. */
-  public static long roomBytes(long heapBytes, long heldBytes, boolean voter) {
-    long freeBytes = heapBytes - heldBytes - (voter ? VOTER_OWN_BYTES : WORKER_OWN_BYTES);
+  public static long roomBytes(long heapBytes, long heldBytes, Lineup lineup) {
+    boolean voter = lineup.self().voter();
+    long freeBytes = heapBytes - heldBytes - (voter ? votersOwnBytes(lineup) : OWN_BYTES);
     return Math.max(0, (long) (freeBytes * (voter ? VOTER_SHARE : WORKER_SHARE)));
   }
 
@@ -71,7 +73,7 @@ public final class Shortfall {
                 .formatted(workerHeap(needs.heapBytes(ranks)), ranks)
             : "%s of heap, beside any accounts, at %s"
                 .formatted(
-                    size(needs.heapBytes(ranks) / VOTER_SHARE + VOTER_OWN_BYTES),
+                    size(needs.heapBytes(ranks) / VOTER_SHARE + votersOwnBytes(lineup)),
                     ranks == 1 ? "one node" : "each of " + ranks + " nodes"));
     if (!down.isEmpty()) {
       String named = String.join(", ", down.subList(0, Math.min(MOST_NAMED, down.size())));
@@ -81,8 +83,12 @@ public final class Shortfall {
     return reason.toString();
   }
 
+  private static long votersOwnBytes(Lineup lineup) {
+    return lineup.hasClients() ? OWN_BYTES_WITH_CLIENTS : OWN_BYTES;
+  }
+
   private static String workerHeap(long roomBytes) {
-    return size(roomBytes / WORKER_SHARE + WORKER_OWN_BYTES);
+    return size(roomBytes / WORKER_SHARE + OWN_BYTES);
   }
 
   /** Rounded up, and written as a value of {@code -Xmx} would be read. */

@@ -182,4 +182,11 @@ class LineupTest {
             + " or 1864 MiB of heap, beside any accounts, at one node; down: w0",
         Shortfall.explain("bank2", alone, up(List.of(A)), needs(1, 1.5), List.of("w0")));
   }
+
+  @Test
+  void onlyAVoterWithClientsKeepsRoomForThem() {
+    long heapBytes = 400 << 20;
+    assertEquals(252 << 20, Shortfall.roomBytes(heapBytes, 0, new Lineup(List.of(A), A, true)));
+    assertEquals(282 << 20, Shortfall.roomBytes(heapBytes, 0, new Lineup(List.of(A), A, false)));
+  }
 }
