@@ -1,5 +1,8 @@
 package org.crosscut.site.team;
 
+import java.util.ArrayList;
+import java.util.Iterator;
+
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -101,7 +104,24 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
                     .filter(nodes -> ranks > 0 && nodes.size() >= ranks)
                     .map(nodes -> names(nodes.stream().limit(ranks))));
     return sameSize(earlierRanks, available, needs)
-        .or(() -> fresh.flatMap(Optional::stream).findFirst());
+        .or(() -> fresh.flatMap(Optional::stream).findFirst())
+        .map(this::inUsualPlaces);
+  }
+
+  /** A worker keeps data for its rank between rounds, so a stand-in must not shift the others. */
+  private List<String> inUsualPlaces(List<String> team) {
+    List<String> workers = members.stream().filter(node -> !node.voter()).map(Member::name).toList();
+    List<String> standIns = new ArrayList<>(team.stream().filter(workers::contains).toList());
+    List<String> usual = workers.stream().limit(standIns.size()).toList();
+    usual.forEach(standIns::remove);
+    Iterator<String> places = usual.iterator();
+    List<String> placed = new ArrayList<>();
+    for (String node : team) {
+      boolean worker = workers.contains(node);
+      String own = worker && places.hasNext() ? places.next() : "";
+      placed.add(!worker ? node : team.contains(own) ? own : standIns.removeFirst());
+    }
+    return placed;
   }
 
   /**
@@ -185,7 +205,7 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
   }
 
   /**
-   * Those that are warm and not markedly slow keep their order, and so mostly their ranks. Then
+   * Those that are warm and not markedly slow come first. Then
    * come the cold ones, and then the slow.
    */
   private static Stream<Member> workers(Collection<Candidate> available) {

@@ -122,6 +122,15 @@ class LineupTest {
   }
 
   @Test
+  void aStandInTakesTheMissingWorkersRankAndTheOthersKeepTheirs() {
+    List<Member> all = withWorkers(5, A);
+    List<Member> left = all.stream().filter(node -> !node.name().equals("w1")).toList();
+    assertEquals(
+        Optional.of(List.of("w0", "w4", "w2", "w3")),
+        new Lineup(all, A, true).team(up(left), needs(4, 1), 4));
+  }
+
+  @Test
   void aColdSpareDoesNotReplaceAWorkerThatIsOnlyALittleSlow() {
     assertEquals(Collections.nCopies(5, "w3"), spares(20_000, 30_000, 21_000, 28_000));
   }
