@@ -100,6 +100,7 @@ final class Roll {
   synchronized void poll(long term, long over) {
     long now = nowMillis();
     enrol();
+    if (plan != null && plan.spec().round() <= over) plan = null;
     long pause =
         Math.clamp(MILLIS_A_NODE * mates.size(), SHORTEST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
     List<String> down = names(mate -> mate.pulse.down(now) && !mate.pulse.undecided(now));

@@ -1,11 +1,10 @@
 package org.crosscut.site.team;
 
 import java.util.ArrayList;
-import java.util.Iterator;
-
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -110,7 +109,8 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
 
   /** A worker keeps data for its rank between rounds, so a stand-in must not shift the others. */
   private List<String> inUsualPlaces(List<String> team) {
-    List<String> workers = members.stream().filter(node -> !node.voter()).map(Member::name).toList();
+    List<String> workers =
+        members.stream().filter(node -> !node.voter()).map(Member::name).toList();
     List<String> standIns = new ArrayList<>(team.stream().filter(workers::contains).toList());
     List<String> usual = workers.stream().limit(standIns.size()).toList();
     usual.forEach(standIns::remove);
@@ -205,8 +205,8 @@ public record Lineup(List<Member> members, Member self, boolean hasClients) {
   }
 
   /**
-   * Those that are warm and not markedly slow come first. Then
-   * come the cold ones, and then the slow.
+   * Those that are warm and not markedly slow come first. Then come the cold ones, and then the
+   * slow.
    */
   private static Stream<Member> workers(Collection<Candidate> available) {
     List<Candidate> workers = available.stream().filter(node -> !node.member.voter()).toList();
