@@ -30,9 +30,9 @@ import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One rank's start of a round, from the cut to the aligned share. Its two long waits are filled:
- * the names are sorted while the voters send the pairs, and the pairs while the peers agree on the
- * names.
+ * One rank's start of a round, from the cut to the aligned share. Its waits are filled: names and
+ * pairs are each decoded while the voters send the other, and the rows are sorted while the peers
+ * agree on the names.
  */
 final class Opening implements AutoCloseable {
   /** Of a rank's room, the part for bytes as the voters store them. */
@@ -116,28 +116,27 @@ final class Opening implements AutoCloseable {
     if (alignment != null) alignment.close();
   }
 
-  /** This rank's part of the cut, which it reads in the order of use: names, pairs and mirrors. */
+  /** This rank's part of the cut. */
   private final class Cut implements ShareSource, AutoCloseable {
-    private final List<Supplier<byte[]>> reads = new ArrayList<>();
-    private final IntFunction<byte[]> pages;
+    private final List<ReadAhead> readings = new ArrayList<>();
+    private final IntFunction<byte[]> pages = readAhead(places.pages(), voters::namePage);
+    private final IntFunction<byte[]> mirrors = readAhead(places.readers(), voters::mirrors);
     private final IntFunction<byte[]> shards;
-    private final IntFunction<byte[]> mirrors;
-    private final ReadAhead reading;
     private @Nullable SlicedAccounts accounts;
 
     Cut(boolean withPairs) {
-      pages = plan(places.pages(), voters::namePage);
-      shards = withPairs ? plan(places.readers(), voters::shard) : voters::shard;
-      mirrors = plan(places.readers(), voters::mirrors);
-      reading = new ReadAhead(reads, roomBytes / ROOM_OVER_READ_BYTES);
+      shards = withPairs ? readAhead(places.readers(), voters::shard) : voters::shard;
     }
 
-    private IntFunction<byte[]> plan(Partition numbers, IntFunction<byte[]> read) {
+    private IntFunction<byte[]> readAhead(Partition numbers, IntFunction<byte[]> read) {
       int first = numbers.first(team.rank());
-      int offset = reads.size() - first;
-      IntStream.range(first, numbers.first(team.rank() + 1))
-          .forEach(number -> reads.add(() -> read.apply(number)));
-      return number -> reading.take(offset + number);
+      ReadAhead reading =
+          new ReadAhead(
+              numbers.count(team.rank()),
+              i -> read.apply(first + i),
+              roomBytes / ROOM_OVER_READ_BYTES);
+      readings.add(reading);
+      return number -> reading.take(number - first);
     }
 
     @Override
@@ -187,7 +186,7 @@ final class Opening implements AutoCloseable {
 
     @Override
     public void close() {
-      reading.close();
+      readings.forEach(ReadAhead::close);
     }
   }
 }

@@ -1,9 +1,9 @@
 package org.crosscut.bank.round;
 
+import java.util.function.IntFunction;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Aside;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadAhead implements AutoCloseable {
   private static final int MOST_THREADS = 4;
 
-  private final List<Supplier<byte[]>> reads;
+  private final IntFunction<byte[]> reads;
   private final long mostBytes;
   private final byte[] @Nullable [] replies;
   private final List<Aside<Boolean>> readers;
@@ -26,13 +26,13 @@ final class ReadAhead implements AutoCloseable {
   private @Nullable RuntimeException failure;
 
   /** While so many bytes have yet to be taken, only a read that is awaited begins. */
-  ReadAhead(List<Supplier<byte[]>> reads, long mostBytes) {
+  ReadAhead(int count, IntFunction<byte[]> reads, long mostBytes) {
     this.reads = reads;
     this.mostBytes = mostBytes;
-    this.replies = new byte[reads.size()][];
+    this.replies = new byte[count][];
     this.readers =
         Stream.generate(() -> new Aside<>("read-ahead", this::readAll))
-            .limit(Math.min(MOST_THREADS, Parallel.threads()))
+            .limit(Math.min(count, Math.min(MOST_THREADS, Parallel.threads())))
             .toList();
   }
 
@@ -50,8 +50,8 @@ final class ReadAhead implements AutoCloseable {
 
   private boolean readAll() {
     try {
-      for (int read = next(); read < reads.size(); read = next()) {
-        put(read, reads.get(read).get());
+      for (int read = next(); read < replies.length; read = next()) {
+        put(read, reads.apply(read));
       }
     } catch (RuntimeException e) {
       fail(e);
@@ -62,7 +62,7 @@ final class ReadAhead implements AutoCloseable {
   }
 
   private synchronized int next() {
-    await(() -> heldBytes < mostBytes || begun <= lastAwaited || begun >= reads.size());
+    await(() -> heldBytes < mostBytes || begun <= lastAwaited || begun >= replies.length);
     return begun++;
   }
 

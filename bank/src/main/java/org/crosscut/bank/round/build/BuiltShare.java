@@ -1,5 +1,6 @@
 package org.crosscut.bank.round.build;
 
+import org.crosscut.base.Aside;
 import java.util.List;
 import java.util.Optional;
 import org.crosscut.base.Refusal;
@@ -39,9 +40,15 @@ public record BuiltShare(Share share, int[] vertexOfPlace, byte @Nullable [] fou
   private record Numbered(Runs runs, Payments payments, byte @Nullable [] foundBlocks) {}
 
   private static Numbered number(Team team, int banks, Places places, ShareSource source) {
-    Optional<KeptBlocks> kept = source.keptBlocks();
-    long[] hash = source.hashes();
-    PayerRows payers = PayerRows.read(team, places, source::shard);
+    Optional<KeptBlocks> kept;
+    long[] hash;
+    PayerRows payers;
+    int rank = team.rank();
+    try (var reading = new Aside<>("pairs", () -> PayerRows.read(rank, places, source::shard))) {
+      kept = source.keptBlocks();
+      hash = source.hashes();
+      payers = reading.await().link(team, places);
+    }
     int[] degree = payers.degrees();
     Optional<int[]> resumed =
         kept.flatMap(blocks -> Neighbourhoods.resume(payers, hash, degree, blocks));

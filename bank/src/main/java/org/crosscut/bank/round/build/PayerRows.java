@@ -33,11 +33,19 @@ record PayerRows(Graph rows) {
     void rows(int from, int to, int[] bySlot);
   }
 
-  /** Reads this rank's range of the shards, and finds the halo. Collective. */
-  static PayerRows read(Team team, Places places, IntFunction<EdgeList> shards) {
+  /** Rows whose payees are still places, and not yet slots. */
+  record Unlinked(int[] start, int[] payee, float[] weight) {
+    /** Finds the halo, and uses the arrays up. Collective. */
+    PayerRows link(Team team, Places places) {
+      return new PayerRows(Graph.ofScatteredRows(team, places.partition(), start, payee, weight));
+    }
+  }
+
+  /** Reads a rank's range of the shards. */
+  static Unlinked read(int rank, Places places, IntFunction<EdgeList> shards) {
     Partition readers = places.readers();
-    int first = readers.first(team.rank());
-    List<EdgeList> lists = Parallel.map(readers.count(team.rank()), i -> shards.apply(first + i));
+    int first = readers.first(rank);
+    List<EdgeList> lists = Parallel.map(readers.count(rank), i -> shards.apply(first + i));
     int[] offset = new int[lists.size() + 1];
     for (int i = 0; i < lists.size(); i++) {
       offset[i + 1] = Math.addExact(offset[i], lists.get(i).size());
@@ -56,7 +64,7 @@ record PayerRows(Graph rows) {
           lists.set(i, NO_PAIRS);
         });
     Counts.toStartsInPlace(start);
-    return new PayerRows(Graph.ofScatteredRows(team, places.partition(), start, target, weight));
+    return new Unlinked(start, target, weight);
   }
 
   /** Each payer's pairs follow each other. */

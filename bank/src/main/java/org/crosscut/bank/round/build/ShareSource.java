@@ -3,7 +3,7 @@ package org.crosscut.bank.round.build;
 import java.util.Optional;
 import org.crosscut.graph.EdgeList;
 
-/** What one rank builds its part of a share from. It is asked in this order. */
+/** What one rank builds its part of a share from. */
 public interface ShareSource {
   /** An earlier round's, at all ranks or none. */
   Optional<KeptBlocks> keptBlocks();
@@ -11,7 +11,7 @@ public interface ShareSource {
   /** The {@link AccountHashes} by owned place. Collective. */
   long[] hashes();
 
-  /** Called on several threads, once for each of this rank's shards. */
+  /** Called once for each of this rank's shards, on other threads, beside the two above. */
   EdgeList shard(int shard);
 
   /** The round that is being built for. */
