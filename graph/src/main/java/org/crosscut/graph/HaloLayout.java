@@ -1,5 +1,9 @@
 package org.crosscut.graph;
 
+import org.crosscut.bsp.Owners;
+import org.crosscut.base.Hoist;
+import java.util.List;
+import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.crosscut.base.Counts;
@@ -28,36 +32,11 @@ record HaloLayout(int[] ids, int[] runStart) {
     if (partition.ranks() == 1) {
       return new HaloLayout(new int[0], new int[1]);
     }
-    int first = partition.first(rank);
-    int owned = partition.count(rank);
-    Distinct distinct = new Distinct(partition.total());
-    HaloLayout layout = find(partition, rank, target, entries, distinct);
-    int[] slotOfNumber = new int[layout.ids.length];
-    Parallel.forRange(
-        slotOfNumber.length,
-        GRAIN,
-        (from, to) -> {
-          for (int i = from; i < to; i++) {
-            slotOfNumber[distinct.numberOf(layout.ids[i])] = owned + i;
-          }
-        });
-    Parallel.forRange(
-        entries,
-        BAND_ENTRIES,
-        (from, to) -> {
-          int[] at = new int[to - from];
-          int count = listOutside(target, from, to, first, owned, at);
-          for (int e = from; e < to; e++) {
-            target[e] -= first;
-          }
-          for (int i = 0; i < count; i++) {
-            target[at[i]] = distinct.numberOf(target[at[i]] + first);
-          }
-          for (int i = 0; i < count; i++) {
-            target[at[i]] = slotOfNumber[target[at[i]]];
-          }
-        });
-    return layout;
+    Bands bands = new Bands(partition, rank, target, Math.min(entries, BAND_ENTRIES));
+    for (int from = 0; from < entries; from += Math.min(BAND_ENTRIES, entries - from)) {
+      bands.add(from, from + Math.min(BAND_ENTRIES, entries - from));
+    }
+    return bands.finish();
   }
 
   /**
@@ -90,25 +69,69 @@ record HaloLayout(int[] ids, int[] runStart) {
         distinct.ids(), Arrays.stream(partition.starts()).map(distinct::numberOf).toArray());
   }
 
-  private static HaloLayout find(
-      Partition partition, int rank, int[] target, int entries, Distinct distinct) {
-    IntArrayList ids = new IntArrayList();
-    IntArrayList runStart = new IntArrayList();
-    int[] fresh = new int[Math.min(entries, BAND_ENTRIES)];
-    int[] owner = new int[fresh.length];
-    for (int from = 0, to; from < entries; from = to) {
-      to = from + Math.min(BAND_ENTRIES, entries - from);
-      int outside =
-          listOutside(target, from, to, partition.first(rank), partition.count(rank), fresh);
-      int count = 0;
-      for (int i = 0; i < outside; i++) {
-        int id = target[fresh[i]];
-        fresh[count] = id;
-        count += distinct.add(id);
-      }
-      int[] next = new int[partition.ranks()];
+  /**
+   * Makes a layout in one pass. An entry that is the first to name its neighbour gets its slot while
+   * its band is in cache, and only the others are looked up at the end.
+   */
+  private static final class Bands {
+    private final int first;
+    private final int owned;
+    private final int ranks;
+    private final Owners owners;
+    private final int[] target;
+    private final Distinct distinct;
+    private final IntArrayList ids = new IntArrayList();
+    private final IntArrayList runStart = new IntArrayList();
+
+    /** By band, the entries that name a neighbour again. */
+    private final List<int[]> repeats = new ArrayList<>();
+
+    // Some of one band's entries.
+    private final int[] outside;
+    private final int[] fresh;
+
+    Bands(Partition partition, int rank, int[] target, int longest) {
+      this.first = partition.first(rank);
+      this.owned = partition.count(rank);
+      this.ranks = partition.ranks();
+      this.owners = new Owners(partition);
+      this.target = target;
+      this.distinct = new Distinct(partition.total());
+      this.outside = new int[longest];
+      this.fresh = new int[longest];
+    }
+
+    void add(int from, int to) {
+      int count = shiftAndListOutside(from, to);
+      int news = 0;
       for (int i = 0; i < count; i++) {
-        owner[i] = partition.owner(fresh[i]);
+        int e = outside[i];
+        fresh[news] = e;
+        outside[i - news] = e;
+        news += distinct.add(target[e] + first);
+      }
+      repeats.add(Arrays.copyOf(outside, count - news));
+      giveSlots(news);
+    }
+
+    /** Counts all targets from the first owned vertex, and lists the halo's without a branch. */
+    private int shiftAndListOutside(int from, int to) {
+      int count = 0;
+      Hoist.arrays(target, outside);
+      for (int e = from; e < to; e++) {
+        int slot = target[e] - first;
+        target[e] = slot;
+        outside[count] = e;
+        count += (slot | (owned - 1 - slot)) >>> 31;
+      }
+      return count;
+    }
+
+    private void giveSlots(int news) {
+      int[] owner = outside;
+      int[] next = new int[ranks];
+      for (int i = 0; i < news; i++) {
+        owner[i] = owners.of(target[fresh[i]] + first);
         next[owner[i]]++;
       }
       Counts.toStartsInPlace(next);
@@ -116,25 +139,39 @@ record HaloLayout(int[] ids, int[] runStart) {
       for (int start : next) {
         runStart.add(base + start);
       }
-      ids.addElements(base, fresh, 0, count);
+      ids.addElements(base, fresh, 0, news);
       int[] into = ids.elements();
-      for (int i = 0; i < count; i++) {
-        into[base + next[owner[i]]++] = fresh[i];
+      for (int i = 0; i < news; i++) {
+        int place = base + next[owner[i]]++;
+        into[place] = target[fresh[i]] + first;
+        target[fresh[i]] = owned + place;
       }
     }
-    runStart.add(ids.size());
-    distinct.number();
-    return new HaloLayout(ids.toIntArray(), runStart.toIntArray());
-  }
 
-  /** Lists the entries whose targets another rank owns, without a branch. Returns their number. */
-  private static int listOutside(int[] target, int from, int to, int first, int owned, int[] at) {
-    int count = 0;
-    for (int e = from; e < to; e++) {
-      at[count] = e;
-      int slot = target[e] - first;
-      count += (slot | (owned - 1 - slot)) >>> 31;
+    HaloLayout finish() {
+      runStart.add(ids.size());
+      distinct.number();
+      HaloLayout layout = new HaloLayout(ids.toIntArray(), runStart.toIntArray());
+      int[] slotOfNumber = new int[layout.ids.length];
+      Parallel.forRange(
+          slotOfNumber.length,
+          GRAIN,
+          (from, to) -> {
+            for (int i = from; i < to; i++) {
+              slotOfNumber[distinct.numberOf(layout.ids[i])] = owned + i;
+            }
+          });
+      Parallel.forEach(repeats.size(), band -> lookUp(repeats.get(band), slotOfNumber));
+      return layout;
     }
-    return count;
+
+    private void lookUp(int[] entries, int[] slotOfNumber) {
+      for (int e : entries) {
+        target[e] = distinct.numberOf(target[e] + first);
+      }
+      for (int e : entries) {
+        target[e] = slotOfNumber[target[e]];
+      }
+    }
   }
 }
