@@ -15,7 +15,7 @@ import org.crosscut.base.Hoist;
  */
 final class BucketSorter {
   /** So many bits of a distance pick the cell within its octave. */
-  private static final int FINE_BITS = 7;
+  private static final int FINE_BITS = 8;
 
   private static final int FLOAT_FRACTION_BITS = 23;
 
@@ -55,7 +55,7 @@ final class BucketSorter {
   int[] sort(int from, int to, int firstRow, int rows) {
     int count = to - from;
     if (keys.length < count) {
-      keys = new long[count + count / 8];
+      keys = new long[count + count / 2];
       keysByCell = new long[keys.length];
       rowsByCell = new char[keys.length];
       cells = new char[keys.length];

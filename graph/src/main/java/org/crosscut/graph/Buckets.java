@@ -13,7 +13,7 @@ record Buckets(int shift, char[] ofGranule, int[] firstRow) {
   private static final int FEWEST_ENTRIES = 1 << 13;
 
   /** Entries are dealt to all at once, which needs a few lines of cache for each. */
-  private static final int MOST_FULL_BUCKETS = 1 << 11;
+  private static final int MOST_FULL_BUCKETS = 1 << 10;
 
   /** A row's lowest 16 bits tell it from all others in its bucket. */
   private static final int MOST_ROWS = 1 << Character.SIZE;

@@ -1,13 +1,13 @@
 package org.crosscut.graph;
 
-import org.crosscut.bsp.Owners;
-import org.crosscut.base.Hoist;
-import java.util.List;
-import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.crosscut.base.Counts;
+import org.crosscut.base.Hoist;
 import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Owners;
 import org.crosscut.bsp.Partition;
 
 /**
@@ -70,8 +70,8 @@ record HaloLayout(int[] ids, int[] runStart) {
   }
 
   /**
-   * Makes a layout in one pass. An entry that is the first to name its neighbour gets its slot while
-   * its band is in cache, and only the others are looked up at the end.
+   * Makes a layout in one pass. An entry that is the first to name its neighbour gets its slot
+   * while its band is in cache, and only the others are looked up at the end.
    */
   private static final class Bands {
     private final int first;

@@ -18,7 +18,7 @@ import org.crosscut.bsp.Partition;
 final class Rows {
   private static final int FEWEST_EDGES_A_TASK = 1 << 17;
   private static final int TASKS_A_THREAD = 2;
-  private static final int BUCKETS_A_TASK = 16;
+  private static final int SORTERS_A_THREAD = 4;
 
   /** Arrays that parallel edges have left emptier than this are replaced by shorter ones. */
   private static final double LEAST_FILL = 0.85;
@@ -28,11 +28,6 @@ final class Rows {
   private final int[] start;
   private int[] target = new int[0];
   private float[] weight = new float[0];
-
-  /** Hears of edges as the entries that they give to the rows of one of their ends. */
-  private interface Side {
-    void visit(EdgeSlice slice, int[] row, int[] other);
-  }
 
   private Rows(int first, int rows) {
     this.first = first;
@@ -73,17 +68,12 @@ final class Rows {
     target = new int[entries];
     weight = new float[entries];
     char[] lowRow = new char[entries];
-    Parallel.forEach(
-        tasks.size(),
-        i ->
-            forEachSide(
-                tasks.get(i),
-                (edges, row, other) -> deal(edges, row, other, buckets, cursors[i], lowRow)));
+    Parallel.forEach(tasks.size(), i -> deal(tasks.get(i), buckets, cursors[i], lowRow));
     int[] firstRow = buckets.firstRow();
     int[] kept = new int[buckets.count() + 1];
     Parallel.forRange(
         buckets.count(),
-        BUCKETS_A_TASK,
+        1 + buckets.count() / (SORTERS_A_THREAD * Parallel.threads()),
         (from, to) -> {
           BucketSorter sorter = new BucketSorter(target, weight, lowRow, vertices);
           for (int b = from; b < to; b++) {
@@ -100,46 +90,54 @@ final class Rows {
 
   private int[] countByGranule(List<EdgeSource> sources) {
     int[] counts = new int[Math.ceilDiv(rows, 1 << Buckets.shift(rows))];
-    forEachSide(sources, (edges, row, other) -> count(edges, row, other, counts));
+    EdgeList buffer = new EdgeList(0);
+    sources.forEach(source -> count(source.read(buffer), source.isForBothEnds(), counts));
     return counts;
   }
 
-  private static void forEachSide(List<EdgeSource> sources, Side action) {
-    EdgeList buffer = new EdgeList(0);
-    for (EdgeSource source : sources) {
-      EdgeSlice slice = source.read(buffer);
-      action.visit(slice, slice.edges().from(), slice.edges().to());
-      if (source.isForBothEnds()) {
-        action.visit(slice, slice.edges().to(), slice.edges().from());
+  private void count(EdgeSlice slice, boolean bothEnds, int[] counts) {
+    int[] from = slice.edges().from();
+    int[] to = slice.edges().to();
+    int shift = Buckets.shift(rows);
+    Hoist.arrays(from, to, counts);
+    for (int i = slice.from(), end = slice.to(); i < end; i++) {
+      if (from[i] != to[i]) {
+        counts[(from[i] - first) >> shift]++;
+        if (bothEnds) counts[(to[i] - first) >> shift]++;
       }
     }
   }
 
-  private void count(EdgeSlice slice, int[] row, int[] other, int[] counts) {
-    int shift = Buckets.shift(rows);
-    Hoist.arrays(row, other, counts);
-    for (int i = slice.from(), end = slice.to(); i < end; i++) {
-      if (row[i] != other[i]) {
-        counts[(row[i] - first) >> shift]++;
-      }
+  private void deal(List<EdgeSource> sources, Buckets buckets, int[] cursor, char[] lowRow) {
+    EdgeList buffer = new EdgeList(0);
+    for (EdgeSource source : sources) {
+      deal(source.read(buffer), source.isForBothEnds(), buckets, cursor, lowRow);
     }
   }
 
   private void deal(
-      EdgeSlice slice, int[] row, int[] other, Buckets buckets, int[] cursor, char[] lowRow) {
-    float[] itsWeight = slice.edges().weight();
+      EdgeSlice slice, boolean bothEnds, Buckets buckets, int[] cursor, char[] lowRow) {
+    int[] from = slice.edges().from();
+    int[] to = slice.edges().to();
+    float[] given = slice.edges().weight();
     char[] bucketOf = buckets.ofGranule();
     int shift = buckets.shift();
-    Hoist.arrays(row, other, cursor, itsWeight);
+    Hoist.arrays(from, to, given, cursor);
     Hoist.arrays(lowRow, bucketOf, target, weight);
     for (int i = slice.from(), end = slice.to(); i < end; i++) {
-      if (row[i] != other[i]) {
-        int entry = cursor[bucketOf[(row[i] - first) >> shift]]++;
-        lowRow[entry] = (char) row[i];
-        target[entry] = other[i];
-        weight[entry] = itsWeight[i];
+      int u = from[i];
+      int v = to[i];
+      if (u != v) {
+        put(cursor[bucketOf[(u - first) >> shift]]++, u, v, given[i], lowRow);
+        if (bothEnds) put(cursor[bucketOf[(v - first) >> shift]]++, v, u, given[i], lowRow);
       }
     }
+  }
+
+  private void put(int entry, int row, int other, float itsWeight, char[] lowRow) {
+    lowRow[entry] = (char) row;
+    target[entry] = other;
+    weight[entry] = itsWeight;
   }
 
   /** Moves each bucket from where it was dealt to {@code keptStart}, and its rows' ends with it. */

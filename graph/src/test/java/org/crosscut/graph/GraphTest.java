@@ -32,6 +32,12 @@ class GraphTest {
     assertEquals(expected(n, edges, v -> v), built);
   }
 
+  /** A bucket of such rows is closed by their number, and not by their entries. */
+  @Test
+  void aVastSparseGraphIsBuiltToo() {
+    assertEquals(expected(400_000, 5000, v -> v), entries(build(Team.SOLO, 400_000, 5000)));
+  }
+
   @Property(seed = "2", tries = 30)
   void contractionMergesAndDrops(
       @ForAll @IntRange(min = 1, max = 500) int n, @ForAll @IntRange(min = 1, max = 4) int ranks) {

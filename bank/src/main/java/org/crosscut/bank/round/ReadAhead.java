@@ -1,9 +1,9 @@
 package org.crosscut.bank.round;
 
-import java.util.function.IntFunction;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Aside;

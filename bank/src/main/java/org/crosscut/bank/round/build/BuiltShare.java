@@ -1,8 +1,8 @@
 package org.crosscut.bank.round.build;
 
-import org.crosscut.base.Aside;
 import java.util.List;
 import java.util.Optional;
+import org.crosscut.base.Aside;
 import org.crosscut.base.Refusal;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
