@@ -49,7 +49,7 @@ A replay costs the rank's computing so far, and at full size that was 26 to 28 s
 |---|---|
 | A standby that shadows a rank | It is warm, but for one rank in 70. Not built. |
 | Checkpoints | As in [teams](teams.md): a rank holds more than it has logged. Not built. |
-| **The idle node with most cores** | Followers have four, and ranks' results do not depend on their threads. Chosen, with the heap mapped when a team starts. |
+| **The idle node with most cores** | Followers have four, and ranks' results do not depend on their threads. Chosen, with the heap mapped between rounds. |
 
 A bank's followers stand in only for a worker that is dead or long in trouble, since they carry ingest. So a machine that goes silent is still replayed by a worker.
 

@@ -217,7 +217,9 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     long heapBytes =
         needs.heapBytes(Math.min(needs.mostRanks(), lineup.ranks(needs.usefulRanks())));
     node.expectOfWorkers(heapBytes);
-    return lineup.sparesVoters(needs.usefulRanks()) || !node.computes() ? 0 : heapBytes;
+    // One that leaves the round to workers is their first spare, beside all that it holds.
+    long heldBytes = lineup.sparesVoters(needs.usefulRanks()) ? role.heldBytes() : 0;
+    return node.computes() ? heapBytes + heldBytes : 0;
   }
 
   void wake() {

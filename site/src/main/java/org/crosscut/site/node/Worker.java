@@ -106,12 +106,9 @@ public final class Worker {
             .toList());
   }
 
-  private long heldBytes() {
-    return Optional.ofNullable(duties).map(Duties::heldBytes).orElse(0L);
-  }
-
   private long roomBytes() {
-    return Shortfall.roomBytes(Runtime.getRuntime().maxMemory(), heldBytes(), node.lineup());
+    long heldBytes = Optional.ofNullable(duties).map(Duties::heldBytes).orElse(0L);
+    return Shortfall.roomBytes(Runtime.getRuntime().maxMemory(), heldBytes, node.lineup());
   }
 
   private void follow(String leader, Orders heard) {
@@ -155,10 +152,6 @@ public final class Worker {
     byRank.keySet().retainAll(own.stream().map(Seat::rank).toList());
     own.forEach(seat -> runs.computeIfAbsent(seat, _ -> start(leader, plan, seat)));
     runs.values().forEach(run -> run.follow(leader, plan));
-    if (own.isEmpty() && node.computes() && !leader.equals(node.config().name())) {
-      // A spare's first touch of its heap would slow a replay, for which the whole team waits.
-      Heap.reserve(heldBytes() + plan.heapBytes());
-    }
   }
 
   private RankRun start(String leader, Plan plan, Seat seat) {
