@@ -1,9 +1,9 @@
 package org.crosscut.bsp;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.ByteReader;
@@ -21,29 +21,24 @@ public final class Shuffle {
 
   private Shuffle() {}
 
-  /** As below, for bins that are dealt to ranks in ranges. Returns only this rank's. */
-  public static List<byte[]> run(Team team, Partition bins, int tasks, Task task) {
-    int[] rankOfBin = IntStream.range(0, bins.total()).map(bins::owner).toArray();
-    return List.of(run(team, rankOfBin, tasks, task))
-        .subList(bins.first(team.rank()), bins.first(team.rank() + 1));
-  }
-
   /**
-   * By bin, all that was written to it, in order of rank and then of task. Other ranks' bins are
-   * empty. Collective.
+   * For each of this rank's bins, all that was written to it, in order of rank and then of task.
+   * Collective.
    */
-  public static byte[][] run(Team team, int[] rankOfBin, int tasks, Task task) {
-    byte[][] bins = write(rankOfBin.length, tasks, task);
+  public static List<byte[]> run(Team team, Partition bins, int tasks, Task task) {
+    byte[][] written = write(bins.total(), tasks, task);
     if (team.size() == 1) {
-      return bins;
+      return List.of(written);
     }
     byte[][] messages = new byte[team.size()][];
-    Parallel.forEach(team.size(), rank -> messages[rank] = take(bins, binsOf(rank, rankOfBin)));
+    Parallel.forEach(
+        team.size(), rank -> messages[rank] = take(written, bins.first(rank), bins.count(rank)));
     List<ByteReader> arrived = Stream.of(team.exchange(messages)).map(ByteReader::new).toList();
-    for (int bin : binsOf(team.rank(), rankOfBin)) {
-      bins[bin] = Packed.join(arrived.stream().map(ByteReader::readBytes).toArray(byte[][]::new));
+    List<byte[]> own = new ArrayList<>();
+    while (own.size() < bins.count(team.rank())) {
+      own.add(Packed.join(arrived.stream().map(ByteReader::readBytes).toArray(byte[][]::new)));
     }
-    return bins;
+    return own;
   }
 
   private static byte[][] write(int bins, int tasks, Task task) {
@@ -66,17 +61,13 @@ public final class Shuffle {
     return joined;
   }
 
-  private static int[] binsOf(int rank, int[] rankOfBin) {
-    return IntStream.range(0, rankOfBin.length).filter(bin -> rankOfBin[bin] == rank).toArray();
-  }
-
   /** Moves some of the bins into one message. */
-  private static byte[] take(byte[][] bins, int[] some) {
-    byte[][] fields = new byte[2 * some.length][];
-    for (int i = 0; i < some.length; i++) {
-      fields[2 * i] = new ByteWriter().writeVarInt(bins[some[i]].length).toArray();
-      fields[2 * i + 1] = bins[some[i]];
-      bins[some[i]] = NOTHING;
+  private static byte[] take(byte[][] bins, int first, int count) {
+    byte[][] fields = new byte[2 * count][];
+    for (int i = 0; i < count; i++) {
+      fields[2 * i] = new ByteWriter().writeVarInt(bins[first + i].length).toArray();
+      fields[2 * i + 1] = bins[first + i];
+      bins[first + i] = NOTHING;
     }
     return Packed.join(fields);
   }
