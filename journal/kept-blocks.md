@@ -53,3 +53,5 @@ stage. It needs a partner for each worker, a stream of new segments, and a repla
 about 22 s in a warm later round, so the aim of 15 s is missed.
 
 **Weights as cents** would save 30 MB of the routing, under a second, and nothing for `log` weights.
+
+The stored shards now stay on the workers, amounts go as hundredths, and ghosts keep their blocks: see [the start of a round](start-of-a-round.md).

@@ -61,3 +61,6 @@ At full size, on 44 one-core workers a bank in a first round, `names` took 4.7 s
 
 Rank 0 used to keep the sealed upload, so a smaller team could send the same bytes again. Now only a team of the same size does, by
 computing them again. A lost rank is replayed at a spare, so a team seldom shrinks.
+
+Audit pseudonyms were the last list to pass through rank 0. Each rank now stores a part, and the clustering names their index.
+Names are also [packed, and sliced earlier](start-of-a-round.md).

@@ -52,3 +52,5 @@ Other classes rose or fell by less, and the error probe fell by 3%. Nine banks k
 so this work shows in the round's time. Most of it is what lets a bank's names and labels be divided
 among workers, which one node a site does not need. I found no single change worth over a tenth of a
 second, and made none.
+
+The share of names and the label table was later [won back](start-of-a-round.md#on-a-team-of-one) on a later night, and half of it in a first round.

@@ -1,9 +1,10 @@
 package org.crosscut.bank.round.build;
 
 /**
- * All that the build knows of an account, in one number: 56 bits of the hash that orders
- * its own bank's pseudonyms, above its <em>side</em>. That is 0 for the bank's own accounts, and else one more
- * than the account's bank. Whatever is drawn from badges is the same however ids were given out.
+ * All that the build knows of an account, in one number: 56 bits of the hash that orders its own
+ * bank's pseudonyms, above its <em>side</em>. That is 0 for the bank's own accounts, and else one
+ * more than the account's bank. Whatever is drawn from badges is the same however ids were given
+ * out.
  */
 public final class AccountHashes {
   private static final int SIDE_MASK = 0xff;
