@@ -1,5 +1,12 @@
 package org.crosscut.spectral.sparsify.measure;
 
+import org.crosscut.bsp.Collectives;
+import org.crosscut.base.Parallel;
+import java.util.stream.IntStream;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.List;
 import static org.crosscut.spectral.sparsify.measure.ErrorProbe.SIDES;
 
 import java.util.Arrays;
@@ -31,22 +38,50 @@ final class Suspects {
 
   /** What is added to the noise at an owned vertex, in units of it. */
   private interface Lift {
-    float of(int side, int v);
+    float of(int v);
   }
 
   private Suspects() {}
 
   /**
-   * By side, the owned vertices that are suspects. Collective.
+   * By side, the owned vertices that are suspects. Among stars that err alike, each rank picks its
+   * own. Collective.
    *
    * @param error that of {@link Stars#errors}
    */
   static int[][] find(Graph share, float[][] error) {
-    float[] least = thresholds(share, error);
+    int count = count(share);
+    List<int[]> worstHere = Parallel.map(SIDES, side -> worst(error[side], count));
+    double[] errorsHere = new double[SIDES * count];
+    for (int side = 0; side < SIDES; side++) {
+      for (int i = 0; i < worstHere.get(side).length; i++) {
+        errorsHere[i * SIDES + side] = error[side][worstHere.get(side)[i]];
+      }
+    }
+    double[] all = Collectives.allGather(share.team(), errorsHere);
     int[][] suspects = new int[SIDES][];
     Arrays.setAll(
-        suspects, side -> Indices.where(share.owned(), v -> error[side][v] >= least[side]));
+        suspects,
+        side -> {
+          double[] sorted =
+              IntStream.range(0, all.length / SIDES).mapToDouble(i -> all[i * SIDES + side]).sorted().toArray();
+          double least = sorted[sorted.length - count];
+          return Arrays.stream(worstHere.get(side)).filter(v -> error[side][v] >= least).toArray();
+        });
     return suspects;
+  }
+
+  /** Up to so many of the vertices whose errors are the largest, and above zero. */
+  private static int[] worst(float[] error, int count) {
+    Queue<Integer> worst = new PriorityQueue<>(Comparator.comparingDouble(v -> error[v]));
+    float least = 0;
+    for (int v = 0; v < error.length; v++) {
+      if (error[v] > least) {
+        worst.add(v);
+        least = worst.size() > count ? error[worst.remove()] : 0;
+      }
+    }
+    return worst.stream().mapToInt(v -> v).toArray();
   }
 
   /**
@@ -56,8 +91,12 @@ final class Suspects {
   static float[] start(Comparison comparison, float[][] error, long seed) {
     Graph share = comparison.exact();
     float peak = (float) Math.sqrt(EMPHASIS * share.partition().total() / count(share));
-    float[] least = thresholds(share, error);
-    return underNoise(comparison, seed, (side, v) -> error[side][v] >= least[side] ? peak : 0);
+    int[][] suspects = find(share, error);
+    float[] start = underNoise(comparison, seed, _ -> 0);
+    for (int side = 0; side < SIDES; side++) {
+      liftInPlace(comparison, suspects[side], side, peak, start);
+    }
+    return start;
   }
 
   /**
@@ -68,19 +107,20 @@ final class Suspects {
   static float[] start(
       Comparison comparison, Remoteness remoteness, KeptCuts cuts, double limit, long seed) {
     float[] start =
-        underNoise(comparison, seed, (_, v) -> Math.min(MOST_LIFT, remoteness.ratio()[v]));
+        underNoise(comparison, seed, v -> Math.min(MOST_LIFT, remoteness.ratio()[v]));
     for (int side = 0; side < SIDES; side++) {
       if (cuts.errors()[side] > SUSPECT_CUT * limit) {
-        for (int v : cuts.beyond(side, SUSPECT_CUT * limit)) {
-          start[v * SIDES + side] += SET_LIFT / (float) Math.sqrt(comparison.diagonal()[v]);
-        }
+        liftInPlace(comparison, cuts.beyond(side, SUSPECT_CUT * limit), side, SET_LIFT, start);
       }
     }
-    return start;
+
+  return start;
   }
 
-  private static float[] thresholds(Graph share, float[][] error) {
-    return Largest.thresholds(share.team(), error, _ -> 1, count(share), count(share));
+  private static void liftInPlace(Comparison comparison, int[] vertices, int side, float lift, float[] start) {
+    for (int v : vertices) {
+      start[v * SIDES + side] += lift / (float) Math.sqrt(comparison.diagonal()[v]);
+    }
   }
 
   private static int count(Graph share) {
@@ -100,7 +140,7 @@ final class Suspects {
             for (int side = 0; side < SIDES; side++) {
               // Never near zero, as a small starting value would hide a fault at that vertex.
               float draw = (int) (bits >> Integer.SIZE * side) * 0x1p-32f;
-              start[v * SIDES + side] = scale * (lift.of(side, v) + draw + Math.copySign(1, draw));
+              start[v * SIDES + side] = scale * (lift.of(v) + draw + Math.copySign(1, draw));
             }
           }
         });

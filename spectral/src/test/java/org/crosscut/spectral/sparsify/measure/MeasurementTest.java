@@ -1,5 +1,6 @@
 package org.crosscut.spectral.sparsify.measure;
 
+import java.util.Arrays;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -63,6 +64,18 @@ class MeasurementTest {
       List<Double> found = LocalTeams.run(ranks, team -> measure(compare(team, fault)).error());
       assertEquals(truth, found.getLast(), 0.015, ranks + " ranks");
     }
+  }
+
+  @Test
+  void starsThatErrAlikeAreStillSuspectsButOnlyAFew() {
+    Graph graph = Graph.build(Team.SOLO, Partition.even(VERTICES, 1), List.of());
+    float[][] error = new float[ErrorProbe.SIDES][VERTICES];
+    Arrays.fill(error[1], 0.1f);
+    Arrays.fill(error[1], BAD, BAD + 200, 0.5f);
+    int[][] suspects = Suspects.find(graph, error);
+    assertEquals(0, suspects[0].length);
+    assertEquals(24, suspects[1].length);
+    assertTrue(Arrays.stream(suspects[1]).allMatch(v -> error[1][v] == 0.5f));
   }
 
   @Test
