@@ -35,7 +35,7 @@ On a graph of even degrees, which always needs one or two repairs, it ends with 
 | Send again only the pages that a repair changed | Two sweeps of fitting reach most pages. Not built. |
 | **Layers**: new pairs, and then either all weights or their changes | Chosen. One format serves both needs, and an unchanged weight costs almost nothing. |
 
-The hub's ranks fetch layers before the index comes, since a first layer says whether another must follow. The hub also learns which pairs came early, and which a repair added.
+A [second layer of pairs](busy-link.md) came later. The hub's ranks fetch layers before the index comes, since a first layer says whether another must follow. The hub also learns which pairs came early, and which a repair added.
 
 ## The typical error
 

@@ -4,7 +4,7 @@
 ranks. The aim was 15 CPU-seconds for the stand-in's nine banks, a third of the bytes and half of the supersteps, with
 the same guarantees.
 
-[Strips](strips.md) and [small communities](small-communities.md) continue this page.
+[Strips](strips.md), [small communities](small-communities.md) and [ripples](ripples.md) continue this page.
 
 Figures are from a harness that holds the shares in one process. A stand-in share has 894,000 vertices, of which
 400,000 are leaves, and 11 million entries. The machine was heavily shared, so the two designs always ran side by side.

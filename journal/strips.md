@@ -35,7 +35,7 @@ The strips' figures are sums of parts that were timed apart. They won although t
 more. The Vector API needs a scalar twin for every formula, and allocates every vector until it is compiled. Strips are plain loops.
 
 JDK 25 does not vectorize a loop that casts bits between ints and floats: my first strip took 35 ms for its formula alone. So loops
-keep to one type, and a copy between the two costs 0.5 ms a pass.
+keep to one type, and a copy between the two costs 0.5 ms a pass. Under a node's options they must also have their [null checks lifted](ripples.md#loops-that-were-not-vectorized).
 
 Ordering by degree had one side effect. A run of 512 rows was no longer a fair sample of a community, and the runs of busy accounts
 passed for noisy, which sent every stand-in bank into the long search. Noise is now judged by a row's neighbours.

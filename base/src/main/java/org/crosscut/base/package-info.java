@@ -3,8 +3,8 @@
  *
  * <p>{@link org.crosscut.base.Parallel} loops over one machine's cores, with results that do not
  * depend on their number, and {@link org.crosscut.base.Indices} has the commonest loops. {@link
- * org.crosscut.base.Background} threads give way to clients, and an {@link org.crosscut.base.Aside}
- * works beside its caller.
+ * org.crosscut.base.Hoist} lets the JIT vectorize a loop. {@link org.crosscut.base.Background}
+ * threads give way to clients, and an {@link org.crosscut.base.Aside} works beside its caller.
  *
  * <p>{@link org.crosscut.base.HashOrder} and {@link org.crosscut.base.Counts} sort in linear time,
  * and {@link org.crosscut.base.Hashing} draws random numbers.

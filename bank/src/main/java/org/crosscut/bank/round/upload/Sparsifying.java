@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** From a share to its upload: resistances, classes, the sample and its coding. All collective. */
 public final class Sparsifying {
   /**
-   * Early pairs cost a second walk, two more codings and 4% more bytes. That pays in a share whose
+   * Early pairs cost a second walk, two more codings and 2% more bytes. That pays in a share whose
    * upload takes a second or more.
    */
   private static final long FEWEST_ENTRIES_FOR_EARLY_PAIRS = 40_000_000;

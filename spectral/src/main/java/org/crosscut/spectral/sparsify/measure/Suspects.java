@@ -1,17 +1,16 @@
 package org.crosscut.spectral.sparsify.measure;
 
-import org.crosscut.bsp.Collectives;
-import org.crosscut.base.Parallel;
-import java.util.stream.IntStream;
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.List;
 import static org.crosscut.spectral.sparsify.measure.ErrorProbe.SIDES;
 
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
-import org.crosscut.base.Indices;
+import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.sparsify.resistance.Remoteness;
 import org.crosscut.spectral.sparsify.rows.Sweep;
@@ -64,7 +63,10 @@ final class Suspects {
         suspects,
         side -> {
           double[] sorted =
-              IntStream.range(0, all.length / SIDES).mapToDouble(i -> all[i * SIDES + side]).sorted().toArray();
+              IntStream.range(0, all.length / SIDES)
+                  .mapToDouble(i -> all[i * SIDES + side])
+                  .sorted()
+                  .toArray();
           double least = sorted[sorted.length - count];
           return Arrays.stream(worstHere.get(side)).filter(v -> error[side][v] >= least).toArray();
         });
@@ -106,18 +108,18 @@ final class Suspects {
    */
   static float[] start(
       Comparison comparison, Remoteness remoteness, KeptCuts cuts, double limit, long seed) {
-    float[] start =
-        underNoise(comparison, seed, v -> Math.min(MOST_LIFT, remoteness.ratio()[v]));
+    float[] start = underNoise(comparison, seed, v -> Math.min(MOST_LIFT, remoteness.ratio()[v]));
     for (int side = 0; side < SIDES; side++) {
       if (cuts.errors()[side] > SUSPECT_CUT * limit) {
         liftInPlace(comparison, cuts.beyond(side, SUSPECT_CUT * limit), side, SET_LIFT, start);
       }
     }
 
-  return start;
+    return start;
   }
 
-  private static void liftInPlace(Comparison comparison, int[] vertices, int side, float lift, float[] start) {
+  private static void liftInPlace(
+      Comparison comparison, int[] vertices, int side, float lift, float[] start) {
     for (int v : vertices) {
       start[v * SIDES + side] += lift / (float) Math.sqrt(comparison.diagonal()[v]);
     }

@@ -1,9 +1,9 @@
 package org.crosscut.spectral.sparsify.measure;
 
-import java.util.Arrays;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.crosscut.base.Hashing;
