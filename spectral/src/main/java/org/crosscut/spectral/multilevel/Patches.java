@@ -13,12 +13,10 @@ final class Patches {
   private Patches() {}
 
   /**
-   * Labels about one patch for every {@code size} free vertices, and returns their number. None
-   * grows on once it has so many.
-   *
-   * @param free the number of {@link Regions#FREE} vertices
+   * Labels about one patch for every {@code size} free vertices, and returns their number. Each
+   * grows to its own share, so a sparse community is covered as well as a dense one.
    */
-  static int growInPlace(Graph graph, int[] label, int free, int size, long seed) {
+  static int growInPlace(Graph graph, int[] label, int size, long seed) {
     int[] queue = new int[graph.owned() + 1];
     int count = 0;
     SplittableRandom random = new SplittableRandom(seed);
@@ -30,9 +28,9 @@ final class Patches {
       }
     }
     int[] gained = new int[count];
-    for (int at = 0, end = count; at < end && end < COVERED_SHARE * free; at++) {
+    for (int at = 0, end = count; at < end; at++) {
       int own = label[queue[at]];
-      if (gained[own] < size) {
+      if (gained[own] < COVERED_SHARE * size) {
         int before = end;
         end = spread(graph, queue[at], label, queue, end);
         gained[own] += end - before;

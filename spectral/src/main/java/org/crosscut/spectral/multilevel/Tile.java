@@ -40,7 +40,7 @@ record Tile(Graph graph, EdgeList heldOut, int[] label, int atHome, int offered)
   /**
    * Where communities keep less, so few votes leave them mixed, and the tile counts for nothing.
    */
-  private static final double LEAST_KEPT_SHARE = 0.85;
+  private static final double LEAST_KEPT_SHARE = 0.92;
 
   /** {@link Siblings} costs their cube. So many are left only of a graph like a heap of chains. */
   private static final int MOST_REGIONS = 1024;
@@ -98,7 +98,7 @@ record Tile(Graph graph, EdgeList heldOut, int[] label, int atHome, int offered)
       return NONE;
     }
     int patchSize = (int) Math.min(cluster / TUNING.seedsACluster(), MOST_IN_PATCH);
-    int patches = Patches.growInPlace(graph, label, atHome, patchSize, seed);
+    int patches = Patches.growInPlace(graph, label, patchSize, seed);
     Cover cover = new Cover(graph, label, 0, cluster, seed);
     cover.adopt(patches);
     int k = (int) Math.ceil(atHome / cluster);
