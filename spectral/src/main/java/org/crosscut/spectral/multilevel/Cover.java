@@ -31,7 +31,7 @@ final class Cover {
   private final Graph graph;
   private final int[] label;
   private final int closed;
-  private final double cluster;
+  private final double usualSize;
   private final long seed;
 
   /** By open region, its vertices on all ranks. */
@@ -43,13 +43,13 @@ final class Cover {
   /**
    * @param label by slot, halo included; this object goes on to change it
    * @param closed the labels below this are given, and neither spread nor change
-   * @param cluster the vertices in a mean cluster
+   * @param usualSize in vertices; votes for a larger region count much less
    */
-  Cover(Graph graph, int[] label, int closed, double cluster, long seed) {
+  Cover(Graph graph, int[] label, int closed, double usualSize, long seed) {
     this.graph = graph;
     this.label = label;
     this.closed = closed;
-    this.cluster = cluster;
+    this.usualSize = usualSize;
     this.seed = seed;
     this.size = new long[closed];
   }
@@ -209,7 +209,7 @@ final class Cover {
 
   /** So that no label floods several communities, votes for a large region count less. */
   private double appeal(int region) {
-    double crowding = 1 + size[region] / cluster;
+    double crowding = 1 + size[region] / usualSize;
     return 1 / (sparse ? crowding : Math.sqrt(crowding));
   }
 

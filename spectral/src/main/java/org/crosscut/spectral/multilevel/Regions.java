@@ -43,14 +43,14 @@ final class Regions {
   private static final Series FILL = new Series(2, 0, Double.POSITIVE_INFINITY);
 
   /** The votes that follow a head start end when a sweep would move less than this share. */
-  private static final double CALM_JOINING = 0.02;
+  private static final double CALM_JOINING = 0.01;
 
   private static final int JOINING_SWEEPS = 4;
 
   /**
    * Calm is judged on what a head start has left, or on this share, as some move in the rest too.
    */
-  private static final double LEAST_PURIFIED_SHARE = 0.25;
+  private static final double LEAST_PURIFIED_SHARE = 0.5;
 
   private static final int GRAIN = 1 << 16;
 

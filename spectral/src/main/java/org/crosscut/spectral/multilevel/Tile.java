@@ -29,10 +29,10 @@ record Tile(Graph graph, EdgeList heldOut, int[] label, int atHome, int offered)
   private static final double LEAST_SHARE_AT_HOME = 0.6;
 
   /** Larger patches are less pure, and smaller ones have too few links to be merged well. */
-  private static final int MOST_IN_PATCH = 2048;
+  private static final int MOST_IN_PATCH = 512;
 
   /** The rows from which a patch's links are summed. */
-  private static final int ROWS_A_PATCH = 256;
+  private static final int ROWS_A_PATCH = 128;
 
   /** Regions are pure enough to be compared once a sweep moves less than this share. */
   private static final double CALM_SHARE = 0.15;
@@ -99,7 +99,9 @@ record Tile(Graph graph, EdgeList heldOut, int[] label, int atHome, int offered)
     }
     int patchSize = (int) Math.min(cluster / TUNING.seedsACluster(), MOST_IN_PATCH);
     int patches = Patches.growInPlace(graph, label, patchSize, seed);
-    Cover cover = new Cover(graph, label, 0, cluster, seed);
+    // Two close communities part only if several regions last in them. Joining is for Siblings.
+    Cover cover = new Cover(graph, label, 0, cluster / TUNING.nodesACluster(), seed);
+    cover.expectFloods();
     cover.adopt(patches);
     int k = (int) Math.ceil(atHome / cluster);
     int stride = Math.max(1, patchSize / ROWS_A_PATCH);
