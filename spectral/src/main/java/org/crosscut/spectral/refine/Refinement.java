@@ -5,7 +5,7 @@ import static org.crosscut.spectral.refine.ClusterTotals.CUT;
 import static org.crosscut.spectral.refine.ClusterTotals.FIELDS;
 import static org.crosscut.spectral.refine.ClusterTotals.VOLUME;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
-
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -145,16 +145,14 @@ public final class Refinement {
   }
 
   private void sweep(int sweeps, long seed) {
+    List<IntArrayList> open = Parallel.mapRanges(graph.owned(), GRAIN, this::movable);
     double firstMoves = 0;
     for (int sweep = 0; sweep < sweeps; sweep++) {
       long salt = Hashing.mix(seed, sweep);
       double moves = 0;
       for (int turn = 0; turn < TURNS; turn++) {
         int parity = turn;
-        moves +=
-            apply(
-                Parallel.mapRanges(
-                    graph.owned(), GRAIN, (from, to) -> propose(from, to, salt, parity)));
+        moves += apply(Parallel.map(open.size(), chunk -> propose(open.get(chunk), salt, parity)));
       }
       firstMoves = sweep == 0 ? moves : firstMoves;
       if (moves <= LAST_SWEEP_SHARE * firstMoves) {
@@ -163,28 +161,34 @@ public final class Refinement {
     }
   }
 
-  private List<Move> propose(int from, int to, long salt, int turn) {
+  private IntArrayList movable(int from, int to) {
+    int[] vertices = new int[to - from];
+    int count = 0;
+    for (int v = from; v < to; v++) {
+      vertices[count] = v;
+      count += hold[v] != Holds.PINNED && isCluster(label[v]) ? (firm[v] ? 0 : 1) : 0;
+    }
+    return new IntArrayList(vertices, 0, count);
+  }
+
+  /** Hears those of a chunk's open vertices whose turn it is, and strikes off the firm ones. */
+  private List<Move> propose(IntArrayList open, long salt, int turn) {
+    int[] vertices = open.elements();
     try (Tally weights = tallies.take();
         Tally evidence = tallies.take()) {
       Judge judge = new Judge(weights, evidence);
       int[] due = new int[ROWS_A_BATCH];
-      int count = 0;
-      for (int v = from; v < to; v++) {
-        due[count] = v;
-        count += firm[v] ? 0 : isDue(v, salt, turn);
-        if (count == due.length || v + 1 == to) {
+      for (int i = 0, count = 0; i < open.size(); i++) {
+        due[count] = vertices[i];
+        count += (int) (Hashing.mix(salt, graph.first() + vertices[i]) ^ ~turn) & 1;
+        if (count == due.length || i + 1 == open.size()) {
           judge.hear(due, count);
           count = 0;
         }
       }
+      open.removeIf(v -> firm[v]);
       return judge.moves;
     }
-  }
-
-  /** 1 if the vertex may move in this turn, else 0. */
-  private int isDue(int v, long salt, int turn) {
-    int inTurn = (int) (Hashing.mix(salt, graph.first() + v) ^ ~turn) & 1;
-    return hold[v] != Holds.PINNED && isCluster(label[v]) ? inTurn : 0;
   }
 
   private boolean isCluster(int id) {
@@ -220,8 +224,10 @@ public final class Refinement {
     }
     double[] all = Collectives.sum(graph.team(), change);
     totals = totals.plus(all);
-    graph.refreshChanged(
-        label, mark -> chunks.forEach(moves -> moves.forEach(move -> mark.accept(move.vertex))));
+    if (all[count] > 0) {
+      graph.refreshChanged(
+          label, mark -> chunks.forEach(moves -> moves.forEach(move -> mark.accept(move.vertex))));
+    }
     return all[count];
   }
 
