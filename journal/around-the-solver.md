@@ -88,7 +88,18 @@ The times are arithmetic. The round's bytes are the same, but each bank is now t
 | A rank waits for four of its messages at once | Fetching 93 pages one by one had taken 0.9 to 1.8 s. Not timed since. |
 | Last night's labels are fetched and decoded during the solve | The same again |
 | A bank searches its ledger for rings' payments beside its last sums | A fifth of its CPU after the labels now fills waits |
+| Sweeps keep a list of the vertices that are not firm | Their scans fall from 13% of the samples in `refine` to 6%. The stage's total is within the noise. |
 | Group sizes go page by page | Nothing that grows with the graph passes through a first rank |
+
+## On separate machines
+
+One warm round at 4fd8a26, before the rows were built ahead: 20 million accounts at two banks, and 16 one-core ranks at the hub, so that each had the share of one among 320 at full size.
+The links were slowed to 45 Mbit/s, and with two banks all ghosts' labels cross one of them. A larger team pays more for each exchange.
+
+| Seconds | `merge` | `refine`, with `lasting ids` | `labels` | From there to the score's end |
+|---|--:|--:|--:|--:|
+| Full size, 131 ranks with 2.4 times the share each | 14.5 | 23.2 | 5.7 | 7.6 |
+| This run | 2.3 | 1.7 | 0.4 | 5.3 |
 
 ## Not done
 

@@ -14,7 +14,7 @@ import org.crosscut.protocol.wire.GhostLabels;
 
 /**
  * The vertex that each ghost stands for. The ranks that read that from the rosters hand it out, so
- * that all share the answering of look-ups and the coding of ghosts' labels.
+ * that all share the answering of look-ups and the search for rings' members.
  *
  * @param stretches all of them, in the order of their tickets
  * @param partition tickets by rank; it cuts no stretch
