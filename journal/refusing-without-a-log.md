@@ -23,7 +23,7 @@ could end a healthy round. This does refuse a round that a hub without a quorum 
 Memory is lost in a restart. A voter that restarts never supports a refusal of the round that was open, since it may have consented. The reverse cannot be had: if most voters restart before any disk works, the refusal is forgotten.
 Treating every restart as a refusal would close that, and cost a round for each power cut at the hub. The clustering that may then be published is a right one.
 
-A hub that has a leader again after 7 to 13 s counts only 6.5 of them against a bank, which may have been electing too. That refusal can still be late.
+A hub that has a leader again after 7 to 13 s counts only 6.5 of them at first, since every bank may have been electing too. Once one bank is heard, the others get 2 s and then the whole time counts. If none is heard, the refusal can still be late.
 
 ## A deaf bank that still sends
 

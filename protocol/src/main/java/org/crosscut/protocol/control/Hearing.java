@@ -14,10 +14,11 @@ final class Hearing {
   /** A site that hears well may still have had nothing for a heartbeat or two. */
   static final long USUAL_DEAFNESS_MILLIS = 2 * Timing.HEARTBEAT_MILLIS;
 
-  private final long beganMillis;
   private final long[] lastMillis;
   private final long[] deafMillis;
   private final boolean[] heard;
+  private long beganMillis;
+  private long excusedMillis;
 
   Hearing(int sites, long nowMillis) {
     beganMillis = nowMillis;
@@ -34,6 +35,12 @@ final class Hearing {
    * @param deafMillis for how long the site says that it has had nothing from this one
    */
   void heard(int site, long deafMillis, long nowMillis) {
+    if (excusedMillis > 0) {
+      // The first site is back, so the others have no more excuse once they have had as long.
+      Arrays.setAll(lastMillis, other -> lastMillis[other] - excusedMillis);
+      excusedMillis = 0;
+      beganMillis = nowMillis;
+    }
     lastMillis[site] = nowMillis;
     this.deafMillis[site] = deafMillis > USUAL_DEAFNESS_MILLIS ? deafMillis : 0;
     heard[site] = true;
@@ -42,6 +49,7 @@ final class Hearing {
   /** Goes on from an earlier leader's count. */
   void inherit(Silence silence, long nowMillis) {
     silence.millisBySite().forEach((site, millis) -> lastMillis[site] = nowMillis - millis);
+    excusedMillis = silence.excusedMillis();
   }
 
   /**
@@ -53,7 +61,7 @@ final class Hearing {
       long unheard = deafMillis[site] > 0 ? silentMillis(site, nowMillis) : 0;
       millis.put(site, Math.max(unheard, silence(site, millisSinceData, nowMillis)));
     });
-    return new Silence(millis);
+    return new Silence(millis, 0);
   }
 
   long silence(int site, IntToLongFunction millisSinceData, long nowMillis) {

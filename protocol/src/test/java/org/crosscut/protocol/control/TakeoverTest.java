@@ -28,6 +28,21 @@ class TakeoverTest {
         world.hub.state.ended().stream().map(HubState.Ended::refusal).toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {7_000, 9_500, 12_000})
+  void aLongTimeWithoutALeaderCountsAgainstTheOneBankThatStaysSilent(int leaderlessMillis) {
+    Simulation world = Simulation.calm(each -> each.banks.size() == 3);
+    world.deaf = 0;
+    world.muted = 0;
+    world.hub.request();
+    while (world.hub.state.current() == null) world.time.runFor(1);
+    world.hub.loseLeader(0, leaderlessMillis);
+    world.time.runFor(15_000);
+    assertEquals(
+        List.of("cannot reach bank0"),
+        world.hub.state.ended().stream().map(HubState.Ended::refusal).toList());
+  }
+
   @Test
   void aLongTimeWithoutALeaderIsNotHeldAgainstOtherSites() {
     Simulation world = new Simulation(1);
