@@ -99,10 +99,6 @@ record Tile(Graph graph, EdgeList heldOut, int[] label, int atHome, int offered)
     }
     int patchSize = (int) Math.min(cluster / TUNING.seedsACluster(), MOST_IN_PATCH);
     int patches = Patches.growInPlace(graph, label, patchSize, seed);
-    Numbering groups = PatchGroups.of(graph, label, patches);
-    if (groups.count() > 0) {
-      return new Numbering(Vertices.relabel(label, groups.number()), groups.count());
-    }
     // Two close communities part only if several regions last in them. Joining is for Siblings.
     Cover cover = new Cover(graph, label, 0, cluster / TUNING.nodesACluster(), seed);
     cover.expectFloods();
