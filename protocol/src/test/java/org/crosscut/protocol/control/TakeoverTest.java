@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,16 +32,14 @@ class TakeoverTest {
   @ParameterizedTest
   @ValueSource(ints = {7_000, 9_500, 12_000})
   void aLongTimeWithoutALeaderCountsAgainstTheOneBankThatStaysSilent(int leaderlessMillis) {
-    Simulation world = Simulation.calm(each -> each.banks.size() == 3);
-    world.deaf = 0;
-    world.muted = 0;
-    world.hub.request();
-    while (world.hub.state.current() == null) world.time.runFor(1);
-    world.hub.loseLeader(0, leaderlessMillis);
-    world.time.runFor(15_000);
-    assertEquals(
-        List.of("cannot reach bank0"),
-        world.hub.state.ended().stream().map(HubState.Ended::refusal).toList());
+    Hearing hearing = new Hearing(2, 0);
+    hearing.inherit(new Silence(Map.of(0, 0L, 1, 0L), 0).after(leaderlessMillis), 0);
+    assertEquals(6_500, hearing.silentMillis(0, 0));
+    hearing.heard(1, 0, 500);
+    assertEquals(leaderlessMillis + 500, hearing.silentMillis(0, 500));
+    assertEquals(0, hearing.silentMillis(1, 500));
+    assertFalse(hearing.hasListened(2_400));
+    assertTrue(hearing.hasListened(2_500));
   }
 
   @Test
