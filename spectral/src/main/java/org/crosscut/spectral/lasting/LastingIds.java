@@ -25,14 +25,17 @@ public final class LastingIds {
 
   private static final double MEAN_SLACK = 0.001;
 
-  /** The same for each rank, inside the promise's factor of 2, 0.01 and k / 50 ranks. */
-  private static final double RANK_FACTOR = 1.7;
+  /** The same for each rank. The promise's factor of 2 must cover the fresh solution's gap too. */
+  private static final double RANK_FACTOR = 1.5;
 
   private static final double RANK_SLACK = 0.002;
   private static final int CLUSTERS_A_SPARE_RANK = 100;
 
   /** Equally good partitions differ by less than this at the same accounts. */
   private static final double TIGHT_FACTOR = 2;
+
+  /** A cluster with under this share of the mean accounts is cheap to take, and may be a ring. */
+  private static final double SMALL_SHARE = 0.25;
 
   /** The fresh solution is fitted to this sample of the edges; one sweep evens that out. */
   private static final int SWEEPS = 1;
@@ -96,16 +99,20 @@ public final class LastingIds {
       Graph graph, int[] accounts, int[] fresh, double[] today, int[] old) {
     int k = today.length;
     double[] before = conductances(graph, accounts, old, k);
-    double[] excess = new double[k];
+    double[] own = new double[2 * k];
     for (int v = 0; v < graph.owned(); v++) {
       if (fresh[v] < k) {
-        excess[fresh[v]] +=
-            accounts[v] * (before[old[v]] - TIGHT_FACTOR * today[fresh[v]] - RANK_SLACK);
+        own[fresh[v]] += accounts[v];
+        own[k + fresh[v]] += accounts[v] * before[old[v]];
       }
     }
-    double[] total = Collectives.sum(graph.team(), excess);
+    double[] sums = Collectives.sum(graph.team(), own);
+    double small = SMALL_SHARE * Arrays.stream(sums, 0, k).sum() / k;
     boolean[] tight = new boolean[k];
-    IntStream.range(0, k).forEach(cluster -> tight[cluster] = total[cluster] > 0);
+    for (int c = 0; c < k; c++) {
+      double factor = sums[c] < small ? RANK_FACTOR : TIGHT_FACTOR;
+      tight[c] = sums[k + c] > sums[c] * (factor * today[c] + RANK_SLACK);
+    }
     return tight;
   }
 
