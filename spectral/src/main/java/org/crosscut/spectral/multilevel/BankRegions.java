@@ -37,7 +37,8 @@ public final class BankRegions {
     Graph votes = Votes.of(share, Votes.sharedDegrees(share, share.degrees()), ones, k).graph();
     Regions regions = new Regions(votes, label, 0, vertices, k, seed);
     regions.grow(Math.min(MOST_SEED_SHARE, (double) TUNING.seedsACluster() * k / vertices));
-    regions.merge(UnaryOperator.identity(), ones, TUNING.spareNodes());
+    // Spare regions would be smaller than a group at a small bank, and would join at random.
+    regions.merge(UnaryOperator.identity(), ones, 0);
     regions.purify();
     return withoutSmall(votes, label, regions.count(), isOwn, least, seed);
   }
