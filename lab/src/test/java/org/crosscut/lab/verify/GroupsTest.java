@@ -33,6 +33,7 @@ import org.crosscut.lab.generate.Amounts;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.lab.generate.HardGraph;
 import org.crosscut.lab.generate.Payments;
+import org.crosscut.lab.generate.Towns;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.node.inprocess.InProcessRound;
@@ -104,6 +105,27 @@ class GroupsTest {
         round(rounds, rounds.load(false), 202, G)
             .attempt(new Switchboard(), site -> site == data.banks() ? 2 : 1);
     rounds.compare(result, K, Method.MULTILEVEL, 202).assertWithinTwice(K);
+  }
+
+  /** The chains cross banks at every step, so each share has hundreds of components. */
+  @Test
+  void smallComponentsAtABankDoNotFuseItsRegions() {
+    Dataset data = Towns.withChains(new Towns(K, 400, 3, 0.05, 1).build(1), 5, 500, 0);
+    Rounds rounds = open(data);
+    Result result = round(rounds, rounds.load(false), 1, G).attempt(new Switchboard(), _ -> 1);
+    Rounds.Labelled ours = rounds.labelled(result);
+    double index = Agreement.adjustedRandIndex(ours.planted(), ours.label());
+    assertTrue(index > 0.9, "the Rand index is " + index);
+  }
+
+  /** No bank sees enough of these communities, which a round without groups finds. */
+  @Test
+  void groupsThatHideTheCommunitiesAreRefused() {
+    Rounds rounds = open(new Towns(K, 500, 4, 0.33, 0).build(1));
+    InProcessRound round = round(rounds, rounds.load(false), 1, G);
+    String reason =
+        assertThrows(Refusal.class, () -> round.attempt(new Switchboard(), _ -> 2)).toString();
+    assertTrue(reason.contains("use a group size of 1"), reason);
   }
 
   private static int[] sizesOfGroupsThatKeepEpsilon(Dataset data, Rounds rounds, Result result)

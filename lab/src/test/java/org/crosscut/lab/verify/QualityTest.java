@@ -15,7 +15,9 @@ import org.crosscut.base.Progress;
 import org.crosscut.graph.Graph;
 import org.crosscut.lab.central.Central;
 import org.crosscut.lab.generate.Dataset;
+import org.crosscut.lab.generate.HardGraph;
 import org.crosscut.lab.generate.Towns;
+import org.crosscut.node.inprocess.InProcessRound;
 import org.crosscut.node.inprocess.Switchboard;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,6 +74,20 @@ class QualityTest {
       double theirs =
           Agreement.adjustedRandIndex(ours.planted(), requireNonNull(quality.regularized()));
       assertTrue(index >= theirs - 0.03, index + " against " + theirs);
+    }
+  }
+
+  /** Each sample has other sets of some dozen accounts that cut little by chance. */
+  @Test
+  void spareLabelsGoToNoChanceSets() {
+    Dataset data = HardGraph.WIDE_AMOUNTS.build(10_000, 301);
+    try (Rounds rounds = new Rounds(data, folder)) {
+      InProcessRound round = rounds.round(rounds.load(false), 301, 16, Method.MULTILEVEL, 1);
+      Rounds.Comparison both =
+          rounds.compare(round.attempt(new Switchboard(), _ -> 2), 16, Method.MULTILEVEL, 301);
+      both.assertWithinTwice(16);
+      double ratio = both.ours().meanConductance(16) / both.central().meanConductance(16);
+      assertTrue(ratio < 1.15, "the mean conductance is " + ratio + " times the centralized run's");
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.components.Components;
 import org.crosscut.spectral.rings.HeavyEdges;
 
 /**
@@ -37,8 +38,11 @@ public final class BankRegions {
     Graph votes = Votes.of(share, Votes.sharedDegrees(share, share.degrees()), ones, k).graph();
     Regions regions = new Regions(votes, label, 0, vertices, k, seed);
     regions.grow(Math.min(MOST_SEED_SHARE, (double) TUNING.seedsACluster() * k / vertices));
-    // Spare regions would be smaller than a group at a small bank, and would join at random.
-    regions.merge(UnaryOperator.identity(), ones, 0);
+    // Each component keeps a region, which must not be made up for by fusing communities. Any more
+    // would be smaller than a group at a small bank, and would join at random.
+    int[] root = Components.of(share);
+    long components = Vertices.sum(share, v -> root[v] == share.globalId(v) ? 1 : 0);
+    regions.merge(UnaryOperator.identity(), ones, Math.toIntExact(components));
     regions.purify();
     return withoutSmall(votes, label, regions.count(), isOwn, least, seed);
   }

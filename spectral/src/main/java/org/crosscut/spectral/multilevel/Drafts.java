@@ -71,6 +71,11 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
         draft.verdict());
   }
 
+  /** Rings beyond k leave the communities no fewer aggregates. */
+  private int spareNodes() {
+    return TUNING.spareNodes() + Math.max(0, core.rings() - k);
+  }
+
   private Goal goal(int clusters, boolean pieces) {
     return new Goal(clusters, votes.noiseRetention(), pieces);
   }
@@ -80,7 +85,7 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     Regions regions = new Regions(votes.graph(), label, core.rings(), core.free(), k, seed);
     growth.accept(regions);
     progress.stage("aggregates");
-    regions.merge(core.trees()::inherit, accounts, TUNING.spareNodes());
+    regions.merge(core.trees()::inherit, accounts, spareNodes());
     progress.stage("purify");
     regions.purify();
     // A chain is too quiet to be voted out of a region, and would follow it to any cluster.
@@ -102,7 +107,7 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     Regions regions =
         new Regions(votes.within(community), label, part.rings(), part.free(), parts, seed);
     regions.grow();
-    regions.merge(core.trees()::inherit, accounts, TUNING.spareNodes());
+    regions.merge(core.trees()::inherit, accounts, spareNodes());
     long[] own = new long[regions.count()];
     for (int v = 0; v < graph.owned(); v++) {
       if (label[v] >= 0) {

@@ -31,32 +31,32 @@ final class HeavyGroups {
   private HeavyGroups() {}
 
   /**
-   * Labels the members of at most {@code most} groups with 0, 1, ..., and returns their number.
-   * Collective.
+   * Labels the members of at most a few groups for each cluster with 0, 1, ..., and returns their
+   * number. Collective.
    *
    * @param label by slot, with the halo filled on return; only {@link Regions#FREE} vertices join a
    *     group
    */
-  static int labelInPlace(Graph whole, int[] accounts, double[] degree, int[] label, int most) {
+  static int labelInPlace(Graph whole, int[] accounts, double[] degree, int[] label, int k) {
     Graph graph = Ungrouped.of(whole, accounts);
     long all = Collectives.sum(graph.team(), Indices.sum(accounts));
-    long wanted = all / VERTICES_A_HEAVY_EDGE + (long) HEAVY_EDGES_A_GROUP * most;
+    long wanted = all / VERTICES_A_HEAVY_EDGE + (long) HEAVY_EDGES_A_GROUP * k;
     long edges = Collectives.sum(graph.team(), graph.entries()) / 2;
     long budget =
         Math.min(
             wanted, Math.max(all / VERTICES_AN_ALLOWED_EDGE, (long) (MOST_HEAVY_SHARE * edges)));
     HeavyEdges heavy =
         HeavyEdges.gatherLinked(graph, degree, budget, v -> label[v] == Regions.FREE);
-    return labelInPlace(graph, members(heavy, most, all), label, 0);
+    return labelInPlace(graph, members(heavy, k, all), label, 0);
   }
 
-  /** The core with {@link Paths} as rings too: at most so many, new or extended. Collective. */
-  static Core withPaths(Graph whole, int[] accounts, float[] degree, Core core, int most) {
+  /** The core with {@link Paths} as rings too, new or extended. Collective. */
+  static Core withPaths(Graph whole, int[] accounts, float[] degree, Core core, int k) {
     int[] label = core.label().clone();
     Graph graph = Ungrouped.of(whole, accounts);
     long all = Collectives.sum(graph.team(), Indices.sum(accounts));
     HeavyEdges paths = Paths.of(graph, degree, v -> label[v] != Regions.OUT);
-    int rings = labelInPlace(graph, members(paths, most, all), label, core.rings());
+    int rings = labelInPlace(graph, members(paths, k, all), label, core.rings());
     return Core.of(graph, core.trees(), label, rings);
   }
 
@@ -91,7 +91,8 @@ final class HeavyGroups {
 
   /** At rank 0, pairs of a member's global id and its group. */
   private static int[] members(HeavyEdges heavy, int k, long accounts) {
-    int[] group = HeavyLinkage.groups(heavy, k, TUNING.mostRingCut() * accounts / k);
+    int[] group =
+        HeavyLinkage.groups(heavy, TUNING.ringsACluster() * k, TUNING.mostRingCut() * accounts / k);
     return IntStream.range(0, group.length)
         .filter(i -> group[i] >= 0)
         .flatMap(i -> IntStream.of(heavy.ids()[i], group[i]))

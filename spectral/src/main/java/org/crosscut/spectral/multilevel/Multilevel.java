@@ -4,6 +4,7 @@ import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
+import org.crosscut.base.Refusal;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.refine.Refinement;
 
@@ -46,6 +47,7 @@ public record Multilevel(int[] label, int weak, boolean sketched) {
       drafts = new Drafts(graph, drafts.votes(), accounts, core, k, progress);
       draft = clarified(drafts, draft, tolerated, seed);
     }
+    checkGroups(graph, accounts, draft.verdict().weak(), k);
     progress.stage("refine");
     int[] label = new SpareLabels(graph, accounts, degree, core, drafts, k).filled(draft, seed);
     ChainHalves.labelInPlace(graph, drafts.votes().inChain(), label);
@@ -70,6 +72,17 @@ public record Multilevel(int[] label, int weak, boolean sketched) {
     }
     int spare = drafts.k() - draft.communities();
     return draft.verdict().unclear() - spare > tolerated ? drafts.smoothed(draft, seed) : draft;
+  }
+
+  /** Banks that see too little of the communities make mixed groups, and cannot tell. */
+  private static void checkGroups(Graph graph, int[] accounts, int weak, int k) {
+    if (weak > Math.max(1, TUNING.mostWeakWithGroups() * k)
+        && Vertices.sum(graph, v -> accounts[v]) > graph.partition().total()) {
+      throw new Refusal(
+          ("with groups, %s of %s clusters are no better than chance, so the groups may have"
+                  + " hidden the communities; use a group size of 1")
+              .formatted(weak, k));
+    }
   }
 
   private static Core core(Graph graph, int[] accounts, double[] degree, int[] island, int k) {

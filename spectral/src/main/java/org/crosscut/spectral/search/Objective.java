@@ -19,17 +19,26 @@ final class Objective {
   /** A cluster that keeps less costs a charge, or processors would get one to relieve the rest. */
   private static final double JUNK_RETENTION = 0.05;
 
+  /** Up to this retention of noise, small sets do not look good by chance. */
+  private static final double QUIET_NOISE = 0.4;
+
   private final Body all;
   private final Goal goal;
 
   /** A smaller set owes its retention to one payment, and only some runs would happen on it. */
   private final double fewestAccounts;
 
-  /**
-   * The worth of a cluster of the mean size, and of the mean account's retention at the start. It
-   * is well above that of noise, or cuts through noise would outbid rings.
-   */
+  /** The worth of a cluster of the mean size, and of the mean account's retention at the start. */
   private final double usual;
+
+  /** The same, but well above that of a cut through noise, which must not outbid a ring. */
+  private final double clear;
+
+  /**
+   * Taken from each cluster's worth by size. Where a few edges hold an account's votes, each sample
+   * has other small sets that look good by chance.
+   */
+  private final double chance;
 
   /** One less the same mean of the retention of money. */
   private final double usualLoss;
@@ -42,8 +51,12 @@ final class Objective {
     this.usualLoss =
         Arrays.stream(start).mapToDouble(c -> c.size() * (1 - moneyRetention(c))).sum()
             / all.size();
-    double least = TUNING.usualOverNoise() * power(goal.noiseRetention());
-    this.usual = Math.sqrt(all.size() / goal.k()) * Math.max(sum / all.size(), least);
+    double root = Math.sqrt(all.size() / goal.k());
+    double noise = goal.noiseRetention();
+    this.usual = root * sum / all.size();
+    this.clear = Math.max(usual, root * TUNING.usualOverNoise() * power(noise));
+    this.chance =
+        goal.pieces() ? 0 : TUNING.chanceCharge() * Math.max(0, noise - QUIET_NOISE) * usual;
   }
 
   double worth(Body body) {
@@ -52,9 +65,9 @@ final class Objective {
       return -usual;
     }
     double retention = retention(body);
-    double bySize = scrap ? 0 : Math.sqrt(fadedSize(body)) * power(retention);
+    double bySize = scrap ? 0 : Math.sqrt(fadedSize(body)) * power(retention) - chance;
     double junk = Math.max(0, 1 - retention / JUNK_RETENTION);
-    return Math.max(byTightness(body, retention) * usual, bySize) - junk * usual;
+    return Math.max(byTightness(body, retention) * clear, bySize) - junk * usual;
   }
 
   /** In usual clusters. It fades for a set that loses more of its money than those do. */

@@ -14,6 +14,7 @@ package org.crosscut.spectral.tuning;
  * @param fewestRingEdges the effective number of edges, below which a group is one payment
  * @param mostRingConductance less one over the ring's accounts
  * @param mostRingCut its conductance times its accounts, as a share of a mean cluster's accounts
+ * @param ringsACluster so many are kept whole, though few of them can have a label
  * @param ringGap a ring takes no edge that is this many times lighter than its own
  * @param pathShare a light edge may be in a ring too, if it has over this share at both ends
  * @param seedsACluster so that a community of a fifth of the mean size expects five
@@ -34,7 +35,8 @@ package org.crosscut.spectral.tuning;
  * @param patience a region waits if its closest neighbour with room is less than this share as
  *     close as a full one
  * @param moneyShare of a cluster's retention; the rest is by votes
- * @param usualOverNoise a usual cluster is worth at least this many times a cut through noise
+ * @param usualOverNoise a ring's worth goes by at least this many times a cut through noise
+ * @param chanceCharge on each cluster, in usual ones, for each unit of retention that noise has
  * @param ringWorth a ring's worth in usual clusters, where labels are plenty
  * @param scarceLabels at this k a ring is worth half of that
  * @param tightWorth the same for any other set that cuts nothing
@@ -44,6 +46,7 @@ package org.crosscut.spectral.tuning;
  * @param welcomeShare an aggregate moves only to a cluster to which it has this share of its most
  *     votes
  * @param doubtfulShare a draft is done again if more of its k labels are in doubt
+ * @param mostWeakWithGroups a round with groups is refused if a larger share of k stays weak
  * @param blurredShare a cluster is blurred if one neighbour takes this share of its cut
  * @param cellsACluster made from the sketch
  * @param mostRecuts of one draft
@@ -66,6 +69,7 @@ public record Tuning(
     double fewestRingEdges,
     double mostRingConductance,
     double mostRingCut,
+    int ringsACluster,
     double ringGap,
     float pathShare,
     int seedsACluster,
@@ -85,6 +89,7 @@ public record Tuning(
     double patience,
     double moneyShare,
     double usualOverNoise,
+    double chanceCharge,
     double ringWorth,
     double scarceLabels,
     double tightWorth,
@@ -93,6 +98,7 @@ public record Tuning(
     double leastPrice,
     double welcomeShare,
     double doubtfulShare,
+    double mostWeakWithGroups,
     double blurredShare,
     int cellsACluster,
     int mostRecuts,
@@ -114,6 +120,7 @@ public record Tuning(
           /* fewestRingEdges= */ 3,
           /* mostRingConductance= */ 0.3,
           /* mostRingCut= */ 0.075,
+          /* ringsACluster= */ 3,
           /* ringGap= */ 5,
           /* pathShare= */ 0.35f,
           /* seedsACluster= */ 24,
@@ -133,6 +140,7 @@ public record Tuning(
           /* patience= */ 0.5,
           /* moneyShare= */ 0.3,
           /* usualOverNoise= */ 1.5,
+          /* chanceCharge= */ 0.6,
           /* ringWorth= */ 0.5,
           /* scarceLabels= */ 10,
           /* tightWorth= */ 0.25,
@@ -141,6 +149,7 @@ public record Tuning(
           /* leastPrice= */ 0.1,
           /* welcomeShare= */ 0.25,
           /* doubtfulShare= */ 0.02,
+          /* mostWeakWithGroups= */ 0.25,
           /* blurredShare= */ 0.33,
           /* cellsACluster= */ 8,
           /* mostRecuts= */ 3,

@@ -78,6 +78,14 @@ class LastingIdsTest {
     assertTrue(stayed > 0.9 * vertices, stayed + " accounts kept their id");
   }
 
+  /** The old partition has the better mean, but its best cluster cuts 1.78 times as much. */
+  @Test
+  void anOldPartitionThatIsFarWorseAtOneRankGivesWay() {
+    IntUnaryOperator fresh = v -> v < 89 ? 0 : 1 + (v - 89) / 37;
+    int[] label = carryOn(fresh, ARCS);
+    assertEquals(89, Arrays.stream(label).filter(id -> id == label[0]).count());
+  }
+
   @Test
   void anOldPartitionWithTooFewClustersIsOnlyMatched() {
     int[] label = carryOn(ARCS, v -> v < 3 * ARC ? 2 : 0);

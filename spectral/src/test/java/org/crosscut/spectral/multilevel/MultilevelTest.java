@@ -217,6 +217,21 @@ class MultilevelTest {
   }
 
   @Test
+  void ringsThatGetNoLabelStayWholeToo() {
+    Planted graph = new Planted(4, 1000, 0.2, 1, 21);
+    int[][] rings = new int[12][];
+    for (int ring = 0; ring < rings.length; ring++) {
+      int first = ring;
+      rings[ring] = IntStream.range(0, 20).map(i -> first + 200 * i).toArray();
+      graph.chain(6000, rings[ring]);
+    }
+    int[] label = solve(2, graph, 4);
+    for (int[] ring : rings) {
+      assertEquals(1, Arrays.stream(ring).map(v -> label[v]).distinct().count());
+    }
+  }
+
+  @Test
   void communitiesShareTooFewLabelsEvenly() {
     for (int seed = 0; seed < 6; seed++) {
       int[] label = solve(1, new Planted(12, 100, 0.1, 2, seed), 4);
