@@ -3,6 +3,7 @@ package org.crosscut.spectral.multilevel;
 import java.util.List;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Parallel;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.Graph;
 
@@ -43,6 +44,11 @@ final class Tiles {
             tile ->
                 Tile.cut(graph, label, tiles.first(tile), tiles.count(tile))
                     .communities(cluster, Hashing.mix(seed, graph.first(), tile)));
+    // A tile that has fused all its communities passes too. Only most tiles together are evidence.
+    long inPassed = found.stream().mapToLong(tile -> tile.number().length).sum();
+    if (2 * Collectives.sum(graph.team(), inPassed) < graph.partition().total()) {
+      return 0;
+    }
     Partition own = Partition.ofSizes(found.stream().mapToInt(Numbering::count).toArray());
     Partition all = Partition.ofCounts(graph.team(), own.total());
     int base = first + all.first(graph.team().rank());

@@ -42,9 +42,9 @@ class TilesTest {
         });
   }
 
-  private static void assertNoneFound(EdgeList edges) {
+  private static void assertNoneFound(int ranks, EdgeList edges) {
     assertEquals(
-        0, Arrays.stream(found(2, COMMUNITIES, edges)).filter(label -> label >= 0).count());
+        0, Arrays.stream(found(ranks, COMMUNITIES, edges)).filter(label -> label >= 0).count());
   }
 
   /** A bank's smallest communities stand together, so a tile may hold far more than k suggests. */
@@ -59,12 +59,22 @@ class TilesTest {
 
   @Test
   void anOrderThatSaysNothingFindsNothing() {
-    assertNoneFound(renumbered(planted(0.05), v -> v % SIZE * COMMUNITIES + v / SIZE));
+    assertNoneFound(2, renumbered(planted(0.05), v -> v % SIZE * COMMUNITIES + v / SIZE));
   }
 
   @Test
   void tilesWhoseCommunitiesAreNotClearCountForNothing() {
-    assertNoneFound(planted(0.5).edges());
+    assertNoneFound(2, planted(0.5).edges());
+  }
+
+  /** Only the first of four ranks has its communities in order. */
+  @Test
+  void aFewClearTilesAreNotTrusted() {
+    int first = VERTICES / 4;
+    int others = COMMUNITIES * 3 / 4;
+    IntUnaryOperator row =
+        v -> v < first ? v : first + (v - first) % SIZE * others + (v - first) / SIZE;
+    assertNoneFound(4, renumbered(planted(0.05), row));
   }
 
   /** The first community's members are dealt among the rows of all the others. */
