@@ -15,6 +15,8 @@ changes to components, collectives and refinement that were made at the same tim
 | … all-to-all steps | 230 | 96 |
 | … rank 0 alone | 0.95 s | 0.46 s |
 
+[Tiles](tiles.md) continues this page.
+
 ## Most of a coarse graph is noise
 
 Stray payments link each aggregate to nearly every other. The graph of 5,900 aggregates had 3.8
