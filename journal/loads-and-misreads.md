@@ -84,8 +84,8 @@ a test. The last row also lets ids with inner spaces take the short cut for plai
 ## Formulas
 
 An apostrophe before `= + - @` is the usual guard. It is not enough where a spreadsheet splits at semicolons, so it also goes
-after those, tabs and line breaks. It can be undone, which Parquet and `verify` need. `*.spreadsheet.csv` still has
-`="007"`: a formula in form, but one constant, and the only way to keep leading zeros there.
+after those, tabs and line breaks. It can be undone, which Parquet and `verify` need. `*.spreadsheet.csv` at first kept
+`="007"`: a formula in form, but one constant.
 
 ## What still counted twice
 
@@ -106,15 +106,16 @@ exports with exactly the same transfers, and references of the same form, still 
 | **48 landmarks a load, against every row of the new file** | Three rows at either end; about 7% inside | 384 bytes a load, and 8 bytes a row of temporary file |
 
 Undated rows must also line up: every landmark that would fall inside the new file must be there. So orders that recur
-among new rows pass. A short excerpt from the inside of a load cannot be known from anything that a bank keeps.
+among new rows pass. A short excerpt from the inside of a load could not be known from anything that a bank then kept; [it now can](excerpts.md).
 
 **Keys of release 0.2** were dropped a week after the upgrade. They never grow, so they now stay until their transfers are
 erased. After the week they answer only batches that are part of a load, so a feed may still reuse a key. Keys that
-0.2 had itself forgotten are gone, and those loads still double.
+0.2 had itself forgotten are gone, and those loads are [known only by their sums](excerpts.md#loads-of-release-02).
 
 **Hexadecimal ids.** If a bank has such keys and a Parquet file has unmarked ids, the client reads it again as 0.2 did
 and asks for its first keys. Tried with the real release: loaded, upgraded, and refused. Resuming under the old ids
 was rejected, as it would add accounts that no later file can name.
 
 **Two currencies** now refuse a round as well, by the path that a restored bank uses. **The spreadsheet literal** is
-kept only for ids that cannot end it or its cell; others are inert text. No spreadsheet program was run on these files.
+gone: a scanner, or a spreadsheet that warns of formulas, cannot tell `="007"` from a harmful one. Each id there has an apostrophe, which
+stays visible. A workbook with text cells would show ids exactly, but would replace a documented file and ends at a million rows. No spreadsheet program was run on these files.

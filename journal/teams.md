@@ -97,7 +97,7 @@ later met one replay in about 95 whose messages differed. The hashes caught it, 
 A million accounts on nine banks with `-Xmx400m` published. With 200 MB the round was refused within
 1.7 s, and no node died. A bank's voter there was still given its rank, which is why 64 MB of a voter's
 heap now count as taken. By arithmetic that also refuses the first case, for the hub's sake, although it
-fitted: it expects 291 MB and now has room for 264. Neither case was run again.
+fitted: it expects 291 MB and now has room for 264. The hub [no longer keeps that room](witness.md#a-heap-that-is-too-small).
 
 ## Exchanges
 

@@ -78,7 +78,11 @@ final class HeapRoom {
   }
 
   private long limitBytes() {
-    long heapBytes = smallest().getValue();
+    return limitBytes(smallest().getValue());
+  }
+
+  /** The size of the ledger at which a voter with this heap stops ingest. */
+  static long limitBytes(long heapBytes) {
     return Math.max((long) (LEDGERS_SHARE * heapBytes) - FIXED_BYTES, heapBytes / 16);
   }
 

@@ -22,10 +22,11 @@ final class LeastHeap implements HeapWatch {
   private static final Logger LOG = LoggerFactory.getLogger(LeastHeap.class);
   private static final Duration NOTE_EVERY = Duration.ofSeconds(1);
 
-  /** What is left beside the ledger must replay the log and answer calls. */
-  private static final double LEDGERS_SHARE = 0.85;
+  /** What is left beside the ledger must hold the log that is being replayed (journal/witness.md). */
+  private static final double LEDGERS_SHARE = 0.8;
 
-  private static final long FIXED_BYTES = 56 << 20;
+  private static final long FIXED_BYTES = 88 << 20;
+  private static final long UNDER_WAY_BYTES = 24 << 20;
   private static final long NOTED_STEP_BYTES = 4 << 20;
 
   private final String name;
@@ -53,7 +54,7 @@ final class LeastHeap implements HeapWatch {
 
   @Override
   public void check(long heldBytes, long expectedBytes) {
-    if (heldBytes > Math.max(LEDGERS_SHARE * heapBytes - FIXED_BYTES, heapBytes / 6.0)) {
+    if (heldBytes > mostBytes(heapBytes)) {
       long neededBytes = Math.max(expectedBytes, notedBytes);
       System.err.printf(
           Locale.ROOT,
@@ -61,12 +62,18 @@ final class LeastHeap implements HeapWatch {
               + " with -Xmx%dm or more. Nothing was lost.%n",
           name,
           heapBytes >> 20,
-          neededBytes > heldBytes ? "about" : "at least",
+          notedBytes >= expectedBytes ? "about" : "at least",
           neededBytes >> 20,
           HeapRoom.ampleHeapBytes(neededBytes) >> 20);
       // An exception would pass for a damaged disk, and an exit would wait for this very thread.
       Runtime.getRuntime().halt(1);
     }
+  }
+
+  /** Never so little that the batches under way when ingest stops could pass it. */
+  static long mostBytes(long heapBytes) {
+    long stoppedBytes = HeapRoom.limitBytes(heapBytes) + Math.min(UNDER_WAY_BYTES, heapBytes / 5);
+    return Math.max((long) (LEDGERS_SHARE * heapBytes) - FIXED_BYTES, stoppedBytes);
   }
 
   private void note(long bytes) {

@@ -28,6 +28,17 @@ class HeapRoomTest {
   }
 
   @Test
+  void aVoterStopsIngestWellBeforeItWouldHaveToEndAndTheHeapThatItAsksForDoesNeither() {
+    for (long heapBytes = 64 << 20; heapBytes < 64 * GIB; heapBytes += heapBytes / 10) {
+      long mostBytes = LeastHeap.mostBytes(heapBytes);
+      assertTrue(mostBytes > HeapRoom.limitBytes(heapBytes) + heapBytes / 12, "" + heapBytes);
+      ledgerBytes.set(mostBytes);
+      room.learn("a-1", HeapRoom.ampleHeapBytes(mostBytes));
+      assertEquals(Optional.empty(), room.trouble());
+    }
+  }
+
+  @Test
   void theSmallestHeapDecidesUntilItGrows() {
     ledgerBytes.set(GIB);
     room.learn("a-2", GIB);
