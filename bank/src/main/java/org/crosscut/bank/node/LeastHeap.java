@@ -22,7 +22,9 @@ final class LeastHeap implements HeapWatch {
   private static final Logger LOG = LoggerFactory.getLogger(LeastHeap.class);
   private static final Duration NOTE_EVERY = Duration.ofSeconds(1);
 
-  /** What is left beside the ledger must hold the log that is being replayed (journal/witness.md). */
+  /**
+   * What is left beside the ledger must hold the log that is being replayed (journal/witness.md).
+   */
   private static final double LEDGERS_SHARE = 0.8;
 
   private static final long FIXED_BYTES = 88 << 20;

@@ -65,7 +65,7 @@ public final class StatusRoutes {
             .map(config::siteName)
             .toList(),
         voter.node().members().stream().map(NodeConfig.Member::name).toList(),
-        told.map(Bulletin::down).orElse(List.of()),
+        voter.tenure().map(Tenure::down).or(() -> told.map(Bulletin::down)).orElse(List.of()),
         voter.node().troubles().current(),
         voter.log().status(),
         told.map(b -> b.health().stage()).orElse(""),

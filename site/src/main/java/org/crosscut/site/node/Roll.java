@@ -249,7 +249,9 @@ final class Roll {
         .anyMatch(mate -> !mate.member.voter() && mate.answer == null && !mate.pulse.lost(now));
   }
 
+  /** A worker that has just joined is among them until it has answered. */
   synchronized List<String> down() {
+    enrol();
     long now = nowMillis();
     return names(mate -> mate.pulse.down(now) && !mate.member.name().equals(node.config().name()));
   }

@@ -65,6 +65,11 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
     return crew.sharedVersion(Node.monotonicMillis());
   }
 
+  /** The nodes that do not answer, as of now and not of the last bulletin. */
+  public List<String> down() {
+    return crew.down();
+  }
+
   /** Sees to the team's ranks that are in trouble, and returns the nodes that are down. */
   List<String> rollCall() {
     if (job != null) {
