@@ -34,7 +34,7 @@ On separate one-core machines, with 20 million accounts on 16 ranks, regions, ag
 | Processors as bits, and null checks lifted from the votes' loops | Trees and rings 1.37 → 0.86 s |
 | Votes and money summed in one pass; blocks of the eigenproblem that shrink with many nodes | The last stage 1.46 → 1.14 s, and one exchange and gather fewer |
 | Links that fall with the cube of the nodes; no tally for a firm voter; plain reads in union-find | The last stage 1.14 → 0.97 s. The other two were within the noise. |
-| Trees' anchors found once; drafts kept by slot | Three exchanges fewer, and one whole halo of labels |
+| Trees' anchors found once; drafts kept by slot | Two exchanges for each use of the trees, where there had been three or more; one whole halo of labels fewer |
 
 ## How to search a tile
 
@@ -74,12 +74,16 @@ before it had seeds of its own.
 
 ## The price
 
-Where tiles fail, the labels are exactly what they would have been, and the attempt is wasted: about a tenth of the solve's CPU at 40% mixing. So nothing is gained
+Where most tiles fail, the labels are exactly what they would have been, and the attempt is wasted: about an eighth of the solve's CPU at 40% mixing. So nothing is gained
 with heavy mixing, with few communities a bank, or with accounts dealt to banks by hash. Real communities with many triangles may also fail the test, since their parts are not chance ones.
 We have no such graph that is large enough.
 
-Close communities are told apart a little less well. Of pairs of 30,000 accounts that pay each other a tenth of their transfers, 3 of 96 fused, against none of 18 without tiles.
-Before patches were cut to 512 and large regions penalized more, 9 of 72 did. At 5% neither way fuses any, and at 15% both fuse all.
+Close communities are a weakness with or without tiles. Of pairs of 30,000 accounts that pay each other a tenth of their transfers, 11 of 96 fused without.
+With tiles 9 of 72 did, and 3 of 96 once patches were cut to 512 and large regions penalized more. Most of that graph's tiles fail, so it now gets none.
+At 5% neither way fuses any, and at 15% both fuse all. For the same reason 3.6 million accounts in 18 communities at 40% mixing, two to a bank, have an ARI of only 0.68 to 0.74.
+
+A tile that holds the sparse part of a split community can fail among tiles that pass: one in twelve did on the 27 communities. Its rows then grow from seeds, and all ranks wait ten more turns.
+Letting the cap on merging rise faster did not help.
 
 ## Not done
 

@@ -22,10 +22,11 @@
  *   <li>{@link org.crosscut.spectral.refine.Refinement} moves single vertices.
  * </ol>
  *
- * <p>{@code Contraction} and {@code NodeRow} sum a graph into aggregates at rank 0. {@code
- * Numbering}, {@code Members} and {@code Vertices} are the steps' shared arrays and loops.
+ * <p>{@code Contraction}, {@code Borders} and {@code NodeRow} sum a graph into aggregates at rank
+ * 0. {@code Numbering}, {@code Members} and {@code Vertices} are the steps' shared arrays and
+ * loops.
  *
- * <p>{@link org.crosscut.spectral.multilevel.BankRegions} runs steps 2 and 3 at a bank, for a round
- * with groups.
+ * <p>{@link org.crosscut.spectral.multilevel.BankRegions} runs steps 2 and 3, without tiles, at a
+ * bank, for a round with groups.
  */
 package org.crosscut.spectral.multilevel;
