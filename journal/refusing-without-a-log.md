@@ -22,6 +22,7 @@ could end a healthy round. This does refuse a round that a hub without a quorum 
 
 Memory is lost in a restart. A voter that restarts never supports a refusal of the round that was open, since it may have consented. The reverse cannot be had: if most voters restart before any disk works, the refusal is forgotten.
 Treating every restart as a refusal would close that, and cost a round for each power cut at the hub. The clustering that may then be published is a right one.
+Restarts also forget the silence. In seed 662524 two refusals came after 20 s or not before the outage ended: once all voters were killed during it, and once three leaders in 14 s.
 
 A hub that has a leader again after 7 to 13 s counts only 6.5 of them at first, since every bank may have been electing too. Once one bank is heard, the others get 2 s and then the whole time counts. If none is heard, the refusal can still be late.
 
@@ -29,6 +30,11 @@ A hub that has a leader again after 7 to 13 s counts only 6.5 of them at first, 
 
 Run again, seed 911396 found another late refusal, at 16.5 s. Data from a bank excuses its missing heartbeats, and it also excused the bank's own report that it heard nothing from the hub. At full size a whole upload could have
 passed first. The report now counts by itself. A peer's report of silence is still excused while the bank uploads, since a shared line that is full can starve the heartbeats between banks too.
+
+## A voter that says "running" for good
+
+To see the hung leader's test fail, I took the verdict out, and expected a refusal some 8 s late. None came in two minutes. The hub had moved on, but the client kept asking the old leader, which could apply nothing more.
+A publication went unheard in the same way. A voter that knows itself behind now passes the question on, and so does one that has heard no leader for 30 s.
 
 ## Saying why
 

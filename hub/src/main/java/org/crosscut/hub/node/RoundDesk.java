@@ -35,6 +35,9 @@ final class RoundDesk {
   private static final Duration LOOK = Duration.ofMillis(50);
   private static final Duration OPEN_LIMIT = Duration.ofSeconds(8);
 
+  /** By then voters that reach each other have a leader or a verdict, so this one is cut off. */
+  private static final long OUT_OF_TOUCH_MILLIS = 30_000;
+
   /** The reply to {@code GET /v1/rounds/{id}}. A round is published once every bank serves it. */
   record Standing(
       long id,
@@ -161,6 +164,12 @@ final class RoundDesk {
       voter.tryToCatchUp();
     }
     HubState state = voter.served().orElseThrow(CatchingUp::new);
+    // A voter that is left behind, as by a hung disk, would say "running" for good.
+    boolean behind = voter.bulletin().filter(told -> told.version() > state.version()).isPresent();
+    boolean undecided = state.current() != null && jury.verdict(state.attempt().round()).isEmpty();
+    if (behind || (undecided && voter.millisSinceLeader() > OUT_OF_TOUCH_MILLIS)) {
+      throw new CatchingUp();
+    }
     Stream<Standing> current = Optional.ofNullable(state.current()).map(this::standing).stream();
     return Stream.concat(current, state.ended().reversed().stream().map(Standing::of)).toList();
   }

@@ -136,6 +136,20 @@ class LargeRoundTest {
     assertTrue(reason.contains("Input/output error"), reason);
   }
 
+  @Test
+  void aClientThatAsksALeaderWhoseDiskHangsHearsOfThePublication() {
+    String leader = scene.leaderOf("hub").node();
+    long round = startAndHoldAt("hub", "regions");
+    hosts.setDisk(leader, Disk.HUNG);
+    release("hub");
+    try {
+      assertTimeoutPreemptively(PATIENCE, () -> scene.client().awaitRound(round, Reporter.SILENT));
+    } finally {
+      hosts.setDisk(leader, Disk.SOUND);
+    }
+    scene.cluster().awaitHealthy(PATIENCE);
+  }
+
   /** Strikes a running round, and returns why it was refused, which must stand once all is well. */
   private static String refusalInTime(Runnable fault) {
     long round = startAndHoldAt("hub", "regions");

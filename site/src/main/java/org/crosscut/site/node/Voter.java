@@ -160,9 +160,12 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   /** For how long nothing is known to have come from each site, if this one has lost its leader. */
   public Optional<Silence> silenceWithoutLeader() {
-    Told told = lastSilence;
-    return Optional.of(told.silence.longerBy(Node.monotonicMillis() - told.atMillis))
+    return Optional.of(lastSilence.silence.longerBy(millisSinceLeader()))
         .filter(_ -> log.leader().isEmpty());
+  }
+
+  public long millisSinceLeader() {
+    return Node.monotonicMillis() - lastSilence.atMillis;
   }
 
   /** Whether this node has caught up, holds the latest clustering's files and hears a leader. */
