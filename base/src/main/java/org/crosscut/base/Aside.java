@@ -19,10 +19,8 @@ public final class Aside<T> implements AutoCloseable {
     try {
       return task.get();
     } catch (ExecutionException e) {
-      if (e.getCause() instanceof RuntimeException cause) {
-        throw cause;
-      }
-      throw new IllegalStateException("work on another thread failed", e.getCause());
+      Thrown.rethrow(e.getCause());
+      throw new AssertionError("a task failed with no cause", e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Aborted("interrupted", e);

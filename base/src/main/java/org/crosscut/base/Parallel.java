@@ -184,12 +184,7 @@ public final class Parallel {
       if (interrupted) {
         caller.interrupt();
       }
-      if (failure instanceof RuntimeException e) {
-        throw e;
-      }
-      if (failure instanceof Error e) {
-        throw e;
-      }
+      Thrown.rethrow(failure);
     }
   }
 }

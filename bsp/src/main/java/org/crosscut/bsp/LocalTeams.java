@@ -1,5 +1,6 @@
 package org.crosscut.bsp;
 
+import org.crosscut.base.Thrown;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -46,12 +47,7 @@ public final class LocalTeams {
       threads.add(Thread.ofPlatform().daemon().name("rank-" + rank).start(body));
     }
     joinAll(threads);
-    if (failure.get() instanceof RuntimeException e) {
-      throw e;
-    }
-    if (failure.get() instanceof Error e) {
-      throw e;
-    }
+    Thrown.rethrow(failure.get());
     return results;
   }
 

@@ -1,5 +1,6 @@
 package org.crosscut.bank.round;
 
+import org.crosscut.base.Thrown;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -23,7 +24,7 @@ final class ReadAhead implements AutoCloseable {
   private int begun;
   private int lastAwaited = -1;
   private long heldBytes;
-  private @Nullable RuntimeException failure;
+  private @Nullable Throwable failure;
 
   /** While so many bytes have yet to be taken, only a read that is awaited begins. */
   ReadAhead(int count, IntFunction<byte[]> reads, long mostBytes) {
@@ -53,10 +54,8 @@ final class ReadAhead implements AutoCloseable {
       for (int read = next(); read < replies.length; read = next()) {
         put(read, reads.apply(read));
       }
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       fail(e);
-    } catch (Error e) {
-      fail(new IllegalStateException("a read failed", e));
     }
     return true;
   }
@@ -72,7 +71,7 @@ final class ReadAhead implements AutoCloseable {
     notifyAll();
   }
 
-  private synchronized void fail(RuntimeException cause) {
+  private synchronized void fail(Throwable cause) {
     if (failure == null) failure = cause;
     notifyAll();
   }
@@ -86,7 +85,7 @@ final class ReadAhead implements AutoCloseable {
       Thread.currentThread().interrupt();
       throw new Aborted("interrupted", e);
     }
-    if (failure != null) throw failure;
+    Thrown.rethrow(failure);
   }
 
   @Override

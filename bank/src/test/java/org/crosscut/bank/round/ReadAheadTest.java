@@ -29,6 +29,18 @@ class ReadAheadTest {
   }
 
   @Test
+  void aFullHeapIsToldAsThat() {
+    OutOfMemoryError full = new OutOfMemoryError("planted");
+    IntFunction<byte[]> reads =
+        _ -> {
+          throw full;
+        };
+    try (ReadAhead reading = new ReadAhead(1, reads, 100)) {
+      assertSame(full, assertThrows(Throwable.class, () -> reading.take(0)));
+    }
+  }
+
+  @Test
   void beyondItsRoomItReadsOnlyWhatIsAwaited() {
     AtomicInteger awaited = new AtomicInteger();
     IntFunction<byte[]> reads = read -> new byte[] {(byte) (awaited.get() - read)};

@@ -1,5 +1,6 @@
 package org.crosscut.hub.round;
 
+import org.crosscut.base.Thrown;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,12 +84,7 @@ final class Feed<T> implements AutoCloseable {
     while (failure == null && waiting.isEmpty() && running > 0) {
       await();
     }
-    if (failure instanceof RuntimeException e) {
-      throw e;
-    }
-    if (failure instanceof Error e) {
-      throw e;
-    }
+    Thrown.rethrow(failure);
     List<T> batch = List.copyOf(waiting);
     waiting.clear();
     notifyAll();

@@ -2,6 +2,7 @@ package org.crosscut.node.inprocess;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.crosscut.base.Thrown;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -133,12 +134,7 @@ public final class InProcessRound {
                 }
               });
         });
-    if (failure.get() instanceof Error error) {
-      throw error;
-    }
-    if (failure.get() instanceof RuntimeException exception) {
-      throw exception;
-    }
+    Thrown.rethrow(failure.get());
     List<BankFiles> byBank = new ArrayList<>();
     for (int bank = 0; bank < spec.hub(); bank++) {
       byBank.add(Objects.requireNonNull(banks.get(bank)));
