@@ -10,7 +10,8 @@
  * and {@link org.crosscut.base.Hashing} draws random numbers.
  *
  * <p>{@code Method} and {@code Weighting} say what a computation is asked, and {@code Progress} how
- * far it is. {@code Refusal}, {@code Aborted} and {@code Unavailable} are how work fails, and {@code Thrown}
- * brings that to another thread. {@code Troubles} is how a node says what an operator must mend.
+ * far it is. {@code Refusal}, {@code Aborted} and {@code Unavailable} are how work fails, and
+ * {@code Thrown} brings that to another thread. {@code Troubles} is how a node says what an
+ * operator must mend.
  */
 package org.crosscut.base;

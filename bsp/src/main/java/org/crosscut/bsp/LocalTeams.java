@@ -1,6 +1,5 @@
 package org.crosscut.bsp;
 
-import org.crosscut.base.Thrown;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.Thrown;
 import org.jspecify.annotations.Nullable;
 
 /** Teams whose ranks are threads of this process. */

@@ -1,6 +1,5 @@
 package org.crosscut.bank.round;
 
-import org.crosscut.base.Thrown;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -9,6 +8,7 @@ import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Thrown;
 import org.jspecify.annotations.Nullable;
 
 /** Makes reads in order on other threads, so that the voters never wait for a rank to compute. */

@@ -1,6 +1,5 @@
 package org.crosscut.hub.round;
 
-import org.crosscut.base.Thrown;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Background;
+import org.crosscut.base.Thrown;
 import org.jspecify.annotations.Nullable;
 
 /** Waits on several sources at once, a thread each, and hands their items over as they come. */

@@ -2,7 +2,6 @@ package org.crosscut.node.inprocess;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.crosscut.base.Thrown;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,6 +21,7 @@ import org.crosscut.bank.round.BankRound;
 import org.crosscut.bank.round.Brief;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Progress;
+import org.crosscut.base.Thrown;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Team;
 import org.crosscut.hub.round.HubResult;
