@@ -36,6 +36,9 @@ is now refused. Refusing at any equal row would be safest, but some payment recu
 off all comparison with other loads. So the line is a tenth of the file in one load, which catches a day's overlap in a week's export, or half
 in all loads, which catches a statement. Below it the user is told. Both shares are judgments, and were not fitted to real exports.
 
+Rereading turned up a fourth kind. Monday's and Tuesday's files joined were taken to extend Monday's, so Tuesday counted twice. The rows that a file adds
+are now sampled by themselves, in a second reading, if any other load may have their days. There the way on is `--resume`, since `--load-id` would double the rest.
+
 ## Loads of release 0.2
 
 That release left only sums. A row that it saved either is its pair's only payment, exactly, or is less than a sum of several. The first is strong

@@ -202,6 +202,17 @@ class FilesTest {
     assertAdded(40);
   }
 
+  @Test
+  void aFileThatExtendsOneLoadByAnotherIsRefused() throws IOException {
+    String monday = payments("j", 0, 500, ",2026-06-01");
+    String tuesday = payments("j", 495, 505, ",2026-06-02");
+    succeed("ingest", cluster, write("mon.csv", ",day", monday));
+    succeed("ingest", cluster, write("tue.csv", ",day", tuesday));
+    refuse("tue.csv, which ", "ingest", cluster, write("both.csv", ",day", monday + tuesday));
+    succeed("ingest", cluster, write("more.csv", ",day", monday + tuesday.replace("-02", "-03")));
+    assertAdded(520);
+  }
+
   /** Lines that both banks own, each of another pair. */
   private static String payments(String prefix, int from, int to, String more) {
     return IntStream.range(from, to)

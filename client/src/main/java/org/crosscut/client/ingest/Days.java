@@ -60,6 +60,13 @@ record Days(List<Long> words) {
             .allMatch(bit -> (words.get(bit / Long.SIZE) & 1L << bit) != 0);
   }
 
+  boolean mayMeet(Days other) {
+    return words.isEmpty()
+        || other.words.isEmpty()
+        || IntStream.range(0, words.size())
+            .anyMatch(at -> (words.get(at) & other.words.get(at)) != 0);
+  }
+
   private static int bit(int day, int probe) {
     return (int) Hashing.mix(probe, day) & (BITS - 1);
   }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -49,7 +50,7 @@ final class Filling implements AutoCloseable {
   private final List<Batcher> batchers;
   private final Fingerprint fingerprint;
   private final RowDigests digests = new RowDigests();
-  private final Sample sample = new Sample();
+  private Sample sample = new Sample(new Load.Rows(1, Long.MAX_VALUE));
   private final Exporter.Tally dealings;
   private boolean guessed;
   private long owned;
@@ -103,7 +104,7 @@ final class Filling implements AutoCloseable {
     if (file.owns(transfer)) {
       batchers.get(transfer.fromBank()).add(transfer);
       long digest = fingerprint.lastRow() + fingerprint.lastDay();
-      if (sample.wants(digest)) {
+      if (sample.wants(fingerprint.rows(), digest)) {
         sample.add(digest, transfer, fingerprint.lastDate());
       }
     }
@@ -118,7 +119,7 @@ final class Filling implements AutoCloseable {
     count(fromBank, toBank);
     if (file.owns(fromBank)) {
       batchers.get(fromBank).addLine(text, from, to);
-      if (sample.wants(fingerprint.lastRow())) {
+      if (sample.wants(fingerprint.rows(), fingerprint.lastRow())) {
         String[] fields = new String(text, from, to - from, UTF_8).split(",", -1);
         Transfer transfer = new Transfer(fromBank, fields[1], toBank, fields[3], fields[4]);
         sample.add(fingerprint.lastRow(), transfer, 0);
@@ -177,24 +178,46 @@ final class Filling implements AutoCloseable {
 
   /** A load that saved anything at a bank saved one of the batches that it first sent at once. */
   private Map<Integer, List<String>> firstKeys(InputFile old) {
-    List<Spool> own = banks.stream().map(_ -> new Spool()).toList();
-    try (Filling again = new Filling(old, loadId, banks, own, _ -> {})) {
-      again.read();
-      return again.banks().stream()
-          .collect(toMap(bank -> bank, bank -> own.get(bank).firstKeys(Sender.BATCHES_IN_FLIGHT)));
+    try {
+      return again(
+          old,
+          again -> {
+            again.read();
+            return again.banks().stream()
+                .collect(
+                    toMap(
+                        bank -> bank,
+                        bank -> again.spools.get(bank).firstKeys(Sender.BATCHES_IN_FLIGHT)));
+          });
     } catch (Failure refused) {
       // That release would have refused it too, unless the fault is this machine's.
       if (refused.getCause() != null) {
         throw refused;
       }
       return Map.of();
-    } finally {
-      own.forEach(Spool::close);
     }
   }
 
-  Sample sample() {
-    return sample;
+  /** Unless the range is the whole file, this reads it again. */
+  Sample sample(Load.Rows range) {
+    return range.count() == fingerprint.rows()
+        ? sample
+        : again(
+            file,
+            again -> {
+              again.sample = new Sample(range);
+              again.read();
+              return again.sample;
+            });
+  }
+
+  private <T> T again(InputFile reading, Function<Filling, T> use) {
+    List<Spool> own = banks.stream().map(_ -> new Spool()).toList();
+    try (Filling again = new Filling(reading, loadId, banks, own, _ -> {})) {
+      return use.apply(again);
+    } finally {
+      own.forEach(Spool::close);
+    }
   }
 
   boolean hasLoadId() {

@@ -143,6 +143,10 @@ final class Fingerprint {
     return date.substring(0, Math.min(date.length(), DAY_CHARS));
   }
 
+  long rows() {
+    return rows;
+  }
+
   /** A digest of the last row's five columns. */
   long lastRow() {
     return lastRow;

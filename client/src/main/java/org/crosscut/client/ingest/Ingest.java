@@ -2,6 +2,8 @@ package org.crosscut.client.ingest;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,14 +25,10 @@ import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.ledger.Holdings;
 import org.crosscut.ledger.Load;
-import org.crosscut.ledger.Sightings;
 
 /** An INPUT whose every row has been checked, and which can now be sent. */
 public final class Ingest implements AutoCloseable {
   private static final Request HOLDINGS = Request.get("/v1/loads");
-
-  /** A search reads eight bytes for each row that a bank has loaded. */
-  private static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(5);
 
   private final List<String> banks;
   private final List<Spool> spools;
@@ -134,7 +132,7 @@ public final class Ingest implements AutoCloseable {
       checkCurrency(cluster, held);
     }
     if (held.values().stream().anyMatch(holdings -> holdings.oldKeys() != null)) {
-      refuseIfLoadedAsHex((bank, keys) -> hasOldKey(cluster, bank, keys));
+      refuseIfLoadedAsHex((bank, keys) -> Inquiry.hasOldKey(cluster.site(banks.get(bank)), keys));
     }
     List<Sender> senders = new ArrayList<>();
     files.forEach(file -> senders.addAll(plan(file.filling, cluster, held, resume)));
@@ -158,13 +156,6 @@ public final class Ingest implements AutoCloseable {
     files.forEach(file -> file.filling.refuseIfLoadedAsHex(hasAnyKey));
   }
 
-  private boolean hasOldKey(ClusterClient cluster, int bank, List<String> keys) {
-    Request request = Request.get("/v1/loads?old_keys=" + String.join(",", keys));
-    List<String> found =
-        cluster.site(banks.get(bank)).send(request).orFail().as(Holdings.class).oldKeys();
-    return found != null && !found.isEmpty();
-  }
-
   private List<Sender> plan(
       Filling file, ClusterClient cluster, Map<Integer, Holdings> held, boolean resume) {
     Map<Integer, List<Load>> loads = new LinkedHashMap<>();
@@ -177,59 +168,17 @@ public final class Ingest implements AutoCloseable {
       senders.add(new Sender(cluster.site(banks.get(bank)), spoolOf(bank), currency, plan.steps()));
       plans.add(plan);
     });
-    Stream<String> remarks =
-        plans.stream().anyMatch(Planner.Plan::continues)
-            ? plans.stream().map(Planner.Plan::remark)
-            : Stream.of(compareSample(file, planner, cluster, held));
-    remarks.filter(remark -> !remark.isEmpty()).findFirst().ifPresent(reporter::note);
+    if (!plans.isEmpty()) {
+      Planner.Plan plan =
+          Collections.min(plans, Comparator.comparingLong(each -> each.added().count()));
+      Inquiry inquiry = new Inquiry(cluster, banks, held, file, planner);
+      String finding =
+          plan.added().count() == planner.file().rows()
+              ? inquiry.ofNewFile(this::spoolOf)
+              : resume ? "" : inquiry.ofAddedRows(plan.added());
+      Stream.of(plan.remark(), finding).filter(remark -> !remark.isEmpty()).forEach(reporter::note);
+    }
     return senders;
-  }
-
-  /**
-   * Refuses a new file of which banks have seen too much, and returns a remark if they have seen
-   * some.
-   */
-  private String compareSample(
-      Filling file, Planner planner, ClusterClient cluster, Map<Integer, Holdings> held) {
-    List<Integer> upgraded =
-        file.banks().stream()
-            .filter(bank -> Objects.requireNonNull(held.get(bank)).oldKeys() != null)
-            .toList();
-    if (upgraded.stream()
-        .anyMatch(
-            bank -> hasOldKey(cluster, bank, spoolOf(bank).firstKeys(Sender.BATCHES_IN_FLIGHT)))) {
-      return "";
-    }
-    Resemblance resemblance = new Resemblance(planner.file());
-    file.sample()
-        .rows()
-        .forEach((bank, rows) -> {
-          List<Earlier> suspects =
-              planner.suspects(Objects.requireNonNull(held.get(bank)).loads(), rows);
-          Sightings seen =
-              suspects.isEmpty() && !upgraded.contains(bank)
-                  ? Sightings.NONE
-                  : search(cluster, bank, rows);
-          resemblance.add(banks.get(bank), rows, seen, suspects);
-        });
-    if (!file.hasLoadId()) {
-      resemblance.refuseIfOld();
-    }
-    return resemblance.judge();
-  }
-
-  private Sightings search(ClusterClient cluster, int bank, List<Sample.Row> rows) {
-    List<Batcher.Batch> one = new ArrayList<>();
-    Batcher batcher = new Batcher(banks, one::add);
-    rows.forEach(row -> batcher.add(row.transfer()));
-    batcher.flush();
-    Request request =
-        new Request(
-            "/v1/loads/search",
-            Map.of("Content-Type", "text/csv"),
-            one.getFirst().csv(),
-            SEARCH_TIMEOUT);
-    return cluster.site(banks.get(bank)).send(request).orFail().as(Sightings.class);
   }
 
   /** Banks tell each other their currency within seconds. Until then, ask those that we can. */

@@ -45,6 +45,11 @@ record KnownFile(
     return !dated() || dateForm != other.dateForm || other.days.mayHave(day);
   }
 
+  /** The same, of any of its rows. */
+  boolean mayShareDays(KnownFile other) {
+    return !dated() || dateForm != other.dateForm || days.mayMeet(other.days);
+  }
+
   /** Whether the two may be two banks' views of the same transfers, and not two nights'. */
   boolean isPeerOf(KnownFile other) {
     boolean anotherNight =

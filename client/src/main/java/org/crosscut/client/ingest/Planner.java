@@ -36,9 +36,9 @@ final class Planner {
    * What to send to one bank.
    *
    * @param remark says which earlier load the file extends, or is empty
-   * @param continues whether the file is an earlier load, or extends one
+   * @param added the rows of the file, for any bank, that are not that load's; all if there is none
    */
-  record Plan(List<Step> steps, String remark, boolean continues) {}
+  record Plan(List<Step> steps, String remark, Rows added) {}
 
   /** An earlier load, and the sums of the rows of this file that have the same transfers. */
   private record Match(Earlier earlier, Sums here, boolean atEnd) {
@@ -109,16 +109,22 @@ final class Planner {
       }
     }
     return best.map(match -> continuing(bank, bankRows, match))
-        .orElseGet(() -> new Plan(List.of(own(bankRows, new Rows(1, bankRows))), "", false));
+        .orElseGet(() ->
+            new Plan(List.of(own(bankRows, new Rows(1, bankRows))), "", new Rows(1, file.rows())));
   }
 
-  /** The loads that may have some of these rows of the file, which would then count twice. */
-  List<Earlier> suspects(List<Load> loads, List<Sample.Row> rows) {
+  /** The loads that may have some of the file's added rows, which would then count twice. */
+  List<Earlier> suspects(List<Load> loads, Rows added) {
     return comparable(loads).stream()
         .filter(
-            earlier -> rows.stream().anyMatch(row -> file.mayShareDay(row.day(), earlier.file())))
-        .filter(earlier -> matches(earlier).noneMatch(Match::isAnotherNight))
+            earlier -> matches(earlier).noneMatch(m -> m.isAnotherNight() || isOutside(m, added)))
         .toList();
+  }
+
+  private boolean isOutside(Match match, Rows added) {
+    return match.atEnd
+        ? file.rows() - match.here.rows() >= added.last()
+        : match.here.rows() < added.first();
   }
 
   KnownFile file() {
@@ -205,6 +211,8 @@ final class Planner {
       }
       steps.add(new Step(earlier.load(), earlier.missing()));
     }
+    long known = match.here.rows();
+    Rows added = match.atEnd ? new Rows(1, file.rows() - known) : new Rows(known + 1, file.rows());
     long before = earlier.note().bankRows();
     boolean grown = match.here.rows() < file.rows();
     // Even with no new rows for it, a bank must learn of this file: the next may extend it.
@@ -215,7 +223,7 @@ final class Planner {
               bankRows,
               newAtStart ? new Rows(1, bankRows - before) : new Rows(before + 1, bankRows)));
     }
-    return new Plan(steps, grown ? overlap + " Only its other rows are added." : "", true);
+    return new Plan(steps, grown ? overlap + " Only its other rows are added." : "", added);
   }
 
   private Step own(long bankRows, Rows rows) {

@@ -10,8 +10,8 @@ import org.crosscut.client.Failure;
 import org.crosscut.ledger.Sightings;
 
 /**
- * Judges a file that neither is nor extends an earlier load, by where banks have seen its {@link
- * Sample} before. No I/O.
+ * Judges the rows that a file would add, by where banks have seen a {@link Sample} of them before.
+ * No I/O.
  *
  * <p>Two identical rows are two transfers, and payments recur. So a few equal rows are taken as
  * new, and the user is told. Many may be an excerpt or an overlap, which only the user can tell.
@@ -80,7 +80,7 @@ final class Resemblance {
    *
    * @return what to tell the user of a file that repeats less, or ""
    */
-  String judge() {
+  String judge(String waysOn) {
     Shared most =
         byFile.values().stream()
             .max(Comparator.comparingInt(Shared::rows))
@@ -99,7 +99,7 @@ final class Resemblance {
                     ? ", and %d more in other loads".formatted(inAnyFile - most.rows)
                     : "");
     if (isMany(most.rows, OF_ONE_LOAD) || isMany(inAnyFile, OF_ALL_LOADS)) {
-      throw new Failure(finding + " " + Planner.WAYS_ON);
+      throw new Failure(finding + " " + waysOn);
     }
     return finding + " So few are taken as payments that recur.";
   }

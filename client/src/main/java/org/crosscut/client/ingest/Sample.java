@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.crosscut.client.input.Transfer;
+import org.crosscut.ledger.Load.Rows;
 
 /**
  * The distinct transfers of a file that have the least digests: all of a small file's, and a fair
@@ -19,11 +20,17 @@ final class Sample {
   record Row(Transfer transfer, int day) {}
 
   private final TreeMap<Long, Row> least = new TreeMap<>();
+  private final Rows range;
   private long bar = Long.MAX_VALUE;
 
+  /** Of that range of the file's rows. */
+  Sample(Rows range) {
+    this.range = range;
+  }
+
   /** Nearly always false, so that few rows need be made into objects. */
-  boolean wants(long digest) {
-    return digest < bar;
+  boolean wants(long row, long digest) {
+    return digest < bar && row >= range.first() && row <= range.last();
   }
 
   /** A bank keeps no row that adds no weight, so those are left out. */
