@@ -158,7 +158,7 @@ real hosts, and `--against`.
 ## What the checker missed
 
 Reading each promise in `docs/` against the checker's rules gave these holes. Each could have hidden a
-broken cluster, and each new rule but the last has a planted bug in `PlantedBugsTest`.
+broken cluster, and each new rule but the last has a planted bug in the `Planted…Test` classes.
 
 | A cluster would have passed that | Now |
 |---|---|
@@ -356,4 +356,4 @@ Two more faults came from the last runs on one machine:
 
 Ratis's election thread ends for good when it cannot save a term, and the voter stays a candidate. Not standing while the disk is known to fail would only narrow the window,
 since the probe runs every 1.5 s. So a candidate that has asked for no vote in ten election timeouts now restarts its replica, as after any other failure. `UnsavedTermTest` hangs
-without that. Seeds 32686, 324149 and 911396 have not been run again since their mends.
+without that. [A later entry](fault-test-porters.md) has the later runs of seeds 32686, 324149 and 911396.

@@ -117,7 +117,7 @@ final class FaultsCommand extends Action {
 
   /**
    * Off by default, since a round has either these paths or a small round's, and most have those.
-   * Run both before a release: journal/fault-test-hangs.md.
+   * Run both before a release: journal/fault-test-porters.md.
    */
   @Option(
       names = "--large",
