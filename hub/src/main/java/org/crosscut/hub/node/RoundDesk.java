@@ -160,12 +160,13 @@ final class RoundDesk {
 
   /** The rounds that the hub remembers, newest first. */
   List<Standing> rounds() {
+    long toldVersion = voter.bulletin().map(Bulletin::version).orElse(0L);
     if (voter.tenure().isEmpty() && voter.served().isPresent()) {
       voter.tryToCatchUp();
     }
     HubState state = voter.served().orElseThrow(CatchingUp::new);
     // A voter that is left behind, as by a hung disk, would say "running" for good.
-    boolean behind = voter.bulletin().filter(told -> told.version() > state.version()).isPresent();
+    boolean behind = toldVersion > state.version();
     boolean undecided = state.current() != null && jury.verdict(state.attempt().round()).isEmpty();
     if (behind || (undecided && voter.millisSinceLeader() > OUT_OF_TOUCH_MILLIS)) {
       throw new CatchingUp();
