@@ -91,6 +91,17 @@ class QualityTest {
     }
   }
 
+  /** Its amounts vary, so some stretches look like short chains, and others in each run. */
+  @Test
+  void stretchesOfALongChainAreNoRings() {
+    try (Rounds rounds = new Rounds(HardGraph.CHAINS.build(3000, 503), folder)) {
+      InProcessRound round = rounds.round(rounds.load(false), 503, 30, Method.MULTILEVEL, 1);
+      rounds
+          .compare(round.attempt(new Switchboard(), _ -> 3), 30, Method.MULTILEVEL, 503)
+          .assertWithinTwice(30);
+    }
+  }
+
   /** Its conductances are lower than those of the right answer. */
   @Test
   void aGiantWithTightPairsFailsOnlyTheGrain() {

@@ -8,7 +8,6 @@ import java.util.function.UnaryOperator;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.components.Components;
-import org.crosscut.spectral.rings.HeavyEdges;
 
 /**
  * The hub's aggregation, run on one bank's share. Ghosts take part, since accounts that pay the
@@ -54,11 +53,6 @@ public final class BankRegions {
   public static int[] tightPairs(Graph share, IntPredicate isOwn, int count) {
     float[] degree = Votes.sharedDegrees(share, share.degrees());
     return Collectives.gather(share.team(), TightPairs.ends(share, degree, isOwn, count));
-  }
-
-  /** At rank 0, the edges of the share's {@link Paths}, which may be rings. Collective. */
-  public static HeavyEdges paths(Graph share) {
-    return Paths.of(share, Votes.sharedDegrees(share, share.degrees()), _ -> true);
   }
 
   /** The members of small regions vote for a large one. */

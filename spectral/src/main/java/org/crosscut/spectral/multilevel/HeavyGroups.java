@@ -3,10 +3,12 @@ package org.crosscut.spectral.multilevel;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.components.DisjointSets;
 import org.crosscut.spectral.rings.HeavyEdges;
 import org.crosscut.spectral.rings.Ungrouped;
 
@@ -47,55 +49,77 @@ final class HeavyGroups {
             wanted, Math.max(all / VERTICES_AN_ALLOWED_EDGE, (long) (MOST_HEAVY_SHARE * edges)));
     HeavyEdges heavy =
         HeavyEdges.gatherLinked(graph, degree, budget, v -> label[v] == Regions.FREE);
-    return labelInPlace(graph, members(heavy, k, all), label, 0);
+    int[] members = members(graph, heavy, k, all);
+    for (int i : owned(graph, members)) {
+      label[members[i] - graph.first()] = members[i + 1];
+    }
+    graph.refresh(label);
+    return groups(members);
   }
 
   /** The core with {@link Paths} as rings too, new or extended. Collective. */
-  static Core withPaths(Graph whole, int[] accounts, float[] degree, Core core, int k) {
+  static Core withPaths(
+      Graph whole, int[] accounts, float[] degree, Votes votes, Core core, int k) {
     int[] label = core.label().clone();
     Graph graph = Ungrouped.of(whole, accounts);
     long all = Collectives.sum(graph.team(), Indices.sum(accounts));
     HeavyEdges paths = Paths.of(graph, degree, v -> label[v] != Regions.OUT);
-    int rings = labelInPlace(graph, members(paths, k, all), label, core.rings());
-    return Core.of(graph, core.trees(), label, rings);
-  }
-
-  /**
-   * A group that meets one of the {@code rings} there are adds its free members to it, and any
-   * other is a new one. Returns the number of rings.
-   */
-  private static int labelInPlace(Graph graph, int[] atRankZero, int[] label, int rings) {
-    int[] members = Collectives.broadcast(graph.team(), atRankZero);
-    int pairs = members.length / 2;
-    int[] own =
-        Indices.where(pairs, i -> graph.partition().owner(members[2 * i]) == graph.team().rank());
-    long[] ring =
-        new long[1 + IntStream.range(0, pairs).map(i -> members[2 * i + 1]).max().orElse(-1)];
-    Arrays.fill(ring, Regions.FREE);
-    for (int i : own) {
-      int group = members[2 * i + 1];
-      ring[group] = Math.max(ring[group], label[members[2 * i] - graph.first()]);
-    }
-    ring = rings == 0 ? ring : Collectives.reduce(graph.team(), ring, Math::max);
-    int count = rings;
-    for (int group = 0; group < ring.length; group++) {
-      ring[group] = ring[group] == Regions.FREE ? count++ : ring[group];
-    }
-    for (int i : own) {
-      int v = members[2 * i] - graph.first();
-      label[v] = label[v] == Regions.FREE ? (int) ring[members[2 * i + 1]] : label[v];
+    int[] members =
+        without(graph, members(graph, paths, k, all), Paths.nearUnevenLinks(whole, degree, votes));
+    // A threshold of weight may have cut a path into several rings, which are joined again.
+    int first = core.rings();
+    IntStream.Builder meetings = IntStream.builder();
+    for (int i : owned(graph, members)) {
+      int v = members[i] - graph.first();
+      if (label[v] >= 0) {
+        meetings.add(label[v]).add(first + members[i + 1]);
+      }
+      label[v] = first + members[i + 1];
     }
     graph.refresh(label);
-    return count;
+    int[] met = Collectives.allGather(graph.team(), meetings.build().toArray());
+    int count = first + groups(members);
+    DisjointSets sets = new DisjointSets(count);
+    IntStream.range(0, met.length / 2).forEach(i -> sets.union(met[2 * i], met[2 * i + 1]));
+    Numbering rings = Numbering.of(sets, count);
+    Arrays.parallelSetAll(label, v -> label[v] < 0 ? label[v] : rings.number()[label[v]]);
+    return Core.of(graph, core.trees(), label, rings.count());
   }
 
-  /** At rank 0, pairs of a member's global id and its group. */
-  private static int[] members(HeavyEdges heavy, int k, long accounts) {
+  /** The members of the groups in which no owned vertex of any rank is barred. */
+  private static int[] without(Graph graph, int[] members, IntPredicate barred) {
+    long[] bars = new long[groups(members)];
+    for (int i : owned(graph, members)) {
+      bars[members[i + 1]] += barred.test(members[i] - graph.first()) ? 1 : 0;
+    }
+    long[] all = Collectives.sum(graph.team(), bars);
+    int[] kept = Indices.where(all.length, group -> all[group] == 0);
+    return IntStream.range(0, members.length / 2)
+        .filter(i -> all[members[2 * i + 1]] == 0)
+        .flatMap(i -> IntStream.of(members[2 * i], Arrays.binarySearch(kept, members[2 * i + 1])))
+        .toArray();
+  }
+
+  /** On every rank, pairs of a member's global id and its group. */
+  private static int[] members(Graph graph, HeavyEdges heavy, int k, long accounts) {
     int[] group =
         HeavyLinkage.groups(heavy, TUNING.ringsACluster() * k, TUNING.mostRingCut() * accounts / k);
-    return IntStream.range(0, group.length)
-        .filter(i -> group[i] >= 0)
-        .flatMap(i -> IntStream.of(heavy.ids()[i], group[i]))
-        .toArray();
+    return Collectives.broadcast(
+        graph.team(),
+        IntStream.range(0, group.length)
+            .filter(i -> group[i] >= 0)
+            .flatMap(i -> IntStream.of(heavy.ids()[i], group[i]))
+            .toArray());
+  }
+
+  /** The places of this rank's ids among the pairs. */
+  private static int[] owned(Graph graph, int[] members) {
+    return Indices.where(
+        members.length,
+        i -> i % 2 == 0 && graph.partition().owner(members[i]) == graph.team().rank());
+  }
+
+  private static int groups(int[] members) {
+    return 1 + IntStream.range(0, members.length / 2).map(i -> members[2 * i + 1]).max().orElse(-1);
   }
 }

@@ -43,7 +43,7 @@ public record Multilevel(int[] label, int weak, boolean sketched) {
       draft = second.verdict().worth() > draft.verdict().worth() ? second : draft;
     }
     if (draft.verdict().unclear() > tolerated) {
-      core = HeavyGroups.withPaths(graph, accounts, degree, core, k);
+      core = HeavyGroups.withPaths(graph, accounts, degree, drafts.votes(), core, k);
       drafts = new Drafts(graph, drafts.votes(), accounts, core, k, progress);
       draft = clarified(drafts, draft, tolerated, seed);
     }

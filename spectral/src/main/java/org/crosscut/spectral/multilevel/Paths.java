@@ -2,7 +2,10 @@ package org.crosscut.spectral.multilevel;
 
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
+import java.util.Arrays;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
@@ -35,10 +38,8 @@ final class Paths {
           for (int v = from; v < to; v++) {
             ownDegree[v] = degree[v];
             for (int e = graph.start()[v]; e < graph.start()[v + 1]; e++) {
-              float weight = graph.weight()[e];
-              if (weight > TUNING.pathShare() * degree[v]
-                  && weight > TUNING.pathShare() * degree[graph.target()[e]]) {
-                strong[e] = weight;
+              if (isStrong(graph, degree, v, e)) {
+                strong[e] = graph.weight()[e];
                 kept++;
               }
             }
@@ -48,5 +49,34 @@ final class Paths {
     double entries = Collectives.sum(graph.team(), Parallel.sum(graph.owned(), GRAIN, keep));
     return HeavyEdges.gatherLinked(
         graph.withWeights(strong), ownDegree, (long) entries / 2, allowed);
+  }
+
+  /**
+   * Whether an owned vertex is at most one edge from where a chain's amounts change. A path with
+   * one is a chance stretch of a longer chain, and would keep that from being cut well. Collective.
+   */
+  static IntPredicate nearUnevenLinks(Graph graph, float[] degree, Votes votes) {
+    int[] target = graph.target();
+    int[] uneven =
+        Indices.where(
+            graph.owned(),
+            v ->
+                votes.isLink(v)
+                    && row(graph, v)
+                        .anyMatch(e -> votes.isLink(target[e]) && !isStrong(graph, degree, v, e)));
+    int[] isUneven = new int[graph.slots()];
+    Arrays.stream(uneven).forEach(v -> isUneven[v] = 1);
+    graph.refreshChanged(isUneven, Arrays.stream(uneven)::forEach);
+    return v -> votes.isLink(v) && row(graph, v).anyMatch(e -> isUneven[target[e]] > 0);
+  }
+
+  private static IntStream row(Graph graph, int v) {
+    return IntStream.range(graph.start()[v], graph.start()[v + 1]);
+  }
+
+  private static boolean isStrong(Graph graph, float[] degree, int v, int entry) {
+    float weight = graph.weight()[entry];
+    return weight > TUNING.pathShare() * degree[v]
+        && weight > TUNING.pathShare() * degree[graph.target()[entry]];
   }
 }

@@ -161,6 +161,10 @@ record Votes(Graph graph, int[] kind, boolean[] inChain, double noiseRetention) 
     }
   }
 
+  boolean isLink(int slot) {
+    return kind[slot] == LINK;
+  }
+
   boolean isProcessor(int slot) {
     return kind[slot] > LINK;
   }

@@ -60,7 +60,6 @@ final class HeavyEnds {
             budget < linked
                 ? ends(HeavyEdges.gatherLinked(graph, degree, linked, _ -> true))
                 : new int[0],
-            ends(BankRegions.paths(graph)),
             BankRegions.tightPairs(graph, share::isOwn, pairs),
             processors(share, spec.k())));
   }
