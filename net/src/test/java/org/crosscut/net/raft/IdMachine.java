@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the id that starts each entry, and replies with its place in that list. */
 final class IdMachine implements Machine {
-  /** Once this id is applied, checkpoints also link a file of several pieces. */
-  static final long BALLAST_ID = -1;
-
   final AtomicBoolean failNextApply = new AtomicBoolean();
   final AtomicBoolean failNextRestore = new AtomicBoolean();
   private final List<Long> ids = new ArrayList<>();
@@ -34,6 +31,11 @@ final class IdMachine implements Machine {
     return List.copyOf(ids);
   }
 
+  /** Once a negative id is applied, checkpoints also link a file of several pieces. */
+  private boolean hasBallast() {
+    return ids.stream().anyMatch(id -> id < 0);
+  }
+
   @Override
   public synchronized byte[] apply(long index, byte[] entry) {
     // After the change, as a real failure may leave half of one behind.
@@ -45,7 +47,7 @@ final class IdMachine implements Machine {
   @Override
   public synchronized void checkpoint(Path folder) throws IOException {
     Files.write(folder.resolve("ids"), ids.stream().map(String::valueOf).toList());
-    if (!ids.contains(BALLAST_ID)) return;
+    if (!hasBallast()) return;
     if (!Files.exists(ballast)) {
       Files.write(ballast, TestNetwork.randomBytes(2 * FileCopy.PIECE_BYTES + 1, 1));
     }
@@ -59,6 +61,6 @@ final class IdMachine implements Machine {
     if (folder == null) return;
     if (failNextRestore.getAndSet(false)) throw new IllegalStateException("planted failure");
     Files.readAllLines(folder.resolve("ids")).forEach(line -> ids.add(Long.valueOf(line)));
-    if (ids.contains(BALLAST_ID)) Files.createLink(ballast, folder.resolve("sub/ballast"));
+    if (hasBallast()) Files.createLink(ballast, folder.resolve("sub/ballast"));
   }
 }

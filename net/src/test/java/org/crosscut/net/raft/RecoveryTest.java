@@ -133,7 +133,7 @@ class RecoveryTest {
   void damageAndFailingMachinesEndInAFreshCopy() throws IOException {
     try (TestSite site = TestSite.started(folder, 3)) {
       Node victim = site.nodes.getFirst();
-      await("the ballast is in", () -> site.tryAppend(victim.log(), IdMachine.BALLAST_ID, 8));
+      site.addBallast(victim);
       site.assertNothingLost();
       site.nodes.forEach(Node::compact);
       site.append(victim, 20, 100);

@@ -148,7 +148,7 @@ class ReplicatedLogTest {
       Node leader = order.getFirst();
       order.getLast().stop();
       long[] diskBytes = new long[2];
-      await("the ballast is in", () -> site.tryAppend(leader.log(), IdMachine.BALLAST_ID, 8));
+      site.addBallast(leader);
       for (int phase = 0; phase < 2; phase++) {
         site.append(leader, phase == 0 ? 10 : 90, 100_000);
         await(

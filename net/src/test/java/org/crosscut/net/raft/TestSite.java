@@ -190,7 +190,7 @@ final class TestSite implements AutoCloseable {
     return tryAppend(log, nextId.getAndIncrement(), bytes);
   }
 
-  boolean tryAppend(ReplicatedLog log, long id, int bytes) {
+  private boolean tryAppend(ReplicatedLog log, long id, int bytes) {
     try {
       acknowledgedPlace.put(
           id, ByteBuffer.wrap(log.append(IdMachine.entry(id, bytes)).join()).getInt());
@@ -205,6 +205,11 @@ final class TestSite implements AutoCloseable {
   void append(Node through, int count, int bytes) {
     for (int i = 0; i < count; i++)
       await("an append succeeds", () -> tryAppend(through.log(), bytes));
+  }
+
+  /** Makes checkpoints large. Each try has its own id, since one that failed may be in the log. */
+  void addBallast(Node through) {
+    await("the ballast is in", () -> tryAppend(through.log(), ~nextId.getAndIncrement(), 8));
   }
 
   int acknowledged() {
