@@ -6,7 +6,10 @@ import java.util.Locale;
 public enum Method {
   /** Rayleigh-Ritz on aggregates of accounts. Its memory follows the edges. */
   MULTILEVEL,
-  /** The true eigenvectors, to a checked residual. Needs n × k numbers of memory. */
+  /**
+   * The true eigenvectors, to a checked residual. It is not the default, since it needs n × k
+   * numbers of memory. Choose it for a small graph, or as a reference (journal/eigensolver.md).
+   */
   TEXTBOOK;
 
   /** Reads the name that {@link #toString} gives. */

@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * depends on the number of threads or their timing. Loops may nest. A loop whose calling thread is
  * interrupted throws {@link Aborted}. Bodies must not wait on a {@code Team}.
  *
- * <p>The system property {@code crosscut.threads} overrides the number of threads.
+ * <p>The system property {@code crosscut.threads} overrides the number of threads. By default there
+ * is one a core, which is fastest. Fewer keep pauses short for clients where several nodes share a
+ * machine (journal/latency.md).
  */
 public final class Parallel {
   private static final int THREADS =

@@ -15,12 +15,14 @@ import org.crosscut.site.NodeConfig.Policy;
  *
  * @param bank the nodes of each bank
  * @param wanMbps each link's rate, with the round trips of three continents; 0 leaves it unshaped
- * @param audit whether nodes keep what {@code export --audit} needs
+ * @param audit see {@link NodeConfig}
  * @param capture see {@link NodeConfig}
- * @param small whether banks start cheaply at the price of computing slowly, which pays below a few
- *     hundred thousand transfers
- * @param apart the sites whose voters all compute, as if each had a machine; that is slower here,
- *     and lets tests cover what real hosts do
+ * @param small whether banks start cheaply at the price of computing slowly. It saves 40% of the
+ *     demo's CPU time, and is off because it pays only below a few hundred thousand transfers
+ *     (journal/node-jvm.md).
+ * @param apart the sites whose voters all compute, as if each had a machine. By default there are
+ *     none, since one voter with all the cores is faster. Name some in tests, to cover what real
+ *     hosts do (journal/workers.md).
  */
 public record ClusterSpec(
     List<String> banks,

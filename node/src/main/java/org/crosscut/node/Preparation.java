@@ -13,7 +13,11 @@ import org.slf4j.LoggerFactory;
 
 /** Decides when a node that will compute has its {@link Rehearsal}, and the hub maps its heap. */
 public final class Preparation {
-  /** Set on a node that should not prepare for large rounds until its data calls for it. */
+  /**
+   * Set on a node that should not prepare for large rounds until its data calls for it. That saves
+   * the CPU of a rehearsal. It is off because a first round then takes up to twice as long; a local
+   * cluster sets it where its nodes are short of cores (journal/compiler.md).
+   */
   public static final String CROWDED_PROPERTY = "crosscut.crowded";
 
   private static final Logger LOG = LoggerFactory.getLogger(Preparation.class);

@@ -7,7 +7,10 @@ import org.crosscut.base.Weighting;
 /**
  * What a round was asked to do. The same for all its attempts, at every site.
  *
- * @param groupSize the least size that banks aim at for the groups of accounts that the hub sees
+ * @param groupSize the least size that banks aim at for the groups of accounts that the hub sees.
+ *     Groups save bytes between sites and the hub's memory. The default is 1, since they make no
+ *     round faster and break the Quality promise more often. Raise it where links are slow or the
+ *     hub is small (journal/groups.md).
  * @param banks the members; a bank's site number is its place here, and the hub's is their count
  * @param audit whether sites keep what is needed to name the merged graph again
  * @param weights what a pair's transfers add up to

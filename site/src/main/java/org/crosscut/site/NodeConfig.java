@@ -25,7 +25,9 @@ import tools.jackson.core.JacksonException;
  * @param members this site's nodes, this one included
  * @param gateways for each other site, its voters' gateway addresses
  * @param link the link process through which other sites are reached, on a local cluster
- * @param audit whether to keep what {@code export --audit} needs
+ * @param audit whether to keep what {@code export --audit} needs. That lets {@code verify} measure
+ *     the whole sparsifier. It is off because the pseudonym maps that it keeps would undo the hub's
+ *     pseudonyms; turn it on only with test data (journal/operating.md).
  * @param capture whether a voter writes all that crosses its links, decrypted, to {@code
  *     link.capture}. That shows a reviewer what leaves a site. It is off because the file holds
  *     account ids and round keys and is never trimmed; turn it on only with test data

@@ -41,11 +41,6 @@ public final class Sampling {
     draw.begin(prepared.hasEarlyPairs());
   }
 
-  /** As below, with no more early pairs. */
-  public Sample finish(byte[] ghostClasses, Consumer<List<EdgeList>> ahead) {
-    return finish(ghostClasses, _ -> {}, ahead);
-  }
-
   /**
    * Finishes the sample, measures it, and repairs until the measured error is within the limit.
    * Collective.

@@ -141,7 +141,11 @@ public final class Banks {
               ranks,
               team -> {
                 byte[] ghostClasses = share.owned(renewed.apply(team), classes);
-                return parts.get(team.rank()).prepared.begin().finish(ghostClasses, _ -> {});
+                return parts
+                    .get(team.rank())
+                    .prepared
+                    .begin()
+                    .finish(ghostClasses, _ -> {}, _ -> {});
               });
       samples.add(byRank.getFirst());
       for (int rank = 0; rank < ranks; rank++) {

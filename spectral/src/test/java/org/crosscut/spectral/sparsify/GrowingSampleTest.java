@@ -61,7 +61,7 @@ class GrowingSampleTest {
     Sample sample =
         Prepared.of(graph, allOwn(graph), 1, new Budget(0.44, 1, 2, 2, 1, 1), 1, early::addAll)
             .begin()
-            .finish(new byte[graph.owned()], _ -> {});
+            .finish(new byte[graph.owned()], _ -> {}, _ -> {});
     assertTrue(sample.repairs() > 0);
     assertTrue(has(graphOf(graph, sample.kept()), graphOf(graph, early)));
     assertTrue(ExactRange.of(graph, graphOf(graph, sample.kept())).error() <= 0.47);

@@ -179,7 +179,7 @@ class SparsifierTest {
     Arrays.fill(noGhosts, Sparsifier.OWN);
     return Prepared.of(graph, noGhosts, 1, budget, 1, null)
         .begin()
-        .finish(new byte[graph.owned()], ahead);
+        .finish(new byte[graph.owned()], _ -> {}, ahead);
   }
 
   private static void assertWithin(double epsilon, Banks banks, Banks.Merged merged) {

@@ -154,7 +154,7 @@ class ShareCostTest {
     // Each ghost is as well connected at its own bank as an ordinary account here.
     byte[] classes = new byte[graph.owned()];
     Arrays.fill(classes, (byte) Math.getExponent(0x1p127f / 300));
-    Sample sample = prepared.begin().finish(classes, _ -> {});
+    Sample sample = prepared.begin().finish(classes, _ -> {}, _ -> {});
     int halo = graph.slots() - graph.owned();
     long bytes = ShareMemory.bytes(graph.owned(), halo, graph.entries());
     Reference.reachabilityFence(built);
