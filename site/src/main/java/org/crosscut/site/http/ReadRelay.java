@@ -44,7 +44,7 @@ final class ReadRelay {
 
   /** Makes a peer's reply this request's, and says whether any peer gave one. */
   boolean answer(Context request) {
-    if (request.header(RELAYED) != null) {
+    if (request.header(RELAYED) != null || !request.req().getMethod().equals("GET")) {
       return false;
     }
     for (Member peer : peers()) {
