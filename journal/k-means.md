@@ -40,6 +40,6 @@ embedding where they won. Nine rounds on real nodes, on three fresh capped graph
 
 `multilevel` uses pivoting alone. There a ring is already one node, so it cannot be halved.
 
-**Empty clusters.** The contract wants exactly k, even on a complete graph or a star, whose points
+**Empty clusters.** A clustering must have exactly k, even on a complete graph or a star, whose points
 may coincide. Seeds are distinct points, and a cluster that empties takes its own seed back. No
 cluster needs that twice, so the repair ends.

@@ -12,7 +12,7 @@ is a position in its own log.
 | The payer's bank owns each direction | Chosen. The shares are disjoint for any choice of cuts, so their Laplacians add, and so do their errors. |
 
 These were settled by argument, and only the last was built. Two accounts that pay each other across
-banks give two edges, one in each upload, and the hub adds them. `RoundTest` checks that in the audit,
+banks give two edges, one in each upload, and the hub adds them. `DisclosureTest` checks that in the audit,
 and checks that the uploads are the same bytes with mirrors and without.
 
 ## What the rule costs
