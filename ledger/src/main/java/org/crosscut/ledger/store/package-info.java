@@ -7,8 +7,8 @@
  * MergePolicy} says which segments to fold together, and {@link org.crosscut.ledger.store.Sums}
  * reads any number of runs as one. A {@link org.crosscut.ledger.store.RunIndex} finds a few keys in
  * one. {@link org.crosscut.ledger.store.Dictionary} numbers byte strings in {@code Page}s, finds
- * them by its {@code Index} and shows them to a {@code Visitor}. {@link
- * org.crosscut.ledger.store.BlockFile} is the checksummed container of large files.
+ * them by its {@code Index} and shows them to a {@code Visitor}. A {@code HeapWatch} hears how it
+ * grows. {@link org.crosscut.ledger.store.BlockFile} is the checksummed container of large files.
  *
  * <p>{@link org.crosscut.ledger.store.DigestTable} finds a {@link
  * org.crosscut.ledger.store.DigestRecord} among billions, in {@code DigestFile}s. Each of the two

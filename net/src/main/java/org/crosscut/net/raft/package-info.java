@@ -6,7 +6,8 @@
  * <ul>
  *   <li>For callers: {@code ReplicatedLog}, {@code Machine}, {@code LogConfig}, {@code
  *       Unavailable}. {@code Requests} takes appends and read barriers to the leader, by way of
- *       {@code Forwarder}. {@code Contact} knows whether this voter is current.
+ *       {@code Forwarder}. {@code Contact} knows whether this voter is current. {@code Vacancy}
+ *       finds out why there is no leader.
  *   <li>Recovery: {@code Voter} is the life cycle. {@code VoterFolder}, {@code LogFiles} and {@code
  *       Segment} check and repair the disk. {@code Survey} decides from the voters' {@code Report}s
  *       when one may rejoin, and {@code Surveyor} collects them.
