@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.crosscut.bank.round.Brief;
 import org.crosscut.base.Method;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
@@ -13,7 +14,9 @@ import org.crosscut.base.files.Disk;
 import org.crosscut.ledger.LocalLedger;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.node.inprocess.MadeUpPayments.Shape;
+import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.site.team.Ending;
 
 /**
  * A small round on made-up payments, which has a node compile its code before a real round needs
@@ -49,6 +52,7 @@ public record Rehearsal(boolean hub, boolean team) {
         ledgers.add(new LocalLedger(scratch.resolve(bank), BANKS, ledgers.size()));
       }
       rehearse(ledgers);
+      prepareJson();
     } finally {
       ledgers.forEach(LocalLedger::close);
       delete(scratch);
@@ -60,6 +64,14 @@ public record Rehearsal(boolean hub, boolean team) {
       Disk.deleteTree(scratch);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A rank begins and ends with these, and building their codecs takes tens of milliseconds. */
+  private static void prepareJson() {
+    for (Class<?> type : List.of(Brief.class, Ending.class)) {
+      var _ = Json.MAPPER.readerFor(type);
+      var _ = Json.MAPPER.writerFor(type);
     }
   }
 
