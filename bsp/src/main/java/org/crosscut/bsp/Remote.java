@@ -1,5 +1,6 @@
 package org.crosscut.bsp;
 
+import java.util.stream.IntStream;
 import java.util.function.IntBinaryOperator;
 import org.crosscut.base.Parallel;
 
@@ -25,6 +26,11 @@ public final class Remote {
   public Remote(Team team, Partition partition, int[] globalIds) {
     this.team = team;
     this.count = globalIds.length;
+    if (team.size() == 1) {
+      places = new int[][] {IntStream.range(0, count).toArray()};
+      served = new int[][] {globalIds.clone()};
+      return;
+    }
     int[] sizes = new int[team.size()];
     Owners owners = new Owners(partition);
     for (int id : globalIds) {
@@ -48,9 +54,17 @@ public final class Remote {
   /** The owners' values, in the order of the id list. */
   public int[] fetch(int[] owned) {
     int[] values = new int[count];
-    int[][] arrived = send(served, owned);
-    Parallel.forEach(arrived.length, rank -> place(arrived[rank], places[rank], values));
+    place(send(served, owned), places, values);
     return values;
+  }
+
+  /** Sets each listed id's entry at its owner. No id may be listed twice, on all ranks together. */
+  public void storeInto(int[] owned, int[] values) {
+    place(send(places, values), served, owned);
+  }
+
+  private static void place(int[][] values, int[][] places, int[] into) {
+    Parallel.forEach(values.length, rank -> place(values[rank], places[rank], into));
   }
 
   private static void place(int[] values, int[] places, int[] into) {

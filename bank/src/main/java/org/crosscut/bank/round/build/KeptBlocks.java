@@ -35,9 +35,7 @@ public record KeptBlocks(long round, float inside, int[] block) {
   /** The blocks of a share that has just been numbered. Collective. */
   static KeptBlocks of(Team team, long round, Runs runs, Payments payments, long[] hash) {
     IntUnaryOperator blockOf = runs.blockFinder();
-    int[] vertex = payments.payer();
-    int[] block = new int[vertex.length];
-    Arrays.setAll(block, p -> vertex[p] >= 0 ? blockOf.applyAsInt(vertex[p]) : 0);
+    int[] block = runs.blocksOf(payments.payer());
     IntUnaryOperator ofPayee =
         pair -> {
           int payee = payments.payee()[pair];

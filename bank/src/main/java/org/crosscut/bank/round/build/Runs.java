@@ -61,6 +61,21 @@ public record Runs(int banks, Partition ranges) {
     return vertex -> blockOfRun[runOf.of(vertex)];
   }
 
+  /** The vertices' blocks, with zero for a vertex of -1. */
+  public int[] blocksOf(int[] vertex) {
+    IntUnaryOperator blockOf = blockFinder();
+    int[] block = new int[vertex.length];
+    Parallel.forRange(
+        vertex.length,
+        GRAIN,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
+            block[i] = vertex[i] < 0 ? 0 : blockOf.applyAsInt(vertex[i]);
+          }
+        });
+    return block;
+  }
+
   public boolean isOwn(int vertex) {
     return bankOfRun(ranges.owner(vertex)) == Sparsifier.OWN;
   }

@@ -3,7 +3,6 @@ package org.crosscut.bank.round.names;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.build.Share;
 import org.crosscut.base.Indices;
@@ -20,9 +19,7 @@ public record AlignedShare(RowMap map, OwnNames names) {
     Graph graph = share.graph();
     Team team = graph.team();
     int[] vertex = alignment.vertex();
-    IntUnaryOperator blockOf = share.runs().blockFinder();
-    int[] block = new int[vertex.length];
-    Arrays.setAll(block, i -> vertex[i] < 0 ? 0 : blockOf.applyAsInt(vertex[i]));
+    int[] block = share.runs().blocksOf(vertex);
     RowOrder order = RowOrder.of(team, share.runs().blocks(), block, alignment.paidBy());
     Stretches ghosts = Stretches.of(team, alignment.ghosts());
     Pieces seats = new Pieces(team, order.roster().rows(), ghosts.lengths());
@@ -38,7 +35,7 @@ public record AlignedShare(RowMap map, OwnNames names) {
     int[] seatOfVertex = new int[graph.owned()];
     Arrays.fill(seatOfVertex, -1);
     new Remote(team, graph.partition(), Tables.join(vertices))
-        .combineInto(seatOfVertex, Tables.join(theirSeats), Math::max);
+        .storeInto(seatOfVertex, Tables.join(theirSeats));
     if (Arrays.stream(seatOfVertex).anyMatch(seat -> seat < 0)) {
       throw new IllegalStateException("the alignment lacks a vertex of the share");
     }

@@ -82,7 +82,7 @@ public final class RowMap {
 
   /** Overwrites the seats that have a vertex, and returns the table. */
   public int[] fromVertices(int[] byVertex, int[] bySeat) {
-    vertexSeats().combineInto(bySeat, byVertex, (_, value) -> value);
+    vertexSeats().storeInto(bySeat, byVertex);
     return bySeat;
   }
 

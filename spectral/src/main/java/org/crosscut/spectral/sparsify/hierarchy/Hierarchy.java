@@ -96,30 +96,29 @@ public record Hierarchy(int[] firstSet, List<Sets> rounds, List<int[]> parents) 
 
     /** Returns the number of rounds done. */
     int addCuts(int[] rows) {
-      int width = rounds.length + 1;
       // A few runs at a time, so that their sums stay small.
       int stride = Sweep.GRAIN * RUNS_A_THREAD * Parallel.threads();
       for (int base = 0; base < rows.length; base += stride) {
         int first = base;
-        for (Sums sums :
+        List<Sums> runs =
             Parallel.mapRanges(
                 Math.min(stride, rows.length - base),
                 Sweep.GRAIN,
-                (from, to) -> sumRows(rows, first + from, first + to))) {
-          for (int row = 0; row < sums.path.length; row++) {
-            add(sums.path[row], sums.weight, row * width);
-          }
-        }
+                (from, to) -> sumRows(rows, first + from, first + to));
+        Parallel.forEach(rounds.length, round -> runs.forEach(sums -> add(sums, round)));
       }
       return rounds.length;
     }
 
-    private void add(long path, float[] weight, int at) {
-      double leaving = 0;
-      for (int round = rounds.length - 1; round >= 0; round--) {
-        leaving += weight[at + round + 1];
-        long number = (path & ((1L << shift[round + 1]) - 1)) >>> shift[round];
-        rounds[round].addCut((int) number, leaving);
+    private void add(Sums sums, int round) {
+      int width = rounds.length + 1;
+      long mask = (1L << shift[round + 1]) - 1;
+      for (int row = 0; row < sums.path.length; row++) {
+        double leaving = 0;
+        for (int apart = rounds.length; apart > round; apart--) {
+          leaving += sums.weight[row * width + apart];
+        }
+        rounds[round].addCut((int) ((sums.path[row] & mask) >>> shift[round]), leaving);
       }
     }
 
