@@ -105,6 +105,8 @@ public final class BankNode {
    * throughout. A tight heap pauses often, and a pause that touches new pages is twice as long.
    */
   private static long servingBytes(Node node) {
-    return node.config().voters().size() > 1 && node.expectsLargeRounds() ? Heap.initialBytes() : 0;
+    if (!node.expectsLargeRounds()) return 0;
+    // A lone voter has no follower for which to keep the log's entries.
+    return Heap.initialBytes() / (node.config().voters().size() > 1 ? 1 : 2);
   }
 }
