@@ -11,32 +11,24 @@ import org.crosscut.ledger.LocalLedger;
 final class MadeUpPayments {
   static final int RINGS = 6;
 
+  private static final int ACCOUNTS = 18_000;
   private static final int TRANSFERS_AN_ACCOUNT = 15;
 
   private final SplittableRandom random = new SplittableRandom(0);
   private final List<LocalLedger> ledgers;
   private final List<String> banks;
-  private final int accounts;
   private final int communities;
-  private final int homes;
 
-  /**
-   * @param communities a multiple of {@code homes}
-   * @param homes communities are dealt to so many: one for each bank, and the rest for the first
-   */
-  record Shape(int accounts, int communities, int homes) {}
-
-  private MadeUpPayments(List<LocalLedger> ledgers, List<String> banks, Shape shape) {
+  private MadeUpPayments(List<LocalLedger> ledgers, List<String> banks, int communities) {
     this.ledgers = ledgers;
     this.banks = banks;
-    this.accounts = shape.accounts;
-    this.communities = shape.communities;
-    this.homes = shape.homes;
+    this.communities = communities;
   }
 
-  static void fill(List<LocalLedger> ledgers, List<String> banks, Shape shape) {
-    MadeUpPayments payments = new MadeUpPayments(ledgers, banks, shape);
-    for (int transfer = 0; transfer < TRANSFERS_AN_ACCOUNT * shape.accounts; transfer++) {
+  /** {@code communities} is a multiple of the number of banks, so that each has a home. */
+  static void fill(List<LocalLedger> ledgers, List<String> banks, int communities) {
+    MadeUpPayments payments = new MadeUpPayments(ledgers, banks, communities);
+    for (int transfer = 0; transfer < TRANSFERS_AN_ACCOUNT * ACCOUNTS; transfer++) {
       payments.addOrdinary(transfer);
     }
     for (int ring = 0; ring < RINGS; ring++) {
@@ -47,12 +39,12 @@ final class MadeUpPayments {
   private void addOrdinary(int transfer) {
     int community = random.nextInt(communities);
     int other = random.nextInt(5) == 0 ? random.nextInt(communities) : community;
-    int payee = random.nextInt(300) == 0 ? accounts + transfer : member(other);
+    int payee = random.nextInt(300) == 0 ? ACCOUNTS + transfer : member(other);
     pay(member(community), payee, Math.exp(8 + 1.5 * random.nextGaussian()));
   }
 
   private void addRing() {
-    int first = random.nextInt(accounts / 2, accounts - 100);
+    int first = random.nextInt(ACCOUNTS / 2, ACCOUNTS - 100);
     int size = random.nextInt(6, 60);
     for (int member = 0; member < size; member++) {
       pay(first + member, first + (member + 1) % size, random.nextDouble(2e6, 3e6));
@@ -62,7 +54,7 @@ final class MadeUpPayments {
   /** Accounts are dealt to communities in turn, and the low ones are far busier. */
   private int member(int community) {
     return community
-        + communities * (int) (Math.pow(random.nextDouble(), 2) * accounts / communities);
+        + communities * (int) (Math.pow(random.nextDouble(), 2) * ACCOUNTS / communities);
   }
 
   private void pay(int payer, int payee, double cents) {
@@ -82,7 +74,6 @@ final class MadeUpPayments {
 
   private int bank(int account) {
     int away = account / communities % 20 == 19 ? 1 : 0;
-    int home = (account + away) % homes;
-    return home < banks.size() ? home : 0;
+    return (account + away) % banks.size();
   }
 }

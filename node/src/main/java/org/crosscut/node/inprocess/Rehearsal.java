@@ -13,7 +13,6 @@ import org.crosscut.base.Weighting;
 import org.crosscut.base.files.Disk;
 import org.crosscut.ledger.LocalLedger;
 import org.crosscut.ledger.Snapshot;
-import org.crosscut.node.inprocess.MadeUpPayments.Shape;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.site.team.Ending;
@@ -34,14 +33,6 @@ public record Rehearsal(boolean hub, boolean team) {
   private static final List<String> BANKS = List.of("a", "b", "c");
   private static final int TEAM_RANKS = 3;
   private static final int TEAM_ROUNDS = 6;
-
-  /** The hub's code needs many clusters to take all its paths; a bank's needs large ones. */
-  private static final Shape FOR_HUB = new Shape(18_000, 180, BANKS.size());
-
-  private static final Shape FOR_TEAM_BANK = new Shape(18_000, 30, BANKS.size());
-
-  /** The first bank's share is just large enough to be measured as a large one is. */
-  private static final Shape FOR_LONE_BANK = new Shape(72_000, 48, 16);
 
   /** Replaces, and then deletes, the scratch folder. An interruption ends it early. */
   public void run(Path scratch) {
@@ -76,10 +67,11 @@ public record Rehearsal(boolean hub, boolean team) {
   }
 
   private void rehearse(List<LocalLedger> ledgers) {
-    Shape shape = hub ? FOR_HUB : team ? FOR_TEAM_BANK : FOR_LONE_BANK;
-    MadeUpPayments.fill(ledgers, BANKS, shape);
+    // The hub's code needs many clusters to take all its paths; a bank's needs large ones.
+    int communities = hub ? 180 : 30;
+    MadeUpPayments.fill(ledgers, BANKS, communities);
     List<Snapshot> snapshots = ledgers.stream().map(LocalLedger::cut).toList();
-    int k = shape.communities() + MadeUpPayments.RINGS;
+    int k = communities + MadeUpPayments.RINGS;
     if (team) {
       Parallel.alone(() -> rehearseInTeams(k, snapshots));
     } else {
