@@ -1,7 +1,7 @@
 package org.crosscut.bsp;
 
-import java.util.stream.IntStream;
 import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 
 /**

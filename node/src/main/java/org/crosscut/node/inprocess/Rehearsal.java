@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.crosscut.bank.round.Brief;
 import org.crosscut.base.Method;
 import org.crosscut.base.Parallel;
@@ -33,6 +34,7 @@ public record Rehearsal(boolean hub, boolean team) {
   private static final List<String> BANKS = List.of("a", "b", "c");
   private static final int TEAM_RANKS = 3;
   private static final int TEAM_ROUNDS = 6;
+  private static final int LARGE_SOLVES = 4;
 
   /** Replaces, and then deletes, the scratch folder. An interruption ends it early. */
   public void run(Path scratch) {
@@ -101,6 +103,10 @@ public record Rehearsal(boolean hub, boolean team) {
       int site = hub ? BANKS.size() : bank;
       first.replay(site, firstLinks);
       later.replay(site, laterLinks);
+    }
+    if (hub) {
+      MadeUpGraph large = new MadeUpGraph();
+      Parallel.alone(() -> IntStream.range(0, LARGE_SOLVES).forEach(large::solve));
     }
   }
 
