@@ -37,15 +37,21 @@ public record Multilevel(int[] label, int weak, boolean sketched) {
         new Drafts(graph, Votes.of(graph, degree, accounts, k), accounts, core, k, progress);
     Draft draft = drafts.fromSeeds(seed);
     double tolerated = TUNING.doubtfulShare() * k;
-    boolean sketched = draft.verdict().weak() > tolerated;
-    if (sketched) {
-      Draft second = drafts.fromSketch(seed);
-      draft = second.verdict().worth() > draft.verdict().worth() ? second : draft;
-    }
-    if (draft.verdict().unclear() > tolerated) {
-      core = HeavyGroups.withPaths(graph, accounts, degree, drafts.votes(), core, k);
-      drafts = new Drafts(graph, drafts.votes(), accounts, core, k, progress);
-      draft = clarified(drafts, draft, tolerated, seed);
+    // Communities that the votes fused may only look weak once a recut has parted them.
+    boolean sketched = false;
+    for (boolean clarified = false; ; clarified = true) {
+      if (!sketched && draft.verdict().suspect() > tolerated) {
+        sketched = true;
+        Draft second = drafts.fromSketch(seed);
+        draft = second.verdict().worth() > draft.verdict().worth() ? second : draft;
+      } else if (clarified) {
+        break;
+      }
+      if (draft.verdict().unclear() > tolerated) {
+        core = HeavyGroups.withPaths(graph, accounts, degree, drafts.votes(), core, k);
+        drafts = new Drafts(graph, drafts.votes(), accounts, core, k, progress);
+        draft = clarified(drafts, draft, tolerated, seed);
+      }
     }
     checkGroups(graph, accounts, draft.verdict().weak(), k);
     progress.stage("refine");

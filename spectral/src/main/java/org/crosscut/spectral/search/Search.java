@@ -42,20 +42,28 @@ public final class Search {
    * How good a search's clusters are.
    *
    * @param weak those that keep no more of their votes than a cut through noise would
+   * @param suspect those, and the spare labels if the clusters are nearer to noise than to perfect:
+   *     they may then be communities that the votes could not tell apart
    * @param unclear the labels that are spare, or whose cluster is weak or blurs into a neighbour
    * @param adjacent those that blur into a neighbour far more than its size explains, as on a map
    * @param worth the objective, with the least price for each spare label
    * @param gain over the first labels, as a share
    */
   public record Verdict(
-      int clusters, int weak, int unclear, int adjacent, double worth, double gain) {
+      int clusters, int weak, int suspect, int unclear, int adjacent, double worth, double gain) {
     public double[] fields() {
-      return new double[] {clusters, weak, unclear, adjacent, worth, gain};
+      return new double[] {clusters, weak, suspect, unclear, adjacent, worth, gain};
     }
 
     public static Verdict of(double[] fields) {
       return new Verdict(
-          (int) fields[0], (int) fields[1], (int) fields[2], (int) fields[3], fields[4], fields[5]);
+          (int) fields[0],
+          (int) fields[1],
+          (int) fields[2],
+          (int) fields[3],
+          (int) fields[4],
+          fields[5],
+          fields[6]);
     }
   }
 
@@ -63,7 +71,7 @@ public final class Search {
   @SuppressWarnings("ArrayRecordComponent")
   public record Found(int[] label, Verdict verdict) {
     /** What the ranks have that do not search. */
-    public static final Found ELSEWHERE = new Found(new int[0], new Verdict(0, 0, 0, 0, 0, 0));
+    public static final Found ELSEWHERE = new Found(new int[0], new Verdict(0, 0, 0, 0, 0, 0, 0));
   }
 
   @SuppressWarnings("ArrayRecordComponent")
@@ -122,7 +130,15 @@ public final class Search {
       }
     }
     double worth = worth(state);
-    return new Verdict(clusters.count(), weak, unclear, adjacent, worth, worth / firstWorth - 1);
+    double retention =
+        Arrays.stream(state.clusters)
+                .mapToDouble(c -> c.votes() * objective.votesRetention(c))
+                .sum()
+            / allVotes;
+    int suspect =
+        weak + (2 * retention < 1 + goal.noiseRetention() ? goal.k() - clusters.count() : 0);
+    return new Verdict(
+        clusters.count(), weak, suspect, unclear, adjacent, worth, worth / firstWorth - 1);
   }
 
   private double worth(State state) {

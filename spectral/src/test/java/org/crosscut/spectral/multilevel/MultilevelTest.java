@@ -231,6 +231,13 @@ class MultilevelTest {
     }
   }
 
+  /** Votes run these together into a few clusters, none of which is weak. */
+  @Test
+  void spareLabelsBesideMixedClustersCallForTheSketch() {
+    Planted graph = new Planted(10, 8000, 0.5, 0, 23);
+    assertRecovered(0.98, graph, solve(1, graph, 10));
+  }
+
   @Test
   void communitiesShareTooFewLabelsEvenly() {
     for (int seed = 0; seed < 6; seed++) {
