@@ -98,38 +98,8 @@ record StaleCheck(History history, Rounds rounds, Findings findings) {
     }
   }
 
-  /**
-   * A round that was already running is promised no deadline if most of the hub's voters restart.
-   * It is still held to one, from their return.
-   */
-  private long countedFromMillis(Fault outage, Rounds.Round round) {
-    if (round.begunMillis() >= outage.beganMillis()) {
-      return round.begunMillis();
-    }
-    List<Fault> restarts =
-        history.faults().stream()
-            .filter(fault -> fault.site().equals(NodeConfig.HUB) && fault.kind().restartsVoters())
-            .filter(
-                fault -> fault.overlaps(round.begunMillis(), outage.beganMillis() + REFUSAL_MILLIS))
-            .toList();
-    List<String> voters =
-        history
-            .calls(Call.Kind.STATUS)
-            .filter(call -> call.site().equals(NodeConfig.HUB))
-            .map(Call::node)
-            .distinct()
-            .toList();
-    long restarted =
-        voters.stream()
-            .filter(voter -> restarts.stream().anyMatch(fault -> fault.hinders(voter)))
-            .count();
-    return 2 * restarted > voters.size()
-        ? restarts.stream().mapToLong(Fault::healedMillis).reduce(outage.beganMillis(), Math::max)
-        : outage.beganMillis();
-  }
-
   private void checkRefusal(Fault outage, Rounds.Round round) {
-    long deadline = countedFromMillis(outage, round) + REFUSAL_MILLIS;
+    long deadline = Math.max(outage.beganMillis(), round.begunMillis()) + REFUSAL_MILLIS;
     if (deadline >= outage.undoneMillis() || round.endedMillis() < outage.beganMillis()) {
       return;
     }

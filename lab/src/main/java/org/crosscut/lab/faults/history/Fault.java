@@ -104,15 +104,6 @@ public record Fault(
           || this == FULL_DISK;
     }
 
-    /** Whether its victims are voters that lose their memory. */
-    public boolean restartsVoters() {
-      return hindersVoters()
-          && !hitsRunningDisk()
-          && this != PAUSE_LEADER
-          && this != PAUSE_FOLLOWER
-          && this != PAUSE_PORTER;
-    }
-
     /** Whether it keeps some voter from its work. A wrong clock must not. */
     public boolean hindersVoters() {
       return !hitsLink() && !hitsWorkers() && this != CLOCK_JUMP;

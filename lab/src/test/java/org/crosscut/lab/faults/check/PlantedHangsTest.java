@@ -27,8 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Proves that the rules on hangs, and on what a failure may cost or leak, can fail. A real hang
@@ -103,24 +101,6 @@ class PlantedHangsTest {
     assertCaught("round 1 had been published");
     fault(Kind.LOST_HUB, "hub", 2, 3, "hub-1", "hub-2");
     assertClean();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aLateRefusalIsCaughtUnlessMostOfTheHubRestartedUnderAnEarlierRound(boolean earlier)
-      throws IOException {
-    List.of("hub-1", "hub-2", "hub-3").forEach(voter -> healthy(voter, 0));
-    fault(Kind.LONG_CUT, "north", 1, 40);
-    poll(earlier ? 0 : 2, RUNNING);
-    poll(18, RUNNING);
-    fault(Kind.KILL_LEADER, "hub", 3, 4, "hub-1");
-    fault(Kind.PAUSE_LEADER, "hub", 5, 6, "hub-2");
-    fault(Kind.FAILING_DISKS, "hub", 7, 8, "hub-1", "hub-2", "hub-3");
-    assertCaught("not refused within");
-    fault(Kind.KILL_LEADER, "hub", 9, 10, "hub-3");
-    assertEquals(!earlier, broken().containsKey(Promise.STALE_NEVER_PARTIAL));
-    poll(26, RUNNING);
-    assertCaught("not refused within");
   }
 
   @Test
