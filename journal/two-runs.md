@@ -30,7 +30,7 @@ had found a tight set that the other had not.
 | With groups and wide amounts, φ 1.5 times | Single moves cannot undo groups where a few edges decide | More accounts stay alone | φ .067 to .045, and over half stay alone |
 
 Banks that see too little of sparse communities still make random groups (ARI .1), and cannot tell: any thin graph has good cuts. The
-hub can tell in the worst cases, and refuses the round. It missed one of eight such graphs that we tried, at 2.3 times.
+hub can tell in the worst cases, and refuses the round. Of the graphs that we tried, it would refuse six, and miss one at 2.3 times.
 
 A chain between two clusters is now cut in its middle. Keeping it whole, as dc584d3 did, leaves 92% of the planted grain on the test's
 graph, by arithmetic, and 95% is promised. Smoothing now waits for ties only on a border that has many: on a mixed graph of 500,000
