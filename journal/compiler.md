@@ -87,3 +87,29 @@ Ten nodes that each saw one core, side by side on a busy machine, one run each, 
 
 With the lower thresholds, under a heavier load, the same pair gave 162, 102, 90 and 123, 98, 80. The load changed too much to say
 whether those thresholds help or harm on one core.
+
+## On one-core workers
+
+Twenty million accounts at two banks, with 16 ranks a site, so that each had a full-size share. A worker's first round took 32 CPU-seconds and its third 21.
+By its threads' clocks the compiler had 5 to 6 s of the difference, and first touches of the heap about 2 s. Workers now map their heap ahead.
+
+A team's node had rehearsed four rounds on one rank and one on two, but its real rounds take only the paths of a team. It now rehearses six nights on three ranks.
+Each row is one round after a restart, on builds that differ in other ways too:
+
+| Rehearsal | A bank's worker, cold and warm CPU-s | A hub's | Cold round, s |
+|---|---|---|--:|
+| Mostly alone | 25.1, 18.5 | 16.1, 11.7 | 89 |
+| **In teams** | 24.3, about 19 | 12.6, about 10 | 77 |
+
+So the hub gained, and the banks hardly did. A rehearsal does not pass through TLS, and its loops are too short to be compiled as they run.
+
+I expected the usual speculation to win where a round is long enough to repay it. A third of the workers ran each setting in the same three rounds.
+Median CPU-seconds of a bank's worker, with the same machines' last round before the change:
+
+| Options | Before | First round | Second | Third |
+|---|--:|--:|--:|--:|
+| **No traps** | 20.9 | 32.3 | 22.4 | 22.5 |
+| The usual speculation | 19.8 | 37.7 | 21.2 | 19.4 |
+| That, and no polls in counted loops | 20.2 | 33.9 | 22.8 | 20.8 |
+
+A warm round gains perhaps 5 to 9%, and a cold one loses more. A spare that replays a rank is always cold, and the link sets a warm bank's pace, so the options stay.
