@@ -67,3 +67,21 @@ None came from load: each timeline adds up from the product's own constants. In 
 The guarantees exclude finding 3, so dfe42ead counted a running round's 15 s from the return of the hub's voters, if most had restarted. The history of 662524 then
 passed with no change to the product. So did the first one of 911396, and the exception also reached back to restarts that had healed before the outage.
 A fault test may be replaced only by one as strict, so ebf3938a reverted it. That run of 662524 stands as failed.
+
+## The final code
+
+The product was that of 2faa10e8, and the rule on refusals the strict one. Each run was made once, three at a time.
+
+| Seed | Run | Load | Faults | Transfers | Published | Ranks replayed | Broken |
+|---|---|--:|--:|--:|--:|--:|---|
+| 32686 | | 281 | 99 | 5.3 M | 20 | 18 | Nothing |
+| 324149 | | 154 | 110 | 2.4 M | 39 | 25 | Nothing |
+| 911396 | | 281 | 90 | 5.2 M | 11 | 22 | Nothing |
+| 662524 | | 161 | 65 | 1.8 M | 10 | 4 | Nothing, by its timing |
+| 435113 | Fresh: `--banks 3 --staffed 4 --large --count 90 --rate 10000` | 291 | 99 | 5.3 M | 13 | 36 | Nothing |
+| 180836 | Fresh: `--large --count 90`, so nine banks | 158 | 99 | 24.2 M | 16 | 24 | Nothing |
+
+**Finding 3 is not mended.** A seed does not fix the timing, and in this run of 662524 no round was running when the hub's voters restarted during an outage.
+
+Two times missed their target, both at a load near 290, and I did not trace them: after a leader's death ingest was back in 3.4 s (911396) and 3.9 s (435113), against 3.
+The other 67 such deaths took less than 3 s.
