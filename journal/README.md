@@ -15,4 +15,4 @@ when they were written. The [manual](../README.md#documentation) describes it as
 | Analysis | [Ring candidates](ring-candidates.md), [their ids and evidence](ring-ids-and-evidence.md), [cluster ids](lasting-ids.md), [the console](console.md) |
 | Operating | [A site on its own](operating.md), [the audit log](audit-log.md) |
 | Testing | [Hard graphs](hard-graphs.md), [the fault test](fault-test.md), [its hangs](fault-test-hangs.md), [its porters](fault-test-porters.md) |
-| Speed | [The baseline](baseline.md), [one machine](speed.md), [the stand-in in 0.3.0](stand-in.md), [separate machines](scale.md), [full size](full-size.md), [latency](latency.md), [the JVM](node-jvm.md), [the compiler](compiler.md), [figures of 0.2.0](earlier-figures.md) |
+| Speed | [The baseline](baseline.md), [one machine](speed.md), [the stand-in in 0.3.0](stand-in.md), [separate machines](scale.md), [full size](full-size.md), [two minutes](two-minutes.md), [latency](latency.md), [the JVM](node-jvm.md), [the compiler](compiler.md), [figures of 0.2.0](earlier-figures.md) |

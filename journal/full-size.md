@@ -4,7 +4,8 @@
 the blocks, workers ran out of heap, and each death set every bank back. The hub had never seen this size.
 
 **The full-size baseline is d89fae5**: the first commit on which such a round was published with under 1 GB from each bank.
-The machines and the graph are described in [Scale](../docs/scale.md#method).
+It had 45 workers a bank and 134 at the hub, and three voters a site; otherwise the method was [today's](../docs/scale.md#method).
+[Two minutes](two-minutes.md) says what became of the ideas at the end.
 
 ## A generator with no files
 

@@ -55,7 +55,7 @@ Waits are filled, which those figures do not show. Names and pairs are each deco
 are sorted, so the roster can leave before the first resistance is known.
 
 On separate one-core machines, with 16 ranks of full-size shares, the four stages took 1.6 + 3.9 + 4.1 + 0.7 = 10.3 s before the shards stayed on the workers.
-A full-size bank's halos are larger, so I expect 12 to 13 s there. [The full-size runs](full-size.md) have what was seen.
+A full-size bank's halos are larger, so I expect 12 to 13 s there. It [took 16 s](two-minutes.md) on 75 ranks.
 
 ## On a team of one
 
