@@ -60,7 +60,7 @@ All were on 32 cores that other work shared, and "Load" is the median load avera
    after 20.7 s with the round running. Once it lost three leaders in 14 s, and the refusal took 20.0 s. A voter that has restarted cannot know that it did not
    consent to a publication, and has forgotten the silence. This is a [stated limit](../docs/guarantees.md#where-they-end), and the rule makes no exception for it.
 
-None came from load: each timeline adds up from the product's own constants. In no run was a transfer lost or doubled, a snapshot mixed, or a stale mark late.
+None came from load: each timeline adds up from the product's own constants. In none of these runs was a transfer lost or doubled, a snapshot mixed, or a stale mark late.
 
 ### A looser rule, taken back
 
@@ -85,3 +85,19 @@ The product was that of 2faa10e8, and the rule on refusals the strict one. Each 
 
 Two times missed their target, both at a load near 290, and I did not trace them: after a leader's death ingest was back in 3.4 s (911396) and 3.9 s (435113), against 3.
 The other 67 such deaths took less than 3 s.
+
+## Separate machines, with power cuts
+
+Seed 679388 ran once on the same code: 44 nodes at five sites, with workers, porters and early pairs, at 10,000 transfers a second. Its 17 faults were power cuts of workers,
+voters, a whole bank and the whole hub, pauses, and partitions in one direction and both. The check had all the logs, which show 6 replayed ranks and 217 turns to a porter.
+Of 4.4 million transfers none was lost or doubled, and 50 rounds were published. **The run failed:** ten promises held, and two broke once each. Neither is mended.
+
+**Quality: clustering 15 was 2.11 times `central` at its worst rank.** A ring of 56 accounts was halved, and one of 49 joined a community. A rank was replayed in that round, but that
+is not the cause. `central` on the exported sparsifier makes the same two mistakes with each of six seeds, and on the snapshot with none of three. So this sample, though within ε, turns
+the solver's choice of rings. Six other clusterings of the run also lack those two rings and stayed within the bound; I did not trace them. Both rings were still candidates in clustering 15.
+
+**Stale, never partial: a running round was refused 15.4 s into a one-way stall,** with the hub healthy. The time counts from the command, which took about 1.5 s, so the true figure
+lies between 13.9 and 15.4 s. I left the noted time as it was. The bank's upload still reached the hub 2 s in, and the refusal came 13.3 s after that. Probably real TCP, with no acknowledgments, then
+held back the bank's report that it was deaf, which the local link process delivers. The 13 s leave too little slack for that.
+
+Two rounds missed the aim of 12.0 s for one lost node, both after a fault at a voter of the hub: 12.7 and 14.2 s, against 4.7 undisturbed.
