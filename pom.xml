@@ -17,6 +17,7 @@
   </licenses>
 
   <modules>
+    <module>testing</module>
     <module>base</module>
     <module>bsp</module>
     <module>graph</module>
@@ -37,15 +38,22 @@
 
   <properties>
     <!-- Nodes talk only to those of the same version, so every release needs its own. -->
-    <revision>0.3.0</revision>
+    <revision>0.4.0</revision>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
+    <junit.version>6.1.3</junit.version>
     <test.jvm>--add-modules jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx4g</test.jvm>
   </properties>
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>org.crosscut</groupId>
+        <artifactId>crosscut-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
+      </dependency>
       <dependency>
         <groupId>org.crosscut</groupId>
         <artifactId>crosscut-base</artifactId>
@@ -168,7 +176,7 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
-      <version>6.1.3</version>
+      <version>${junit.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -205,7 +213,10 @@
           <argLine>${test.jvm}</argLine>
           <!-- Tests of real processes mostly wait. One runs at a time below 20 cores. -->
           <forkCount>0.1C</forkCount>
+          <!-- The only limit on jqwik's properties, which have none of their own. -->
+          <forkedProcessTimeoutInSeconds>7200</forkedProcessTimeoutInSeconds>
           <systemPropertyVariables>
+            <junit.jupiter.execution.timeout.default>15m</junit.jupiter.execution.timeout.default>
             <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
             <jqwik.seeds.whenFixed>ALLOW</jqwik.seeds.whenFixed>

@@ -29,5 +29,9 @@
       <scope>test</scope>
       <version>1.87</version>
     </dependency>
+    <dependency>
+      <groupId>org.crosscut</groupId>
+      <artifactId>crosscut-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -23,6 +23,10 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.crosscut</groupId>
+      <artifactId>crosscut-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <profiles>

@@ -19,5 +19,9 @@
       <groupId>org.crosscut</groupId>
       <artifactId>crosscut-node</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.crosscut</groupId>
+      <artifactId>crosscut-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

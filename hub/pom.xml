@@ -19,6 +19,10 @@
       <groupId>org.crosscut</groupId>
       <artifactId>crosscut-site</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.crosscut</groupId>
+      <artifactId>crosscut-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

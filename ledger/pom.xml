@@ -28,5 +28,9 @@
       <artifactId>iban4j</artifactId>
       <version>3.2.13-RELEASE</version>
     </dependency>
+    <dependency>
+      <groupId>org.crosscut</groupId>
+      <artifactId>crosscut-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -19,5 +19,9 @@
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.crosscut</groupId>
+      <artifactId>crosscut-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -38,5 +38,9 @@
       <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
       <version>${prometheus.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.crosscut</groupId>
+      <artifactId>crosscut-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

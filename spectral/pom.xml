@@ -19,5 +19,9 @@
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.crosscut</groupId>
+      <artifactId>crosscut-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

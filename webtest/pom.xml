@@ -40,5 +40,9 @@
       <version>v20261118</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.crosscut</groupId>
+      <artifactId>crosscut-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,2 @@
+/** What the tests of all modules share: {@link org.crosscut.testing.KnownBug}. */
+package org.crosscut.testing;
