@@ -10,20 +10,36 @@ import org.crosscut.base.codec.ByteWriter;
  * that holds it gives it its version and checksum.
  *
  * <pre>
- * Batch   = keyDigest:u8{12} bodyDigest:u64 totals:List rows:bytes origin:bytes
+ * Batch   = keyDigest:u8{12} bodyDigest:u64 totals:List rows:bytes origin:bytes marks:bytes
  * rows    = (payer:Account payee:Account amount:Decimal)*
  * Account = length:u8 bank:u8 name:u8{length - 1}                     a mirror's payer has no name
  * </pre>
  *
  * <p>Both digests are from SHA-256. A batch in an entry of version 1 has no origin, and reads as if
- * it were empty.
+ * it were empty. One before version 3 likewise has no {@link Marks}.
  *
  * <p>A row is never longer than its line of CSV. Self-transfers and zero amounts are counted in the
  * totals and have no row.
+ *
+ * @param version of its entry
  */
 record Batch(
-    byte[] keyDigest, long bodyDigest, List<PeerTotals> totals, byte[] rows, byte[] origin) {
+    byte[] keyDigest,
+    long bodyDigest,
+    List<PeerTotals> totals,
+    byte[] rows,
+    byte[] origin,
+    byte[] marks,
+    int version) {
   static final int KEY_DIGEST_BYTES = 12;
+
+  Batch(byte[] keyDigest, long bodyDigest, List<PeerTotals> totals, byte[] rows, byte[] origin) {
+    this(keyDigest, bodyDigest, totals, rows, origin, new byte[0], Entry.VERSION);
+  }
+
+  Batch withMarks(byte[] encoded) {
+    return new Batch(keyDigest, bodyDigest, totals, rows, origin, encoded, version);
+  }
 
   static Batch read(ByteReader in, int entryVersion) {
     return new Batch(
@@ -31,14 +47,16 @@ record Batch(
         in.readLong(),
         PeerTotals.read(in),
         in.readBytes(),
-        entryVersion == 1 ? new byte[0] : in.readBytes());
+        entryVersion == 1 ? new byte[0] : in.readBytes(),
+        entryVersion < 3 ? new byte[0] : in.readBytes(),
+        entryVersion);
   }
 
   byte[] encode() {
-    ByteWriter out = new ByteWriter(rows.length + 1024);
+    ByteWriter out = new ByteWriter(rows.length + marks.length + 1024);
     out.writeRaw(keyDigest, 0, KEY_DIGEST_BYTES).writeLong(bodyDigest);
     PeerTotals.write(totals, out);
-    return out.writeBytes(rows).writeBytes(origin).toArray();
+    return out.writeBytes(rows).writeBytes(origin).writeBytes(marks).toArray();
   }
 
   static void writeAccount(ByteWriter rows, int bank, byte[] text, int nameStart, int nameLength) {

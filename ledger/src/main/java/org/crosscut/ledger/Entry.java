@@ -7,18 +7,19 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 
 /**
- * One entry of a bank's log, version 2. Its first byte is the length of the format's name, which is
+ * One entry of a bank's log, version 3. Its first byte is the length of the format's name, which is
  * below 64 as the ledger's entries must be.
  *
  * <pre>
  * Entry = Envelope(Stamp Batch*)    version 1 has only dateMillis:zigzag for a stamp
  * </pre>
  *
- * <p>Its reply is one {@link Verdict} for each batch.
+ * <p>Its reply is one {@link Verdict} for each batch. An entry is always applied by the rules of
+ * the release that logged it: version 2 is from 0.3.
  */
 record Entry(Stamp stamp, List<Batch> batches) {
   private static final String FORMAT = "crosscut.transfers";
-  private static final int VERSION = 2;
+  static final int VERSION = 3;
 
   static byte[] encode(Stamp stamp, List<byte[]> encodedBatches) {
     List<byte[]> parts = new ArrayList<>(encodedBatches);
@@ -27,7 +28,7 @@ record Entry(Stamp stamp, List<Batch> batches) {
   }
 
   static Entry decode(byte[] bytes) {
-    int version = Envelope.version(bytes) == 1 ? 1 : VERSION;
+    int version = Math.clamp(Envelope.version(bytes), 1, VERSION);
     ByteReader in = Envelope.read(FORMAT, version, bytes);
     Stamp stamp = version == 1 ? Stamp.dateOnly(in.readSignedVarLong()) : Stamp.read(in);
     List<Batch> batches = new ArrayList<>();

@@ -49,7 +49,10 @@ public final class Intake {
     log = new GroupCommit(append, clock);
   }
 
-  /** While the log is too {@code full} for data, a batch that is saved still gets its receipt. */
+  /**
+   * While the log is too {@code full} for data, a key that has saved a batch still gets its
+   * receipt.
+   */
   public void replayFrom(Ledger ledger, BooleanSupplier full) {
     withoutLog = batch -> full.getAsBoolean() ? ledger.find(batch) : null;
   }
@@ -81,21 +84,39 @@ public final class Intake {
    * @throws Unavailable if the node is overloaded or the log fails; the batch may yet be saved
    */
   public Receipt submit(String key, byte[] csv, Terms terms) {
+    return submit(key, csv, terms, new byte[0]);
+  }
+
+  /**
+   * The same, for a part of a load that comes with encoded {@link Marks}.
+   *
+   * @throws LoadsChanged if their basis no longer holds
+   */
+  public Receipt submit(String key, byte[] csv, Terms terms, byte[] marks) {
     if (key.isBlank() || key.length() > MAX_KEY_CHARS) {
       throw new BadBatch(
           "a batch needs an Idempotency-Key of 1 to " + MAX_KEY_CHARS + " characters");
     }
-    if (csv.length > MAX_BATCH_BYTES) {
+    if (csv.length + marks.length > MAX_BATCH_BYTES) {
       throw new TooLarge();
     }
-    int charge = Math.max(csv.length, LEAST_CHARGE_BYTES);
+    if (marks.length > 0) {
+      if (terms.part() == null) {
+        throw new BadBatch("only a part of a load has marks");
+      }
+      Marks.check(marks, terms.part());
+    }
+    int charge = Math.max(csv.length + marks.length, LEAST_CHARGE_BYTES);
     if (!room.tryAcquire(charge)) {
       throw new Unavailable("too many batches are in progress; send this one again shortly");
     }
     try {
-      Batch batch = BatchParser.parse(members, key, csv, terms);
+      Batch batch = BatchParser.parse(members, key, csv, terms).withMarks(marks);
       Verdict known = withoutLog.apply(batch);
       Verdict verdict = known != null ? known : log.commit(batch.encode());
+      if (verdict.objection().equals(LoadsChanged.WHY)) {
+        throw new LoadsChanged();
+      }
       if (!verdict.objection().isEmpty()) {
         throw new BadBatch(verdict.objection());
       }

@@ -3,6 +3,7 @@ package org.crosscut.ledger;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
@@ -18,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * KeyTable = DatedKeys DigestTable           in a checkpoint; version 1 has only the first
- * value    = bodyDigest:u64 owned:varint mirrored:varint
+ * value    = bodyDigest:u64 owned:varint mirrored:varint [savedAt:varint]
  * </pre>
+ *
+ * <p>{@code savedAt} is there if the rows were saved before the key came.
  */
 final class KeyTable implements AutoCloseable {
   /** The promised week, and an hour for clocks that run fast. */
@@ -46,11 +49,15 @@ final class KeyTable implements AutoCloseable {
       return needed || !datedAreOld() ? old : null;
     }
     ByteReader in = new ByteReader(found.value());
-    return new Verdict(
-        in.readLong(), new Receipt(found.position(), in.readVarInt(), in.readVarInt(), true));
+    long bodyDigest = in.readLong();
+    int owned = in.readVarInt();
+    int mirrored = in.readVarInt();
+    long savedAt = in.remaining() > 0 ? in.readVarLong() : found.position();
+    return new Verdict(bodyDigest, new Receipt(savedAt, owned, mirrored, true));
   }
 
-  void add(byte[] keyDigest, Verdict verdict, Stamp stamp) throws IOException {
+  /** The key's week begins at {@code position}. */
+  void add(byte[] keyDigest, Verdict verdict, long position, Stamp stamp) throws IOException {
     if (stamp.isDateOnly()) {
       dated.add(keyDigest, verdict.replayed(), stamp.dateMillis());
       return;
@@ -58,7 +65,10 @@ final class KeyTable implements AutoCloseable {
     Receipt receipt = verdict.receipt();
     ByteWriter value = new ByteWriter().writeLong(verdict.bodyDigest());
     value.writeVarInt(receipt.owned()).writeVarInt(receipt.mirrored());
-    table.add(DigestRecord.of(keyDigest, receipt.position(), value.toArray()));
+    if (receipt.position() != position) {
+      value.writeVarLong(receipt.position());
+    }
+    table.add(DigestRecord.of(keyDigest, position, value.toArray()));
   }
 
   /** Whether the key saved a batch at that position, as far as that can still be told. */
@@ -85,11 +95,16 @@ final class KeyTable implements AutoCloseable {
     return ages.totalMillis() > KEPT_MILLIS;
   }
 
-  /** Null if there is no dated key at all. */
-  @Nullable List<String> datedAmong(List<String> keys) {
-    return dated.lastPosition() == 0
-        ? null
-        : keys.stream().filter(key -> dated.find(BatchParser.keyDigest(key)) != null).toList();
+  /** Those that have saved a batch; null if none has and there is no dated key at all. */
+  @Nullable List<String> usedAmong(List<String> keys) throws IOException {
+    List<String> used = new ArrayList<>();
+    for (String key : keys) {
+      byte[] digest = BatchParser.keyDigest(key);
+      if (dated.find(digest) != null || table.find(digest) != null) {
+        used.add(key);
+      }
+    }
+    return dated.lastPosition() == 0 && used.isEmpty() ? null : used;
   }
 
   long heapBytes() {

@@ -1,10 +1,12 @@
 package org.crosscut.ledger;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Unavailable;
@@ -70,7 +72,7 @@ public final class Ledger implements AutoCloseable {
     return reply.toArray();
   }
 
-  /** What {@link #apply} would answer, if the batch is saved already or its key is used. */
+  /** What {@link #apply} would answer, if the batch's key is used. */
   synchronized @Nullable Verdict find(Batch batch) {
     try {
       return state.find(batch, Origin.of(batch));
@@ -79,25 +81,42 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
-  /** What a sender should know, and which of its keys release 0.2 saved. */
+  /** What a sender should know, and which of its keys are used. */
   public synchronized Holdings holdings(List<String> keys) {
-    return new Holdings(provenance().currency(), provenance().loads(), state.oldKeys(keys));
+    try {
+      return state.holdings(keys);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**
    * Where a batch's transfers were seen before. It saves nothing, and does not hold up the log.
    *
+   * @param until loads with batches after this position are left out
    * @throws BadBatch if a row is wrong
    */
-  public Sightings search(byte[] csv) {
+  public Sightings search(byte[] csv, long until) {
     Batch batch = BatchParser.parse(members, "", csv, new Terms("", true, null));
+    return offTheLog(searched -> searched.search(batch, until));
+  }
+
+  /**
+   * Finds rows that were saved with {@link Marks}. It saves nothing, and does not hold up the log.
+   */
+  public Twins twins(Twins.Question question) {
+    LongSet sought = question.sought();
+    return offTheLog(searched -> searched.twins(sought, question.after()));
+  }
+
+  private <T> T offTheLog(Function<LedgerState, Supplier<T>> prepare) {
     LedgerState searched;
-    Supplier<Sightings> search;
+    Supplier<T> search;
     synchronized (this) {
       searched = state;
-      search = searched.search(batch);
+      search = prepare.apply(searched);
     }
-    Sightings seen = search.get();
+    T seen = search.get();
     synchronized (this) {
       if (searched != state) {
         throw new Unavailable("the ledger was restored meanwhile");

@@ -1,11 +1,13 @@
 package org.crosscut.ledger;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -18,25 +20,27 @@ import org.crosscut.ledger.store.Dictionary;
 import org.crosscut.ledger.store.HeapWatch;
 import org.crosscut.ledger.store.LongLog;
 import org.crosscut.ledger.store.PairStore;
+import org.crosscut.ledger.store.RowTable;
 import org.crosscut.ledger.store.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All that a {@link Ledger} holds, so that a restore can replace it in one step. A checkpoint is
- * the file {@code ledger.manifest}, version 4, beside the pages and segments that it names:
+ * the file {@code ledger.manifest}, version 5, beside the pages and segments that it names:
  *
  * <pre>
  * Manifest = Envelope(members:string totals:List Window accounts:Dictionary KeyTable Store
- *                     count:varint Cut{count} Ages spelledAsSent:varint Watermark LongLog)
+ *                     count:varint Cut{count} Ages spelledAsSent:varint Watermark LongLog RowTable)
  * </pre>
  *
  * <p>Version 1 ends before {@code Ages}, and version 2 before {@code Watermark}. Version 3 has a
- * second store in place of the {@link LoadedRows}, which is dropped.
+ * second store in place of the {@link LoadedRows}, which is dropped. Version 4 ends before {@code
+ * RowTable}.
  */
 final class LedgerState implements AutoCloseable {
   private static final String MANIFEST_FILE = "ledger.manifest";
   private static final String FORMAT = "crosscut.ledger";
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   /** A key takes several times the heap of a row. */
   private static final int ROWS_A_KEY = 8;
@@ -51,6 +55,7 @@ final class LedgerState implements AutoCloseable {
   private final KeyTable keys;
   private final PairStore pairs;
   private final LongLog loadedRows;
+  private final RowTable markedRows;
   private final RowLoader loader;
   private final Map<Long, Cut> cuts = new ConcurrentSkipListMap<>();
   private volatile List<PeerTotals> totals;
@@ -63,6 +68,7 @@ final class LedgerState implements AutoCloseable {
     keys = new KeyTable(scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY), ages, window);
     pairs = new PairStore(scratch, memtableRows);
     loadedRows = new LongLog(scratch, memtableRows);
+    markedRows = new RowTable(scratch, memtableRows);
     loader = new RowLoader(members.self(), accounts, pairs);
     totals = IntStream.range(0, members.names().size()).mapToObj(PeerTotals::zero).toList();
   }
@@ -80,46 +86,69 @@ final class LedgerState implements AutoCloseable {
   /** Saves the batch unless its key or its rows are known, or there is an objection. */
   Verdict apply(long position, Stamp stamp, Batch batch) throws IOException {
     Origin origin = Origin.of(batch);
-    Verdict earlier = find(batch, origin);
-    if (earlier != null) {
-      if (earlier.bodyDigest() == batch.bodyDigest()) {
-        provenance.addKnown(origin, earlier.receipt().position(), stamp.dateMillis());
+    Load.Part part = origin.part();
+    Marks marks = batch.marks().length == 0 ? null : Marks.decode(batch.marks());
+    Load holder = provenance.holder(origin);
+    if (part != null && holder == null && !provenance.admits(part, marks)) {
+      return Verdict.refusal(LoadsChanged.WHY);
+    }
+    Verdict verdict = find(batch, origin);
+    if (verdict == null && holder != null) {
+      Receipt again = new Receipt(holder.position(), batch.ownedRows(), batch.mirroredRows(), true);
+      verdict = new Verdict(batch.bodyDigest(), again);
+      if (batch.version() > 2) {
+        keys.add(batch.keyDigest(), verdict, position, stamp);
       }
-      return earlier;
     }
-    String objection = provenance.objection(origin);
-    if (!objection.isEmpty()) {
-      return Verdict.refusal(objection);
+    if (verdict == null) {
+      String objection = provenance.objection(origin);
+      if (!objection.isEmpty()) {
+        return Verdict.refusal(objection);
+      }
+      provenance.add(origin, position, stamp.dateMillis());
+      verdict = save(position, stamp, batch);
+      if (part != null) {
+        LoadedRows.add(
+            loadedRows, position, part.id(), new OwnedRows(batch.rows(), members.self()));
+      }
+    } else if (verdict.bodyDigest() == batch.bodyDigest()) {
+      if (batch.version() <= 2) {
+        provenance.addCurrency(origin);
+      }
+      long savedAt = marks == null ? verdict.receipt().position() : position;
+      provenance.addPart(origin, savedAt, stamp.dateMillis());
+    } else {
+      return verdict;
     }
-    provenance.add(origin, position, stamp.dateMillis());
-    Verdict verdict = save(position, stamp, batch);
-    if (origin.part() != null) {
-      LoadedRows.add(
-          loadedRows, position, origin.part().id(), new OwnedRows(batch.rows(), members.self()));
+    if (part != null && marks != null && holder == null) {
+      provenance.mark(part, marks);
+      markedRows.add(marks.rows(), marks.width(), position);
     }
     return verdict;
   }
 
-  /** What is saved under the batch's key, or as its rows of a load. */
+  /** What is saved under the batch's key. */
   @Nullable Verdict find(Batch batch, Origin origin) throws IOException {
-    Verdict earlier = keys.find(batch.keyDigest(), origin.part() != null);
-    Load holder = provenance.holder(origin);
-    if (earlier != null || holder == null) {
-      return earlier;
-    }
-    Receipt again = new Receipt(holder.position(), batch.ownedRows(), batch.mirroredRows(), true);
-    return new Verdict(batch.bodyDigest(), again);
+    return keys.find(batch.keyDigest(), origin.part() != null);
   }
 
-  @Nullable List<String> oldKeys(List<String> asked) {
-    return keys.datedAmong(asked);
+  Holdings holdings(List<String> asked) throws IOException {
+    return new Holdings(provenance.currency(), provenance.loads(), keys.usedAmong(asked));
   }
 
-  /** A search for the batch's rows among all that are saved by now, for any thread to run. */
-  Supplier<Sightings> search(Batch batch) {
-    List<Load> loads = provenance.loads();
+  /** A search among the rows with marks that are saved by now, for any thread to run. */
+  Supplier<Twins> twins(LongSet digests, long after) {
+    RowTable.Reading reading = markedRows.reading(digests, after);
+    NavigableMap<Long, String> loads = provenance.markedByPosition();
+    return () -> Twins.find(reading, loads);
+  }
+
+  /** The same, for the batch's rows in the loads that had ended by a position. */
+  Supplier<Sightings> search(Batch batch, long until) {
+    List<Load> loads =
+        provenance.loads().stream().filter(load -> load.position() <= until).toList();
     Accounts old = new Accounts(spellings, keys.hasDatedTransfers() ? spellings.covered() : 0);
-    Consumer<LongConsumer> loaded = loadedRows.reading();
+    Consumer<LongConsumer> loaded = loadedRows.reading(until);
     pairs.compact();
     return () -> {
       OldPairs sums = OldPairs.find(pairs, old, new OwnedRows(batch.rows(), members.self()));
@@ -153,7 +182,7 @@ final class LedgerState implements AutoCloseable {
     totals = List.copyOf(sums);
     Receipt receipt = new Receipt(position, batch.ownedRows(), batch.mirroredRows(), false);
     Verdict verdict = new Verdict(batch.bodyDigest(), receipt);
-    keys.add(batch.keyDigest(), verdict, stamp);
+    keys.add(batch.keyDigest(), verdict, position, stamp);
     watermark = watermark.after(batch, position, stamp);
     measureHeap();
     return verdict;
@@ -166,7 +195,7 @@ final class LedgerState implements AutoCloseable {
     Window.View view = window.cut(round, position, stamp, windowDays);
     pairs.keepEpochs(window.epochIds());
     loadedRows.forgetBefore(window.erasedBefore());
-    provenance.forgetBefore(window.erasedBefore());
+    markedRows.forgetUpTo(provenance.forgetBefore(window.erasedBefore()));
     pairs.pin(round, view.start());
     Cut.Header header =
         new Cut.Header(round, position, view.start(), view.transfers(), view.amount(), totals);
@@ -227,6 +256,7 @@ final class LedgerState implements AutoCloseable {
     ages.write(manifest);
     manifest.writeVarInt(spellings.covered());
     loadedRows.checkpoint(folder, watermark.write(manifest));
+    markedRows.checkpoint(folder, manifest);
     provenance.checkpoint(folder);
     Files.write(folder.resolve(MANIFEST_FILE), Envelope.seal(FORMAT, VERSION, manifest.toArray()));
   }
@@ -269,6 +299,9 @@ final class LedgerState implements AutoCloseable {
     } else if (version > 3) {
       loadedRows.restore(folder, manifest);
     }
+    if (version > 4) {
+      markedRows.restore(folder, manifest);
+    }
     manifest.expectEnd();
     measureHeap();
   }
@@ -277,6 +310,7 @@ final class LedgerState implements AutoCloseable {
   public void close() {
     pairs.close();
     loadedRows.forgetBefore(Long.MAX_VALUE);
+    markedRows.forgetUpTo(Long.MAX_VALUE);
     keys.close();
   }
 

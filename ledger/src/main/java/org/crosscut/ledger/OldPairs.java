@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.crosscut.ledger.store.PairStore;
 
@@ -16,35 +15,50 @@ import org.crosscut.ledger.store.PairStore;
  * @param among see {@link Sightings#oldAmong}
  */
 record OldPairs(List<Integer> alone, List<Integer> among) {
-  private record Sought(int row, int payer, int payee, BigDecimal amount) {}
+  private record Pair(int payer, int payee) {}
+
+  private record Sought(int row, BigDecimal amount) {}
 
   /** {@code accounts} are those that the release knew. */
   static OldPairs find(PairStore pairs, Accounts accounts, OwnedRows rows) {
-    Map<Integer, List<Sought>> byShard = new HashMap<>();
+    Map<Pair, List<Sought>> byPair = new HashMap<>();
     for (int row = 0; accounts.size() > 0 && rows.next(); row++) {
-      Sought sought = new Sought(row, rows.payer(accounts), rows.payee(accounts), rows.amount());
-      if (sought.payer >= 0 && sought.payee >= 0 && sought.amount.signum() > 0) {
-        byShard.computeIfAbsent(sought.payer % Snapshot.SHARDS, _ -> new ArrayList<>()).add(sought);
+      Pair pair = new Pair(rows.payer(accounts), rows.payee(accounts));
+      if (pair.payer >= 0 && pair.payee >= 0) {
+        byPair.computeIfAbsent(pair, _ -> new ArrayList<>()).add(new Sought(row, rows.amount()));
       }
     }
     OldPairs found = new OldPairs(new ArrayList<>(), new ArrayList<>());
-    byShard.forEach((shard, sought) -> {
-      Set<Integer> payers = sought.stream().map(Sought::payer).collect(Collectors.toSet());
-      for (Shards.Total total :
-          Shards.paidBy(Shards.encode(shard, pairs.runs(shard)), payers::contains)) {
-        sought.forEach(row -> found.compare(row, total));
-      }
-    });
+    byPair.keySet().stream()
+        .map(Pair::payer)
+        .collect(Collectors.groupingBy(payer -> payer % Snapshot.SHARDS, Collectors.toSet()))
+        .forEach((shard, payers) -> {
+          for (Shards.Total total :
+              Shards.paidBy(Shards.encode(shard, pairs.runs(shard)), payers::contains)) {
+            found.compare(
+                byPair.getOrDefault(new Pair(total.account(), total.other()), List.of()),
+                total.sum());
+          }
+        });
     return found;
   }
 
-  private void compare(Sought sought, Shards.Total total) {
-    if (total.account() == sought.payer && total.other() == sought.payee) {
-      int order = total.sum().amount().compareTo(sought.amount);
-      if (total.sum().transfers() == 1 && order == 0) {
-        alone.add(sought.row);
-      } else if (total.sum().transfers() > 1 && order > 0) {
-        among.add(sought.row);
+  private void compare(List<Sought> rows, Ring.Sum saved) {
+    long count = saved.transfers();
+    BigDecimal sum = BigDecimal.ZERO;
+    for (int end = 0; end < rows.size(); end++) {
+      int start = (int) Math.max(-1, end - count);
+      sum =
+          sum.add(rows.get(end).amount)
+              .subtract(start < 0 ? BigDecimal.ZERO : rows.get(start).amount);
+      if (end + 1 >= count && sum.compareTo(saved.amount()) == 0) {
+        rows.subList(start + 1, end + 1).forEach(row -> alone.add(row.row));
+        return;
+      }
+    }
+    for (Sought row : rows) {
+      if (count > 1 && row.amount.signum() > 0 && saved.amount().compareTo(row.amount) > 0) {
+        among.add(row.row);
       }
     }
   }

@@ -7,7 +7,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
@@ -17,11 +22,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a ledger knows about its rows beside their sums: their one currency, the {@link Load}s that
  * they came in, and their {@link Payees}. The log's apply thread changes it, and any may read it.
- * In a checkpoint it is the file {@code ledger.provenance}, version 1, which releases before 0.3
- * lack:
+ * In a checkpoint it is the file {@code ledger.provenance}, version 2, which releases before 0.3
+ * lack. Version 1 ends before {@code Marked}.
  *
  * <pre>
- * File = Envelope(currency:string count:varint (bank:varint Payees){count} count:varint Load{count})
+ * File = Envelope(currency:string count:varint (bank:varint Payees){count} count:varint Load{count}
+ *                 count:varint Marked{count})
+ * Marked = id:string reliesOn:varint
  * Load = id:string note:string beganMillis:zigzag position:varint
  *        count:varint (first:varint last:varint){count}
  * </pre>
@@ -29,11 +36,16 @@ import org.jspecify.annotations.Nullable;
 public final class Provenance {
   private static final String FILE = "ledger.provenance";
   private static final String FORMAT = "crosscut.provenance";
-  private static final int VERSION = 1;
-  private static final int HEAP_BYTES_A_LOAD = 1500;
+  private static final int VERSION = 2;
+  private static final int HEAP_BYTES_A_LOAD = 400;
 
   private final Map<Integer, Payees> payees = new TreeMap<>();
   private final Map<String, Load> loads = new LinkedHashMap<>();
+
+  /** The loads with {@link Marks}, oldest first, and what each relies on. They never interleave. */
+  private final SequencedMap<String, Long> marked = new LinkedHashMap<>();
+
+  private long noteChars;
   private String currency = "";
 
   Provenance() {}
@@ -52,7 +64,7 @@ public final class Provenance {
   }
 
   synchronized long heapBytes() {
-    return (long) HEAP_BYTES_A_LOAD * loads.size();
+    return (long) HEAP_BYTES_A_LOAD * loads.size() + noteChars;
   }
 
   /** The load that has all of this batch's rows already, if there is one. */
@@ -77,26 +89,90 @@ public final class Provenance {
         : "another sender has just saved some of these rows of the load";
   }
 
+  /** Changes with each batch that is saved with {@link Marks}. */
+  synchronized String basis() {
+    return marked.isEmpty()
+        ? ""
+        : marked.lastEntry().getKey() + "@" + positionOf(marked.lastEntry().getKey());
+  }
+
+  /** Whether a load may take more rows. One with marks ends for good when another begins. */
+  synchronized boolean admits(Load.Part part, @Nullable Marks marks) {
+    if (marks == null) {
+      return !marked.containsKey(part.id());
+    }
+    return loads.containsKey(part.id())
+        ? !marked.isEmpty() && marked.lastEntry().getKey().equals(part.id())
+        : marks.basis().equals(basis());
+  }
+
+  /** The ids of the loads with marks, by the position of their last batch. */
+  synchronized NavigableMap<Long, String> markedByPosition() {
+    NavigableMap<Long, String> ids = new TreeMap<>();
+    marked.keySet().forEach(id -> ids.put(positionOf(id), id));
+    return ids;
+  }
+
   /** Counts a batch in that is being saved. */
   synchronized void add(Origin origin, long position, long timeMillis) {
     origin.payees().forEach((bank, more) -> payees.merge(bank, more, Payees::plus));
-    addKnown(origin, position, timeMillis);
+    addCurrency(origin);
+    addPart(origin, position, timeMillis);
   }
 
-  /** Learns from a batch whose rows are saved: perhaps long ago, and with none of this said. */
-  synchronized void addKnown(Origin origin, long position, long timeMillis) {
+  synchronized void addCurrency(Origin origin) {
     currency = currency.isEmpty() ? origin.currency() : currency;
+  }
+
+  /** Learns that a batch's rows, which may have been saved long ago, are part of a load. */
+  synchronized void addPart(Origin origin, long position, long timeMillis) {
     Load.Part part = origin.part();
     if (part != null && holder(origin) == null) {
+      noteChars += loads.containsKey(part.id()) ? 0 : part.note().length();
       Load load =
           loads.getOrDefault(part.id(), new Load(part.id(), part.note(), timeMillis, 0, List.of()));
       loads.put(part.id(), load.with(part.rows(), Math.max(position, load.position())));
     }
   }
 
-  /** Forgets the loads whose transfers are all before this position. */
-  synchronized void forgetBefore(long position) {
-    loads.values().removeIf(load -> load.position() < position);
+  /** Says that a load which has been added has marks. */
+  synchronized void mark(Load.Part part, Marks marks) {
+    marked.putIfAbsent(part.id(), marks.reliesOn());
+  }
+
+  /**
+   * Forgets the loads whose transfers are all before this position, unless a later one relies on
+   * them: an export that still lists their rows must not bring those back.
+   *
+   * @return the position up to which no marks are needed
+   */
+  synchronized long forgetBefore(long position) {
+    Set<Long> reliedOn =
+        marked.entrySet().stream()
+            .filter(load -> load.getValue() > 0 && positionOf(load.getKey()) >= position)
+            .map(Map.Entry::getValue)
+            .collect(Collectors.toSet());
+    long horizon = reliedOn.stream().reduce(position, Math::min);
+    long needless = 0;
+    while (!marked.isEmpty() && positionOf(marked.firstEntry().getKey()) < horizon) {
+      needless = positionOf(marked.pollFirstEntry().getKey());
+    }
+    loads
+        .values()
+        .removeIf(load ->
+            load.position() < position
+                && !marked.containsKey(load.id())
+                && !reliedOn.contains(load.position()));
+    measureNotes();
+    return needless;
+  }
+
+  private long positionOf(String id) {
+    return Objects.requireNonNull(loads.get(id)).position();
+  }
+
+  private void measureNotes() {
+    noteChars = loads.values().stream().mapToLong(load -> load.note().length()).sum();
   }
 
   synchronized void checkpoint(Path folder) throws IOException {
@@ -108,12 +184,16 @@ public final class Provenance {
       out.writeVarLong(load.position()).writeVarInt(load.saved().size());
       load.saved().forEach(rows -> out.writeVarLong(rows.first()).writeVarLong(rows.last()));
     }
+    out.writeVarInt(marked.size());
+    marked.forEach((id, reliesOn) -> out.writeString(id).writeVarLong(reliesOn));
     Files.write(folder.resolve(FILE), Envelope.seal(FORMAT, VERSION, out.toArray()));
   }
 
   /** Fills a new one from a checkpoint that has the file. */
   synchronized void restore(Path folder) throws IOException {
-    ByteReader in = Envelope.read(FORMAT, VERSION, Files.readAllBytes(folder.resolve(FILE)));
+    byte[] sealed = Files.readAllBytes(folder.resolve(FILE));
+    int version = Math.clamp(Envelope.version(sealed), 1, VERSION);
+    ByteReader in = Envelope.read(FORMAT, version, sealed);
     currency = in.readString();
     for (int left = in.readVarInt(); left > 0; left--) {
       payees.put(in.readVarInt(), Payees.read(in));
@@ -124,7 +204,11 @@ public final class Provenance {
           id,
           new Load(id, in.readString(), in.readSignedVarLong(), in.readVarLong(), readRows(in)));
     }
+    for (int left = version == 1 ? 0 : in.readVarInt(); left > 0; left--) {
+      marked.put(in.readString(), in.readVarLong());
+    }
     in.expectEnd();
+    measureNotes();
   }
 
   private static List<Rows> readRows(ByteReader in) {

@@ -10,7 +10,8 @@ import java.util.Map;
  * <p>Release 0.2 kept only each pair's sum, so of its transfers there is only a guess.
  *
  * @param byLoad for the id of each {@link Load} that saved equal transfers, which those are
- * @param oldAlone those between accounts from release 0.2 that equal their pair's only payment
+ * @param oldAlone those between accounts from release 0.2 that, alone or with their pair's next
+ *     rows, make up that pair's whole count and sum
  * @param oldAmong those between such accounts that may be one of their pair's several payments
  */
 public record Sightings(

@@ -17,8 +17,11 @@
  * {@code Spellings} joins new rows to IBANs that were stored in another spelling. The {@link
  * org.crosscut.ledger.Watermark} tells this history from an older copy's.
  *
- * <p><b>Before a load.</b> A sender asks for {@link org.crosscut.ledger.Sightings} of some of its
- * {@code OwnedRows}, which come from {@code LoadedRows} and {@code OldPairs}.
+ * <p><b>Before a load.</b> A sender asks for the {@link org.crosscut.ledger.Twins} of its rows,
+ * among those saved with {@link org.crosscut.ledger.Marks}, and hears {@link
+ * org.crosscut.ledger.LoadsChanged} if another load comes between. For rows without marks it asks
+ * for {@link org.crosscut.ledger.Sightings} of its {@code OwnedRows}, which come from {@code
+ * LoadedRows} and {@code OldPairs}.
  *
  * <p><b>In a round.</b> A {@link org.crosscut.ledger.Snapshot} is the ledger at one cut: {@link
  * org.crosscut.ledger.Accounts}, which a worker reads by {@link org.crosscut.ledger.NamePage}, and

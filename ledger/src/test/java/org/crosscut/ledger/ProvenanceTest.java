@@ -143,8 +143,58 @@ class ProvenanceTest {
             "a,x,b,once,1.0", "a,x,b,once,0.5", "a,x,b,twice,1", "a,x,b,twice,2", "a,x,b,new,1"));
   }
 
+  @Test
+  void transfersOfTheLastReleaseShowWhenTheyMakeUpTheirPairsSum() {
+    applyAsFirstVersion("x", "y");
+    applyAsFirstVersion("x", "y");
+    assertEquals(
+        new Sightings(Map.of(), List.of(1, 2), List.of()),
+        search("a,x,b,y,7", "a,x,b,y,1", "a,x,b,y,1", "a,x,b,y,1.5"));
+  }
+
+  @Test
+  void theKeyOfRowsThatALoadHasIsKeptForItsOwnWeek() throws IOException {
+    long position = submit("first", part(1, 1), "a,x,a,y,1").position();
+    passDays(12, 0);
+    Receipt reply = submit("second", part(1, 1), "a,x,a,y,1");
+    assertEquals(position, reply.position());
+    submit("rest", part(2, 2), "a,x,a,y,2");
+    passDays(6, 0);
+    bank.restart();
+    assertEquals(reply, submit("second", part(1, 1), "a,x,a,y,1"));
+    assertThrows(KeyConflict.class, () -> bank.submit("second", "a,x,a,z,1"));
+  }
+
+  @Test
+  void aReplayFixesNoCurrency() {
+    submit("key", part(1, 1), "a,x,a,y,1");
+    Terms yen = new Terms("JPY", false, part(1, 1).part());
+    assertTrue(submit("key", yen, "a,x,a,y,1").replayed());
+    assertTrue(submit("other key", yen, "a,x,a,y,1").replayed());
+    assertEquals("", bank.ledger.provenance().currency());
+  }
+
+  /** That release stored no such key, and acknowledged the other body. */
+  @Test
+  void entriesOfTheThirdReleaseReplayAsTheyDidThere() {
+    applyAsSecondVersion("first", part(1, 1), "a,x,a,y,1");
+    applyAsSecondVersion("second", new Terms("JPY", false, part(1, 1).part()), "a,x,a,y,1");
+    applyAsSecondVersion("second", Terms.NONE, "a,x,a,z,1");
+    assertEquals(2, bank.ledger.ownedRows());
+    assertEquals("JPY", bank.ledger.provenance().currency());
+  }
+
+  private void applyAsSecondVersion(String key, Terms terms, String row) {
+    byte[] csv = (Replica.HEADER + row).getBytes(UTF_8);
+    byte[] batch = BatchParser.parse(new Members(Replica.BANKS, 0), key, csv, terms).encode();
+    ByteWriter entry = bank.ledger.stamp().write(new ByteWriter());
+    entry.writeRaw(batch, 0, batch.length - 1);
+    bank.ledger.apply(++bank.position, Envelope.seal("crosscut.transfers", 2, entry.toArray()));
+  }
+
   private Sightings search(String... rows) {
-    return bank.ledger.search((Replica.HEADER + String.join("\n", rows)).getBytes(UTF_8));
+    return bank.ledger.search(
+        (Replica.HEADER + String.join("\n", rows)).getBytes(UTF_8), Long.MAX_VALUE);
   }
 
   @Test
@@ -155,7 +205,7 @@ class ProvenanceTest {
     full.replayFrom(bank.ledger, () -> true);
     byte[] csv = (Replica.HEADER + "a,x,a,y,1").getBytes(UTF_8);
     assertEquals(new Receipt(position, 1, 0, true), full.submit("key", csv));
-    assertTrue(full.submit("other key", csv, part(1, 1)).replayed());
+    assertThrows(Unavailable.class, () -> full.submit("other key", csv, part(1, 1)));
     assertThrows(KeyConflict.class, () -> full.submit("key", Replica.HEADER.getBytes(UTF_8)));
     assertThrows(Unavailable.class, () -> full.submit("new key", csv));
   }

@@ -35,7 +35,7 @@ final class TransferRoutes {
         Api.INGEST,
         request -> {
           voter.log().awaitCurrent();
-          answer(request, () -> ledger.search(body(request)));
+          answer(request, () -> ledger.search(body(request), Long.MAX_VALUE));
         });
   }
 

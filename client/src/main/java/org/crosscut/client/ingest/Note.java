@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.FormatException;
 import org.crosscut.client.ingest.Fingerprint.Sums;
 import org.crosscut.ledger.Load;
 
@@ -37,6 +38,14 @@ record Note(KnownFile file, long bankRows, Load.Rows own) {
     if (!first && !load.note().startsWith(PREFIX)) {
       return Optional.empty();
     }
+    try {
+      return Optional.of(read(load, first));
+    } catch (FormatException | IllegalArgumentException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static Note read(Load load, boolean first) {
     var in = new ByteReader(Base64.getUrlDecoder().decode(load.note().substring(PREFIX.length())));
     KnownFile file =
         new KnownFile(
@@ -51,8 +60,7 @@ record Note(KnownFile file, long bankRows, Load.Rows own) {
             in.readLong(),
             new Exporter(in.readLong(), in.readBoolean(), readLongs(in)),
             first ? Days.UNKNOWN : new Days(readLongs(in)));
-    return Optional.of(
-        new Note(file, in.readVarLong(), new Load.Rows(in.readVarLong(), in.readVarLong())));
+    return new Note(file, in.readVarLong(), new Load.Rows(in.readVarLong(), in.readVarLong()));
   }
 
   /** A load with nothing saved yet. Its id does not depend on the file's path or spelling. */

@@ -58,11 +58,13 @@ public final class LongLog {
   }
 
   /**
-   * A reading of all that is added by now, for any thread. It may skip what is forgotten meanwhile.
+   * A reading of at least all that was added up to a position, for any thread. It may skip what is
+   * forgotten meanwhile.
    */
-  public Consumer<LongConsumer> reading() {
-    List<Saved> older = List.copyOf(files);
-    byte[] last = newest.toArray();
+  public Consumer<LongConsumer> reading(long until) {
+    int needed = (int) files.stream().filter(saved -> saved.lastPosition <= until).count() + 1;
+    List<Saved> older = files.stream().limit(needed).toList();
+    byte[] last = needed > files.size() ? newest.toArray() : new byte[0];
     return visitor -> {
       for (Saved saved : older) {
         try {

@@ -13,7 +13,8 @@
  * <p>{@link org.crosscut.ledger.store.DigestTable} finds a {@link
  * org.crosscut.ledger.store.DigestRecord} among billions, in {@code DigestFile}s. Each of the two
  * stores has a {@code Tidier} to merge its files. A {@link org.crosscut.ledger.store.LongLog} is
- * only appended to, and read whole.
+ * only appended to, and read whole. A {@link org.crosscut.ledger.store.RowTable} is read a block of
+ * digests at a time.
  *
  * <p>A reader that keeps runs knows each by its {@link org.crosscut.ledger.store.SegmentRun}.
  *
