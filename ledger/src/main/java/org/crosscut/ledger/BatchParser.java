@@ -21,6 +21,7 @@ import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Misread.Doubt;
 import org.crosscut.ledger.rows.OtherColumns;
 import org.crosscut.ledger.rows.RowShape;
+import org.crosscut.ledger.rows.WrittenAmount;
 import org.crosscut.ledger.store.Decimal;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,8 @@ final class BatchParser {
       case PLACEHOLDER, DAMAGED_ID -> ". If it is a real id, send the header Literal-Ids: true";
       case CURRENCY_COLUMN -> ". Call the right one currency";
       case CURRENCIES -> ". Convert all to one currency, and name that in a column called currency";
+      case NO_CURRENCY, ENCODING -> ". Write one such as EUR, or leave it out";
+      case SIGN -> ". Give only reversals a minus, and leave that column out";
       case CREDIT -> ". Put the payer in from_account, and leave that column out";
     };
   }
@@ -109,19 +112,30 @@ final class BatchParser {
     }
     currencies.see(terms.currency(), row.line());
     List<String> header = IntStream.range(0, row.fields()).mapToObj(row::text).toList();
+    refuseIfOneLine(header);
     int[] unused = readHeader(header);
     currencyField = Currencies.column(header, unused, row.line());
     RowShape shape =
         new RowShape(
-            ',', header.size(), fieldOf[AMOUNT], fieldOf[FROM_ACCOUNT], fieldOf[TO_ACCOUNT]);
+            ',',
+            header.size(),
+            fieldOf[AMOUNT],
+            new int[] {fieldOf[FROM_ACCOUNT], fieldOf[TO_ACCOUNT]},
+            new int[] {fieldOf[FROM_BANK], fieldOf[TO_BANK]});
     OtherColumns others =
         new OtherColumns(
-            header, currencyField == Currencies.NO_COLUMN ? unused : new int[0], unused);
+            header,
+            currencyField == Currencies.NO_COLUMN ? unused : new int[0],
+            unused,
+            OtherColumns.Told.NOTHING);
+    boolean lineEnds = true;
     while (nextRow()) {
       shape.check(row);
       readTransfer();
-      others.see(row);
+      others.see(row, amount.signum());
+      lineEnds = row.hasLineEnd();
     }
+    shape.finish(lineEnds);
     others.finish(currencies);
   }
 
@@ -136,6 +150,17 @@ final class BatchParser {
       }
     }
     return false;
+  }
+
+  /** Without their line ends, rows would pass for further columns of an empty batch. */
+  private void refuseIfOneLine(List<String> header) {
+    if (!row.hasLineEnd()
+        && header.stream()
+            .anyMatch(name -> members.names().contains(name) || WrittenAmount.isAmount(name))) {
+      throw row.bad(
+          "the header and the rows are all on one line. With curl, use --data-binary, since -d"
+              + " drops line ends");
+    }
   }
 
   /** Finds the five columns, and returns the other fields. */

@@ -76,7 +76,7 @@ final class CsvScanner implements Row {
         at = end(fields - 1);
       }
     } while (byteAt(at++) == ',');
-    if (byteAt(at - 1) == '\r' && byteAt(at) == '\n') {
+    if (at < bytes.length && bytes[at - 1] == '\r' && bytes[at] == '\n') {
       at++;
     }
     return true;
@@ -146,6 +146,11 @@ final class CsvScanner implements Row {
   @Override
   public boolean spansLines() {
     return nextLine > line + 1;
+  }
+
+  /** False if the text just stops in this row. */
+  boolean hasLineEnd() {
+    return at <= bytes.length;
   }
 
   @Override

@@ -31,7 +31,7 @@ class BatchParserTest {
         "\uFEFF" + HEADER + "a,007,b,Zoë,1.50\nc,x,a,y,2",
         "\uFEFF\"from_bank\",from_account,to_bank,to_account,amount\r\na,007,b,Zoë,1.50\r\nc,x,a,y,2\r\n",
         "\n" + HEADER + "\n\"a\",\"007\",b,\"Zoë\",\" 1.50\"\n,,,,\n  \nc,x,a,y,+2,\n\n",
-        "Amount,note, TO_BANK,To_Account,from_bank,from_account,more\n1.50,\"two\nlines, quoted\",b,Zoë,a,007,\n2,,a,y,c,x"
+        "Amount,note, TO_BANK,To_Account,from_bank,from_account,more\n1.50,\"two\nlines, quoted\",b,Zoë,a,007,\n2,,a,y,c,x\n"
       })
   void untidyCsvGivesTheSameRows(String csv) {
     Batch clean = parse(HEADER + "a,007,b,Zoë,1.50\nc,x,a,y,2\n");
@@ -80,6 +80,22 @@ class BatchParserTest {
       strings = {"", "a,x,a,y,1\n", "from_bank,from_account,to_bank,to_account,amount,Amount\n"})
   void aBadHeaderIsRefused(String csv) {
     assertEquals(1, assertThrows(BadBatch.class, () -> parse(csv)).line());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",note"})
+  void rowsThatHaveLostTheirLineEndsAreNoEmptyBatch(String column) {
+    String header = HEADER.strip() + column;
+    assertEquals(0, parse(header).ownedRows());
+    BadBatch bad = assertThrows(BadBatch.class, () -> parse(header + "a,x,b,y,5,rent"));
+    assertTrue(String.valueOf(bad.getMessage()).contains("--data-binary"), bad.getMessage());
+  }
+
+  @Test
+  void theCurrencyThatASenderNamesMustBeOne() {
+    byte[] csv = (HEADER + "a,x,a,y,1\n").getBytes(UTF_8);
+    Terms terms = new Terms("NL91ABNA0417164300", false, null);
+    assertThrows(BadBatch.class, () -> BatchParser.parse(MEMBERS, "k", csv, terms));
   }
 
   @Test

@@ -134,6 +134,16 @@ public final class InputFile {
     return read(bank -> members.getOrDefault(bank, RowReader.OUTSIDER), sink);
   }
 
+  /** Whether a column of it is known to mark debits and credits. */
+  boolean marksCredits() {
+    try (Table table = Table.open(path, options, holderName != null)) {
+      return table.layout().field(Column.DIRECTION) != Layout.ABSENT;
+    } catch (BadInput | IOException | UncheckedIOException _) {
+      // Reading it will say what is wrong.
+      return true;
+    }
+  }
+
   /** The file as release 0.2 read it, if that gave other ids: unmarked bytes were hexadecimal. */
   public Optional<InputFile> asRelease02() {
     try (Table table = Table.open(path, options, holderName != null)) {

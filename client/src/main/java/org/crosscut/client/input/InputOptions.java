@@ -46,6 +46,8 @@ public record InputOptions(
   public enum Credits {
     /** Money that went from {@code to_account} to {@code from_account}. */
     INCOMING,
+    /** The same, in a statement that also writes each debit with a minus. */
+    SIGNED,
     /** The reversal of a payment from {@code from_account} to {@code to_account}. */
     REVERSALS,
     /** A payment like any other: the columns already say who paid. */
@@ -62,6 +64,11 @@ public record InputOptions(
     PLACEHOLDERS,
     /** A row marked as a credit, as where the file has each transfer's debit too. */
     CREDITS
+  }
+
+  /** Whether the user has asked for something to be done with the rows that are credits. */
+  boolean actsOnCredits() {
+    return skip.contains(Skip.CREDITS) || (credits != null && credits != Credits.PAYMENTS);
   }
 
   /** Whether a {@linkplain PlainLines plain} file's lines mean just what they say. */

@@ -24,13 +24,22 @@ final class Layout {
   private static final int MAX_SHOWN_COLUMNS = 20;
 
   private final List<String> header;
+  private final int width;
   private final int[] fields = new int[Column.values().length];
 
   /**
    * @param hasHolder whether the file is one bank's own, and so may leave out that bank's name
    */
   Layout(List<String> header, InputOptions options, boolean hasHolder) {
+    this(header, header.size(), options, hasHolder);
+  }
+
+  /**
+   * @param width how many of the names are columns; the rest are parts of nested ones
+   */
+  Layout(List<String> header, int width, InputOptions options, boolean hasHolder) {
     this.header = header;
+    this.width = width;
     for (Column column : Column.values()) {
       boolean byName = column != Column.DIRECTION || options.columns().containsKey(column);
       fields[column.ordinal()] = byName ? find(column, options) : ABSENT;
@@ -44,12 +53,26 @@ final class Layout {
     if (!missing.isEmpty()) {
       throw new BadInput(describeMissing(missing, options, hasHolder));
     }
+    refuseSharedFields();
     if (field(Column.CURRENCY) == ABSENT && !options.columns().containsKey(Column.CURRENCY)) {
-      fields[Column.CURRENCY.ordinal()] = Currencies.column(header, otherFields(), 1);
+      fields[Column.CURRENCY.ordinal()] = Currencies.column(header, watchedFields(), 1);
     }
     int[] directions = unusedNamed(Direction::isColumn);
     if (!options.columns().containsKey(Column.DIRECTION)) {
       fields[Column.DIRECTION.ordinal()] = directions.length == 1 ? directions[0] : ABSENT;
+    }
+  }
+
+  /** As with --columns to_account=from_account, unless the other is given its name too. */
+  private void refuseSharedFields() {
+    for (Column first : EnumSet.of(Column.FROM_ACCOUNT, Column.TO_ACCOUNT, Column.AMOUNT)) {
+      for (Column second : EnumSet.complementOf(EnumSet.of(first))) {
+        if (field(first) == field(second)) {
+          throw new BadInput(
+              "column %s would be both %s and %s. Say which is which with --columns."
+                  .formatted(Misread.show(header.get(field(first))), first, second));
+        }
+      }
     }
   }
 
@@ -77,6 +100,11 @@ final class Layout {
 
   /** The fields that are no part of a transfer or its currency. */
   int[] otherFields() {
+    return IntStream.of(watchedFields()).filter(field -> field < width).toArray();
+  }
+
+  /** The same, with the parts of nested columns. */
+  int[] watchedFields() {
     return IntStream.range(0, header.size())
         .filter(field -> !uses(field) || field == field(Column.DIRECTION))
         .toArray();
@@ -87,8 +115,10 @@ final class Layout {
         separator,
         header.size(),
         field(Column.AMOUNT),
-        field(Column.FROM_ACCOUNT),
-        field(Column.TO_ACCOUNT));
+        new int[] {field(Column.FROM_ACCOUNT), field(Column.TO_ACCOUNT)},
+        IntStream.of(field(Column.FROM_BANK), field(Column.TO_BANK))
+            .filter(field -> field != ABSENT)
+            .toArray());
   }
 
   private int find(Column column, InputOptions options) {

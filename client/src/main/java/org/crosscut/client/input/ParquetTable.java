@@ -7,10 +7,10 @@ import blue.strategic.parquet.ParquetReader;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -22,45 +22,57 @@ import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.DummyRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import org.apache.parquet.schema.Type;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.ledger.rows.Misread;
 import org.jspecify.annotations.Nullable;
 
-/** A Parquet file, with its pages' checksums verified. Nested columns read as empty. */
+/**
+ * A Parquet file, with its pages' checksums verified. A nested column reads as empty, and each
+ * single value inside it as a further column, with a name such as {@code money.currency}.
+ */
 final class ParquetTable implements Table {
   private final Path file;
   private final ParquetFileReader reader;
   private final MessageType schema;
   private final Layout layout;
-  private final int[] flatFields;
+  private final List<Leaf> leaves = new ArrayList<>();
+  private final List<String> names = new ArrayList<>();
   private boolean unmarkedAsHex;
   private List<ColumnReader> columns = List.of();
   private long leftInGroup;
   private long row;
+
+  /** A column that has at most one value in a row, and the field that shows it. */
+  private record Leaf(int field, ColumnDescriptor column) {}
 
   private ParquetTable(
       Path file, ParquetFileReader reader, InputOptions options, boolean hasHolder) {
     this.file = file;
     this.reader = reader;
     schema = reader.getFileMetaData().getSchema();
-    layout =
-        new Layout(schema.getFields().stream().map(Type::getName).toList(), options, hasHolder);
-    for (Column column : Column.values()) {
-      if (layout.field(column) != Layout.ABSENT) {
-        checkType(column, schema.getType(layout.field(column)));
+    schema.getFields().forEach(field -> names.add(field.getName()));
+    for (ColumnDescriptor column : schema.getColumns()) {
+      String[] path = column.getPath();
+      if (column.getMaxRepetitionLevel() == 0) {
+        leaves.add(
+            new Leaf(path.length == 1 ? schema.getFieldIndex(path[0]) : names.size(), column));
+        if (path.length > 1) {
+          names.add(String.join(".", path));
+        }
       }
     }
-    flatFields =
-        IntStream.range(0, schema.getFieldCount())
-            .filter(field -> isFlat(schema.getType(field)))
-            .toArray();
-    reader.setRequestedSchema(
-        new MessageType("flat", IntStream.of(flatFields).mapToObj(schema::getType).toList()));
+    layout = new Layout(names, schema.getFieldCount(), options, hasHolder);
+    for (Column column : Column.values()) {
+      if (layout.field(column) != Layout.ABSENT) {
+        checkType(column, options);
+      }
+    }
+    reader.setRequestedSchema(leaves.stream().map(Leaf::column).toList());
   }
 
   static ParquetTable open(Path file, InputOptions options, boolean hasHolder) throws IOException {
@@ -83,29 +95,56 @@ final class ParquetTable implements Table {
     }
   }
 
-  private static boolean isFlat(Type type) {
-    return type.isPrimitive() && !type.isRepetition(Type.Repetition.REPEATED);
+  private PrimitiveType typeOf(Column column) {
+    return leaves.stream()
+        .filter(leaf -> leaf.field == layout.field(column))
+        .findFirst()
+        .orElseThrow(() ->
+            new BadInput(
+                "column %s is nested, but %s is a single value. Name its part, as in --columns %2$s=%s.PART."
+                    .formatted(nameOf(column), column, names.get(layout.field(column)))))
+        .column
+        .getPrimitiveType();
   }
 
-  private static void checkType(Column column, Type type) {
-    String name = show(type.getName());
-    if (!isFlat(type)) {
-      throw new BadInput("column " + name + " is nested, but " + column + " is a single value.");
-    }
+  private String nameOf(Column column) {
+    return show(names.get(layout.field(column)));
+  }
+
+  private void checkType(Column column, InputOptions options) {
+    PrimitiveType type = typeOf(column);
     boolean floating =
         List.of(PrimitiveTypeName.FLOAT, PrimitiveTypeName.DOUBLE)
-            .contains(type.asPrimitiveType().getPrimitiveTypeName());
+            .contains(type.getPrimitiveTypeName());
     if (floating && column != Column.AMOUNT) {
       throw new BadInput(
-          "column " + name + " holds floating-point numbers, which round ids. Save it as text.");
+          "column "
+              + nameOf(column)
+              + " holds floating-point numbers, which round ids. Save it as text.");
     }
+    if ((column == Column.FROM_ACCOUNT || column == Column.TO_ACCOUNT)
+        && type.getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation decimal
+        && decimal.getScale() > 0
+        && !options.literalIds()) {
+      throw new BadInput(
+          ("column %s holds numbers with %d decimal places, which are no ids. Save it as text or as"
+                  + " integers, or take ids with all those places with --literal-ids.")
+              .formatted(nameOf(column), decimal.getScale()));
+    }
+  }
+
+  @Override
+  public boolean hasTypedAmounts() {
+    PrimitiveType type = typeOf(Column.AMOUNT);
+    return type.getPrimitiveTypeName().javaType != Binary.class
+        || type.getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation;
   }
 
   @Override
   public boolean readAsRelease02() {
     unmarkedAsHex = true;
     return Stream.of(Column.FROM_ACCOUNT, Column.TO_ACCOUNT)
-        .map(column -> schema.getType(layout.field(column)).asPrimitiveType())
+        .map(this::typeOf)
         .anyMatch(type ->
             type.getPrimitiveTypeName().javaType == Binary.class
                 && type.getLogicalTypeAnnotation() == null);
@@ -128,10 +167,10 @@ final class ParquetTable implements Table {
         begin(group);
       }
       leftInGroup--;
-      String[] values = new String[schema.getFieldCount()];
+      String[] values = new String[names.size()];
       Arrays.fill(values, "");
-      for (int column = 0; column < flatFields.length; column++) {
-        values[flatFields[column]] = textOf(columns.get(column));
+      for (int column = 0; column < leaves.size(); column++) {
+        values[leaves.get(column).field] = textOf(columns.get(column));
         columns.get(column).consume();
       }
       return new TableRow(values, row, false);
@@ -151,12 +190,7 @@ final class ParquetTable implements Table {
             new DummyRecordConverter(schema).getRootConverter(),
             schema,
             reader.getFileMetaData().getCreatedBy());
-    columns =
-        IntStream.of(flatFields)
-            .mapToObj(
-                field -> schema.getColumnDescription(new String[] {schema.getFieldName(field)}))
-            .map(store::getColumnReader)
-            .toList();
+    columns = leaves.stream().map(Leaf::column).map(store::getColumnReader).toList();
     leftInGroup = group.getRowCount();
   }
 

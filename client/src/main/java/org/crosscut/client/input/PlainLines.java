@@ -47,8 +47,7 @@ public final class PlainLines {
   private final int holder;
   private final Sink sink;
 
-  /** One byte is spare, for the line feed that a last line may lack. */
-  private final byte[] text = new byte[BUFFER_BYTES + 1];
+  private final byte[] text = new byte[BUFFER_BYTES];
 
   private int at;
 
@@ -73,7 +72,8 @@ public final class PlainLines {
         return lines == 0 ? NOT_PLAIN : lines - 1;
       }
       if (end < BUFFER_BYTES && text[end - 1] != '\n') {
-        text[end++] = '\n';
+        // It may be cut short.
+        return NOT_PLAIN;
       }
       int whole = end;
       while (whole > 0 && text[whole - 1] != '\n') {

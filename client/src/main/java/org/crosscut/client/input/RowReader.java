@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.crosscut.ledger.rows.Misread.show;
 
 import java.math.BigDecimal;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +11,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.client.input.InputOptions.Credits;
+import org.crosscut.client.input.InputOptions.DecimalMark;
 import org.crosscut.client.input.InputOptions.Skip;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.rows.Currencies;
@@ -20,6 +22,8 @@ import org.crosscut.ledger.rows.Direction;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.rows.Misread.Doubt;
 import org.crosscut.ledger.rows.OtherColumns;
+import org.crosscut.ledger.rows.OtherColumns.Meaning;
+import org.crosscut.ledger.rows.WrittenAmount;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of one table into transfers, or says what is wrong with them. */
@@ -50,26 +54,39 @@ final class RowReader {
     this.bankIndex = bankIndex;
     amounts =
         new AmountReader(
-            options.decimalMark(), table.suggestsDecimalComma(), () -> table.place(table.line()));
+            table.hasTypedAmounts() ? DecimalMark.POINT : options.decimalMark(),
+            table.suggestsDecimalComma(),
+            () -> table.place(table.line()));
     options.rates().forEach((name, rate) -> rates.put(Currencies.canonical(name), rate));
-    boolean skipsCredits = options.skip().contains(Skip.CREDITS);
-    boolean harmless = options.credits() == Credits.PAYMENTS && !skipsCredits;
-    knowsCredits =
-        layout.field(Column.DIRECTION) != Layout.ABSENT
-            && !harmless
-            && (options.credits() != null || skipsCredits);
+    int direction = layout.field(Column.DIRECTION);
+    knowsCredits = direction != Layout.ABSENT && options.actsOnCredits();
+    boolean chosen = options.columns().containsKey(Column.DIRECTION);
     others =
         new OtherColumns(
             layout.header(),
-            fieldsThatMayBe(Column.CURRENCY, layout.field(Column.CURRENCY) != Layout.ABSENT),
-            fieldsThatMayBe(Column.DIRECTION, knowsCredits || harmless));
+            layout.field(Column.CURRENCY) != Layout.ABSENT
+                    || options.columns().containsKey(Column.CURRENCY)
+                ? new int[0]
+                : layout.watchedFields(),
+            chosen || knowsCredits
+                ? IntStream.of(direction).filter(field -> field != Layout.ABSENT).toArray()
+                : layout.watchedFields(),
+            new OtherColumns.Told(direction, chosen, meaningOfCredits()));
   }
 
-  private int[] fieldsThatMayBe(Column column, boolean settled) {
-    return settled || "".equals(options.columns().get(column)) ? new int[0] : layout.otherFields();
+  private Meaning meaningOfCredits() {
+    if (options.credits() == Credits.SIGNED) {
+      return Meaning.SIGNED;
+    }
+    if (options.credits() == Credits.INCOMING) {
+      return Meaning.INCOMING;
+    }
+    return options.actsOnCredits()
+        ? Meaning.OTHERWISE
+        : options.credits() == null ? Meaning.UNKNOWN : Meaning.PAYMENTS;
   }
 
-  /** The row's transfer, or null if the row is blank, a repeated header or to be skipped. */
+  /** The row's transfer, or null if the row is blank or to be skipped. */
   @Nullable Transfer read(TableRow row) {
     String fromBank = bankName(row, Column.FROM_BANK);
     String toBank = bankName(row, Column.TO_BANK);
@@ -83,12 +100,13 @@ final class RowReader {
         || amount.isBlank()) {
       return incomplete(row);
     }
-    if (isHeader(row, amount)) {
-      return null;
-    }
     int from = bankIndex.applyAsInt(fromBank);
     int to = bankIndex.applyAsInt(toBank);
     if (from == OUTSIDER || to == OUTSIDER) {
+      // The header of a second table, in other words, names no member either.
+      if (!WrittenAmount.isAmount(amount)) {
+        throw AmountReader.notANumber(amount);
+      }
       return outsider(from == OUTSIDER ? fromBank : toBank);
     }
     if (holder != null && !holder.equals(fromBank) && !holder.equals(toBank)) {
@@ -108,14 +126,28 @@ final class RowReader {
     }
     String value = convert(amounts.read(amount), row);
     require("amount", amount, Intake.amountProblem(value));
-    others.see(row);
-    if (credit && options.credits() == Credits.INCOMING) {
+    int sign = signOf(value);
+    others.see(row, sign);
+    boolean signed = knowsCredits && options.credits() == Credits.SIGNED;
+    if (credit && (signed || options.credits() == Credits.INCOMING)) {
       return new Transfer(to, payee, from, payer, value);
+    }
+    if (signed && sign != 0) {
+      value = sign < 0 ? value.substring(1) : "-" + value;
     }
     if (credit && options.credits() == Credits.REVERSALS) {
       value = value.startsWith("-") ? value : "-" + value;
     }
     return new Transfer(from, payer, to, payee, value);
+  }
+
+  private static int signOf(String amount) {
+    for (int at = 0; at < amount.length() && amount.charAt(at) <= '9'; at++) {
+      if (amount.charAt(at) > '0') {
+        return amount.charAt(0) == '-' ? -1 : 1;
+      }
+    }
+    return 0;
   }
 
   private boolean isCredit(TableRow row) {
@@ -144,14 +176,12 @@ final class RowReader {
     return row.text(layout.field(column));
   }
 
+  /** Only a file that has no such column leaves out its own bank: an empty cell may be any. */
   private String bankName(TableRow row, Column column) {
     String name = field(row, column).strip();
-    return name.isEmpty() && holder != null ? holder : options.bankNames().getOrDefault(name, name);
-  }
-
-  private boolean isHeader(TableRow row, String amount) {
-    return amount.equals(layout.header().get(layout.field(Column.AMOUNT)))
-        && Arrays.asList(row.values()).equals(layout.header());
+    return layout.field(column) == Layout.ABSENT && holder != null
+        ? holder
+        : options.bankNames().getOrDefault(name, name);
   }
 
   private @Nullable Transfer incomplete(TableRow row) {
@@ -159,13 +189,17 @@ final class RowReader {
       return null;
     }
     Column empty =
-        Arrays.stream(Column.values())
-            .filter(column -> holder == null || !column.toString().endsWith("bank"))
+        Stream.of(Column.FROM_ACCOUNT, Column.TO_ACCOUNT, Column.AMOUNT)
             .filter(column -> field(row, column).isBlank())
             .findFirst()
-            .orElse(Column.FROM_BANK);
+            .orElse(bankName(row, Column.FROM_BANK).isEmpty() ? Column.FROM_BANK : Column.TO_BANK);
+    String ownBank =
+        holder != null && (empty == Column.FROM_BANK || empty == Column.TO_BANK)
+            ? " If that always means %s, use --bank-names =%1$s.".formatted(holder)
+            : "";
     return skip(
-        Skip.INCOMPLETE, empty + " is empty. Fill it in, or leave such rows out with --skip ");
+        Skip.INCOMPLETE,
+        empty + " is empty." + ownBank + " Fill it in, or leave such rows out with --skip ");
   }
 
   private @Nullable Transfer outsider(String bank) {
@@ -214,7 +248,7 @@ final class RowReader {
 
   private String convert(String amount, TableRow row) {
     String column = field(row, Column.CURRENCY).strip();
-    String named = column.isEmpty() ? amounts.unit() : column;
+    String named = Currencies.ofRow(column, amounts.unit(), row.line());
     if (rates.isEmpty()) {
       currencies.see(named, row.line());
       return amount;

@@ -35,4 +35,9 @@ interface Table extends Closeable {
 
   /** Whether the file's form hints that it was saved where commas mark decimals. */
   boolean suggestsDecimalComma();
+
+  /** Whether amounts are stored as numbers, so that no option about their marks concerns them. */
+  default boolean hasTypedAmounts() {
+    return false;
+  }
 }

@@ -18,6 +18,7 @@ import java.util.Locale;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.ledger.rows.Misread;
+import org.crosscut.ledger.rows.Row;
 import org.crosscut.ledger.rows.RowShape;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class TextTable implements Table {
   private static final String ONE_TABLE = "Save each table as its own file, with its header first.";
 
   private final Fields fields = new Fields();
+  private final LastByte bytes;
   private final CsvReader<TableRow> reader;
   private final Iterator<TableRow> rows;
   private final Header header;
@@ -42,6 +44,8 @@ final class TextTable implements Table {
   private final InputOptions options;
   private final int[] otherFields;
   private final Sha256 otherColumns = new Sha256();
+  private boolean lastWasChecked;
+  private final Decimals decimals = new Decimals();
 
   /** A row that may be the header, if {@code separator} is the file's. */
   private record Header(
@@ -60,7 +64,8 @@ final class TextTable implements Table {
     this.options = options;
     shape = layout.shape(header.separator);
     otherFields = layout.otherFields();
-    reader = reader(file, options, header.separator, fields);
+    bytes = new LastByte(bytesOf(file));
+    reader = reader(bytes, options, header.separator, fields);
     rows = reader.iterator();
     for (int row = 0; row <= header.above.size(); row++) {
       rows.next();
@@ -83,7 +88,7 @@ final class TextTable implements Table {
     Layout layout = layoutOf(best, options, hasHolder);
     for (TableRow title : best.above) {
       if (isHeader(title, options)
-          || layout.shape(best.separator).readsAsTransfer(title.values())) {
+          || layout.shape(best.separator).readsAsTransfer(List.of(title.values()))) {
         throw new BadInput(
             "line %d: this reads as part of a table, but the header is below it, on line %d. %s"
                 .formatted(title.line(), best.line, ONE_TABLE));
@@ -110,7 +115,7 @@ final class TextTable implements Table {
       throws IOException {
     Fields fields = new Fields();
     Header best = null;
-    try (CsvReader<TableRow> reader = reader(file, options, separator, fields)) {
+    try (CsvReader<TableRow> reader = reader(bytesOf(file), options, separator, fields)) {
       Iterator<TableRow> rows = reader.iterator();
       List<TableRow> above = new ArrayList<>();
       while (above.size() <= MAX_ROWS_ABOVE_HEADER && rows.hasNext()) {
@@ -132,8 +137,7 @@ final class TextTable implements Table {
   }
 
   private static CsvReader<TableRow> reader(
-      Path file, InputOptions options, char separator, Fields fields) throws IOException {
-    InputStream bytes = bytesOf(file);
+      InputStream bytes, InputOptions options, char separator, Fields fields) throws IOException {
     try {
       return CsvReader.builder()
           .fieldSeparator(separator)
@@ -170,17 +174,22 @@ final class TextTable implements Table {
   @Override
   public @Nullable TableRow next() {
     try {
-      if (!rows.hasNext()) {
-        return null;
-      }
-      TableRow row = rows.next();
-      for (int field : otherFields) {
-        if (!row.text(field).isEmpty()) {
-          otherColumns.add(row.text(field));
+      while (rows.hasNext()) {
+        TableRow row = rows.next();
+        for (int field : otherFields) {
+          if (!row.text(field).isEmpty()) {
+            otherColumns.add(row.text(field));
+          }
+        }
+        lastWasChecked = !row.isBlank() && !repeatsTheTop(row);
+        if (lastWasChecked) {
+          shape.check(row);
+          decimals.see(row.text(layout.field(Column.AMOUNT)));
+          return row;
         }
       }
-      checkShape(row);
-      return row;
+      finish();
+      return null;
     } catch (CsvParseException malformed) {
       Throwable cause = malformed.getCause() == null ? malformed : malformed.getCause();
       if (cause instanceof IOException unreadable) {
@@ -190,14 +199,34 @@ final class TextTable implements Table {
     }
   }
 
-  private void checkShape(TableRow row) {
-    if (row.fields() != header.names.size()
-        && !shape.readsAsTransfer(row.values())
-        && isHeader(row, options)) {
+  /** Whether it is the header or a title again, as in joined files. Another header is refused. */
+  private boolean repeatsTheTop(TableRow row) {
+    List<String> values = Arrays.asList(row.values());
+    if (shape.readsAsTransfer(values)) {
+      return false;
+    }
+    if (!isHeader(row, options)) {
+      return header.above.stream().anyMatch(title -> Arrays.equals(title.values(), row.values()));
+    }
+    if (!simplified(values).equals(simplified(header.names))) {
       throw new BadInput("this is a second header, with other columns. " + ONE_TABLE);
     }
-    if (!row.isBlank()) {
-      shape.check(row);
+    return true;
+  }
+
+  private static List<String> simplified(List<String> names) {
+    return names.stream().map(Row::simplify).toList();
+  }
+
+  private void finish() {
+    boolean lineEnds = !lastWasChecked || bytes.endsLine(options.encoding());
+    shape.finish(lineEnds);
+    if (!lineEnds
+        && layout.field(Column.AMOUNT) == header.names.size() - 1
+        && decimals.lastIsShort()) {
+      throw new BadInput(
+          "the last amount has fewer decimals than all others, and no line end, so the file may be"
+              + " cut short. If it is whole, end the line.");
     }
   }
 
@@ -218,7 +247,7 @@ final class TextTable implements Table {
 
   @Override
   public boolean suggestsDecimalComma() {
-    return header.separator == ';';
+    return header.separator != ',';
   }
 
   @Override
@@ -247,7 +276,8 @@ final class TextTable implements Table {
 
     /** Fixed-width exports pad with NUL too. The parser takes a quote after padding as text. */
     private static String unpad(String field) {
-      String bare = field.trim().strip();
+      // Where files were joined, each has brought its byte-order mark.
+      String bare = (field.startsWith("\uFEFF") ? field.substring(1) : field).trim().strip();
       boolean quoted = bare.length() > 1 && bare.startsWith("\"") && bare.endsWith("\"");
       return quoted ? bare.substring(1, bare.length() - 1).replace("\"\"", "\"") : bare;
     }

@@ -51,7 +51,7 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
               return 0;
             },
             (_, _) -> {});
-    return single(input, options, options.bank(), List.copyOf(banks));
+    return open(input, options, List.copyOf(banks));
   }
 
   /**
@@ -59,6 +59,17 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
    * own: sending its mirrors to their payers too would count them twice.
    */
   public static TransferInput open(Path input, InputOptions options, List<String> banks) {
+    TransferInput found = find(input, options, banks);
+    if (options.actsOnCredits() && found.files.stream().noneMatch(InputFile::marksCredits)) {
+      throw new Failure(
+          input
+              + ": no column is known to mark credits, so --credits and --skip credits cannot be"
+              + " applied. Name it with --columns direction=NAME.");
+    }
+    return found;
+  }
+
+  private static TransferInput find(Path input, InputOptions options, List<String> banks) {
     requireExists(input);
     if (!Files.isDirectory(input)) {
       String named = bankOf(input, options);
@@ -150,7 +161,7 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
   static boolean isNamedAfter(String fileName, String bank, InputOptions options) {
     Stream<String> others =
         options.bankNames().keySet().stream()
-            .filter(other -> bank.equals(options.bankNames().get(other)));
+            .filter(other -> !other.isEmpty() && bank.equals(options.bankNames().get(other)));
     return Stream.concat(Stream.of(bank), others)
         .map(name -> WORD_EDGE + "(?i:" + Pattern.quote(name) + ")" + WORD_EDGE)
         .anyMatch(word -> Pattern.compile(word).matcher(fileName).find());

@@ -1,6 +1,7 @@
 package org.crosscut.client.input;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,7 +11,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.crosscut.client.Failure;
+import org.crosscut.client.input.InputOptions.DecimalMark;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,6 +46,61 @@ class ParquetTableTest {
     Path copy = Files.writeString(folder.resolve("all.parquet"), damaged, ISO_8859_1);
     Failure refusal = assertThrows(Failure.class, () -> file(copy).read(_ -> {}));
     assertTrue(String.valueOf(refusal.getMessage()).contains("checksum"), refusal.getMessage());
+  }
+
+  @Test
+  void aDecimalCommaDoesNotConcernNumbers(@TempDir Path folder) throws IOException {
+    var comma =
+        new InputOptions(
+            Map.of(), null, Map.of(), DecimalMark.COMMA, Map.of(), Set.of(), UTF_8, false, null);
+    List<Transfer> transfers = new ArrayList<>();
+    TransferInput.open(write(folder, 0, "EUR"), comma).files().getFirst().read(transfers::add);
+    assertEquals(List.of(new Transfer(0, "101", 1, "x", "12.500")), transfers);
+  }
+
+  @Test
+  void refusesIdsWithDecimalPlaces(@TempDir Path folder) throws IOException {
+    Path path = write(folder, 10, "EUR");
+    Failure refusal = assertThrows(Failure.class, () -> file(path).read(_ -> {}));
+    assertTrue(
+        String.valueOf(refusal.getMessage()).contains("decimal places"), refusal.getMessage());
+  }
+
+  @Test
+  void findsACurrencyInsideANestedColumn(@TempDir Path folder) throws IOException {
+    assertEquals("JPY", file(write(folder, 0, "JPY")).read(_ -> {}).currency());
+    Path mixed = write(folder, 0, "EUR", "JPY");
+    assertThrows(Failure.class, () -> file(mixed).read(_ -> {}));
+  }
+
+  /** One row for each currency, with typed numbers as its payer and amount. */
+  private static Path write(Path folder, int idScale, String... currencies) throws IOException {
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            """
+            message row {
+              required binary from_bank (STRING); required int64 from_account (DECIMAL(18,%d));
+              required binary to_bank (STRING); required binary to_account (STRING);
+              required int64 amount (DECIMAL(18,3));
+              optional group money { optional binary code (STRING); repeated int32 tags; }
+            }\
+            """
+                .formatted(idScale));
+    Path path = Files.createTempDirectory(folder, "").resolve("all.parquet");
+    try (ParquetWriter<Group> writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(path))
+            .withConf(new PlainParquetConfiguration())
+            .withType(schema)
+            .build()) {
+      for (String currency : currencies) {
+        Group row = new SimpleGroup(schema);
+        row.append("from_bank", "a").append("from_account", 101L).append("to_bank", "b");
+        row.append("to_account", "x").append("amount", 12_500L);
+        row.addGroup("money").append("code", currency).append("tags", 1).append("tags", 2);
+        writer.write(row);
+      }
+    }
+    return path;
   }
 
   private static InputFile file(Path path) {

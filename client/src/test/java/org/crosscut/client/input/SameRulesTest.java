@@ -18,7 +18,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A file and a batch with the same text get the same verdict. A slash stands for a line's end. */
+/**
+ * A file and a batch with the same text get the same verdict. A slash stands for a line's end, and
+ * a tilde for the lack of one.
+ */
 class SameRulesTest {
   private static final List<String> BANKS = List.of("a", "b");
 
@@ -45,6 +48,23 @@ class SameRulesTest {
           ,x,y     | a,1,b,2,7,CHF,SEK                                 | 2 | any of "x", "y"
           ,Dr_Cr   | a,1,b,2,7,CR                                      | 2 | as a credit
           ,Art     | a,1,b,2,7,Soll / a,1,b,2,7,Haben                  | 3 | as a credit
+          ,x       | a,1,b,2,7,DEBIT / a,1,b,2,7,FEE / a,1,b,2,7,CREDIT | 4 | as a credit
+          ,x       | a,1,b,2,7,D / a,1,b,2,7,F / a,1,b,2,7,K           | 4 | as a credit
+          ,Type    | a,1,b,2,7,POS / a,1,b,2,7,Credit                  | 3 | as a credit
+          ,Dr_Cr   | a,1,b,2,7,D / a,1,b,2,7,Z                         | 3 | is no debit
+          ,Dr_Cr   | a,1,b,2,1,D / a,1,b,2,-7,D / a,1,b,3,-7,D         | 3 | debits are negative
+          ,ccy     | a,1,b,2,7,NL91ABNA0417164300                      | 2 | no ISO 4217 code
+          ,x       | a,1,b,2,7,EUR / a,1,b,2,7,JPY / a,1,b,2,7,CNH     | 3 | in "JPY"
+          ,x       | a,1,b,2,7,EUR / a,1,b,2,7,BTC                     | 3 | no ISO 4217 code
+          ,Devise  | a,1,b,2,7,EUR / a,1,b,2,7,autre                   | 3 | no ISO 4217 code
+          ,ccy     | a,1,b,2,7,$ / a,1,b,2,7,¥                         | 3 | in "¥"
+          ''       | a,880.0000000000,b,2,7                            | 2 | stored as a number
+          memo,amount,note | a,1,b,2,Bills 11, 12,7.50,                | 2 | 8 fields
+          memo,amount,note | a,1,b,2,x,1.00, / a,1,b,2,No. 1,2,3,7.50, | 3 | 9 fields
+          memo,amount,note | a,1,b,2,A, 1,7.50, / a,1,b,2,B, 2,7.50,   | 2 | 8 fields
+          memo,amount,note | a,1,b,2,x,1.00 / a,1,b,2,Bills 11, 12,7.50 | 3 | one text
+          fee,amount,rest  | a,1,b,2,7.50,900.00                       | 2 | which is missing
+          ,note    | a,1,b,2,7.50,x / a,1,b,2,12~                      | 3 | cut short
           """)
   void bothRefuse(String columns, String rows, int line, String cause) throws IOException {
     String text = text(columns, rows);
@@ -75,6 +95,13 @@ class SameRulesTest {
           ,ccy     | a,1,b,2,7,ＪＰＹ / a,1,b,2,7,jpy / a,1,b,2,7,392
           ,status  | a,1,b,2,7,C / a,1,b,2,7,C
           ,dc      | a,1,b,2,7,D
+          ,dc      | a,1,b,2,7,D / a,1,b,2,-7,D
+          ,grade   | a,1,b,2,7,A / a,1,b,2,7,B / a,1,b,2,7,C / a,1,b,2,7,D
+          ,memo    | a,1,b,2,7,rent / a,1,b,2,7,credit
+          ,ccy     | a,1,b,2,7,R$ / a,1,b,2,7,BRL
+          ,note    | a,1,b,2,7.50 / a,1,b,2,7,x~
+          memo,amount,rest | a,1,b,2,x,7.50,900.00, / a,1,b,2,y,8.50,891.50,
+          memo,amount,note | a,1,b,2,x,7.50 / a,1,b,2,y,8,z
           """)
   void bothAccept(String columns, String rows) throws IOException {
     String text = text(columns, rows);
@@ -86,7 +113,11 @@ class SameRulesTest {
   }
 
   private static String text(String columns, String rows) {
-    return PlainLines.HEADER + columns + "\n" + rows.replace(" / ", "\n") + "\n";
+    String header =
+        columns.contains("amount")
+            ? PlainLines.HEADER.replace("amount", columns)
+            : PlainLines.HEADER + columns;
+    return (header + "\n" + rows.replace(" / ", "\n") + "\n").replace("~\n", "");
   }
 
   private InputFile file(String text) throws IOException {

@@ -55,6 +55,10 @@ class TransferInputTest {
         CLEAN.replace(",", " , "),
         "Transfers, amount in EUR\nMarch; 2026\n\n" + CLEAN.replace("\n", "\n,,,,\n\n"),
         CLEAN.replace("\nb,", "\n" + HEADER + "b,"),
+        "\uFEFF" + CLEAN.replace("\nb,", "\n\uFEFF" + HEADER + "b,"),
+        CLEAN.replace("\nb,", "\n\uFEFF\"From Bank\"" + HEADER.substring(9) + "b,"),
+        "Payments\n" + CLEAN.replace("\nb,", "\nPayments\n" + HEADER + "b,"),
+        CLEAN.strip(),
         CLEAN.replace("007", "\"=\"\"007\"\"\"").replace("-2", "(2)"),
         """
         Amount,Note,To Account,TO_BANK,fromAccount,From-Bank
@@ -185,7 +189,7 @@ class TransferInputTest {
   @Test
   void countsWhatItIsToldToSkip() throws IOException {
     Path file = write(CLEAN + "a,1,c,2,5\nc,1,a,2,5\nTotal,,,,9\n");
-    var options = own(null, Map.of(), Set.of(Skip.values()));
+    var options = own(null, Map.of(), Set.of(Skip.OUTSIDERS, Skip.INCOMPLETE));
     var summary = TransferInput.open(file, options, BANKS).files().getFirst().read(_ -> {});
     assertEquals(2, summary.transfers());
     assertEquals(Map.of(Skip.OUTSIDERS, 2L, Skip.INCOMPLETE, 1L), summary.skipped());

@@ -14,50 +14,113 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.ledger.rows.Misread.Doubt;
+import org.jspecify.annotations.Nullable;
 
-/** The one currency that a text's rows may name, and the ways in which they name it. */
+/**
+ * The one currency that a text's rows may name, and the ways in which they name it.
+ *
+ * <p>A currency is an ISO 4217 code, or a sign that several share, such as $, which equals no code.
+ * Both come from fixed lists, so a currency that is stored or sent on holds no text from a row.
+ */
 public final class Currencies {
   public static final int NO_COLUMN = -1;
 
-  private static final int MAX_NAME_CHARS = 32;
   private static final Predicate<String> COLUMN =
       Pattern.compile("(currency|ccy)(code)?$").asPredicate();
+
+  /** Banks write CNH for yuan that are held offshore. */
   private static final Set<String> CODES =
-      Currency.availableCurrencies().map(Currency::getCurrencyCode).collect(toUnmodifiableSet());
+      Stream.concat(Currency.availableCurrencies().map(Currency::getCurrencyCode), Stream.of("CNH"))
+          .collect(toUnmodifiableSet());
+
+  /** Each shared sign, and a word in the English names of the currencies that are written so. */
+  private static final Map<String, Predicate<String>> SHARED_SIGNS =
+      Map.of(
+          "$", Pattern.compile("Dollar|Peso|Real").asPredicate(),
+          "¥", Pattern.compile("Yen|Yuan").asPredicate(),
+          "KR", Pattern.compile("Kr[oó]n").asPredicate(),
+          "RS", Pattern.compile("Rupee").asPredicate());
+
   private static final Map<String, String> OTHER_NAMES = otherNames();
 
   private String lastSeen = "";
   private String one = "";
   private long firstLine;
 
-  /** Several countries write $ and ¥, so those stay signs and equal no code. */
   private static Map<String, String> otherNames() {
-    Map<String, String> names = new HashMap<>(Map.of("€", "EUR", "£", "GBP", "US$", "USD"));
+    Map<String, String> names = new HashMap<>();
+    String[] usual =
+        ("€ EUR EUROS EUR £ GBP US$ USD AU$ AUD S$ SGD RMB CNY 円 JPY ZŁ PLN KČ CZK ₽ RUB ₺ TRY ₴ UAH"
+                + " ₦ NGN ฿ THB ₸ KZT ₾ GEL ₼ AZN ₵ GHS ₡ CRC ₲ PYG ₮ MNT ₭ LAK ৳ BDT")
+            .split(" ");
+    for (int at = 0; at < usual.length; at += 2) {
+      names.put(usual[at], usual[at + 1]);
+    }
     Currency.availableCurrencies()
         .sorted(Comparator.comparing(Currency::getCurrencyCode))
-        .forEach(currency -> {
-          String name = currency.getDisplayName(Locale.ENGLISH).toUpperCase(Locale.ROOT);
-          names.putIfAbsent(name, currency.getCurrencyCode());
-          names.putIfAbsent(currency.getNumericCodeAsString(), currency.getCurrencyCode());
-        });
+        .forEach(currency ->
+            Stream.of(
+                    currency.getDisplayName(Locale.ENGLISH),
+                    currency.getSymbol(Locale.ENGLISH),
+                    currency.getNumericCodeAsString())
+                .forEach(name -> names.putIfAbsent(capitals(name), currency.getCurrencyCode())));
     names.keySet().removeAll(CODES);
+    names.keySet().removeAll(SHARED_SIGNS.keySet());
     return Map.copyOf(names);
+  }
+
+  private static String capitals(String name) {
+    return Normalizer.normalize(name, Normalizer.Form.NFKC).strip().toUpperCase(Locale.ROOT);
   }
 
   /** The ISO 4217 code for a code, number, sign or name; else the name in capitals; "" for none. */
   public static String canonical(String name) {
-    String capitals =
-        Normalizer.normalize(name, Normalizer.Form.NFKC).strip().toUpperCase(Locale.ROOT);
+    String capitals = capitals(name);
     String code = OTHER_NAMES.getOrDefault(capitals, capitals);
-    return Ids.isPlaceholder(code)
-        ? ""
-        : code.substring(0, Math.min(code.length(), MAX_NAME_CHARS));
+    return Ids.isPlaceholder(code) ? "" : code;
+  }
+
+  /** Whether a {@linkplain #canonical canonical} name is a currency. */
+  public static boolean isKnown(String name) {
+    return CODES.contains(name) || SHARED_SIGNS.containsKey(name);
   }
 
   /** Whether a {@linkplain #canonical canonical} name is an ISO 4217 code. */
   public static boolean isCode(String name) {
     return CODES.contains(name);
+  }
+
+  /** The more exact of two names that one amount has, such as USD for $; null if they disagree. */
+  static @Nullable String both(String first, String second) {
+    String one = canonical(first);
+    String other = canonical(second);
+    if (other.isEmpty() || one.equals(other) || isWritten(one, other)) {
+      return first;
+    }
+    return one.isEmpty() || isWritten(other, one) ? second : null;
+  }
+
+  private static boolean isWritten(String code, String sign) {
+    Predicate<String> word = SHARED_SIGNS.get(sign);
+    return word != null
+        && isCode(code)
+        && word.test(
+            Currency.getInstance(code.equals("CNH") ? "CNY" : code).getDisplayName(Locale.ENGLISH));
+  }
+
+  /** The currency of a row that may name one both in a column and beside its amount. */
+  public static String ofRow(String column, String unit, long line) {
+    String named = unit.isEmpty() || unit.equals(column) ? column : both(column, unit);
+    if (named == null) {
+      throw new Misread(
+          Doubt.CURRENCY_COLUMN,
+          line,
+          "the amount is in %s, but a column says %s"
+              .formatted(Misread.show(unit), Misread.show(column)));
+    }
+    return named;
   }
 
   /** The field, among the {@code unused}, whose name says that it holds the currency. */
@@ -87,6 +150,12 @@ public final class Currencies {
       return;
     }
     String named = canonical(name);
+    if (!named.isEmpty() && !isKnown(named)) {
+      throw new Misread(
+          named.contains("\uFFFD") ? Doubt.ENCODING : Doubt.NO_CURRENCY,
+          line,
+          "the currency " + Misread.show(name) + " is no ISO 4217 code or known sign");
+    }
     if (one.isEmpty()) {
       one = named;
       firstLine = line;
@@ -98,6 +167,15 @@ public final class Currencies {
               .formatted(Misread.show(named), Misread.show(one)));
     }
     lastSeen = name;
+  }
+
+  /** Notes what a column or a header says of all amounts, which may tell what their sign means. */
+  public void settle(String name, long line) {
+    String known = one;
+    one = "";
+    lastSeen = "";
+    long knownSince = known.isEmpty() ? line : firstLine;
+    see(ofRow(name, known, knownSince), knownSince);
   }
 
   /** The currency so far, or "". */

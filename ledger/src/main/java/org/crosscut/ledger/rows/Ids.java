@@ -41,7 +41,7 @@ public final class Ids {
           "#null!");
   private static final int LONGEST_PLACEHOLDER = 11;
   private static final Predicate<String> NUMBER =
-      Pattern.compile("\\d+\\.0{1,2}|\\d[.,]\\d+[eE]\\+?\\d+|\\d[eE]\\+\\d+").asMatchPredicate();
+      Pattern.compile("\\d+\\.0+|\\d[.,]\\d+[eE]\\+?\\d+|\\d[eE]\\+\\d+").asMatchPredicate();
 
   private Ids() {}
 
@@ -75,8 +75,11 @@ public final class Ids {
 
   /** Every damaged form has a mark in one of these places. */
   private static boolean hasMark(byte[] text, int from, int to) {
-    return to - from > 2
-        && (!isDigit(text[from + 1]) || text[to - 2] == '.' || text[to - 3] == '.');
+    int last = to - 1;
+    while (last > from && text[last] == '0') {
+      last--;
+    }
+    return to - from > 2 && (!isDigit(text[from + 1]) || text[last] == '.');
   }
 
   private static boolean isDigit(byte character) {

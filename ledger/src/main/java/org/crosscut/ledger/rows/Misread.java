@@ -17,8 +17,14 @@ public final class Misread extends RuntimeException {
     CURRENCY_COLUMN,
     /** Amounts in different currencies. */
     CURRENCIES,
+    /** A name that is no currency's. */
+    NO_CURRENCY,
+    /** Text that was decoded in the wrong way. */
+    ENCODING,
     /** Which way a credit's money went. */
-    CREDIT
+    CREDIT,
+    /** Whether a minus makes a reversal, or only repeats a mark for debit or credit. */
+    SIGN
   }
 
   private final Doubt doubt;

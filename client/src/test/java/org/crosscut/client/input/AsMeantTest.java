@@ -1,0 +1,221 @@
+package org.crosscut.client.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.crosscut.client.Failure;
+import org.crosscut.client.input.InputOptions.Credits;
+import org.crosscut.client.input.InputOptions.Skip;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A file is read as it was meant, or refused. */
+class AsMeantTest {
+  private static final List<String> BANKS = List.of("a", "b");
+  private static final String HEADER = PlainLines.HEADER;
+  private static final InputOptions NONE = InputOptions.DEFAULT;
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"CHF 5.00", "-CHF 5.00", "(US$ 1'000.00)", "5.00 CHF", "EUR -1 234 567.00"})
+  void noFormOfAmountHidesRows(String amount) throws IOException {
+    String row = "a,1,b,2," + amount;
+    assertEquals(1, amounts(NONE, HEADER, row).size());
+    assertRefused("3 transfers", NONE, HEADER + ",memo", row + ",\"x", row + ",y", row + ",z\"");
+    assertRefused("header is below", NONE, row, HEADER, row);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",2027-01-05,R1"})
+  void aFileThatIsCutAnywhereGivesNoWrongAmount(String further) throws IOException {
+    String row = "a,1,b,2,1250000.00" + further + "\n";
+    String whole = HEADER + (further.isEmpty() ? "" : ",day,reference") + "\n" + row.repeat(40);
+    for (int length = whole.length() - row.length(); length <= whole.length(); length++) {
+      InputFile file = open(Files.writeString(path(), whole.substring(0, length)), NONE);
+      int[] plainLength = {row.length() - 1};
+      if (file.readIfPlain((_, _, _, from, to, _) -> plainLength[0] = to - from).isPresent()) {
+        assertEquals(row.length() - 1, plainLength[0]);
+      }
+      List<String> read = new ArrayList<>();
+      try {
+        file.read(transfer -> read.add(transfer.amount()));
+      } catch (Failure refused) {
+        assertTrue(length < whole.length() - 1, refused.getMessage());
+        continue;
+      }
+      assertEquals(Set.of("1250000.00"), Set.copyOf(read));
+    }
+  }
+
+  @Test
+  void anUnquotedSeparatorNeverMovesTheAmount() throws IOException {
+    SplittableRandom random = new SplittableRandom(5);
+    List<String> texts = List.of("", "", "rent", "17", "Bills 11, 12", "Doe, Jane", "1,2,3");
+    int accepted = 0;
+    for (int trial = 0; trial < 500; trial++) {
+      int memoAt = random.nextInt(6);
+      String end = random.nextInt(3) == 0 ? "," : "";
+      List<String> lines = new ArrayList<>(List.of(with(HEADER, memoAt, "memo") + ",note"));
+      List<Transfer> meant = new ArrayList<>();
+      boolean split = false;
+      for (int row = random.nextInt(1, 4); row > 0; row--) {
+        String amount = random.nextInt(1, 999) + ".50";
+        String memo = texts.get(random.nextInt(texts.size()));
+        split |= memo.contains(",");
+        lines.add(
+            with("a,41,b,42," + amount, memoAt, memo) + (random.nextBoolean() ? "," : ",x") + end);
+        meant.add(new Transfer(0, "41", 1, "42", amount));
+      }
+      try {
+        assertEquals(meant, read(write(lines.toArray(String[]::new)), NONE), lines.toString());
+        accepted++;
+      } catch (Failure refused) {
+        assertTrue(split, lines + ": " + refused.getMessage());
+      }
+    }
+    assertTrue(accepted > 100, "accepted " + accepted);
+  }
+
+  private static String with(String line, int at, String field) {
+    List<String> fields = new ArrayList<>(List.of(line.split(",")));
+    fields.add(at, field);
+    return String.join(",", fields);
+  }
+
+  @Test
+  void anEmptyBankIsNotTheFilesOwnUnlessTold() throws IOException {
+    Path file = Files.writeString(folder.resolve("a.csv"), HEADER + "\n,7,a,1,900\na,1,b,2,5\n");
+    String message =
+        String.valueOf(assertThrows(Failure.class, () -> read(file, NONE)).getMessage());
+    assertTrue(message.contains("from_bank is empty") && message.contains("=a"), message);
+    assertEquals(1, read(file, skipping(Skip.INCOMPLETE)).size());
+    var told =
+        new InputOptions(
+            Map.of(), null, Map.of("", "a"), null, Map.of(), Set.of(), UTF_8, false, null);
+    assertEquals(new Transfer(0, "7", 0, "1", "900"), read(file, told).getFirst());
+  }
+
+  @Test
+  void aSecondHeaderIsNoRowToSkip() throws IOException {
+    InputOptions options = skipping(Skip.OUTSIDERS, Skip.INCOMPLETE);
+    String first = HEADER + ",balance\na,1,b,2,5,90";
+    assertRefused("second header", options, first, HEADER.replace("amount", "balance,amount"));
+    assertRefused("not a number", options, first, "von,Konto,an,Konto,Saldo,Betrag");
+  }
+
+  @Test
+  void anOptionForCreditsIsAppliedOrRefused() throws IOException {
+    String[] lines = {HEADER + ",Buchung", "a,1,b,2,30,G", "a,1,b,3,40,G"};
+    assertRefused("direction=NAME", credits(Credits.REVERSALS, Map.of()), lines);
+    assertRefused("direction=NAME", skipping(Skip.CREDITS), lines);
+    assertRefused("is no debit", credits(null, Map.of(Column.DIRECTION, "Buchung")), lines);
+    assertEquals(2, amounts(credits(Credits.PAYMENTS, Map.of()), lines).size());
+  }
+
+  @Test
+  void aMinusThatOnlyRepeatsTheMarkIsNoReversal() throws IOException {
+    String header = HEADER + ",Debit/Credit";
+    String[] signed = {header, "a,1,b,2,-500,D", "a,1,b,2,-70,D", "a,1,b,2,70,D", "a,1,b,5,80,C"};
+    assertRefused("--credits signed", credits(Credits.INCOMING, Map.of()), signed);
+    assertRefused("debits are negative", skipping(Skip.CREDITS), signed);
+    InputOptions told = credits(Credits.SIGNED, Map.of());
+    assertEquals(List.of("500", "70", "-70", "80"), amounts(told, signed));
+    assertEquals(new Transfer(1, "5", 0, "1", "80"), read(path(), told).getLast());
+    assertRefused("debits are positive", told, header, "a,1,b,2,500,D");
+    assertRefused(
+        "credits are negative", credits(Credits.INCOMING, Map.of()), header, "a,1,b,2,-5,C");
+  }
+
+  @Test
+  void aFileNamedAfterOneOfItsBanksIsThatBanksOwnForEveryCommand() throws IOException {
+    Path file = Files.writeString(folder.resolve("b.csv"), HEADER + "\na,1,b,2,5\nb,2,a,1,7\n");
+    assertEquals(OptionalInt.of(1), TransferInput.open(file, NONE).files().getFirst().holder());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\t", "|", ";"})
+  void aPointMayGroupThousandsUnlessCommasSeparate(String separator) throws IOException {
+    assertRefused("--decimal", NONE, (HEADER + "\na,1,b,2,1.500").replace(",", separator));
+  }
+
+  @Test
+  void anAmountAndAColumnMustAgreeOnTheCurrency() throws IOException {
+    var rates = Map.of("EUR", BigDecimal.ONE, "JPY", new BigDecimal("0.01"));
+    var converting =
+        new InputOptions(Map.of(), null, Map.of(), null, rates, Set.of(), UTF_8, false, null);
+    for (InputOptions options : List.of(NONE, converting)) {
+      assertRefused("a column says", options, HEADER + ",account_currency", "a,1,b,2,700 JPY,EUR");
+    }
+    for (String column : List.of(",currency", ",x")) {
+      assertRefused("a column says", NONE, HEADER + column, "a,1,b,2,$7,EUR");
+      Path file = write(HEADER + column, "a,1,b,2,$7,CAD");
+      assertEquals("CAD", open(file, NONE).read(_ -> {}).currency());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",currency", ",x"})
+  void signsInAnotherEncodingAreNoCurrency(String column) throws IOException {
+    String text = HEADER + column + "\na,1,b,2,5,€\na,1,b,3,7,£\n";
+    Files.writeString(path(), text, Charset.forName("windows-1252"));
+    Failure refusal = assertThrows(Failure.class, () -> read(path(), NONE));
+    assertTrue(String.valueOf(refusal.getMessage()).contains("--encoding"), refusal.getMessage());
+  }
+
+  private static InputOptions skipping(Skip... kinds) {
+    return new InputOptions(
+        Map.of(), null, Map.of(), null, Map.of(), Set.of(kinds), UTF_8, false, null);
+  }
+
+  private static InputOptions credits(@Nullable Credits credits, Map<Column, String> columns) {
+    return new InputOptions(
+        columns, null, Map.of(), null, Map.of(), Set.of(), UTF_8, false, credits);
+  }
+
+  private Path path() {
+    return folder.resolve("all.csv");
+  }
+
+  private Path write(String... lines) throws IOException {
+    return Files.writeString(path(), String.join("\n", lines) + "\n");
+  }
+
+  private static InputFile open(Path file, InputOptions options) {
+    return TransferInput.open(file, options, BANKS).files().getFirst();
+  }
+
+  private static List<Transfer> read(Path file, InputOptions options) {
+    List<Transfer> transfers = new ArrayList<>();
+    open(file, options).read(transfers::add);
+    return transfers;
+  }
+
+  private List<String> amounts(InputOptions options, String... lines) throws IOException {
+    return read(write(lines), options).stream().map(Transfer::amount).toList();
+  }
+
+  private void assertRefused(String cause, InputOptions options, String... lines)
+      throws IOException {
+    Path file = write(lines);
+    Failure refusal = assertThrows(Failure.class, () -> read(file, options));
+    assertTrue(String.valueOf(refusal.getMessage()).contains(cause), refusal.getMessage());
+  }
+}

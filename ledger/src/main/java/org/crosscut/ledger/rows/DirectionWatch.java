@@ -1,0 +1,134 @@
+package org.crosscut.ledger.rows;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.crosscut.ledger.rows.Direction.Mark;
+import org.crosscut.ledger.rows.Misread.Doubt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges whether one column marks debits and credits, and objects if the rows would then be read
+ * the wrong way round: a credit that nobody has explained, a mark that is not known, or a minus
+ * that only repeats the mark and is no reversal.
+ */
+final class DirectionWatch implements OtherColumns.Watch {
+  /** A column with more kinds of value than this is free text. */
+  private static final int MOST_OTHER_VALUES = 64;
+
+  private static final Predicate<String> NAMES_A_KIND =
+      Pattern.compile("^(?!.*(account|acct|konto|card|product)).*(typ|kind|art$|side|sens|tipo)")
+          .asPredicate();
+
+  private final String name;
+  private final int field;
+  private final OtherColumns.Told told;
+  private final Side debits = new Side();
+  private final Side credits = new Side();
+  private final Set<String> others = new HashSet<>();
+  private long otherRows;
+  private long firstOtherLine;
+  private String firstOther = "";
+
+  private static final class Side {
+    long rows;
+    long firstLine;
+    int pairs;
+    boolean spelledOut;
+    long sumOfSigns;
+    long firstNegativeLine;
+    long firstPositiveLine;
+
+    void add(Mark mark, long line, int sign) {
+      firstLine = rows++ == 0 ? line : firstLine;
+      pairs |= 1 << mark.pair();
+      spelledOut |= mark.spelledOut();
+      sumOfSigns += sign;
+      firstNegativeLine = firstNegativeLine == 0 && sign < 0 ? line : firstNegativeLine;
+      firstPositiveLine = firstPositiveLine == 0 && sign > 0 ? line : firstPositiveLine;
+    }
+  }
+
+  DirectionWatch(String name, int field, OtherColumns.Told told) {
+    this.name = name;
+    this.field = field;
+    this.told = told;
+  }
+
+  @Override
+  public boolean see(Row row, int sign) {
+    String text = OtherColumns.textOf(row, field);
+    @Nullable Mark mark = Direction.mark(text);
+    if (mark != null) {
+      (mark.direction() == Direction.DEBIT ? debits : credits).add(mark, row.line(), sign);
+    } else if (!text.isEmpty()) {
+      if (otherRows++ == 0) {
+        firstOtherLine = row.line();
+        firstOther = text;
+      }
+      if (others.size() <= MOST_OTHER_VALUES) {
+        others.add(text);
+      }
+    }
+    return others.size() <= MOST_OTHER_VALUES
+        || isNamed()
+        || debits.rows + credits.rows > otherRows;
+  }
+
+  void finish() {
+    if (!isNamed() && !holdsDirections()) {
+      return;
+    }
+    String column = "column " + Misread.show(name);
+    boolean explained = told.explains(field);
+    if (credits.rows > 0 && !explained) {
+      throw new Misread(
+          Doubt.CREDIT,
+          credits.firstLine,
+          column + " marks this row as a credit, so its money may have gone the other way");
+    }
+    boolean onlyDirections =
+        field == told.field() && told.chosen()
+            || Direction.isPlainlyColumn(name)
+            || debits.rows > 0;
+    if (otherRows > 0 && isNamed() && onlyDirections && !explained) {
+      throw new Misread(
+          Doubt.CREDIT,
+          firstOtherLine,
+          "%s has %s, which is no debit, so this row's money may have gone the other way"
+              .formatted(column, Misread.show(firstOther)));
+    }
+    if (told.signed() ? debits.sumOfSigns > 0 : debits.sumOfSigns < 0) {
+      throw told.signed()
+          ? signs(debits.firstPositiveLine, column, "debits are positive")
+          : signs(debits.firstNegativeLine, column, "debits are negative");
+    }
+    if (credits.sumOfSigns < 0 && told.swapsCredits()) {
+      throw signs(credits.firstNegativeLine, column, "credits are negative");
+    }
+  }
+
+  private static Misread signs(long line, String column, String found) {
+    return new Misread(
+        Doubt.SIGN,
+        line,
+        "by %s, most %s, and would be saved as reversals".formatted(column, found));
+  }
+
+  private boolean isNamed() {
+    return field == told.field() || Direction.isColumn(name);
+  }
+
+  /** By its values alone. All "C" may as well mean "completed", and a memo may say "credit". */
+  private boolean holdsDirections() {
+    long marked = debits.rows + credits.rows;
+    boolean both = (debits.pairs & credits.pairs) != 0;
+    if (debits.spelledOut || credits.spelledOut) {
+      return both || otherRows == 0 && marked > 1 || NAMES_A_KIND.test(Row.simplify(name));
+    }
+    return both
+        ? others.size() <= 1 || marked >= 9 * otherRows
+        : told.meaning() != OtherColumns.Meaning.UNKNOWN && otherRows == 0;
+  }
+}
