@@ -16,6 +16,7 @@ import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
@@ -132,6 +133,19 @@ public final class InputFile {
    */
   public Summary readAsWritten(BiConsumer<Transfer, String[]> sink) {
     return read(bank -> members.getOrDefault(bank, RowReader.OUTSIDER), sink);
+  }
+
+  /** The names of the other fields whose values {@link #readAsWritten} gives, in that order. */
+  public List<String> otherColumns() {
+    try (Table table = Table.open(path, options, holderName != null)) {
+      return IntStream.of(table.layout().otherFields())
+          .mapToObj(table.layout().header()::get)
+          .toList();
+    } catch (BadInput bad) {
+      throw new Failure(path + ": " + bad.getMessage());
+    } catch (IOException failure) {
+      throw unreadable(failure);
+    }
   }
 
   /** Whether a column of it is known to mark debits and credits. */

@@ -124,21 +124,25 @@ final class RowReader {
     if (credit && options.skip().contains(Skip.CREDITS)) {
       return skipped(Skip.CREDITS);
     }
-    String value = convert(amounts.read(amount), row);
-    require("amount", amount, Intake.amountProblem(value));
-    int sign = signOf(value);
+    String written = amounts.read(amount);
+    int sign = signOf(written);
     others.see(row, sign);
     boolean signed = knowsCredits && options.credits() == Credits.SIGNED;
-    if (credit && (signed || options.credits() == Credits.INCOMING)) {
-      return new Transfer(to, payee, from, payer, value);
+    boolean turns =
+        credit ? options.credits() == Credits.REVERSALS && !written.startsWith("-") : signed;
+    String value = convert(written, row);
+    require("amount", amount, Intake.amountProblem(value));
+    if (turns) {
+      written = negated(written);
+      value = negated(value);
     }
-    if (signed && sign != 0) {
-      value = sign < 0 ? value.substring(1) : "-" + value;
-    }
-    if (credit && options.credits() == Credits.REVERSALS) {
-      value = value.startsWith("-") ? value : "-" + value;
-    }
-    return new Transfer(from, payer, to, payee, value);
+    return credit && (signed || options.credits() == Credits.INCOMING)
+        ? new Transfer(to, payee, from, payer, value, written)
+        : new Transfer(from, payer, to, payee, value, written);
+  }
+
+  private static String negated(String amount) {
+    return amount.startsWith("-") ? amount.substring(1) : "-" + amount;
   }
 
   private static int signOf(String amount) {

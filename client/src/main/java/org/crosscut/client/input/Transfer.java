@@ -9,13 +9,29 @@ import org.crosscut.ledger.rows.Ibans;
  * @param toBank the payee's bank, likewise
  * @param amount exact, with a decimal point and no grouping, as {@link java.math.BigDecimal} and
  *     {@link Double#parseDouble} read it
+ * @param unconverted the amount before any rate, in the same form and with the same sign
  */
 public record Transfer(
-    int fromBank, String fromAccount, int toBank, String toAccount, String amount) {
+    int fromBank,
+    String fromAccount,
+    int toBank,
+    String toAccount,
+    String amount,
+    String unconverted) {
+
+  /** A transfer to which no rate was applied. */
+  public Transfer(int fromBank, String fromAccount, int toBank, String toAccount, String amount) {
+    this(fromBank, fromAccount, toBank, toAccount, amount, amount);
+  }
 
   /** The same transfer, between the ids under which banks keep its accounts. */
   public Transfer canonical() {
     return new Transfer(
-        fromBank, Ibans.canonical(fromAccount), toBank, Ibans.canonical(toAccount), amount);
+        fromBank,
+        Ibans.canonical(fromAccount),
+        toBank,
+        Ibans.canonical(toAccount),
+        amount,
+        unconverted);
   }
 }

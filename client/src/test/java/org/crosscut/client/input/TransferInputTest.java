@@ -161,6 +161,7 @@ class TransferInputTest {
     assertRefused(file, rates(Map.of("EUR", BigDecimal.ONE)), "line 3", "no rate for \"USD\"");
     var both = rates(Map.of("eur", BigDecimal.ONE, "usd", new BigDecimal("0.92")));
     assertEquals(List.of("10", "0.092"), read(file, both).stream().map(Transfer::amount).toList());
+    assertEquals("0.1", read(file, both).getLast().unconverted());
   }
 
   @Test

@@ -1,0 +1,12 @@
+# Credits read as payments, and signed debits as reversals
+
+F7 and F19, found by a tester of input files.
+
+One `FEE` among `DEBIT` and `CREDIT` cleared a column of suspicion, a `K` in a column called `Debit/Credit` counted as a debit, and
+`--credits` was ignored where no column was known by its name. Debits that were both marked and negative were saved as reversals.
+
+`DirectionWatch` now weighs a whole column, and refuses an unknown mark in one that is named for directions. `--credits` and
+`--skip credits` are errors if no file has a column to apply them to. If most debits are negative the file is refused, and
+`--credits signed` reads it. Guessing the convention from the signs was dropped: a day with one reversal looks the same.
+
+`SameRulesTest` and `AsMeantTest` show both. A batch whose column of directions marks mostly negative debits now gets 400.
