@@ -87,12 +87,11 @@ public final class LabelTable {
   }
 
   /**
-   * Maps the table's files. The mappings end when the table is collected, so readers need no lock.
+   * Maps the table's files. It can be read for as long as the arena lives.
    *
    * @param files finds a file by its content name
    */
-  public static LabelTable open(String name, Function<String, Path> files) {
-    Arena arena = Arena.ofAuto();
+  public static LabelTable open(String name, Function<String, Path> files, Arena arena) {
     Function<String, MemorySegment> mapped = files.andThen(file -> map(file, arena));
     return new LabelTable(mapped.apply(name), mapped);
   }
@@ -121,6 +120,12 @@ public final class LabelTable {
   /** Stored tables depend on this. */
   static long hash(byte[] bytes, int from, int to) {
     return ByteHash.of(0, bytes, from, to);
+  }
+
+  /** Reads every label's block, so that damage shows early, and returns the size. */
+  public int check() {
+    for (int bucket = 0; bucket < buckets; bucket++) blocksOf(bucket);
+    return size;
   }
 
   /** The round that made these labels. */

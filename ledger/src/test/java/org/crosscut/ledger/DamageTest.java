@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -69,7 +70,8 @@ class DamageTest {
     for (byte[] file : files) {
       Files.write(stored.resolve(ContentName.of(file)), file == changed ? bytes : file);
     }
-    LabelTable table = LabelTable.open(ContentName.of(files.getFirst()), stored::resolve);
+    LabelTable table =
+        LabelTable.open(ContentName.of(files.getFirst()), stored::resolve, Arena.ofAuto());
     table.forEach(label -> table.ring(label.candidate()));
   }
 

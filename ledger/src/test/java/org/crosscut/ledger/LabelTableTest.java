@@ -9,6 +9,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -130,7 +131,8 @@ class LabelTableTest {
     for (byte[] file : files) {
       Files.write(folder.resolve(ContentName.of(file)), file);
     }
-    LabelTable table = LabelTable.open(ContentName.of(files.getFirst()), folder::resolve);
+    LabelTable table =
+        LabelTable.open(ContentName.of(files.getFirst()), folder::resolve, Arena.ofAuto());
     assertEquals(count, table.size());
     labels.forEach(label -> assertEquals(Optional.of(label), table.find(label.account())));
     assertEquals(-1, table.clusterOf("0".getBytes(UTF_8)));

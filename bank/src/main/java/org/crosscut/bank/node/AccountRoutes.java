@@ -1,22 +1,19 @@
 package org.crosscut.bank.node;
 
 import io.javalin.http.Context;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.rows.Ibans;
 import org.crosscut.net.store.FileStore;
-import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
-import org.crosscut.site.http.Opened;
 import org.crosscut.site.http.Parameters;
 import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.node.Voter;
@@ -34,12 +31,9 @@ final class AccountRoutes {
   private final String bank;
   private final FileStore files;
   private final ServedClusterings servedClusterings;
-  private final Opened<String, LabelTable> tables;
+  private final LabelTables tables;
 
-  AccountRoutes(
-      Voter<?, ?, ?> voter,
-      ServedClusterings servedClusterings,
-      Opened<String, LabelTable> tables) {
+  AccountRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings, LabelTables tables) {
     this.bank = voter.node().config().site();
     this.files = voter.files();
     this.servedClusterings = servedClusterings;
@@ -61,20 +55,18 @@ final class AccountRoutes {
         Api.ADMIN,
         Action.DOWNLOAD_PSEUDONYMS,
         this::pseudonyms);
-    new MemberRoutes(bank, servedClusterings, this::table).add(api);
-  }
-
-  private LabelTable table(Clustering clustering) {
-    return tables.get(Objects.requireNonNull(clustering.files().labels()));
+    new MemberRoutes(bank, servedClusterings, tables).add(api);
   }
 
   private void labels(Context request) {
     Optional<Integer> only = Parameters.optionalNumber(request, "cluster");
     ServedClusterings.Picked picked = servedClusterings.pick(request);
     only.ifPresent(cluster -> servedClusterings.requireCluster(picked, cluster));
-    LabelTable table = table(picked.clustering());
+    String name = LabelTables.nameIn(picked.clustering());
+    tables.read(name, LabelTable::check);
     int wanted = only.orElse(-1);
-    Api.csv(request, out -> table.writeCsv(bank, cluster -> wanted < 0 || cluster == wanted, out));
+    IntPredicate clusters = cluster -> wanted < 0 || cluster == wanted;
+    Api.csv(request, out -> tables.stream(name, table -> table.writeCsv(bank, clusters, out)));
   }
 
   private void account(Context request) {
@@ -84,9 +76,10 @@ final class AccountRoutes {
     }
     ServedClusterings.Picked picked = servedClusterings.pick(request);
     LabelTable.Label label =
-        table(picked.clustering())
-            .find(account)
-            .or(() -> table(picked.clustering()).find(Ibans.canonical(account)))
+        tables
+            .read(
+                LabelTables.nameIn(picked.clustering()),
+                table -> table.find(account).or(() -> table.find(Ibans.canonical(account))))
             .orElseThrow(
                 () -> new ApiError(404, "clustering " + picked.id() + " has no such account"));
     Optional<Outcome> outcome =
@@ -105,8 +98,9 @@ final class AccountRoutes {
         AuditPseudonyms.parts(
             servedClusterings.audit(request),
             name -> {
-              Path file = files.get(name);
-              return () -> ServedClusterings.read(file);
+              // A part that is lost must show before the reply begins.
+              files.get(name);
+              return () -> files.read(name);
             });
     Api.csv(request, out -> AuditPseudonyms.writeCsv(parts, out));
   }

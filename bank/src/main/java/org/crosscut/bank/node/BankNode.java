@@ -5,13 +5,10 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import org.crosscut.base.files.Disk;
 import org.crosscut.ledger.Intake;
-import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Ledger;
-import org.crosscut.protocol.control.BankState;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ClusteringRoutes;
-import org.crosscut.site.http.Opened;
 import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.http.StatusRoutes;
 import org.crosscut.site.node.Heap;
@@ -55,10 +52,10 @@ public final class BankNode {
       BankRole role = new BankRole(config, ledger, currency);
       var voter = Voter.start(node, worker, role);
       role.servedBy(voter.log());
-      node.repeat("tidy", TIDY_EVERY, () -> tidy(voter));
-      Opened<String, LabelTable> tables = new Opened<>(name -> BankRole.open(voter, name));
+      LabelTables tables = new LabelTables(voter.files());
+      node.repeat("tidy", TIDY_EVERY, tables::tidy);
       VoterService service =
-          new VoterService(ledger, voter.files(), tables::get, voter.log()::reportDamage);
+          new VoterService(ledger, voter.files(), tables, voter.log()::reportDamage);
       service.serve(node.rpc());
       local.set(service);
       node.expectLargeRoundsOnce(() -> ledger.ownedRows() >= LARGE_ROWS);
@@ -91,13 +88,6 @@ public final class BankNode {
           });
     }
     return node;
-  }
-
-  /** Frees the disk of what a round left behind, however it ended. */
-  private static void tidy(Voter<BankState, ?, ?> voter) {
-    if (!voter.state().open()) {
-      voter.files().release();
-    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package org.crosscut.bank.node;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.control.AttemptId;
 import org.crosscut.protocol.control.BankEvent;
 import org.crosscut.protocol.control.BankState;
 import org.crosscut.protocol.control.Decider;
@@ -54,7 +56,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   private final RoundState<BankState> rounds = new RoundState<>(BankState.class, BankState.EMPTY);
   private @Nullable Briefed briefed;
 
-  private record Briefed(long round, Brief brief) {}
+  private record Briefed(AttemptId attempt, Brief brief) {}
 
   BankRole(NodeConfig config, Ledger ledger, SharedCurrency currency) throws IOException {
     this.currency = currency;
@@ -195,24 +197,35 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     return Json.write(brief(voter, spec));
   }
 
-  /** All ranks must get the same, even if the earlier table is lost or found meanwhile. */
+  /**
+   * All ranks must get the same, even if the earlier table is lost or found meanwhile. But the next
+   * attempt does without one whose loss may have ended the last.
+   */
   private synchronized Brief brief(
       Voter<BankState, BankEvent, Participant.Result> voter, RoundSpec spec) {
-    if (briefed == null || briefed.round != spec.round()) {
+    BankState state = voter.state();
+    if (state.attempt().round() != spec.round()) {
+      throw new Aborted("round " + spec.round() + " has ended");
+    }
+    boolean whole =
+        state.latest().stream().flatMap(c -> c.files().names()).allMatch(voter.files()::holds);
+    if (briefed == null
+        || briefed.attempt.round() != spec.round()
+        || (!whole && !briefed.attempt.equals(state.attempt()))) {
       Brief.Earlier earlier =
           voter
               .state()
               .latest()
               .flatMap(c ->
                   voter.recall(
-                      c.files().labels(),
-                      name -> new Brief.Earlier(name, open(voter, name).round())))
+                      c.files().labels(), name -> new Brief.Earlier(name, roundOf(voter, name))))
               .orElse(null);
       Brief brief = Brief.of(spec, ledger.snapshot(spec.round()), secret, earlier, blocks(voter));
       briefed =
           new Briefed(
-              spec.round(), brief.calledLarge(config.policy().callsLarge(brief.accounts())));
+              state.attempt(), brief.calledLarge(config.policy().callsLarge(brief.accounts())));
     }
+    briefed = new Briefed(state.attempt(), briefed.brief);
     return briefed.brief;
   }
 
@@ -225,8 +238,10 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
         : List.of();
   }
 
-  static LabelTable open(Voter<?, ?, ?> voter, String table) {
-    return LabelTable.open(table, voter.files()::get);
+  private static long roundOf(Voter<?, ?, ?> voter, String table) {
+    try (Arena arena = Arena.ofConfined()) {
+      return LabelTable.open(table, voter.files()::get, arena).round();
+    }
   }
 
   @Override

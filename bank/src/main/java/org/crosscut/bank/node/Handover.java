@@ -22,9 +22,6 @@ final class Handover implements Participant.Outcomes {
   private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
   private static final long RETRY_MILLIS = 1000;
 
-  /** Stores delete a file that no log entry names after a minute, so it is then put again. */
-  private static final long STORED_FOR_MILLIS = 30_000;
-
   private final FileStore files;
   private final Tenure<?, ?, ?> tenure;
   private final int hub;
@@ -86,9 +83,8 @@ final class Handover implements Participant.Outcomes {
       return Custody.STORING;
     }
     boolean stored = !last.result.isCompletedExceptionally();
-    if (Node.monotonicMillis() - last.endedMillis > (stored ? STORED_FOR_MILLIS : RETRY_MILLIS)) {
+    if (!stored && Node.monotonicMillis() - last.endedMillis > RETRY_MILLIS) {
       put(last.content);
-      return Custody.STORING;
     }
     return stored ? Custody.STORED : Custody.STORING;
   }

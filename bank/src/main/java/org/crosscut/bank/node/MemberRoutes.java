@@ -28,8 +28,7 @@ import org.crosscut.site.http.ServedClusterings.Picked;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that name this bank's members of ring candidates. */
-record MemberRoutes(
-    String bank, ServedClusterings servedClusterings, Function<Clustering, LabelTable> tables) {
+record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTables tables) {
   private record Pair(String from, String to, float weight) {}
 
   private record Members(
@@ -67,9 +66,13 @@ record MemberRoutes(
             .collect(Collectors.toSet());
     Optional<Trail> trail = outcome.trail(rank);
     Set<String> earlier = trail.flatMap(t -> earlierMembers(outcome, t)).orElse(null);
-    LabelTable table = tables.apply(picked.clustering());
-    CaseFile file = new CaseFile(bank, banks, others, table.ring(candidate.group()), earlier);
-    return new Asked(picked, rank, trail.map(Trail::id).orElse(""), table.hasAmounts(), file);
+    String id = trail.map(Trail::id).orElse("");
+    return tables.read(
+        LabelTables.nameIn(picked.clustering()),
+        table -> {
+          CaseFile file = new CaseFile(bank, banks, others, table.ring(candidate.group()), earlier);
+          return new Asked(picked, rank, id, table.hasAmounts(), file);
+        });
   }
 
   /** Read from the earlier clustering, so that no id outlasts the time for which that is kept. */
@@ -82,10 +85,15 @@ record MemberRoutes(
         .map(earlier -> {
           Candidate was =
               servedClusterings.outcome(earlier).candidates().get(trail.earlierRank() - 1);
-          return tables.apply(earlier).ring(was.group()).members().stream()
+          return members(earlier, was).stream()
               .map(LabelTable.Label::account)
               .collect(Collectors.toSet());
         });
+  }
+
+  private List<LabelTable.Label> members(Clustering clustering, Candidate candidate) {
+    return tables.read(
+        LabelTables.nameIn(clustering), table -> table.ring(candidate.group()).members());
   }
 
   private void ofOne(Context request) {
@@ -174,13 +182,14 @@ record MemberRoutes(
   private void ofAll(Context request) {
     Clustering clustering = servedClusterings.pick(request).clustering();
     List<Candidate> candidates = servedClusterings.outcome(clustering).candidates();
-    LabelTable table = tables.apply(clustering);
+    List<List<LabelTable.Label>> members =
+        candidates.stream().map(candidate -> members(clustering, candidate)).toList();
     csv(
         request,
         "bank,account,candidate",
         csv -> {
           for (int rank = 1; rank <= candidates.size(); rank++) {
-            for (LabelTable.Label member : table.ring(candidates.get(rank - 1).group()).members()) {
+            for (LabelTable.Label member : members.get(rank - 1)) {
               csv.writeRecord(bank, cell(member.account()), Integer.toString(rank));
             }
           }

@@ -5,18 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.Segments;
-import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.store.FileStore;
-import org.crosscut.site.http.ServedClusterings;
 
 /**
  * A voter's answers to the ranks' {@link VoterCalls}. It copies stored bytes and stores files.
@@ -53,14 +50,10 @@ final class VoterService {
   private final Semaphore storing = new Semaphore(MOST_BYTES_BEING_STORED, true);
   private final Ledger ledger;
   private final FileStore files;
-  private final Function<String, LabelTable> tables;
+  private final LabelTables tables;
   private final Consumer<Throwable> onDamage;
 
-  VoterService(
-      Ledger ledger,
-      FileStore files,
-      Function<String, LabelTable> tables,
-      Consumer<Throwable> onDamage) {
+  VoterService(Ledger ledger, FileStore files, LabelTables tables, Consumer<Throwable> onDamage) {
     this.ledger = ledger;
     this.files = files;
     this.tables = tables;
@@ -80,7 +73,7 @@ final class VoterService {
     int bytes = Math.min(file.length, MOST_BYTES_BEING_STORED);
     storing.acquireUninterruptibly(bytes);
     try {
-      return files.putAndHold(file).getBytes(UTF_8);
+      return files.put(file).getBytes(UTF_8);
     } finally {
       storing.release(bytes);
     }
@@ -92,10 +85,12 @@ final class VoterService {
     int kind = in.readByte();
     int number = in.readVarInt();
     if (kind == FILE) {
-      return ServedClusterings.read(files.get(in.readString()));
+      return files.read(in.readString());
     }
     if (kind == EXCERPT) {
-      return tables.apply(in.readString()).excerpt(number, in.readVarInt());
+      String name = in.readString();
+      int parts = in.readVarInt();
+      return tables.read(name, table -> table.excerpt(number, parts));
     }
     try {
       if (kind == NEWS) {

@@ -20,7 +20,6 @@ import org.crosscut.protocol.control.HubEvent;
 import org.crosscut.protocol.control.HubState;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.site.NodeConfig;
-import org.crosscut.site.http.ServedClusterings;
 import org.crosscut.site.node.Computation;
 import org.crosscut.site.node.Role;
 import org.crosscut.site.node.RoundState;
@@ -127,7 +126,7 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
         state
             .latest()
             .filter(_ -> rank == 0)
-            .flatMap(c -> voter.recall(c.outcome(), name -> soundOutcome(voter.files().get(name))))
+            .flatMap(c -> voter.recall(c.outcome(), name -> soundOutcome(voter.files().read(name))))
             .orElse(new byte[0]);
     return new ByteWriter()
         .writeLong(round.requestedAt().getEpochSecond())
@@ -135,8 +134,7 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
         .toArray();
   }
 
-  private static byte[] soundOutcome(Path file) {
-    byte[] bytes = ServedClusterings.read(file);
+  private static byte[] soundOutcome(byte[] bytes) {
     Outcome.decode(bytes);
     return bytes;
   }

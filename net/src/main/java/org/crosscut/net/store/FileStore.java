@@ -5,12 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
+import java.util.function.LongPredicate;
 import org.crosscut.base.Periodic;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.files.ContentName;
@@ -39,61 +40,57 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * store.has    replies with one byte if the callee has no copy or a damaged one, and otherwise with none
  * store.pull   returns once the callee has a durable copy of the caller's file
- * store.hold   as store.pull, and the callee holds the file
  * </pre>
+ *
+ * <p>No file is deleted for its age. One that arrives, or is found at the start, is held until it
+ * is {@linkplain #release released}, and from then on kept while it is {@linkplain #retain
+ * retained}.
  */
 public final class FileStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FileStore.class);
-  private static final Duration DEFAULT_GRACE = Duration.ofMinutes(1);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final long SLOWEST_BYTES_PER_SECOND = 5 << 20;
   private static final int CONFIRMED_AT_ONCE = 16;
   private static final byte[] DONE = {};
   private static final byte[] LACKED = {0};
 
-  private final Path folder;
+  private final Shelf shelf;
   private final List<String> others;
   private final int majority;
   private final Rpc rpc;
-  private final Duration grace;
+  private final LongPredicate hasRoom;
   private final FileCopy copy;
-  private final List<Object> locks = Stream.generate(Object::new).limit(64).toList();
-
-  /** The modification time that each file had when its content was last checked. */
-  private final Map<Path, FileTime> verified = new ConcurrentHashMap<>();
-
-  private final Set<Path> damaged = ConcurrentHashMap.newKeySet();
-  private final Map<Path, Long> unwantedSinceNanos = new ConcurrentHashMap<>();
+  private final Set<String> unobtainable = ConcurrentHashMap.newKeySet();
   private final Periodic sweeper;
   private volatile boolean closed;
   private volatile @Nullable Set<String> retained;
 
-  /** Files that no log entry names yet, and that may have to wait longer than the grace. */
-  private final Set<String> held = ConcurrentHashMap.newKeySet();
-
-  /** Opens a voter's store, with a minute of grace for files that are not retained. */
-  public FileStore(Path folder, String self, List<String> voters, Rpc rpc) throws IOException {
-    this(folder, self, voters, rpc, DEFAULT_GRACE);
-  }
-
-  /** {@code grace} must cover the time from a {@link #put} until its name is retained. */
-  public FileStore(Path folder, String self, List<String> voters, Rpc rpc, Duration grace)
+  /**
+   * Opens a voter's store.
+   *
+   * @param grace for how long a file that is no longer wanted stays, for readers that have begun
+   * @param hasRoom whether the disk may take so many more bytes
+   */
+  public FileStore(
+      Path folder, String self, List<String> voters, Rpc rpc, Duration grace, LongPredicate hasRoom)
       throws IOException {
-    this.folder = Disk.createFolder(folder);
-    // A process that was killed may have left names that are not yet durable.
-    Disk.sync(folder);
+    this.shelf = new Shelf(folder, grace);
     this.rpc = rpc;
-    this.grace = grace;
+    this.hasRoom = hasRoom;
     others = voters.stream().filter(voter -> !voter.equals(self)).toList();
     majority = voters.size() / 2 + 1;
-    copy = new FileCopy(rpc, "store", (_, name) -> fileOf(name), this::condemn);
-    rpc.handle("store.has", (_, name) -> offers(fileOf(new String(name, UTF_8))) ? DONE : LACKED);
-    handleCopy("store.pull", this::pull);
-    handleCopy(
-        "store.hold",
+    copy =
+        new FileCopy(
+            rpc,
+            "store",
+            (_, name) -> shelf.fileOf(name),
+            file -> shelf.condemn(Shelf.nameOf(file)));
+    rpc.handle("store.has", (_, name) -> shelf.offers(new String(name, UTF_8)) ? DONE : LACKED);
+    rpc.handle(
+        "store.pull",
         (peer, name) -> {
-          held.add(name);
-          pull(peer, name);
+          pull(peer, new String(name, UTF_8));
+          return DONE;
         });
     long periodNanos = Math.min(grace.toNanos(), TimeUnit.SECONDS.toNanos(1));
     sweeper = Threads.repeat("file-store", Duration.ofNanos(periodNanos), this::sweep);
@@ -105,29 +102,41 @@ public final class FileStore implements AutoCloseable {
    * @throws Unavailable if it is not
    */
   public String put(byte[] content) {
-    return share("store.pull", saveHere(content));
+    String name = ContentName.of(content);
+    try {
+      shelf.save(
+          name,
+          file -> {
+            requireRoom(content.length);
+            Disk.write(file, content);
+          });
+    } catch (IOException e) {
+      throw new Unavailable("cannot store a file: " + e.getMessage(), e);
+    }
+    share(name);
+    return name;
   }
 
-  /** As {@link #put}. Each voter keeps the file, retained or not, until its {@link #release}. */
-  public String putAndHold(byte[] content) {
-    String name = saveHere(content);
-    held.add(name);
-    return share("store.hold", name);
+  /** Names this moment for {@link #release}, unless no file is held. */
+  public OptionalLong heldSoFar() {
+    return shelf.holdsUnreleased() ? OptionalLong.of(shelf.arrivals()) : OptionalLong.empty();
   }
 
-  /** Lets the held files go after the grace time, unless they are retained. */
-  public void release() {
-    held.clear();
+  /**
+   * Stops holding the files that last arrived before that moment. Call it once every entry that may
+   * name them has been applied, and its files retained.
+   */
+  public void release(long moment) {
+    shelf.release(moment);
   }
 
   /**
    * Returns once files that any voter was given are on a majority, this one included. A voter that
-   * has restarted since then no longer holds them, and one that has lost its disk lacks them.
+   * has lost its disk since then lacks them.
    *
    * @throws Unavailable if they are not
    */
   public void confirm(List<String> names) {
-    held.addAll(names);
     List<CompletableFuture<Void>> lanes = new ArrayList<>();
     for (int lane = 0; lane < Math.min(CONFIRMED_AT_ONCE, names.size()); lane++) {
       int first = lane;
@@ -135,7 +144,7 @@ public final class FileStore implements AutoCloseable {
           () -> {
             for (int i = first; i < names.size(); i += CONFIRMED_AT_ONCE) {
               get(names.get(i));
-              share("store.hold", names.get(i));
+              share(names.get(i));
             }
           };
       lanes.add(CompletableFuture.runAsync(confirmation, Threads.POOL));
@@ -147,25 +156,12 @@ public final class FileStore implements AutoCloseable {
     }
   }
 
-  private String saveHere(byte[] content) {
-    String name = ContentName.of(content);
-    try {
-      save(name, (_, file) -> Disk.write(file, content));
-    } catch (IOException e) {
-      throw new Unavailable("cannot store a file: " + e.getMessage(), e);
-    }
-    return name;
-  }
-
-  private String share(String method, String name) {
-    if (!askOthers(method, name, copyTimeout(name), majority - 1, (_, _) -> true)) {
+  private void share(String name) {
+    long bytes = shelf.fileOf(name).toFile().length();
+    Duration timeout = CALL_TIMEOUT.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
+    if (!askOthers("store.pull", name, timeout, majority - 1, (_, _) -> true)) {
       throw new Unavailable("cannot store a file on a majority of voters");
     }
-    return name;
-  }
-
-  private Duration copyTimeout(String name) {
-    return CALL_TIMEOUT.plusSeconds(fileOf(name).toFile().length() / SLOWEST_BYTES_PER_SECOND);
   }
 
   /**
@@ -178,12 +174,45 @@ public final class FileStore implements AutoCloseable {
     fetch(name);
     if (!holds(name))
       throw new Unavailable("no reachable voter has an intact copy of the file " + name);
-    return fileOf(name);
+    return shelf.fileOf(name);
+  }
+
+  /** As {@link #get}, but the bytes, which are checked as they are read. */
+  public byte[] read(String name) {
+    return readIntact(name)
+        .or(() -> readIntact(name))
+        .orElseThrow(() -> new Unavailable("the disk does not give back the file " + name));
+  }
+
+  private Optional<byte[]> readIntact(String name) {
+    try {
+      byte[] content = Files.readAllBytes(get(name));
+      if (ContentName.of(content).equals(name)) return Optional.of(content);
+    } catch (IOException e) {
+      LOG.warn("cannot read the file {}: {}", name, e.toString());
+    }
+    shelf.condemn(name);
+    return Optional.empty();
+  }
+
+  /** Checks the file's content again. A disk that rots leaves modification times as they were. */
+  public void doubt(String name) {
+    if (holds(name) && !ContentName.matches(shelf.fileOf(name), name)) shelf.condemn(name);
   }
 
   /** Whether the file was intact here when it was last looked at. This touches no disk. */
   public boolean holds(String name) {
-    return verified.containsKey(fileOf(name));
+    return shelf.wasIntact(name);
+  }
+
+  /** Whether the file is not intact here, and the last try to copy it failed. Touches no disk. */
+  public boolean lacks(String name) {
+    return !holds(name) && unobtainable.contains(name);
+  }
+
+  /** Grows whenever a file that was intact is deleted or found damaged, so that readers let go. */
+  public long losses() {
+    return shelf.losses();
   }
 
   /**
@@ -197,14 +226,16 @@ public final class FileStore implements AutoCloseable {
           if (reply.length > 0) lacking.add(peer);
           return reply.length == 0 && tryPull(peer, name);
         };
-    return isIntact(name)
-        || askOthers("store.has", name, CALL_TIMEOUT, 1, copied)
-        || lacking.size() == others.size();
+    boolean here = shelf.isIntact(name) || askOthers("store.has", name, CALL_TIMEOUT, 1, copied);
+    if (here) unobtainable.remove(name);
+    else unobtainable.add(name);
+    return here || lacking.size() == others.size();
   }
 
   /**
-   * Sets the files to keep. In the background, missing ones are fetched, and all others are deleted
-   * after the grace time. Call it only with a current list; before the first call all is kept.
+   * Sets the files to keep. In the background, missing ones are fetched, and those that are not
+   * held either are deleted after the grace time. Call it only with a current list; before the
+   * first call all is kept.
    */
   public void retain(Set<String> names) {
     names.forEach(ContentName::check);
@@ -218,44 +249,17 @@ public final class FileStore implements AutoCloseable {
     sweeper.awaitEnd();
   }
 
-  private boolean offers(Path file) {
-    return holds(nameOf(file)) || (Files.exists(file) && !damaged.contains(file));
-  }
-
-  private void condemn(Path file) {
-    damaged.add(file);
-    verified.remove(file);
-  }
-
-  private interface Writer {
-    void write(String name, Path file) throws IOException;
-  }
-
-  private interface Copier {
-    void copy(String peer, String name) throws IOException;
-  }
-
-  private void handleCopy(String method, Copier copier) {
-    rpc.handle(
-        method,
-        (peer, name) -> {
-          copier.copy(peer, ContentName.check(new String(name, UTF_8)));
-          return DONE;
-        });
+  private void requireRoom(long bytes) throws IOException {
+    if (!hasRoom.test(bytes)) throw new IOException("the disk of " + rpc.self() + " is full");
   }
 
   private void pull(String peer, String name) throws IOException {
-    save(name, (_, file) -> copy.fetch(peer, name, file, () -> closed));
-  }
-
-  private void save(String name, Writer writer) throws IOException {
-    Path file = fileOf(name);
-    synchronized (lockOf(file)) {
-      unwantedSinceNanos.remove(file);
-      if (isIntact(name)) return;
-      writer.write(name, file);
-      verified.put(file, Files.getLastModifiedTime(file));
-    }
+    shelf.save(
+        name,
+        file -> {
+          requireRoom(FileCopy.PIECE_BYTES);
+          copy.fetch(peer, name, file, () -> closed || !hasRoom.test(FileCopy.PIECE_BYTES));
+        });
   }
 
   private boolean tryPull(String peer, String name) {
@@ -263,26 +267,9 @@ public final class FileStore implements AutoCloseable {
       pull(peer, name);
       return true;
     } catch (IOException e) {
-      LOG.warn("{}", e.getMessage());
+      if (!unobtainable.contains(name)) LOG.warn("{}", e.getMessage());
       return false;
     }
-  }
-
-  private boolean isIntact(String name) {
-    Path file = fileOf(name);
-    FileTime checked = verified.get(file);
-    try {
-      FileTime modified = Files.getLastModifiedTime(file);
-      if (modified.equals(checked) || ContentName.matches(file, name)) {
-        verified.put(file, modified);
-        return true;
-      }
-    } catch (IOException missing) {
-      LOG.debug("cannot read {}", file);
-    }
-    // A copy that has arrived meanwhile keeps its record.
-    if (checked != null) verified.remove(file, checked);
-    return false;
   }
 
   /** Calls all other voters at once, until {@code needed} have answered and been accepted. */
@@ -313,39 +300,12 @@ public final class FileStore implements AutoCloseable {
     Set<String> names = retained;
     if (names == null) return;
     try {
-      List<Path> files = Disk.list(folder);
-      unwantedSinceNanos.keySet().retainAll(Set.copyOf(files));
-      for (Path file : files) {
-        boolean wanted = names.contains(nameOf(file)) || held.contains(nameOf(file));
-        if (wanted) unwantedSinceNanos.remove(file);
-        else deleteAfterGrace(file);
-      }
+      // A file is retained before it is released, which may both happen during the sweep.
+      shelf.sweep(name -> Objects.requireNonNull(retained).contains(name));
     } catch (IOException e) {
-      LOG.warn("cannot delete old files in {}: {}", folder, e.toString());
+      LOG.warn("cannot delete old files: {}", e.toString());
     }
+    unobtainable.retainAll(names);
     names.forEach(this::fetch);
-  }
-
-  private void deleteAfterGrace(Path file) throws IOException {
-    synchronized (lockOf(file)) {
-      long nowNanos = System.nanoTime();
-      if (nowNanos - unwantedSinceNanos.computeIfAbsent(file, _ -> nowNanos) > grace.toNanos()) {
-        Files.deleteIfExists(file);
-        verified.remove(file);
-      }
-    }
-  }
-
-  private Path fileOf(String name) {
-    return folder.resolve(ContentName.check(name));
-  }
-
-  /** Unfinished files carry a suffix, and share the name and lock of the finished one. */
-  private static String nameOf(Path file) {
-    return String.valueOf(file.getFileName()).replaceFirst("\\..*", "");
-  }
-
-  private Object lockOf(Path file) {
-    return locks.get(Math.floorMod(nameOf(file).hashCode(), locks.size()));
   }
 }

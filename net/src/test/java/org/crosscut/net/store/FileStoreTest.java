@@ -16,8 +16,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.files.ContentName;
+import org.crosscut.base.files.Disk;
 import org.crosscut.net.TestNetwork;
 import org.crosscut.net.rpc.Rpc;
 import org.junit.jupiter.api.AfterEach;
@@ -32,6 +34,8 @@ class FileStoreTest {
   @TempDir Path folder;
   private final List<Rpc> rpcs = new ArrayList<>();
   private final List<FileStore> stores = new ArrayList<>();
+
+  private final Set<Integer> full = ConcurrentHashMap.newKeySet();
 
   @BeforeEach
   void startTwoOfThree() throws IOException {
@@ -97,23 +101,66 @@ class FileStoreTest {
   }
 
   @Test
-  void aHeldFileOutlastsTheGraceUntilItIsReleased() {
-    String held = stores.getFirst().putAndHold(new byte[1]);
-    String plain = stores.getFirst().put(new byte[2]);
+  void aFileOutlastsTheGraceUntilItIsReleased() {
+    String earlier = stores.getFirst().put(new byte[2]);
+    List<Long> moments = stores.stream().map(store -> store.heldSoFar().orElseThrow()).toList();
+    String later = stores.getFirst().put(new byte[1]);
     for (int node = 0; node < 2; node++) {
-      Path heldFile = fileAt(node, held);
-      Path plainFile = fileAt(node, plain);
+      Path laterFile = fileAt(node, later);
+      Path earlierFile = fileAt(node, earlier);
       stores.get(node).retain(Set.of());
-      await("the other is gone", () -> !Files.exists(plainFile));
-      assertTrue(Files.exists(heldFile));
-      stores.get(node).release();
-      await("the released one is gone", () -> !Files.exists(heldFile));
+      stores.get(node).release(moments.get(node));
+      await("the released one is gone", () -> !Files.exists(earlierFile));
+      assertTrue(Files.exists(laterFile));
+      releaseAll(stores.get(node));
+      await("the other is gone", () -> !Files.exists(laterFile));
     }
   }
 
   @Test
+  void aVoterThatRestartsHoldsWhatItFinds() throws IOException {
+    Files.createDirectories(folder.resolve("store2"));
+    Files.write(fileAt(2, NAME), CONTENT);
+    FileStore restarted = open(2);
+    restarted.retain(Set.of());
+    // Older than any grace: a file that came later, and is no one's, has been swept.
+    Path stray = Files.write(fileAt(2, ContentName.of(new byte[0])), new byte[0]);
+    await("the stray file is gone", () -> !Files.exists(stray));
+    assertTrue(Files.exists(fileAt(2, NAME)));
+    releaseAll(restarted);
+    await("the released one is gone", () -> !Files.exists(fileAt(2, NAME)));
+  }
+
+  @Test
+  void rotThatLeavesTheModificationTimeIsMendedOrReported() throws IOException {
+    FileStore store = stores.getFirst();
+    store.put(CONTENT);
+    rot(fileAt(0, NAME));
+    assertArrayEquals(CONTENT, store.read(NAME));
+    assertEquals(1, store.losses());
+    assertFalse(store.lacks(NAME));
+
+    rot(fileAt(0, NAME));
+    rot(fileAt(1, NAME));
+    store.doubt(NAME);
+    assertThrows(Unavailable.class, () -> store.get(NAME));
+    assertTrue(store.lacks(NAME));
+  }
+
+  @Test
+  void aFullDiskStoresNothingUntilThereIsRoom() throws IOException {
+    full.add(1);
+    assertThrows(Unavailable.class, () -> stores.getFirst().put(CONTENT));
+    assertThrows(Unavailable.class, () -> stores.get(1).put(new byte[1]));
+    assertThrows(Unavailable.class, () -> stores.get(1).get(NAME));
+    assertEquals(List.of(), Disk.list(folder.resolve("store1")));
+    full.clear();
+    assertArrayEquals(CONTENT, stores.get(1).read(NAME));
+  }
+
+  @Test
   void confirmingMendsAMajorityThatWasLostOrFails() throws IOException {
-    stores.getFirst().putAndHold(CONTENT);
+    stores.getFirst().put(CONTENT);
     for (int node = 0; node < 2; node++) {
       Files.delete(fileAt(node, NAME));
       stores.getFirst().confirm(List.of(NAME));
@@ -129,6 +176,7 @@ class FileStoreTest {
     stores.getFirst().put(CONTENT);
     open(2);
     stores.forEach(store -> store.retain(Set.of(kept)));
+    releaseAll(stores.getFirst());
     await("the newcomer has its copy", () -> Files.exists(fileAt(2, kept)));
     await("the other file is gone", () -> !Files.exists(fileAt(0, NAME)));
     assertTrue(Files.exists(fileAt(0, kept)));
@@ -138,8 +186,24 @@ class FileStoreTest {
     List<String> voters = rpcs.stream().map(Rpc::self).toList();
     Path files = folder.resolve("store" + node);
     stores.add(
-        new FileStore(files, voters.get(node), voters, rpcs.get(node), Duration.ofMillis(50)));
+        new FileStore(
+            files,
+            voters.get(node),
+            voters,
+            rpcs.get(node),
+            Duration.ofMillis(50),
+            _ -> !full.contains(node)));
     return stores.getLast();
+  }
+
+  private static void releaseAll(FileStore store) {
+    store.heldSoFar().ifPresent(store::release);
+  }
+
+  private static void rot(Path file) throws IOException {
+    FileTime before = Files.getLastModifiedTime(file);
+    damage(file);
+    Files.setLastModifiedTime(file, before);
   }
 
   private Path fileAt(int node, String name) {

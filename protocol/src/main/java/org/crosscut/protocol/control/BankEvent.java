@@ -26,8 +26,8 @@ public sealed interface BankEvent {
   /**
    * The hub has committed this manifest, or appended to it.
    *
-   * @param outcome the name of its file, which is stored here. Older logs have it in {@code
-   *     Prepared}.
+   * @param outcome the name of its file, which is stored here unless the hub has lost it. Older
+   *     logs have it in {@code Prepared}.
    * @param attempt this bank's that went into it. In older logs all sites' is the manifest's.
    */
   record Served(Manifest manifest, int kept, @Nullable String outcome, @Nullable AttemptId attempt)

@@ -39,8 +39,18 @@ public final class Coordinator implements Decider<HubState> {
 
   /** The effects that only the hub has. No method blocks. */
   public interface Errands {
-    /** Answers a bank with a {@link Signal.Piece} of a stored outcome, if it can be read. */
-    void supply(int bank, Signal.Fetch asked);
+    /**
+     * Answers a bank with a {@link Signal.Piece} of a stored outcome, or with {@link
+     * Signal.Lacking} if it is lost.
+     *
+     * @param urgent whether a round waits, so that a copy out of reach is as good as lost
+     */
+    void supply(int bank, Signal.Fetch asked, boolean urgent);
+
+    /**
+     * Whether an attempt's files are still on a majority of disks, as shown since it first asked.
+     */
+    Custody custody(AttemptId attempt, Stored files);
 
     /** Tells the tally the round's vertices, once the attempt just begun has heard of them. */
     void countVertices(RoundSpec spec);
@@ -134,16 +144,16 @@ public final class Coordinator implements Decider<HubState> {
     Tally.Count count = round == null ? null : count(state, round, Traffic.NONE, nowMillis);
     directives.send(state, health(state, nowMillis), count, shares, nowMillis);
     if (!budget.isSpent(state)) {
-      state.latest().ifPresent(this::supply);
+      state.latest().ifPresent(latest -> supply(latest, state.open().isPresent()));
     }
     fetches.clear();
   }
 
   /** Only the outcome may be fetched. The hub's other file, for audits, is not for banks. */
-  private void supply(Clustering latest) {
+  private void supply(Clustering latest, boolean urgent) {
     fetches.forEach((bank, fetch) -> {
       if (fetch.outcome().equals(latest.outcome())) {
-        errands.supply(bank, fetch);
+        errands.supply(bank, fetch, urgent);
       }
     });
   }
@@ -239,7 +249,15 @@ public final class Coordinator implements Decider<HubState> {
     if (work instanceof Work.Done<Result>(Result result)
         && survey.prepared()
         && survey.coherent()) {
-      return publish(state.attempt(), round, result, joined);
+      return switch (errands.custody(own, result.files())) {
+        case STORED -> publish(state.attempt(), round, result, joined);
+        case AWAITED, STORING -> Optional.empty();
+        case ABSENT ->
+            retry(
+                state.attempt(),
+                new Setback(List.of(hub), "hub: its result is not on a majority of its disks"),
+                nowMillis);
+      };
     }
     Optional<Setback> setback = survey.setback().or(() -> unconfirmed);
     if (setback.isPresent()) {

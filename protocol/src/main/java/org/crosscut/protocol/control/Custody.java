@@ -1,6 +1,6 @@
 package org.crosscut.protocol.control;
 
-/** How far a bank's leader has got with an outcome. */
+/** How far a leader has got with storing an outcome. */
 public enum Custody {
   ABSENT,
   /** Its own computation listens for the hub's. */

@@ -156,7 +156,12 @@ public final class DryRun {
     }
 
     @Override
-    public void supply(int bank, Signal.Fetch asked) {}
+    public void supply(int bank, Signal.Fetch asked, boolean urgent) {}
+
+    @Override
+    public Custody custody(AttemptId attempt, Stored files) {
+      return Custody.STORED;
+    }
 
     @Override
     public Optional<String> unloggedRefusal(long round) {

@@ -53,6 +53,7 @@ public final class Participant implements Decider<BankState> {
   private final Pacer pings = new Pacer(Timing.HEARTBEAT_MILLIS);
   private final Download download = new Download();
   private @Nullable Directive directive;
+  private @Nullable String lackedOutcome;
   private @Nullable Currency currency;
   private @Nullable Witness witness;
   private long loggedMillis;
@@ -102,6 +103,8 @@ public final class Participant implements Decider<BankState> {
       }
     } else if (message instanceof Signal.Piece piece) {
       download.accept(piece).ifPresent(outcomes::store);
+    } else if (message instanceof Signal.Lacking(String outcome)) {
+      lackedOutcome = outcome;
     } else if (message instanceof Directive heard
         && (directive == null || heard.version() >= directive.version())) {
       hearing.heard(site, heard.deafMillis(), nowMillis);
@@ -209,7 +212,8 @@ public final class Participant implements Decider<BankState> {
     Optional<Directive.Commit> commit = Optional.ofNullable(wanted.commit());
     if (state.owes(wanted.published())) {
       return commit
-          .filter(c -> outcomes.custody(c.outcome()) == Custody.STORED)
+          .filter(c ->
+              outcomes.custody(c.outcome()) == Custody.STORED || c.outcome().equals(lackedOutcome))
           .map(c -> served(c, wanted));
     }
     if (state.missed(wanted.lastCut())) {

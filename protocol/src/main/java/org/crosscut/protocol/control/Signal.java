@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Signal.Ping.class),
   @JsonSubTypes.Type(Signal.Fetch.class),
   @JsonSubTypes.Type(Signal.Piece.class),
+  @JsonSubTypes.Type(Signal.Lacking.class),
   @JsonSubTypes.Type(Signal.Mark.class),
   @JsonSubTypes.Type(Signal.Retired.class)
 })
@@ -22,6 +23,7 @@ public sealed interface Signal
         Signal.Ping,
         Signal.Fetch,
         Signal.Piece,
+        Signal.Lacking,
         Signal.Mark,
         Signal.Retired {
   /**
@@ -51,4 +53,7 @@ public sealed interface Signal
   /** The hub's answer: some bytes of a file that has {@code length} in all. */
   @SuppressWarnings("ArrayRecordComponent")
   record Piece(Fetch asked, int length, byte[] bytes) implements Signal {}
+
+  /** The hub's answer if it cannot give the file: the bank is to serve its labels without it. */
+  record Lacking(String outcome) implements Signal {}
 }

@@ -10,6 +10,9 @@ public interface SiteState {
   /** The number of events that have taken effect. */
   long version();
 
+  /** The newest that the site knows of, at any round. */
+  AttemptId attempt();
+
   /** The newest round that needs no more computing at this site. */
   long newestRoundOver();
 

@@ -209,7 +209,12 @@ final class Invariants {
                       && c.outcome().equals(served.outcome())
                       && SimulatedBank.labelsFor(c.outcome()).equals(served.files().labels())),
           "NeverPartial");
-      assertTrue(served.files().names().allMatch(bank.stored::contains), "ServedFilesAreStored");
+      assertTrue(
+          served
+              .files()
+              .names()
+              .allMatch(name -> bank.stored.contains(name) || world.hub.lost.contains(name)),
+          "ServedFilesAreStored");
     }
     if (world.hub.state.latestAttempt().round() > restoredAfter) {
       String labels = SimulatedBank.labelsFor(world.hub.state.clusterings().getLast().outcome());

@@ -1,9 +1,11 @@
 package org.crosscut.protocol.control;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,31 @@ class NeverStuckTest {
     assertTrue(bank.stale());
     world.hub.request();
     assertRefused("bank0 could not log the round, or store the one before");
+  }
+
+  @Test
+  void aBankThatOwesAnOutcomeWhichNobodyHasServesItsLabelsAndGoesOn() {
+    runUntil(() -> bank.state.prepared() != null);
+    bank.logIsStuck = true;
+    runUntil(() -> world.hub.state.latest().isPresent());
+    world.hub.lost.add(world.hub.state.clusterings().getLast().outcome());
+    bank.loseLeader(0, 500);
+    world.time.runFor(400);
+    bank.logIsStuck = false;
+    world.time.runFor(10_000);
+    assertEquals(1, bank.state.latestAttempt().round());
+    world.hub.request();
+    world.time.runFor(10_000);
+    world.invariants.afterCalm(2);
+  }
+
+  @Test
+  void aResultThatTheHubHasLostIsComputedAgainBeforeTheCommit() {
+    world.hub.losesNextResult = true;
+    world.invariants.failed(world.hub.site);
+    world.time.runFor(20_000);
+    assertEquals(List.of(world.hub.site), world.hub.retries.getFirst().alone());
+    world.invariants.afterCalm(1);
   }
 
   @Test

@@ -6,9 +6,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Weighting;
@@ -20,6 +22,11 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
 
   final List<HubEvent.Retried> retries = new ArrayList<>();
   final Map<Integer, String> marks = new HashMap<>();
+
+  /** Outcomes that its disks have lost. */
+  final Set<String> lost = new HashSet<>();
+
+  boolean losesNextResult;
   int piecesSupplied;
 
   SimulatedHub(Simulation world) {
@@ -101,12 +108,22 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     }
 
     @Override
-    public void supply(int bank, Signal.Fetch asked) {
+    public void supply(int bank, Signal.Fetch asked, boolean urgent) {
+      if (lost.contains(asked.outcome())) {
+        signal(bank, new Signal.Lacking(asked.outcome()));
+        return;
+      }
       byte[] file = asked.outcome().getBytes(UTF_8);
       byte[] bytes =
           Arrays.copyOfRange(file, asked.offset(), Math.min(file.length, asked.offset() + 20));
       piecesSupplied++;
       signal(bank, new Signal.Piece(asked, file.length, bytes));
+    }
+
+    @Override
+    public Custody custody(AttemptId attempt, Stored files) {
+      losesNextResult &= retries.isEmpty();
+      return losesNextResult ? Custody.ABSENT : Custody.STORED;
     }
 
     @Override

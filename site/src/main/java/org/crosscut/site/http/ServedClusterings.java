@@ -1,10 +1,6 @@
 package org.crosscut.site.http;
 
 import io.javalin.http.Context;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.crosscut.protocol.Manifest;
@@ -35,7 +31,7 @@ public final class ServedClusterings {
 
   public ServedClusterings(Voter<?, ?, ?> voter) {
     this.voter = voter;
-    this.outcomes = new Opened<>(name -> Outcome.decode(read(voter.files().get(name))));
+    this.outcomes = new Opened<>(name -> Outcome.decode(voter.files().read(name)));
   }
 
   /** The clustering that the path names. It is stale if it is not the newest, too. */
@@ -120,14 +116,6 @@ public final class ServedClusterings {
     if (name == null) {
       throw new ApiError(404, "only a cluster started with --audit keeps this");
     }
-    return read(voter.files().get(name));
-  }
-
-  public static byte[] read(Path file) {
-    try {
-      return Files.readAllBytes(file);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return voter.files().read(name);
   }
 }

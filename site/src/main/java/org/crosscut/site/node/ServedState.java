@@ -3,12 +3,11 @@ package org.crosscut.site.node;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.crosscut.base.Troubles;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.control.SiteState;
 import org.jspecify.annotations.Nullable;
@@ -26,24 +25,51 @@ final class ServedState<S extends SiteState> implements AutoCloseable {
   private final Supplier<S> logged;
   private final BooleanSupplier caughtUp;
   private final FileStore files;
-  private final Semaphore changes = new Semaphore(0);
-  private volatile boolean closed;
+  private final Holds holds;
+  private final Loop loop = new Loop("stock", RETRY_MILLIS);
   private @Nullable S served;
 
-  /** {@code logged} gives the state as the log has it, and {@code caughtUp} whether to trust it. */
-  ServedState(Supplier<S> logged, BooleanSupplier caughtUp, FileStore files) {
+  /**
+   * @param logged gives the state as the log has it
+   * @param caughtUp whether to trust that
+   * @param awaitCurrent returns once that has all that was committed before the call
+   */
+  ServedState(
+      Supplier<S> logged, BooleanSupplier caughtUp, Runnable awaitCurrent, FileStore files) {
     this.logged = logged;
     this.caughtUp = caughtUp;
     this.files = files;
+    this.holds =
+        new Holds(
+            files::heldSoFar,
+            files::release,
+            () -> {
+              awaitCurrent.run();
+              return logged.get();
+            });
   }
 
-  void start() {
-    Thread.ofPlatform().daemon().name("stock").start(this::run);
+  void start(Troubles troubles) {
+    troubles.watch("files", this::lackedFiles);
+    troubles.watch("bug", loop::trouble);
+    loop.start(Thread.ofPlatform().daemon(), this::refill);
   }
 
   /** Says that the logged state has changed. */
   void wake() {
-    changes.release();
+    loop.wake();
+  }
+
+  /** Only the latest clustering counts, since a round mends that. Its blocks only save time. */
+  private Optional<String> lackedFiles() {
+    return logged
+        .get()
+        .latest()
+        .filter(latest -> latest.files().withBlocks(List.of()).names().anyMatch(files::lacks))
+        .map(latest ->
+            ("a file of clustering %d is damaged or missing, and no other voter has given a copy."
+                    + " If none can, run a round")
+                .formatted(latest.manifest().id()));
   }
 
   /** What to serve now. This never waits for a disk or a peer. */
@@ -84,6 +110,7 @@ final class ServedState<S extends SiteState> implements AutoCloseable {
     }
     if (served().isPresent()) {
       files.retain(namesIn(state, served().orElseThrow()));
+      holds.step(state);
     }
   }
 
@@ -110,20 +137,8 @@ final class ServedState<S extends SiteState> implements AutoCloseable {
     return Stream.concat(one.files().stream(), other.files().stream()).collect(Collectors.toSet());
   }
 
-  private void run() {
-    try {
-      while (!closed) {
-        refill();
-        if (changes.tryAcquire(RETRY_MILLIS, TimeUnit.MILLISECONDS)) changes.drainPermits();
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
   @Override
   public void close() {
-    closed = true;
-    wake();
+    loop.close();
   }
 }

@@ -1,14 +1,16 @@
 package org.crosscut.site.node;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.net.gateway.Gateway;
@@ -40,6 +42,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   private static final long BARRIER_MILLIS = 300;
   private static final int MOST_WAITING_SIGNALS = 4096;
+  private static final Duration FILE_GRACE = Duration.ofMinutes(1);
 
   private record Heard(int site, Signal signal, long atMillis) {}
 
@@ -58,23 +61,26 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final LastBulletin lastBulletin = new LastBulletin();
   private final Lease lease = new Lease();
   private final BlockingQueue<Heard> heard = new ArrayBlockingQueue<>(MOST_WAITING_SIGNALS);
-  private final Semaphore wakeups = new Semaphore(0);
+  private final Loop loop = new Loop("voter", TICK_MILLIS);
   private volatile @Nullable Leading<S, E, R> leading;
   private volatile Told lastSilence = new Told(Silence.NONE, 0);
-  private volatile boolean closed;
 
   private Voter(Node node, Role<S, E, R> role) throws IOException {
     this.node = node;
     this.role = role;
     NodeConfig config = node.config();
     List<String> voters = config.voters().stream().map(Member::name).toList();
-    files = node.own(new FileStore(node.path("files"), config.name(), voters, node.rpc()));
+    Path folder = node.path("files");
+    LongPredicate hasRoom =
+        bytes -> folder.toFile().getUsableSpace() - bytes >= LogConfig.DEFAULT_FLOOR_BYTES / 8;
+    files = node.own(new FileStore(folder, config.name(), voters, node.rpc(), FILE_GRACE, hasRoom));
     gateway = node.own(new Gateway(node.gatewayConfig(), node.credentials()));
     tally = new Tally(gateway.meter()::since);
     LogConfig logConfig = LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), voters);
     porterage = new Porterage(node, gateway, tally);
     log = node.own(ReplicatedLog.start(logConfig.withPatience(porterage::heavy), role, node.rpc()));
-    servedState = node.own(new ServedState<>(role.rounds()::get, log::caughtUp, files));
+    servedState =
+        node.own(new ServedState<>(role.rounds()::get, log::caughtUp, log::awaitCurrent, files));
   }
 
   /** Starts a voter that closes with the node. */
@@ -87,8 +93,9 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     node.rpc()
         .handle(Bulletin.METHOD, (_, body) -> voter.follow(Json.read(body, Bulletin.Sent.class)));
     worker.serveBeside(new VoterDuties(voter));
-    voter.servedState.start();
-    Thread.ofPlatform().name("voter").start(voter::run);
+    voter.servedState.start(node.troubles());
+    node.troubles().watch("bug", voter.loop::trouble);
+    voter.loop.start(Thread.ofPlatform(), () -> voter.step(Node.monotonicMillis()));
     return voter;
   }
 
@@ -226,7 +233,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   }
 
   void wake() {
-    wakeups.release();
+    loop.wake();
   }
 
   private void onChange() {
@@ -266,21 +273,6 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   Tally tally() {
     return tally;
-  }
-
-  private void run() {
-    while (!closed) {
-      try {
-        if (wakeups.tryAcquire(TICK_MILLIS, TimeUnit.MILLISECONDS)) {
-          wakeups.drainPermits();
-        }
-        step(Node.monotonicMillis());
-      } catch (InterruptedException e) {
-        return;
-      } catch (RuntimeException | OutOfMemoryError e) {
-        LOG.error("a step of the round failed, and will be tried again", e);
-      }
-    }
   }
 
   private void step(long nowMillis) {
@@ -345,7 +337,6 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   @Override
   public void close() {
-    closed = true;
-    wake();
+    loop.close();
   }
 }

@@ -1,0 +1,17 @@
+# Damaged stored files are mended, reported or done without (S6, S10, R10, R8, S8)
+
+**Found by** a tester of saved data and a tester of serving; the last two points by reading the code.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| One rotten bit in a label file got every round refused (S6) | A file was trusted while its modification time stood, and a round's brief was kept for all its attempts | A reader that meets damage has the store hash the files again and fetch them. Whole files are hashed as they are read. The next attempt's brief leaves out a table that is lost. |
+| Look-ups failed although the file had been copied again (R10); deleted files stayed mapped (R8) | Mappings lived until they were collected | `LabelTables` counts readers, and drops every mapping when the store loses a file |
+| A lone voter served no label and said that all was well (S10) | A lost file counted as settled | The trouble `files`, until the file is back or a round replaces it |
+| A full disk went on storing label files (S8) | Nothing asked for room | Writes and each piece of a copy keep 64 MiB free |
+| A throw could end the thread of `ServedState` in silence, and an `Error` that of `Voter` | Each had a loop of its own | Both use `Loop`, which goes on and shows the trouble `bug` |
+| One slow fetch held up every read of `Opened` | One lock | A lock for each key |
+
+**Tests.** `DamagedFilesTest`, `FileStoreTest`, `LoopTest`, `OpenedTest`.
+
+**Cost.** A download of labels first checks the table's checksums, so that it gets a 503 and does not break off. Rot in a file that
+nobody reads is found only when it is read: nothing scrubs the disk.
