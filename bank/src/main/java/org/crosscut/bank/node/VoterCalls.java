@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Aborted;
@@ -14,9 +13,12 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Segments;
 import org.crosscut.ledger.ShardCopy;
 import org.crosscut.ledger.Snapshot;
+import org.crosscut.net.rpc.RpcException;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.node.Node;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One rank's calls to the {@link VoterService}. They are spread over the voters, and each is tried
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 record VoterCalls(Node node, long round, @Nullable VoterService local, LedgerCopy copy)
     implements Voters {
+  private static final Logger LOG = LoggerFactory.getLogger(VoterCalls.class);
   private static final Duration LIMIT = Duration.ofSeconds(60);
 
   @Override
@@ -115,7 +118,11 @@ record VoterCalls(Node node, long round, @Nullable VoterService local, LedgerCop
       try {
         return node.callUnlessDown(voter, method, body, LIMIT).join();
       } catch (CompletionException e) {
-        failures.add(voter + ": " + Objects.requireNonNullElse(e.getCause(), e).getMessage());
+        LOG.info("{} failed {}: {}", voter, method, e.getMessage());
+        failures.add(
+            voter
+                + ": "
+                + (e.getCause() instanceof RpcException thrown ? thrown.reason() : "no answer"));
       }
     }
     throw new Aborted("no voter answered " + method + " (" + String.join("; ", failures) + ")");

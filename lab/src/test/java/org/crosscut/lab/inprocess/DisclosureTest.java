@@ -37,6 +37,8 @@ import org.crosscut.protocol.wire.Assignment;
 import org.crosscut.protocol.wire.GhostLabels;
 import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.protocol.wire.Topics;
+import org.crosscut.protocol.wire.Upload;
+import org.crosscut.protocol.wire.UploadHeader;
 import org.junit.jupiter.api.Test;
 
 /** What a round's messages tell the sites that get them. */
@@ -59,6 +61,28 @@ class DisclosureTest extends Rounds {
     assertTrue(
         IntStream.range(0, before.size()).filter(i -> before.get(i).equals(after.get(i))).count()
             < 30);
+  }
+
+  @Test
+  void theMeasuredErrorDoesNotUndoTheRoundingOfAWeight() throws IOException {
+    List<String> banks = List.of("a", "b", "c");
+    List<Snapshot> snapshots = new ArrayList<>();
+    for (int bank = 0; bank < banks.size(); bank++) {
+      LocalLedger ledger = ledger(banks, bank);
+      ledger.add(banks.get(bank), "payer", "a", "payee", (4096 + 111 * bank) + ".37");
+      snapshots.add(ledger.cut());
+    }
+    RoundSpec spec =
+        new RoundSpec(1, 1, 0.1, 1, Method.MULTILEVEL, 1, banks, false, Weighting.AMOUNT);
+    Switchboard links = new Switchboard();
+    new InProcessRound(spec, snapshots, _ -> Progress.NONE).attempt(links, _ -> 1);
+    assertEquals(
+        List.of(0.1, 0.1, 0.1),
+        links.messages().stream()
+            .filter(message -> message.topic().equals(Upload.TOPIC))
+            .map(message -> Upload.open(message.body(), 1, message.from()))
+            .map(upload -> upload.header().errors().get(UploadHeader.MEASURED))
+            .toList());
   }
 
   @Test

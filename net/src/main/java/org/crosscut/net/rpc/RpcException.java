@@ -1,10 +1,20 @@
 package org.crosscut.net.rpc;
 
 import java.net.ConnectException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.crosscut.base.Aborted;
+import org.crosscut.base.Refusal;
+import org.crosscut.base.Unavailable;
 
 /** A call failed. Unless the handler itself threw, the call may or may not have run. */
 public final class RpcException extends RuntimeException {
   private static final long serialVersionUID = 1;
+
+  private static final List<String> FIT_TO_TELL =
+      Stream.of(Refusal.class, Aborted.class, Unavailable.class, RpcException.class)
+          .map(Class::getSimpleName)
+          .toList();
 
   private final String remoteType;
 
@@ -26,6 +36,16 @@ public final class RpcException extends RuntimeException {
   /** Whether the node was reached and its handler threw. The message is then the handler's. */
   public boolean remote() {
     return !remoteType.isEmpty();
+  }
+
+  /**
+   * The cause in words that may leave the site. An unforeseen exception's message may quote an
+   * account or an amount, so only its type is given.
+   */
+  public String reason() {
+    return !remote() || FIT_TO_TELL.contains(remoteType)
+        ? String.valueOf(getMessage())
+        : "failed with " + remoteType;
   }
 
   /** The simple name of the class that the handler threw, or empty. */

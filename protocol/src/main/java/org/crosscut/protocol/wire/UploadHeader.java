@@ -1,5 +1,7 @@
 package org.crosscut.protocol.wire;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +20,7 @@ import org.crosscut.base.codec.FormatException;
  * Ahead  = Envelope("upload-header", 1, Header)
  * Header = vertices:varint banks:varint Peer{banks}
  * Peer   = cut:varint ghosts:varint paid:varint
- * Errors = count:varint (name:string value:f64){count}
+ * Errors = count:varint (name:string value:f64){count}      rounded up to hundredths
  * </pre>
  *
  * @param peers by bank, this one included
@@ -88,8 +90,14 @@ public record UploadHeader(int vertices, List<Peer> peers, Map<String, Double> e
 
   static ByteWriter writeErrors(Map<String, Double> errors, ByteWriter out) {
     out.writeVarInt(errors.size());
-    new TreeMap<>(errors).forEach((name, value) -> out.writeString(name).writeDouble(value));
+    new TreeMap<>(errors)
+        .forEach((name, value) -> out.writeString(name).writeDouble(roundedUp(value)));
     return out;
+  }
+
+  /** Upwards, so that an error is never understated. With all its digits it would give a weight. */
+  private static double roundedUp(double value) {
+    return BigDecimal.valueOf(value).setScale(2, RoundingMode.CEILING).doubleValue();
   }
 
   static UploadHeader read(ByteReader in) {

@@ -94,7 +94,7 @@ final class TeamCalls {
           } else if (failure instanceof RpcException thrown
               && thrown.remote()
               && !NOT_SERVED.contains(thrown.remoteType())) {
-            String reason = String.valueOf(thrown.getMessage());
+            String reason = thrown.reason();
             boolean refused = thrown.remoteType().equals(Refusal.class.getSimpleName());
             result.completeExceptionally(refused ? new Refusal(reason) : new Aborted(reason));
           } else {

@@ -8,6 +8,7 @@ import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.Packed;
+import org.crosscut.base.codec.WeightCode;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
@@ -122,7 +123,8 @@ final class Uploading implements AutoCloseable {
   private static Map<String, Double> errors(Sample sample) {
     return Map.of(
         UploadHeader.MEASURED,
-        sample.error(),
+        // A smaller error is that of one weight's rounding, which it would undo.
+        Math.max(sample.error(), WeightCode.MAX_ERROR),
         "bounded_pairs",
         (double) sample.boundedEdges(),
         "repairs",
