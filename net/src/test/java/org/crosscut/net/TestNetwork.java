@@ -50,7 +50,7 @@ public final class TestNetwork {
   }
 
   public Credentials credentials(int site, int node) throws IOException {
-    return Credentials.load(keyFolder(site, node));
+    return Credentials.load(keyFolder(site, node), List.of());
   }
 
   /** Starts the first nodes of a site, each knowing where the others are. */

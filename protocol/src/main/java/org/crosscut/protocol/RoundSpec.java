@@ -59,6 +59,12 @@ public record RoundSpec(
     return (long) growing + OVERHEAD_BYTES_A_BANK * banks.size();
   }
 
+  /** The round as a site runs it: another site's wish for an audit binds no site that has none. */
+  public RoundSpec auditedOnlyIf(boolean allowed) {
+    return new RoundSpec(
+        round, k, epsilon, seed, method, groupSize, banks, audit && allowed, weights);
+  }
+
   /** Whether the hub's vertices are groups of accounts. */
   public boolean hasGroups() {
     return groupSize > 1;

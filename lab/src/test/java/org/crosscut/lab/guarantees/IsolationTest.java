@@ -34,6 +34,7 @@ import org.crosscut.net.socket.Connection;
 import org.crosscut.net.socket.RawSocket;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.keys.KeyWatch;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -158,17 +159,16 @@ class IsolationTest {
   /** A node hangs up on a stranger, and waits for the first call of one that it admits. */
   private static boolean isAdmitted(String site, String holder) throws Exception {
     NodeConfig target = config(site);
+    Credentials own = KeyWatch.load(target);
     SSLContext context = SSLContext.getInstance("TLSv1.3");
     context.init(
-        new KeyManager[] {
-          new Insistent(Credentials.load(Path.of(config(holder).keys())).keyManager())
-        },
-        new TrustManager[] {Credentials.load(Path.of(target.keys())).siteTrust()},
+        new KeyManager[] {new Insistent(KeyWatch.load(config(holder)).keyManager())},
+        new TrustManager[] {own.siteTrust()},
         null);
     try (RawSocket socket = new RawSocket()) {
       socket.dial(new InetSocketAddress(target.self().host(), target.self().rpcPort()));
       try {
-        Connection connection = Connection.client(socket, context, RPC_PROTOCOL);
+        Connection connection = Connection.client(socket, context, own.inSite(RPC_PROTOCOL));
         socket.setSoTimeout(WAIT_MILLIS);
         connection.read(0);
         return true;

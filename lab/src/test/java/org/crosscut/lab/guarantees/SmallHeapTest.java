@@ -159,7 +159,7 @@ class SmallHeapTest {
     URI url = URI.create(String.valueOf(site.nodes().getFirst().url()));
     Path keys = Path.of(NodeConfig.read(scene.cluster().folder().config(VOTER)).keys());
     Socket socket =
-        Credentials.load(keys)
+        Credentials.load(keys, List.of())
             .siteContext()
             .getSocketFactory()
             .createSocket(url.getHost(), url.getPort());

@@ -101,7 +101,8 @@ final class Connector implements AutoCloseable {
     if (!letRing(socket)) return;
     if (config.link() != null) LinkRequest.limitBuffers(socket);
     Connection connection =
-        credentials.answer(socket, credentials.consortiumContext(), Packet.PROTOCOL);
+        credentials.answer(
+            socket, credentials.consortiumContext(), credentials.betweenSites(Packet.PROTOCOL));
     int site = credentials.siteOf(connection.peer());
     if (!(Packet.readFrom(connection) instanceof Packet.Hello hello)) {
       throw new ProtocolException("site " + site + " did not say which session it opens");
@@ -203,7 +204,8 @@ final class Connector implements AutoCloseable {
     }
     meter.watch(socket, route.to(), session);
     Connection connection =
-        Connection.patientClient(socket, credentials.consortiumContext(), Packet.PROTOCOL);
+        Connection.patientClient(
+            socket, credentials.consortiumContext(), credentials.betweenSites(Packet.PROTOCOL));
     int answered = credentials.siteOf(connection.peer());
     if (answered != route.to()) {
       throw new SSLPeerUnverifiedException("site " + answered + " answered in its place");

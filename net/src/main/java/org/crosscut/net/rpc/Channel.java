@@ -108,7 +108,8 @@ public final class Channel {
       throws IOException {
     socket.dial(address);
     socket.probeRarely();
-    Connection opened = Connection.client(socket, credentials.siteContext(), RpcHead.PROTOCOL);
+    Connection opened =
+        Connection.client(socket, credentials.siteContext(), credentials.inSite(RpcHead.PROTOCOL));
     String answered = Credentials.nodeOf(opened.peer());
     if (!answered.equals(node)) {
       throw new SSLPeerUnverifiedException(answered + " answered at " + address);

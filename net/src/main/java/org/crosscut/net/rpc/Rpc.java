@@ -287,7 +287,8 @@ public final class Rpc implements AutoCloseable {
 
   private void serve(RawSocket socket) throws IOException, InterruptedException {
     socket.probeRarely();
-    Connection connection = credentials.answer(socket, credentials.siteContext(), RpcHead.PROTOCOL);
+    Connection connection =
+        credentials.answer(socket, credentials.siteContext(), credentials.inSite(RpcHead.PROTOCOL));
     String from = Credentials.nodeOf(connection.peer());
     socket.chargeTo(_ -> {}, receivedFrom(from)::add);
     while (true) serveFrame(connection, from);

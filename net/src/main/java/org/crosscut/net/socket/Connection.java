@@ -56,15 +56,15 @@ public final class Connection implements AutoCloseable {
     } catch (SSLHandshakeException e) {
       // This alert is all that an early release says, and the JDK has no type for it.
       if (!String.valueOf(e.getMessage()).contains("no_application_protocol")) throw e;
-      throw new OtherRelease(null, "");
+      throw new OtherRelease(null, ours, "");
     }
     peer = (X509Certificate) tls.getSession().getPeerCertificates()[0];
     in = new DataInputStream(tls.getInputStream());
     out = new DataOutputStream(new BufferedOutputStream(tls.getOutputStream(), TLS_RECORD_BYTES));
     if (!ours.equals(tls.getApplicationProtocol())) {
-      if (client) throw new OtherRelease(peer, in.readUTF());
+      if (client) throw new OtherRelease(peer, ours, in.readUTF());
       tellOurs(ours);
-      throw new OtherRelease(peer, String.valueOf(offered.get()));
+      throw new OtherRelease(peer, ours, String.valueOf(offered.get()));
     }
     socket.setSoTimeout(0);
   }

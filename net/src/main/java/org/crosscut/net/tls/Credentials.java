@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.KeyManager;
@@ -36,6 +37,7 @@ import org.crosscut.net.tls.Handshakes.Cause;
  */
 public final class Credentials {
   private final Path keys;
+  private final List<String> banks;
   private final String node;
   private final int site;
   private final List<X509Certificate> authorities;
@@ -48,8 +50,9 @@ public final class Credentials {
   private final Set<Revoked> revoked = ConcurrentHashMap.newKeySet();
   private volatile X509Certificate authority;
 
-  private Credentials(Path keys) throws IOException, GeneralSecurityException {
+  private Credentials(Path keys, List<String> banks) throws IOException, GeneralSecurityException {
     this.keys = keys;
+    this.banks = List.copyOf(banks);
     authority = readCertificate(KeyFolders.AUTHORITY_CERTIFICATE);
     if (!Files.exists(keys.resolve(KeyFolders.CONSORTIUM))) {
       throw new CertificateException(
@@ -73,9 +76,24 @@ public final class Credentials {
     consortiumContext = context(keyManager, Trust.in(authorities, this::noteRefused));
   }
 
-  /** Reads a node's key folder, as {@link KeyFolders} lays it out. */
-  public static Credentials load(Path keys) throws IOException {
-    return KeyWork.in(keys, () -> new Credentials(keys));
+  /**
+   * Reads a node's key folder, as {@link KeyFolders} lays it out.
+   *
+   * @param banks their names, in the configured order
+   */
+  public static Credentials load(Path keys, List<String> banks) throws IOException {
+    return KeyWork.in(keys, () -> new Credentials(keys, banks));
+  }
+
+  /** The protocol as a site's nodes speak it: only with those that number the banks alike. */
+  public String inSite(String protocol) {
+    return OtherRelease.onTerms(protocol, banks);
+  }
+
+  /** The protocol as sites speak it: only with those that also agree on who each site is. */
+  public String betweenSites(String protocol) {
+    return OtherRelease.onTerms(
+        protocol, Stream.concat(banks.stream(), authorityIds.stream()).toList());
   }
 
   /**
@@ -162,7 +180,7 @@ public final class Credentials {
   public void noteRelease(int otherSite, OtherRelease other) {
     X509Certificate peer = other.peer();
     handshakes.refuse(
-        Cause.RELEASE,
+        other.onlyTerms() ? Cause.BANKS : Cause.RELEASE,
         otherSite,
         peer == null ? "" : nameOf(peer),
         String.valueOf(other.getMessage()));

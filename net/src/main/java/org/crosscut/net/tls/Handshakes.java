@@ -14,7 +14,8 @@ public final class Handshakes {
   /** Why a node was turned away. */
   public enum Cause {
     CERTIFICATE,
-    RELEASE
+    RELEASE,
+    BANKS
   }
 
   /**

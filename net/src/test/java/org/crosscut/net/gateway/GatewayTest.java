@@ -319,7 +319,8 @@ class GatewayTest {
       var swapped = new ArrayList<>(sites.addresses());
       Collections.swap(swapped, 1, other);
       GatewayConfig config = new GatewayConfig(TestNetwork.ANY_PORT, swapped, null, folder, null);
-      try (Gateway misled = new Gateway(config, Credentials.load(folder.resolve("0-0")))) {
+      try (Gateway misled =
+          new Gateway(config, Credentials.load(folder.resolve("0-0"), List.of()))) {
         misled.setActive(true, 2);
         // More than the handshakes of one try, so that try has been refused.
         await("it has tried twice", () -> misled.meter().received(other) > 4_000);

@@ -91,6 +91,7 @@ class RpcTest {
     RpcException failure = failureOf(call("fail", EMPTY));
     assertEquals("IllegalStateException", failure.remoteType());
     assertEquals("no room", failure.getMessage());
+    assertEquals("failed with IllegalStateException", failure.reason());
     assertTrue(failureOf(call("unknown", EMPTY)).remote());
   }
 
@@ -122,13 +123,13 @@ class RpcTest {
       CompletableFuture<RpcHead> first = new CompletableFuture<>();
       AtomicInteger connections = new AtomicInteger();
       SSLContext context = network.credentials(0, 1).siteContext();
+      String protocol = network.credentials(0, 1).inSite(RpcHead.PROTOCOL);
       busy.start(
           Threads.POOL,
           socket -> {
             connections.incrementAndGet();
             first.complete(
-                RpcHead.decode(
-                    Connection.server(socket, context, RpcHead.PROTOCOL).read(0).head()));
+                RpcHead.decode(Connection.server(socket, context, protocol).read(0).head()));
           });
       failureOf(call("fresh", EMPTY));
       assertEquals("fresh", first.join().name());

@@ -56,7 +56,7 @@ class KeyFoldersTest {
     List<String> hosts = List.of("voter4.bank.example", "192.0.2.7");
     KeyFolders.issue(network.authorityFolder(1), new KeyFolders.Node("a, b+c", hosts, keys));
 
-    assertEquals("a, b+c", Credentials.load(keys).node());
+    assertEquals("a, b+c", Credentials.load(keys, List.of()).node());
     assertEquals(1, network.credentials(0, 0).siteOf(certificate(keys)));
     List<Object> named =
         certificate(keys).getSubjectAlternativeNames().stream().<Object>map(List::getLast).toList();

@@ -36,7 +36,7 @@ public final class KeyWatch {
 
   /** Reads a node's keys, and refuses ones that were made for another place in the consortium. */
   public static Credentials load(NodeConfig config) throws IOException {
-    Credentials credentials = Credentials.load(Path.of(config.keys()));
+    Credentials credentials = Credentials.load(Path.of(config.keys()), config.banks());
     int sites = config.banks().size() + 1;
     if (credentials.siteCount() != sites || credentials.site() != config.siteNumber()) {
       throw new IOException(
@@ -56,7 +56,8 @@ public final class KeyWatch {
     KeyWatch watch = new KeyWatch(node);
     node.troubles().watch("certificate", watch::lapses);
     node.troubles().watch("certificate", () -> Optional.ofNullable(watch.unfitRenewal));
-    node.troubles().watch("version", watch::otherReleases);
+    node.troubles().watch("version", () -> joined(watch.refusals(Cause.RELEASE)));
+    node.troubles().watch("banks", () -> joined(watch.refusals(Cause.BANKS)));
     node.repeat("keys", PAUSE, watch::refresh);
     watch.revocations.start();
     return watch;
@@ -123,10 +124,6 @@ public final class KeyWatch {
     return name.equals(Expiries.AUTHORITY) ? node.config().site() + "'s authority" : name;
   }
 
-  private Optional<String> otherReleases() {
-    return joined(refusals(Cause.RELEASE));
-  }
-
   private Stream<String> refusals(Cause cause) {
     return node.credentials().handshakes().refusals(cause).stream()
         .map(refusal -> describe(refusal, node.config()));
@@ -139,7 +136,7 @@ public final class KeyWatch {
       case CERTIFICATE ->
           "the certificate of %s%s %s"
               .formatted(refusal.node(), own ? "" : " at " + site, refusal.detail());
-      case RELEASE -> (own ? refusal.node() : site) + " " + refusal.detail();
+      case RELEASE, BANKS -> (own ? refusal.node() : site) + " " + refusal.detail();
     };
   }
 

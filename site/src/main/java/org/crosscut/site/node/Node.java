@@ -56,6 +56,7 @@ public final class Node implements AutoCloseable {
   public Node(NodeConfig config) throws IOException {
     this.config = config;
     credentials = KeyWatch.load(config);
+    DataFolder.ready(config);
     rpc =
         own(
             new Rpc(

@@ -58,7 +58,7 @@ class LiaisonTest {
             NODE,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             Map.of(),
-            Credentials.load(keys));
+            Credentials.load(keys, List.of()));
     liaison =
         new Liaison(
             rpc, new Seat(0, 0, NODE), _ -> Optional.empty(), NODE, "first", failure::complete);

@@ -1,0 +1,51 @@
+package org.crosscut.site.node;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.files.Disk;
+import org.crosscut.site.NodeConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Readies a node's data folder. Only its owner may enter it, whatever the umask. What a voter
+ * stores names banks by their place in the list, so its folder is tied to that list.
+ *
+ * <pre>
+ * banks   Envelope("banks", version 1) of string: the names, in order
+ * </pre>
+ */
+final class DataFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+  private static final String BANKS = "banks";
+
+  private DataFolder() {}
+
+  static void ready(NodeConfig config) throws IOException {
+    Path folder = Disk.createFolder(Path.of(config.data()));
+    Disk.keepPrivate(folder);
+    if (config.self().voter()) {
+      tie(folder.resolve(BANKS), config.banks().toString());
+    }
+  }
+
+  private static void tie(Path file, String banks) throws IOException {
+    if (Files.exists(file)) {
+      try {
+        String found = Envelope.read(BANKS, 1, Files.readAllBytes(file)).readString();
+        if (found.equals(banks)) return;
+        throw new IOException(
+            ("the data in %s numbers the banks as %s, but the configuration has %s. Put the list"
+                    + " back, or start all of the site's voters on empty folders and load again")
+                .formatted(Disk.parent(file), found, banks));
+      } catch (FormatException e) {
+        LOG.warn("rewriting {}: {}", file, e.getMessage());
+      }
+    }
+    Disk.write(file, Envelope.seal(BANKS, 1, new ByteWriter().writeString(banks).toArray()));
+  }
+}
