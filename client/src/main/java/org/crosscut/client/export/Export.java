@@ -1,5 +1,7 @@
 package org.crosscut.client.export;
 
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -127,14 +129,16 @@ public final class Export {
     if (extras.contains(Extra.AUDIT)) {
       NamedSparsifier.write(cluster, id, draft, reporter);
     }
+    PagedTable clusters = PagedTable.clusters(cluster.overview(), id);
+    PagedTable candidates = PagedTable.candidates(cluster.overview(), id);
+    clusters.write(csv(CLUSTERS));
+    candidates.write(csv(CANDIDATES));
     for (String table : ACCOUNT_TABLES) {
-      gatherFromBanks(table);
+      gatherFromBanks(table, table.equals(LABELS) ? clusters : candidates);
       if (extras.contains(Extra.SPREADSHEET)) {
         Copies.writeForSpreadsheets(csv(table), draft.resolve(table + Copies.SPREADSHEET));
       }
     }
-    PagedTable.clusters(cluster.overview(), id).write(csv(CLUSTERS));
-    PagedTable.candidates(cluster.overview(), id).write(csv(CANDIDATES));
     if (extras.contains(Extra.PARQUET)) {
       for (String table : TABLES) {
         reporter.progress("Writing " + table + Copies.PARQUET);
@@ -170,13 +174,14 @@ public final class Export {
   }
 
   /** Joins the banks' own parts of a table, under the first one's header. */
-  private void gatherFromBanks(String table) throws IOException {
+  private void gatherFromBanks(String table, PagedTable counts) throws IOException {
     List<Path> parts =
         Tasks.map(
             cluster.ownBanks(),
             bank -> {
               Path part = draft.resolve(table + " of " + bank);
               cluster.site(bank).download("/v1/clusterings/" + id + "/" + table, part).orFail();
+              requireRows(part, counts.accountsAt(bank));
               return part;
             });
     try (OutputStream all = Files.newOutputStream(csv(table))) {
@@ -189,6 +194,19 @@ public final class Export {
         }
         Files.delete(part);
       }
+    }
+  }
+
+  private static void requireRows(Path part, long expected) {
+    try (CsvReader<CsvRecord> rows = CsvFiles.rows(part)) {
+      long found = rows.stream().count();
+      if (found != expected) {
+        throw new Failure(
+            "the %s have %d rows, but the clustering has %d. Nothing was exported; see 'status'."
+                .formatted(part.getFileName(), found, expected));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -6,9 +6,7 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.SiteClient;
@@ -17,20 +15,49 @@ import tools.jackson.databind.JsonNode;
 /**
  * All pages of one of a clustering's tables.
  *
- * @param firstColumns lead the file, and are followed by any others that the site gives
+ * @param columns of the file, whatever fields tonight's rows happen to have
  */
-public record PagedTable(List<String> firstColumns, List<JsonNode> rows) {
+public record PagedTable(List<String> columns, List<JsonNode> rows) {
   private static final int PAGE_ROWS = 10_000;
 
   public static PagedTable clusters(SiteClient site, long id) {
     return new PagedTable(
-        List.of("cluster", "accounts", "banks", "volume", "cut", "conductance"),
+        List.of(
+            "cluster",
+            "accounts",
+            "banks",
+            "volume",
+            "cut",
+            "conductance",
+            "accounts_by_bank",
+            "change",
+            "from"),
         fetch(site, id, "clusters"));
   }
 
   public static PagedTable candidates(SiteClient site, long id) {
     return new PagedTable(
-        List.of("rank", "accounts", "banks", "volume", "cut", "conductance", "cross_bank_share"),
+        List.of(
+            "rank",
+            "accounts",
+            "banks",
+            "volume",
+            "cut",
+            "conductance",
+            "cross_bank_share",
+            "accounts_by_bank",
+            "links",
+            "score",
+            "cluster",
+            "found_as",
+            "reason",
+            "id",
+            "first_clustering",
+            "first_at",
+            "change",
+            "earlier_rank",
+            "joined",
+            "left"),
         fetch(site, id, "candidates"));
   }
 
@@ -50,9 +77,12 @@ public record PagedTable(List<String> firstColumns, List<JsonNode> rows) {
     }
   }
 
+  /** How many of a bank's accounts the rows have in all. */
+  long accountsAt(String bank) {
+    return rows.stream().mapToLong(row -> row.path("accounts_by_bank").path(bank).asLong(0)).sum();
+  }
+
   void write(Path file) throws IOException {
-    Set<String> columns = new LinkedHashSet<>(firstColumns);
-    rows.forEach(row -> columns.addAll(row.propertyNames()));
     try (CsvWriter csv = CsvFiles.writer(file)) {
       csv.writeRecord(columns);
       for (JsonNode row : rows) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Download implements AutoCloseable {
   private final OutputStream out;
   private volatile @Nullable IOException diskFailure;
+  private volatile long bytes;
 
   Download(Path file) {
     try {
@@ -31,9 +32,15 @@ final class Download implements AutoCloseable {
         _ -> new byte[0]);
   }
 
+  /** How many have arrived. */
+  long bytes() {
+    return bytes;
+  }
+
   private void write(byte[] chunk) {
     try {
       out.write(chunk);
+      bytes = bytes + chunk.length;
     } catch (IOException e) {
       diskFailure = e;
       throw new UncheckedIOException(e);

@@ -44,7 +44,6 @@ public final class SiteClient implements AutoCloseable {
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration DOWNLOAD_TIMEOUT = Duration.ofMinutes(30);
   private static final Duration FIRST_PAUSE = Duration.ofMillis(25);
   private static final Duration LONGEST_PAUSE = Duration.ofMillis(400);
   private static final int UNAVAILABLE = 503;
@@ -212,10 +211,8 @@ public final class SiteClient implements AutoCloseable {
     }
     CompletableFuture<HttpResponse<byte[]>> pending =
         http.sendAsync(builder.build(), head -> bodyOf(head.statusCode(), file));
-    // The request's own timeout ends with the headers, and a node can stall after them.
-    Duration limit = file == null ? request.timeout().multipliedBy(2) : DOWNLOAD_TIMEOUT;
     try {
-      HttpResponse<byte[]> response = pending.get(limit.toMillis(), TimeUnit.MILLISECONDS);
+      HttpResponse<byte[]> response = await(pending, request.timeout(), file);
       return new Reply(node, response.statusCode(), response.headers(), response.body());
     } catch (ExecutionException e) {
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
@@ -225,6 +222,20 @@ public final class SiteClient implements AutoCloseable {
       throw Tasks.interrupted(e);
     } finally {
       pending.cancel(true);
+    }
+  }
+
+  /** The request's own timeout ends with the headers, and a node can stall after them. */
+  private static <T> T await(CompletableFuture<T> reply, Duration timeout, @Nullable Download file)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    if (file == null) return reply.get(2 * timeout.toMillis(), TimeUnit.MILLISECONDS);
+    while (true) {
+      long before = file.bytes();
+      try {
+        return reply.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      } catch (TimeoutException e) {
+        if (file.bytes() == before) throw e;
+      }
     }
   }
 

@@ -128,8 +128,19 @@ class ReleasedDataTest {
   private void assertExportsAsBefore(FileSystem zip, Scene scene, long id) throws IOException {
     Path old = export(scene, id);
     for (String table : TABLES) {
-      assertEquals(sortedLines(zip.getPath("out", table)), sortedLines(old.resolve(table)), table);
+      assertEquals(
+          withAllColumns(zip.getPath("out", table)), sortedLines(old.resolve(table)), table);
     }
+  }
+
+  /** Candidates that were stored before rings had ids have those columns empty. */
+  private static List<String> withAllColumns(Path table) throws IOException {
+    String header = Files.readAllLines(table).getFirst();
+    if (!header.endsWith(",found_as,reason")) return sortedLines(table);
+    String added = ",id,first_clustering,first_at,change,earlier_rank,joined,left";
+    return sortedLines(table).stream()
+        .map(line -> line + (line.equals(header) ? added : added.replaceAll("[^,]", "")))
+        .toList();
   }
 
   private void assertSavedBefore(FileSystem zip, Scene scene, String load) throws IOException {

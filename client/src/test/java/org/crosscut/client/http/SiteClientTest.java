@@ -1,0 +1,76 @@
+package org.crosscut.client.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.crosscut.net.tls.Credentials;
+import org.crosscut.net.tls.KeyFolders;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class SiteClientTest {
+  private final List<HttpsServer> servers = new ArrayList<>();
+
+  @TempDir Path folder;
+
+  @AfterEach
+  void stop() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  @Timeout(120)
+  void aDownloadMovesOnFromANodeThatStallsInIt() throws IOException {
+    KeyFolders.Node keys = new KeyFolders.Node("a-1", List.of(), folder.resolve("keys"));
+    KeyFolders.create(List.of(new KeyFolders.Site("a", folder, List.of(keys))));
+    byte[] whole = "one\ntwo\n".getBytes(UTF_8);
+    ClusterFile.Node stalls =
+        serve(
+            "a-1",
+            call -> {
+              call.sendResponseHeaders(200, 0);
+              call.getResponseBody().write(whole, 0, 4);
+              call.getResponseBody().flush();
+            });
+    ClusterFile.Node sound =
+        serve(
+            "a-2",
+            call -> {
+              call.sendResponseHeaders(200, 0);
+              call.getResponseBody().write(whole);
+              call.close();
+            });
+    var site = new ClusterFile.Site("ca.pem", "token", Map.of(), List.of(stalls, sound), List.of());
+
+    try (SiteClient client = new SiteClient(folder, "a", site)) {
+      client.download("/labels", folder.resolve("labels")).orFail();
+    }
+
+    assertEquals("one\ntwo\n", Files.readString(folder.resolve("labels")));
+  }
+
+  private ClusterFile.Node serve(String name, HttpHandler handler) throws IOException {
+    HttpsServer server =
+        HttpsServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
+    server.setHttpsConfigurator(
+        new HttpsConfigurator(Credentials.load(folder.resolve("keys"), List.of()).siteContext()));
+    server.start();
+    servers.add(server);
+    return new ClusterFile.Node(
+        name, "https://localhost:" + server.getAddress().getPort(), null, "");
+  }
+}
