@@ -57,7 +57,8 @@ final class HostsCommand extends FolderAction {
   @Option(
       names = "--bind",
       paramLabel = "ADDRESS",
-      description = "Where nodes listen. Default: 0.0.0.0, or loopback if all hosts are.")
+      description =
+          "Where nodes listen. Default: 0.0.0.0, or 127.0.0.1 if each host is that or localhost.")
   private @Nullable String bind;
 
   @Option(

@@ -21,7 +21,9 @@ final class RenewCommand extends FolderAction {
     ClusterFolder made = new ClusterFolder(folder);
     terminal.print("%s's new certificate is valid until %s.", node, SiteKeys.renew(made, node));
     if (ClusterFile.read(folder).link() == null) {
-      terminal.note("Copy the files in %s to its host.".formatted(made.keys(node)));
+      terminal.note(
+          "Copy node.key, node.pem and ca.pem from %s to its host, and no other file: the host's may be newer."
+              .formatted(made.keys(node)));
     }
   }
 }

@@ -30,6 +30,13 @@ final class Commands {
     return result.out;
   }
 
+  /** Returns what a command that succeeds says on standard error. */
+  static String notesOf(Object... words) {
+    Result result = run(words);
+    assertEquals(0, result.code, result.err);
+    return result.err;
+  }
+
   /** Demands a failure whose message holds {@code cause}, and no stack trace. */
   static void refuse(String cause, Object... words) {
     Result result = run(words);

@@ -168,6 +168,8 @@ class OwnSiteTest {
       String until = succeed("renew", north, node).replaceAll("(?s).*until (.*)\\..*", "$1");
       assertTrue(Tasks.await(PATIENCE, () -> reportsExpiry(node, Instant.parse(until))), node);
     }
+    assertContains(
+        Commands.notesOf("renew", north, "north-2"), "node.key, node.pem and ca.pem from");
     awaitHealthy("north");
 
     refuse("still running", "retire", north, "north-4");

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterFile.Node;
@@ -24,7 +25,8 @@ import org.crosscut.node.ProcessMain;
  *
  * <p>A recorded process id proves nothing, since ids are reused. Each process therefore carries a
  * mark in its command line, made from the cluster's folder and its own name, and no process without
- * its mark is ever signalled.
+ * its mark is ever signalled. A command may also have been killed before it recorded an id, so the
+ * mark alone finds a process too.
  */
 final class Processes {
   private static final Duration STOP_PATIENCE = Duration.ofSeconds(5);
@@ -73,16 +75,17 @@ final class Processes {
 
   /** The node's process, if it is running. */
   Optional<ProcessHandle> find(Node node) {
-    if (node.pid() == null) {
-      return Optional.empty();
-    }
-    Process child = children.get(node.pid());
+    Process child = node.pid() == null ? null : children.get(node.pid());
     if (child != null) {
       return Optional.of(child).filter(Process::isAlive).map(Process::toHandle);
     }
     String mark = mark(node.name());
-    return ProcessHandle.of(node.pid())
-        .filter(process -> process.info().commandLine().orElse("").contains(mark));
+    Predicate<ProcessHandle> marked =
+        process -> process.info().commandLine().orElse("").contains(mark);
+    return Optional.ofNullable(node.pid())
+        .flatMap(ProcessHandle::of)
+        .filter(marked)
+        .or(() -> ProcessHandle.allProcesses().filter(marked).findAny());
   }
 
   /** Asks the processes to end, and kills those that do not. */
@@ -138,7 +141,7 @@ final class Processes {
     return name.equals(Link.NAME) ? folder.path().resolve(name) : folder.node(name);
   }
 
-  private String mark(String name) {
+  String mark(String name) {
     byte[] identity = home(name).toString().getBytes(StandardCharsets.UTF_8);
     return "-Dcrosscut.process=" + UUID.nameUUIDFromBytes(identity);
   }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterFile.Node;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,18 @@ class ProcessesTest {
       assertTrue(stranger.isAlive());
     } finally {
       stranger.destroyForcibly();
+    }
+  }
+
+  @Test
+  void aProcessWhoseIdWasNeverRecordedIsStopped() throws IOException, InterruptedException {
+    Processes processes = new Processes(new ClusterFolder(folder), false);
+    Process node = new ProcessBuilder("sh", "-c", "read line", processes.mark("a-1")).start();
+    try {
+      processes.stop(List.of(new Node("a-1", null, null, "data")));
+      assertTrue(node.waitFor(30, TimeUnit.SECONDS));
+    } finally {
+      node.destroyForcibly();
     }
   }
 

@@ -1,0 +1,56 @@
+package org.crosscut.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Map;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code bin/crosscut}, laid out as in a release, with this build's classes. */
+class LauncherTest {
+  @TempDir Path folder;
+
+  @Test
+  void aNameWithAnAccentWorksWhereNoLocaleIsSet() throws IOException, InterruptedException {
+    Path bin = Files.createDirectories(folder.resolve("bin"));
+    Files.copy(
+        Path.of("../bin/crosscut"), bin.resolve("crosscut"), StandardCopyOption.COPY_ATTRIBUTES);
+    Files.writeString(folder.resolve("hosts"), "hub localhost\nsociété localhost\n");
+    ProcessBuilder shell =
+        new ProcessBuilder(
+                "sh", "-c", "bin/crosscut hosts made hosts >&2; ls made/nodes; rm -rf made")
+            .directory(folder.toFile())
+            .redirectError(ProcessBuilder.Redirect.INHERIT);
+    Map<String, String> environment = shell.environment();
+    environment.keySet().removeIf(name -> name.startsWith("LC_") || name.startsWith("LANG"));
+    environment.put("JAVA_HOME", System.getProperty("java.home"));
+    Manifest classes = new Manifest();
+    classes.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    classes
+        .getMainAttributes()
+        .put(
+            Attributes.Name.CLASS_PATH,
+            Pattern.compile(File.pathSeparator)
+                .splitAsStream(System.getProperty("java.class.path"))
+                .map(entry -> Path.of(entry).toUri().toString())
+                .collect(Collectors.joining(" ")));
+    Path jar = Files.createDirectories(folder.resolve("lib")).resolve("classes.jar");
+    new JarOutputStream(Files.newOutputStream(jar), classes).close();
+
+    Process run = shell.start();
+
+    assertEquals("hub-1\nsociété-1\n", new String(run.getInputStream().readAllBytes(), UTF_8));
+    assertEquals(0, run.waitFor());
+  }
+}
