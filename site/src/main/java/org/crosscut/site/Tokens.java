@@ -6,16 +6,20 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import org.crosscut.base.codec.Sha256;
+import org.crosscut.base.files.Disk;
 import org.crosscut.protocol.Json;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * A site's client tokens: this record as JSON, version 1, in {@code tokens.json} in the key folder.
@@ -24,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 public record Tokens(int version, List<Grant> grants) {
   public static final String FILE = "tokens.json";
   private static final int VERSION = 1;
+
+  /** People edit the file. The manual writes roles in small letters too. */
+  private static final JsonMapper READER =
+      Json.MAPPER.rebuild().enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS).build();
 
   /** What a token allows. Any token may read status and metrics. */
   public enum Role {
@@ -42,6 +50,13 @@ public record Tokens(int version, List<Grant> grants) {
    * @param expiresAt set on a token that was rotated out, to give its users time to change over
    */
   public record Grant(String name, String sha256, Set<Role> roles, @Nullable Instant expiresAt) {
+    public Grant {
+      if (name == null || roles == null || sha256 == null || !sha256.matches("\\p{XDigit}{64}")) {
+        throw new IllegalArgumentException("a grant needs a name, roles and 64 digits of sha256");
+      }
+      sha256 = sha256.toLowerCase(Locale.ROOT);
+    }
+
     public static Grant of(String name, String token, Set<Role> roles) {
       return new Grant(name, hash(token), roles, null);
     }
@@ -52,10 +67,11 @@ public record Tokens(int version, List<Grant> grants) {
       throw new IllegalArgumentException(
           "expected " + FILE + " version " + VERSION + ", found " + version);
     }
+    grants = List.copyOf(grants);
   }
 
   public static Tokens of(List<Grant> grants) {
-    return new Tokens(VERSION, List.copyOf(grants));
+    return new Tokens(VERSION, grants);
   }
 
   /** A new token of 256 random bits. */
@@ -76,7 +92,12 @@ public record Tokens(int version, List<Grant> grants) {
 
   public static Tokens read(Path keyFolder) {
     try {
-      return Json.read(Files.readAllBytes(keyFolder.resolve(FILE)), Tokens.class);
+      Tokens read = READER.readValue(Files.readAllBytes(keyFolder.resolve(FILE)), Tokens.class);
+      if (read == null) throw new IllegalArgumentException(keyFolder.resolve(FILE) + " is null");
+      return read;
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(
+          keyFolder.resolve(FILE) + ": " + e.getOriginalMessage(), e);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read " + keyFolder.resolve(FILE), e);
     }
@@ -87,7 +108,7 @@ public record Tokens(int version, List<Grant> grants) {
     try {
       Path draft = Files.createTempFile(keyFolder, FILE, ".tmp");
       Files.writeString(draft, Json.pretty(this));
-      Files.move(draft, keyFolder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+      Disk.publish(draft, keyFolder.resolve(FILE));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + keyFolder.resolve(FILE), e);
     }

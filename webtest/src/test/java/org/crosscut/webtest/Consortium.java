@@ -22,11 +22,12 @@ import org.crosscut.protocol.Manifest;
 class Consortium implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(60);
 
-  private final TemporaryCluster temporary = new TemporaryCluster();
+  private final TemporaryCluster temporary;
   private final Map<String, SiteClient> clients = new HashMap<>();
   private final Description description;
 
-  Consortium(ClusterSpec spec) {
+  Consortium(ClusterSpec spec, String... jvmOptions) {
+    temporary = new TemporaryCluster(jvmOptions);
     cluster().up(spec.forSmallGraphs(), Reporter.SILENT);
     description =
         new Description(cluster().client().hub().send(Request.get("/v1/openapi.json")).json());

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -25,7 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Appends {@link AuditLine}s to the files of one folder, each named for its first line's number,
- * and deletes the oldest when there are too many. Nothing is ever rewritten.
+ * and deletes the oldest when there are too many and they are old enough. Nothing is ever
+ * rewritten.
  *
  * <p>A line has reached the operating system when {@link #append} returns, so it outlives a crash
  * of the node. It is synced shortly after, off the caller's thread.
@@ -47,14 +50,20 @@ public final class AuditTrail implements AutoCloseable {
   private final Path folder;
   private final long fileBytes;
   private final int filesKept;
+  private final Duration leastAge;
   private final AtomicBoolean syncDue = new AtomicBoolean();
   private volatile @Nullable FileOutputStream out;
   private volatile @Nullable String syncFailure;
   private long written;
   private volatile long last;
 
-  /** Keeps {@code filesKept} files, and begins a new one when the newest has {@code fileBytes}. */
-  public AuditTrail(Path folder, long fileBytes, int filesKept) throws IOException {
+  /**
+   * Keeps {@code filesKept} files and all that are younger than {@code leastAge}, and begins a new
+   * one when the newest has {@code fileBytes}.
+   */
+  public AuditTrail(Path folder, long fileBytes, int filesKept, Duration leastAge)
+      throws IOException {
+    this.leastAge = leastAge;
     this.folder = folder;
     this.fileBytes = fileBytes;
     this.filesKept = filesKept;
@@ -67,7 +76,8 @@ public final class AuditTrail implements AutoCloseable {
     }
   }
 
-  public synchronized void append(AuditEntry entry) throws IOException {
+  /** Returns the length of the line. */
+  public synchronized int append(AuditEntry entry) throws IOException {
     byte[] line = (AuditLine.of(last + 1, entry).encode() + "\n").getBytes(UTF_8);
     try {
       if (written >= fileBytes) {
@@ -83,6 +93,7 @@ public final class AuditTrail implements AutoCloseable {
     written += line.length;
     last = last + 1;
     syncShortly();
+    return line.length;
   }
 
   /** Why the newest lines may not be on the disk, from a failed sync until one succeeds. */
@@ -139,6 +150,8 @@ public final class AuditTrail implements AutoCloseable {
               .resolve(String.format(Locale.ROOT, "%016d", last + 1) + SUFFIX));
     }
     for (Path old : files.subList(0, Math.max(0, files.size() - filesKept))) {
+      Instant written = Files.getLastModifiedTime(old).toInstant();
+      if (Duration.between(written, Instant.now()).abs().compareTo(leastAge) < 0) break;
       Files.deleteIfExists(old);
     }
     FileOutputStream opened = new FileOutputStream(files.getLast().toFile(), true);

@@ -9,6 +9,7 @@ import io.javalin.http.HandlerType;
 import io.javalin.http.HttpResponseException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -21,6 +22,8 @@ import org.crosscut.site.node.Node;
 import org.crosscut.site.node.Voter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.databind.ObjectWriter;
 
 /**
  * A voter's HTTPS server. Routes are added first, each with the roles that may call it and, if it
@@ -36,6 +39,13 @@ public final class Api {
 
   static final String JSON = "application/json";
 
+  /** Whatever goes wrong, it must neither end the reply nor complete its brackets. */
+  private static final ObjectWriter STREAMED =
+      Json.MAPPER
+          .writer()
+          .withoutFeatures(
+              StreamWriteFeature.AUTO_CLOSE_TARGET, StreamWriteFeature.AUTO_CLOSE_CONTENT);
+
   private static final Logger LOG = LoggerFactory.getLogger(Api.class);
 
   private final Node node;
@@ -45,12 +55,16 @@ public final class Api {
 
   private final Auditor auditor;
   private final ReadRelay relay;
+  private final Downloads downloads;
   private final List<Route> routes = new ArrayList<>();
 
   public Api(Voter<?, ?, ?> voter) throws IOException {
     this.node = voter.node();
     this.relay = new ReadRelay(voter);
+    this.downloads = new Downloads(Path.of(node.config().data()));
     this.access = new Access(Path.of(node.config().keys()));
+    node.troubles().watch("tokens", access::trouble);
+    node.repeat("tokens", Duration.ofSeconds(1), access::refresh);
     this.auditor = new Auditor(node, metrics);
     get("/metrics", ANY_TOKEN, r -> r.contentType(Metrics.CONTENT_TYPE).result(metrics.scrape()));
     get("/v1/audit", ADMIN, Action.READ_AUDIT_LOG, auditor::serve);
@@ -85,6 +99,16 @@ public final class Api {
     request.contentType(JSON).result(Json.write(body));
   }
 
+  /** Replies with a page of so many rows. A long one is streamed once the handler has returned. */
+  public static void page(Context request, int rows, Object body) {
+    if (rows <= Paging.DEFAULT_ROWS) {
+      json(request, body);
+    } else {
+      request.contentType(JSON);
+      Call.of(request).download = out -> STREAMED.writeValue(out, body);
+    }
+  }
+
   /** Replies with CSV, which is streamed once the handler has returned. */
   public static void csv(Context request, Call.Download rows) {
     request.contentType("text/csv; charset=utf-8");
@@ -107,7 +131,12 @@ public final class Api {
     Jetty.configure(config, node, new Bodies(access::knows));
     for (Route route : routes) {
       requests.expect(route);
-      config.routes.addHttpHandler(route.method(), route.path(), request -> serve(route, request));
+      Handler handler = request -> serve(route, request);
+      config.routes.addHttpHandler(route.method(), route.path(), handler);
+      if (route.method().equals(HandlerType.GET)) {
+        // Javalin would answer these itself, with 200 for anybody.
+        config.routes.addHttpHandler(HandlerType.HEAD, route.path(), handler);
+      }
     }
     config.routes.exception(HttpResponseException.class, this::fail);
     config.routes.exception(Exception.class, this::fail);
@@ -119,18 +148,23 @@ public final class Api {
     try {
       if (!route.roles().isEmpty()) {
         call.caller = access.identify(request.header("Authorization"));
+        auditor.admit(call);
         Access.require(call.caller, route.roles());
       }
       Bodies.requireWhole(request);
       KnownParameters.require(route, request);
       handleOrRelay(route, request);
+      if (call.download != null) downloads.enter();
     } catch (Exception e) {
       auditor.refused(call, Problem.of(e));
       throw e;
     }
-    auditor.granted(call, request.statusCode());
-    if (call.download != null) {
-      stream(call.download, request);
+    Call.Download download = call.download;
+    try {
+      auditor.granted(call, request.statusCode());
+      if (download != null) downloads.send(download, request);
+    } finally {
+      if (download != null) downloads.leave();
     }
   }
 
@@ -139,15 +173,6 @@ public final class Api {
       route.handler().handle(request);
     } catch (CatchingUp e) {
       if (!relay.answer(request)) throw e;
-    }
-  }
-
-  private static void stream(Call.Download download, Context request) {
-    try {
-      download.writeTo(request.outputStream());
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("{} broke off: {}", Call.of(request).route.path(), e.toString());
-      Jetty.abort(request.status(Problem.UNEXPECTED), e);
     }
   }
 

@@ -4,11 +4,13 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.javalin.http.Context;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.crosscut.site.audit.AuditEntry;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.audit.AuditTrail;
+import org.crosscut.site.audit.Quotas;
 import org.crosscut.site.metrics.Metrics;
 import org.crosscut.site.node.Node;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +27,14 @@ public final class Auditor {
       Set.of(Action.REQUEST_ROUND, Action.CANCEL_ROUND, Action.ACCEPT_LOSS, Action.READ_AUDIT_LOG);
 
   private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
+  private static final int OVER_QUOTA = 429;
   private static final String MAIN = "main";
   private static final String ANONYMOUS = "anonymous";
   private static final long FILE_BYTES = 4 << 20;
   private static final int MAIN_FILES = 64;
   private static final int ANONYMOUS_FILES = 4;
+  private static final Duration LEAST_AGE = Duration.ofDays(30);
+  private static final long HOLDERS_BYTES = 1L << 30;
 
   private record Row(long number, @JsonUnwrapped AuditEntry entry) {}
 
@@ -39,12 +44,15 @@ public final class Auditor {
   private final AuditTrail main;
   private final AuditTrail anonymous;
   private final Counter failures;
+  private final Quotas quotas = new Quotas(HOLDERS_BYTES, LEAST_AGE, System::nanoTime);
 
   Auditor(Node node, Metrics metrics) throws IOException {
     nodeName = node.config().name();
-    main = node.own(new AuditTrail(node.path("audit/" + MAIN), FILE_BYTES, MAIN_FILES));
+    main = node.own(new AuditTrail(node.path("audit/" + MAIN), FILE_BYTES, MAIN_FILES, LEAST_AGE));
     anonymous =
-        node.own(new AuditTrail(node.path("audit/" + ANONYMOUS), FILE_BYTES, ANONYMOUS_FILES));
+        node.own(
+            new AuditTrail(
+                node.path("audit/" + ANONYMOUS), FILE_BYTES, ANONYMOUS_FILES, Duration.ZERO));
     node.troubles().watch("disk", () -> main.trouble().or(anonymous::trouble));
     failures = metrics.counter("audit_failures_total", "Audit lines that could not be written.");
   }
@@ -57,12 +65,29 @@ public final class Auditor {
   /** Whether the entry was written. */
   public boolean write(AuditEntry entry) {
     try {
-      (entry.by() == null ? anonymous : main).append(entry);
+      String holder = entry.by();
+      if (holder == null || (entry.status() != null && entry.status() == OVER_QUOTA)) {
+        anonymous.append(entry);
+      } else {
+        quotas.spend(holder, main.append(entry));
+      }
       return true;
     } catch (IOException e) {
       failures.inc();
       LOG.error("cannot write the audit log: {}", e.toString());
       return false;
+    }
+  }
+
+  /** Turns away a call that would be recorded, if its caller has had its share of the log. */
+  void admit(Call call) {
+    Action action = call.route.audited();
+    if (action != null
+        && !ANSWERED_UNRECORDED.contains(action)
+        && quotas.isSpent(call.caller().name())) {
+      throw new ApiError(
+          OVER_QUOTA,
+          "this token has had its share of the audit log; slow down, or download the labels");
     }
   }
 
@@ -105,6 +130,6 @@ public final class Auditor {
             .read(Parameters.optionalLong(request, "after").orElse(0L), Paging.limit(request));
     List<Row> rows =
         excerpt.lines().stream().map(line -> new Row(line.number(), line.entry())).toList();
-    Api.json(request, new Page(nodeName, excerpt.last(), excerpt.damaged(), rows));
+    Api.page(request, rows.size(), new Page(nodeName, excerpt.last(), excerpt.damaged(), rows));
   }
 }

@@ -128,8 +128,9 @@ public final class CandidateRoutes {
     Outcome outcome = servedClusterings.outcome(picked.clustering());
     int[] places = select(request, outcome);
     List<Row> rows = paging.rows(places.length, i -> row(picked, outcome, places[i] + 1));
-    Api.json(
+    Api.page(
         request,
+        rows.size(),
         new Page(picked.id(), picked.stale(), Summary.since(outcome), places.length, rows));
   }
 

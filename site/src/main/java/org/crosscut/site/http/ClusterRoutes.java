@@ -79,8 +79,10 @@ final class ClusterRoutes {
                 Parameters.choice(request, "change", Summary.CHANGES).orElse(null),
                 Sorting.of(request, COLUMNS.keySet(), CLUSTER)));
     List<Row> rows = paging.rows(ids.length, place -> row(outcome, ids[place]));
-    Api.json(
-        request, new Page(picked.id(), picked.stale(), Summary.since(outcome), ids.length, rows));
+    Api.page(
+        request,
+        rows.size(),
+        new Page(picked.id(), picked.stale(), Summary.since(outcome), ids.length, rows));
   }
 
   private int[] select(Query query) {

@@ -43,6 +43,8 @@ final class Jetty {
     http.addCustomizer(new SecureRequestCustomizer(false));
     // Account ids are any text, so a path segment may hold an encoded slash, percent sign or dot.
     http.setUriCompliance(UriCompliance.UNSAFE);
+    // Or a token would pass for one that the connection has sent in another letter case.
+    http.setHeaderCacheCaseSensitive(true);
     ServerConnector connector =
         new ServerConnector(
             server,

@@ -1,6 +1,7 @@
 package org.crosscut.site.audit;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -8,10 +9,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.crosscut.base.codec.FormatException;
@@ -41,7 +45,7 @@ class AuditTrailTest {
   }
 
   private AuditTrail open() throws IOException {
-    return new AuditTrail(folder, FILE_BYTES, FILES);
+    return new AuditTrail(folder, FILE_BYTES, FILES, Duration.ZERO);
   }
 
   @Test
@@ -62,6 +66,36 @@ class AuditTrailTest {
             numbers(trail.read(after, 7)));
       }
     }
+  }
+
+  @Test
+  void noFloodPushesOutALineThatIsYoung() throws IOException {
+    try (AuditTrail trail = new AuditTrail(folder, FILE_BYTES, FILES, Duration.ofDays(30))) {
+      trail.append(lookUp("first"));
+      for (int i = 0; i < 100; i++) trail.append(lookUp("flood"));
+      assertEquals(List.of("first"), accounts(trail.read(0, 1)));
+
+      FileTime old = FileTime.from(Instant.now().minus(Duration.ofDays(31)));
+      Files.setLastModifiedTime(Disk.list(folder).getFirst(), old);
+      for (int i = 0; i < 100; i++) trail.append(lookUp("flood"));
+      assertEquals(List.of("flood"), accounts(trail.read(0, 1)));
+    }
+  }
+
+  @Test
+  void aHolderThatFloodsWaitsAndNobodyElseDoes() {
+    AtomicLong nanos = new AtomicLong(-5);
+    Quotas quotas = new Quotas(1000, Duration.ofSeconds(10), nanos::get);
+    for (int line = 0; line < 10; line++) {
+      assertFalse(quotas.isSpent("ann"));
+      quotas.spend("ann", 100);
+    }
+    assertTrue(quotas.isSpent("ann"));
+    assertFalse(quotas.isSpent("bob"));
+    nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+    assertFalse(quotas.isSpent("ann"));
+    quotas.spend("ann", 100);
+    assertTrue(quotas.isSpent("ann"));
   }
 
   @Test
@@ -114,7 +148,7 @@ class AuditTrailTest {
 
   @Test
   void linesFromManyThreadsAreNumberedWithoutGaps() throws IOException {
-    try (AuditTrail trail = new AuditTrail(folder, 20_000, 100)) {
+    try (AuditTrail trail = new AuditTrail(folder, 20_000, 100, Duration.ZERO)) {
       IntStream.range(0, 2000)
           .parallel()
           .forEach(i -> {
