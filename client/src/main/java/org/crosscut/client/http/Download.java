@@ -7,6 +7,7 @@ import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Download implements AutoCloseable {
   private final OutputStream out;
   private volatile @Nullable IOException diskFailure;
-  private volatile long bytes;
+  private final AtomicLong bytes = new AtomicLong();
 
   Download(Path file) {
     try {
@@ -34,13 +35,13 @@ final class Download implements AutoCloseable {
 
   /** How many have arrived. */
   long bytes() {
-    return bytes;
+    return bytes.get();
   }
 
   private void write(byte[] chunk) {
     try {
       out.write(chunk);
-      bytes = bytes + chunk.length;
+      bytes.addAndGet(chunk.length);
     } catch (IOException e) {
       diskFailure = e;
       throw new UncheckedIOException(e);
