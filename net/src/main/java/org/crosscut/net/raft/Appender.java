@@ -122,9 +122,7 @@ final class Appender extends LogAppenderBase {
     long next = Math.min(getFollower().getNextIndex(), end);
     TermIndex previous = getPrevious(next);
     if ((previous == null && next > 0) || (next < end && getRaftLog().getTermIndex(next) == null)) {
-      transport
-          .send(getFollowerId(), Transport.BEHIND, Peers.EMPTY, config.electionTimeout())
-          .get();
+      transport.tellBehind(getFollowerId());
       throw new IOException("entry " + next + " has been purged");
     }
     List<LogEntryProto> entries = probing ? List.of() : read(next, end);
@@ -189,8 +187,7 @@ final class Appender extends LogAppenderBase {
   private AppendEntriesReplyProto exchange(AppendEntriesRequestProto request)
       throws IOException, ExecutionException, TimeoutException, InterruptedException {
     long sentNanos = System.nanoTime();
-    CompletableFuture<byte[]> call =
-        transport.send(getFollowerId(), Transport.ENTRIES, request.toByteArray(), BATCH_TIMEOUT);
+    CompletableFuture<byte[]> call = transport.send(getFollowerId(), request, BATCH_TIMEOUT);
     try {
       while (true) {
         try {
@@ -218,11 +215,11 @@ final class Appender extends LogAppenderBase {
     }
   }
 
-  private CompletableFuture<?> beat() {
+  private CompletableFuture<?> beat() throws IOException {
     long sentNanos = System.nanoTime();
-    byte[] request = request(List.of(), null, RaftLog.INVALID_LOG_INDEX).toByteArray();
+    AppendEntriesRequestProto request = request(List.of(), null, RaftLog.INVALID_LOG_INDEX);
     return transport
-        .send(getFollowerId(), Transport.ENTRIES, request, config.leadTimeout().dividedBy(2))
+        .send(getFollowerId(), request, config.leadTimeout().dividedBy(2))
         .thenAccept(reply -> {
           try {
             onReply(reply, sentNanos);

@@ -30,6 +30,7 @@ final class Applier extends BaseStateMachine {
   private static final long TIMESTAMP_SLACK_MILLIS = 20;
 
   private final Machine machine;
+  private final VoterFolder folder;
   private final Path logFolder;
   private final Consumer<Throwable> onFailure;
 
@@ -49,9 +50,11 @@ final class Applier extends BaseStateMachine {
   Applier(
       Machine machine,
       @Nullable Checkpoint restored,
+      VoterFolder folder,
       Path logFolder,
       Consumer<Throwable> onFailure) {
     this.machine = machine;
+    this.folder = folder;
     this.logFolder = logFolder;
     this.onFailure = onFailure;
     checkpoint = restored;
@@ -117,12 +120,13 @@ final class Applier extends BaseStateMachine {
     machineLock.lock();
     try {
       if (stopped) return CompletableFuture.completedFuture(NOT_APPLIED);
+      if (entry.getIndex() > folder.mark().index()) folder.mark().advance(committedIndex());
       byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
       byte[] reply = machine.apply(entry.getIndex(), bytes);
       advance(entry.getTerm(), entry.getIndex(), bytes.length);
       return CompletableFuture.completedFuture(
           Message.valueOf(UnsafeByteOperations.unsafeWrap(reply)));
-    } catch (RuntimeException | Error e) {
+    } catch (IOException | RuntimeException | Error e) {
       // Ratis would go on to the next entry, and this voter would differ from the others for good.
       stopped = true;
       onFailure.accept(e);
@@ -161,6 +165,7 @@ final class Applier extends BaseStateMachine {
   @Override
   public CompletableFuture<Void> flush(long index) {
     try {
+      folder.checkInPlace();
       long modifiedMillis = Files.getLastModifiedTime(logFolder).toMillis();
       if (modifiedMillis != folderModifiedMillis
           || Math.abs(folderSyncedMillis - modifiedMillis) < TIMESTAMP_SLACK_MILLIS) {
@@ -172,6 +177,11 @@ final class Applier extends BaseStateMachine {
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  /** Ratis commits here only what it has synced here. */
+  private long committedIndex() throws IOException {
+    return getServer().join().getDivision(RatisSettings.GROUP).getRaftLog().getLastCommittedIndex();
   }
 
   private void advance(long term, long index, int entryBytes) {

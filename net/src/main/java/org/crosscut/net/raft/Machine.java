@@ -28,6 +28,14 @@ public interface Machine {
    */
   void restore(@Nullable Path folder) throws IOException;
 
+  /**
+   * A fingerprint of what the voters must share outside the log. Those that differ in it neither
+   * elect nor follow each other. It never changes while the log runs.
+   */
+  default String premise() {
+    return "";
+  }
+
   /** Whether a checkpoint that is only due to idleness should wait. Called from any thread. */
   default boolean busy() {
     return false;

@@ -46,6 +46,8 @@ final class Replica implements AutoCloseable {
 
   private final LogConfig config;
   private final TermIndex floor;
+  private final Lineage lineage;
+  private final Stamp stamp;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private long stoodNanos;
   private int idleLooks;
@@ -68,6 +70,7 @@ final class Replica implements AutoCloseable {
   private final Semaphore heartbeats = new Semaphore(8);
 
   private volatile boolean closing;
+  private volatile boolean outvoted;
 
   /** Starts the server. The machine must be in the checkpoint's state. */
   Replica(
@@ -75,21 +78,24 @@ final class Replica implements AutoCloseable {
       Peers peers,
       Machine machine,
       @Nullable Checkpoint restored,
-      TermIndex floor,
+      Survey.Admit admitted,
+      VoterFolder folder,
       DiskWatch disk)
       throws IOException {
     this.config = config;
-    this.floor = floor;
+    floor = admitted.floor();
+    lineage = admitted.lineage();
+    stamp = new Stamp(lineage, machine.premise());
     this.disk = disk;
     contact = new Contact(config);
     followers = new Followers(config, this::fail);
-    applier = new Applier(machine, restored, RatisSettings.logFolder(config), this::fail);
+    applier = new Applier(machine, restored, folder, RatisSettings.logFolder(config), this::fail);
     pledge = new Pledge(config.shortestElectionTimeout());
     // An earlier replica or process may have answered a leader a moment ago.
     if (!floor.equals(Positions.NONE) || Files.exists(RatisSettings.logFolder(config))) {
       pledge.give(System.nanoTime());
     }
-    transport = new Transport(config, peers, floor, followers, disk, pledge);
+    transport = new Transport(config, peers, stamp, floor, followers, disk, pledge);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(config.self()))
@@ -165,6 +171,11 @@ final class Replica implements AutoCloseable {
     return Positions.reaches(last(), floor);
   }
 
+  /** The last entry that was synced, and so may have been acknowledged. Valid after closing. */
+  long syncedIndex() {
+    return division.getRaftLog().getFlushIndex();
+  }
+
   /** The first entry that is in the log but not yet on its disk. */
   OptionalLong unsyncedEntry() {
     RaftLog log = division.getRaftLog();
@@ -176,7 +187,7 @@ final class Replica implements AutoCloseable {
     long term = term();
     boolean leading = division.getInfo().isLeader() && term == term();
     Standing standing = leading ? Standing.LEADING : whole() ? Standing.WHOLE : Standing.UNPROVEN;
-    return new Report(term, last(), standing);
+    return new Report(term, last(), standing, lineage);
   }
 
   /**
@@ -238,7 +249,7 @@ final class Replica implements AutoCloseable {
   }
 
   byte[] onVote(byte[] body) throws IOException {
-    RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(body);
+    RequestVoteRequestProto request = stamp.open(body, RequestVoteRequestProto.parser());
     transport.checkCandidate(request);
     if (request.getPreVote()) return server.requestVote(request).toByteArray();
     if (!pledge.beginVote(System.nanoTime())) throw new IOException("it has a leader");
@@ -252,8 +263,22 @@ final class Replica implements AutoCloseable {
     }
   }
 
+  /** A leader of another log has a majority behind it, so this voter must compare logs anew. */
+  void checkLeader(byte[] call) throws IOException {
+    if (!stamp.sharesLogWith(call)) {
+      outvoted = true;
+      fail(new IOException("the site has a leader with another log"));
+    }
+    stamp.check(call);
+  }
+
+  boolean outvoted() {
+    return outvoted;
+  }
+
   byte[] onEntries(byte[] body) throws IOException, InterruptedException {
-    AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(body);
+    checkLeader(body);
+    AppendEntriesRequestProto request = stamp.open(body, AppendEntriesRequestProto.parser());
     int count = request.getEntriesCount();
     if (disk.hung() && request.getLeaderTerm() > term()) {
       throw new IOException("the disk of " + config.self() + " hangs, and cannot save a new term");

@@ -55,7 +55,7 @@ public final class ReplicatedLog implements AutoCloseable {
   /**
    * Orders the voter in that folder to go on from the longest log among those that answer, giving
    * up whatever only lost disks held. It may be running, or start within ten minutes. A majority of
-   * voters must run, though they may be empty.
+   * voters must run and have the order, and one of them must have a log.
    */
   public static void overrule(Path folder) throws IOException {
     VoterFolder.overrule(folder);
@@ -103,6 +103,19 @@ public final class ReplicatedLog implements AutoCloseable {
     return voter.term();
   }
 
+  /** Drawn when the log was founded, and never again. All voters that have caught up agree. */
+  public String identity() {
+    return voter.lineage().firstId();
+  }
+
+  /**
+   * Drawn at the latest overrule, at which the log may have lost acknowledged entries. It never
+   * repeats, and all voters that have caught up agree.
+   */
+  public Optional<String> lastOverrule() {
+    return voter.lineage().lastOverrule();
+  }
+
   /** The leader, if one is in contact. */
   public Optional<String> leader() {
     return Optional.ofNullable(voter.replica()).flatMap(Replica::leader);
@@ -124,14 +137,25 @@ public final class ReplicatedLog implements AutoCloseable {
     return config.hasRoomForData() ? role : role + "; the disk is nearly full";
   }
 
-  /** Why this voter's disk cannot take data, if it is full, failing or hung. Waits for no write. */
+  /**
+   * Why this voter's disk cannot take data, if it is full, failing, hung or not the site's. Waits
+   * for no write.
+   */
   public Optional<String> diskTrouble() {
-    return voter.disk().trouble();
+    return voter.diskTrouble();
   }
 
   /** Makes {@link #append} fail, here and for others while this voter leads, given a reason. */
   public void refuseDataWhile(Supplier<Optional<String>> reason) {
     requests.refuseDataWhile(reason);
+  }
+
+  /**
+   * Makes this voter resign soon, and stay out of the next election. Nothing happens unless it
+   * leads and another could take over, or if it gave way in the last half minute.
+   */
+  public void giveWay(String why) {
+    voter.giveWay(why);
   }
 
   /** Takes a checkpoint soon, on this voter, if anything was applied since the last. */

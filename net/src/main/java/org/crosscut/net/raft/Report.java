@@ -4,17 +4,24 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a voter holds, as told to one that wants to rejoin. Version 1:
+ * What a voter holds, as told to one that wants to rejoin. Version 2:
  *
  * <pre>
- * Report   = Envelope("voter-report") of term:varlong last:Position standing:u8
+ * Report   = Envelope("voter-report") of term:varlong last:Position standing:u8 known:u8 [Lineage]
  * Position = term:varlong index:signed-varlong       (0, -1) for an empty log
  * </pre>
+ *
+ * @param lineage null if its record is damaged; the log is then taken to be the site's
  */
-record Report(long term, TermIndex last, Standing standing) {
+record Report(long term, TermIndex last, Standing standing, @Nullable Lineage lineage) {
+  static final Report LOADING = new Report(0, Positions.NONE, Standing.LOADING, null);
+
   enum Standing {
+    /** It runs, but cannot yet say what its disk holds. */
+    LOADING,
     /** Its disk is known to have lost something. */
     DAMAGED,
     /** Its disk looks intact, but may be older than its promises. */
@@ -25,13 +32,23 @@ record Report(long term, TermIndex last, Standing standing) {
     LEADING
   }
 
+  boolean belongsTo(Lineage site) {
+    return lineage == null || site.covers(lineage, last);
+  }
+
   byte[] encode() {
     ByteWriter out = Positions.write(new ByteWriter().writeVarLong(term), last);
-    return Envelope.seal("voter-report", 1, out.writeByte(standing.ordinal()).toArray());
+    out.writeByte(standing.ordinal()).writeByte(lineage == null ? 0 : 1);
+    if (lineage != null) lineage.write(out);
+    return Envelope.seal("voter-report", 2, out.toArray());
   }
 
   static Report decode(byte[] bytes) {
-    ByteReader in = Envelope.read("voter-report", 1, bytes);
-    return new Report(in.readVarLong(), Positions.read(in), Standing.values()[in.readByte()]);
+    ByteReader in = Envelope.read("voter-report", 2, bytes);
+    return new Report(
+        in.readVarLong(),
+        Positions.read(in),
+        Standing.values()[in.readByte()],
+        in.readByte() == 0 ? null : Lineage.read(in));
   }
 }

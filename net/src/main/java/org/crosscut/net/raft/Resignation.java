@@ -3,6 +3,8 @@ package org.crosscut.net.raft;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +19,7 @@ final class Resignation {
   private final LogConfig config;
   private final Peers peers;
   private final DiskWatch disk;
+  private final AtomicReference<@Nullable String> wish = new AtomicReference<>();
   private long earliestNanos = System.nanoTime();
 
   Resignation(LogConfig config, Peers peers, Voter voter, DiskWatch disk) {
@@ -31,9 +34,15 @@ final class Resignation {
         });
   }
 
+  /** Has the next step give way for this reason, if it can. */
+  void request(String why) {
+    wish.set(why);
+  }
+
   void step(Replica replica) throws IOException {
+    Optional<String> wished = Optional.ofNullable(wish.getAndSet(null));
     if (System.nanoTime() - earliestNanos < 0 || !replica.isLeader()) return;
-    Optional<String> trouble = disk.trouble();
+    Optional<String> trouble = disk.trouble().or(() -> wished);
     if (trouble.isEmpty()) return;
     Duration pause = config.electionTimeout();
     if (config.others().stream().anyMatch(this::couldTakeOver)) {

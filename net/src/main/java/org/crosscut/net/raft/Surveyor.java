@@ -5,14 +5,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.crosscut.net.raft.Survey.Order;
 
 /**
  * Exchanges {@link Report}s with the other voters, as the reply to an empty {@code raft.report}.
  */
 final class Surveyor {
+  /** How many contact timeouts an overrule gives silent voters, which may be starting. */
+  private static final int GRACE = 4;
+
   private final LogConfig config;
   private final Peers peers;
-  private final long startedNanos = System.nanoTime();
+  private long begunNanos = System.nanoTime();
+  private long unorderedNanos = begunNanos;
 
   Surveyor(LogConfig config, Peers peers, Supplier<Report> own) {
     this.config = config;
@@ -20,9 +25,19 @@ final class Surveyor {
     peers.serve("raft.report", (_, _) -> own.get().encode());
   }
 
+  /** Comes before the first survey after each load of the disk. */
+  void begin() {
+    begunNanos = System.nanoTime();
+    unorderedNanos = begunNanos;
+  }
+
   /** Asks every other voter once. */
   Survey survey(Report own, boolean overruled) {
-    boolean settled = System.nanoTime() - startedNanos > config.contactTimeout().toNanos();
+    long nowNanos = System.nanoTime();
+    long timeoutNanos = config.contactTimeout().toNanos();
+    boolean settled = nowNanos - begunNanos > timeoutNanos;
+    if (!overruled) unorderedNanos = nowNanos;
+    Order given = nowNanos - unorderedNanos > GRACE * timeoutNanos ? Order.RIPE : Order.FRESH;
     List<String> others = config.others();
     List<CompletableFuture<byte[]>> calls =
         others.stream()
@@ -33,6 +48,7 @@ final class Surveyor {
       byte[] reply = calls.get(i).exceptionally(_ -> Peers.EMPTY).join();
       if (reply.length > 0) reports.put(others.get(i), Report.decode(reply));
     }
-    return new Survey(config.voters(), reports, settled, overruled);
+    return new Survey(
+        config.self(), config.voters(), reports, settled, overruled ? given : Order.NONE);
   }
 }

@@ -31,6 +31,8 @@ import org.apache.ratis.server.protocol.TermIndex;
  * Ratis's way out: the site's own calls, in place of a gRPC server. There is thus no second port,
  * and no administrative call for a certificate to open.
  *
+ * <p>Each call begins with a {@link Stamp}.
+ *
  * <pre>
  * raft.vote      RequestVoteRequestProto    →  RequestVoteReplyProto
  * raft.entries   AppendEntriesRequestProto  →  AppendEntriesReplyProto
@@ -59,6 +61,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
 
   private final LogConfig config;
   private final Peers peers;
+  private final Stamp stamp;
   private final TermIndex floor;
   private final Pledge pledge;
   private final Followers followers;
@@ -69,6 +72,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
   Transport(
       LogConfig config,
       Peers peers,
+      Stamp stamp,
       TermIndex floor,
       Followers followers,
       DiskWatch disk,
@@ -76,6 +80,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
     this.disk = disk;
     this.config = config;
     this.peers = peers;
+    this.stamp = stamp;
     this.floor = floor;
     this.pledge = pledge;
     this.followers = followers;
@@ -117,8 +122,13 @@ final class Transport implements ServerFactory, RaftServerRpc {
     return stoodNanos;
   }
 
-  CompletableFuture<byte[]> send(RaftPeerId to, String method, byte[] body, Duration timeout) {
-    return peers.call(to.toString(), method, body, timeout);
+  CompletableFuture<byte[]> send(RaftPeerId to, AppendEntriesRequestProto request, Duration timeout)
+      throws IOException {
+    return peers.call(to.toString(), ENTRIES, stamp.on(request), timeout);
+  }
+
+  void tellBehind(RaftPeerId follower) throws IOException {
+    peers.ask(follower.toString(), BEHIND, stamp.alone(), config.electionTimeout());
   }
 
   @Override
@@ -127,7 +137,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
     checkCandidate(request);
     if (System.nanoTime() - abstainUntilNanos < 0) throw new IOException("it has just resigned");
     String voter = request.getServerRequest().getReplyId().toStringUtf8();
-    byte[] reply = peers.ask(voter, VOTE, request.toByteArray(), config.electionTimeout());
+    byte[] reply = peers.ask(voter, VOTE, stamp.on(request), config.electionTimeout());
     // Ratis ignores the votes of empty logs. The floor covers that case, and lets them count.
     return RequestVoteReplyProto.parseFrom(reply).toBuilder().clearLastEntry().build();
   }

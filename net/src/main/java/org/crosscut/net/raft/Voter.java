@@ -4,12 +4,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.crosscut.net.raft.Report.Standing;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * load     check the disk, changing nothing, and restore the machine     → survey
  * survey   wait for {@link Survey}'s verdict; skipped if this process
- *          has had one and the disk is still intact                      → repair
+ *          has had one and finds all that it has synced since            → repair
  * repair   drop what is torn or damaged, and raise the term              → serve
  * serve    run a {@link Replica}, and compact its log                    → load, on any failure,
  *                                       after copying a checkpoint, or when an operator overrules
@@ -31,7 +31,7 @@ final class Voter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
   private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(5);
 
-  private record Found(LogFiles files, @Nullable String damage) {}
+  private record Found(LogFiles files, @Nullable String damage, @Nullable Lineage lineage) {}
 
   private final LogConfig config;
   private final Machine machine;
@@ -48,12 +48,17 @@ final class Voter implements AutoCloseable {
   private final AtomicReference<@Nullable String> checkpointSource = new AtomicReference<>();
   private final List<Thread> threads = new ArrayList<>();
   private volatile @Nullable Replica replica;
-  private volatile @Nullable Report stoppedReport;
+  private volatile Report stoppedReport = Report.LOADING;
+  private volatile Lineage lineage = Lineage.NONE;
+  private volatile @Nullable String wrongDisk;
   private volatile String waitingFor = "starting";
   private volatile long knownTerm;
 
   /** From the last survey. It outlives a replica, but not the process. */
-  private @Nullable TermIndex floor;
+  private Survey.@Nullable Admit admission;
+
+  /** How far the last replica had synced its log. */
+  private long syncedIndex = Positions.NONE.getIndex();
 
   Voter(LogConfig config, Machine machine, Peers peers, VoterFolder folder) throws IOException {
     this.config = config;
@@ -73,7 +78,8 @@ final class Voter implements AutoCloseable {
     peers.serve(Transport.ENTRIES, (_, body) -> running().onEntries(body));
     peers.serve(
         Transport.BEHIND,
-        (leader, _) -> {
+        (leader, call) -> {
+          running().checkLeader(call);
           running().contact().lapse();
           checkpointSource.set(leader);
           return Peers.EMPTY;
@@ -89,7 +95,8 @@ final class Voter implements AutoCloseable {
               + ", and this site has no other voter to copy from. Nothing was changed: restore the"
               + " folder from a backup, or overrule to go on with what is intact");
     }
-    spawn("voter", () -> run(found, onTick));
+    AtomicReference<@Nullable Found> first = new AtomicReference<>(found);
+    spawn("voter", () -> repeat(config.heartbeat(), () -> run(first.getAndSet(null), onTick)));
     spawn("disk-probe", () -> repeat(DiskWatch.PROBE_EVERY, disk::probe));
     spawn("vacancy", () -> repeat(Vacancy.ASK_EVERY, vacancy::ask));
     spawn("disk-watch", () -> repeat(DiskWatch.LOOK_EVERY, this::watchDisk));
@@ -111,6 +118,16 @@ final class Voter implements AutoCloseable {
     return waitingFor;
   }
 
+  /** The lineage under which this voter was last admitted. */
+  Lineage lineage() {
+    return lineage;
+  }
+
+  /** Why this voter's disk cannot take data, if it cannot. */
+  Optional<String> diskTrouble() {
+    return disk.trouble().or(() -> Optional.ofNullable(wrongDisk));
+  }
+
   Vacancy vacancy() {
     return vacancy;
   }
@@ -122,6 +139,10 @@ final class Voter implements AutoCloseable {
   long term() {
     Replica current = replica;
     return current == null ? knownTerm : current.term();
+  }
+
+  void giveWay(String why) {
+    resignation.request(why);
   }
 
   void requestCheckpoint() {
@@ -154,7 +175,13 @@ final class Voter implements AutoCloseable {
   }
 
   private void repeat(Duration pause, Runnable task) {
-    for (; !isClosed(); pause(pause)) task.run();
+    for (; !isClosed(); pause(pause)) {
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        LOG.error("a task of {} failed, and will be run again", config.self(), e);
+      }
+    }
   }
 
   /** Not on the voter's own thread, which a hung disk may hold in a checkpoint. */
@@ -168,14 +195,14 @@ final class Voter implements AutoCloseable {
     }
   }
 
-  private void run(Found first, Consumer<Replica> onTick) {
+  private void run(@Nullable Found first, Consumer<Replica> onTick) {
     Duration backoff = config.heartbeat();
     for (Found found = first; !isClosed(); found = null) {
       long beganNanos = System.nanoTime();
       try {
         Found current = found == null ? load() : found;
-        TermIndex admitted = awaitAdmission(current);
-        if (admitted != null) serve(current.files, admitted, onTick);
+        Survey.Admit admitted = awaitAdmission(current);
+        if (admitted != null) serve(current, admitted, onTick);
       } catch (IOException | InterruptedException | RuntimeException | Error e) {
         waitingFor = "recovering from " + e;
         LOG.warn("{} failed, and will reload its disk", config.self(), e);
@@ -186,10 +213,14 @@ final class Voter implements AutoCloseable {
       }
     }
     waitingFor = "the node is stopping";
-    stoppedReport = null;
   }
 
   private Found load() throws IOException {
+    stoppedReport = Report.LOADING;
+    if (folder.swapped()) {
+      admission = null;
+      folder.retake();
+    }
     String damage = null;
     try {
       checkpoints.restore(machine);
@@ -202,51 +233,74 @@ final class Voter implements AutoCloseable {
     }
     LogFiles files = LogFiles.inspect(RatisSettings.logFolder(config), checkpoints.position());
     if (damage == null) damage = files.damage();
+    long lastIndex = files.last().getIndex();
+    long committedIndex = folder.mark().read();
+    if (damage == null && lastIndex < committedIndex) {
+      damage =
+          "the log in %s is damaged: it ends at entry %d, but had reached %d"
+              .formatted(config.folder(), lastIndex, committedIndex);
+    }
+    Lineage held = folder.lineage();
+    if (damage != null || lastIndex < syncedIndex || !lineage.equals(held)) admission = null;
     if (damage != null) LOG.warn("{}: {}", config.self(), damage);
     knownTerm = Math.max(knownTerm, files.term());
-    stoppedReport =
-        new Report(knownTerm, files.last(), damage == null ? Standing.UNPROVEN : Standing.DAMAGED);
-    return new Found(files, damage);
+    Standing standing = damage == null ? Standing.UNPROVEN : Standing.DAMAGED;
+    stoppedReport = new Report(knownTerm, files.last(), standing, held);
+    return new Found(files, damage, held);
   }
 
-  /** Returns the floor, or null if closed first. */
-  private @Nullable TermIndex awaitAdmission(Found found) throws IOException {
-    for (; !isClosed(); pause(config.heartbeat())) {
+  /** Returns null if the voter is closed first, or must load its disk again. */
+  private Survey.@Nullable Admit awaitAdmission(Found found) throws IOException {
+    surveyor.begin();
+    for (; !isClosed() && !folder.swapped(); pause(config.heartbeat())) {
       if (!config.hasRoomForControl(0)) {
         announce("the disk is full");
         continue;
       }
-      if (floor != null && found.damage == null) return floor;
-      boolean overruled = folder.overruled();
-      switch (surveyor.survey(report(), overruled).verdict()) {
+      if (admission != null) return admission;
+      Survey.Verdict verdict = surveyor.survey(stoppedReport, folder.overruled()).verdict();
+      wrongDisk = verdict instanceof Survey.Stop(String reason) ? reason : null;
+      switch (verdict) {
         case Survey.Wait(String reason) -> announce(reason);
-        case Survey.Admit(long term, TermIndex surveyed) -> {
-          if (overruled) LOG.warn("{} was overruled, and goes on from {}", config.self(), surveyed);
-          if (found.damage != null && surveyed.equals(Positions.NONE)) {
-            throw new IOException(
-                "no voter has anything intact, so nothing was deleted: " + found.damage);
-          }
-          folder.clearOverrule();
-          knownTerm = term;
-          floor = surveyed;
-          return surveyed;
+        case Survey.Stop(String reason) -> announce(reason);
+        case Survey.Admit admitted -> {
+          admit(found, admitted);
+          return admitted;
         }
       }
     }
     return null;
   }
 
-  private void serve(LogFiles files, TermIndex admitted, Consumer<Replica> onTick)
+  private void admit(Found found, Survey.Admit admitted) throws IOException {
+    if (found.damage != null && admitted.floor().equals(Positions.NONE)) {
+      throw new IOException(
+          "no voter has anything intact, so nothing was deleted: " + found.damage);
+    }
+    if (folder.overruled()) {
+      LOG.warn("{} was overruled, and goes on from {}", config.self(), admitted.floor());
+    }
+    if (!admitted.lineage().equals(found.lineage)) folder.adopt(admitted.lineage());
+    folder.clearOverrule();
+    lineage = admitted.lineage();
+    knownTerm = admitted.term();
+    admission = admitted;
+  }
+
+  private void serve(Found found, Survey.Admit admitted, Consumer<Replica> onTick)
       throws IOException, InterruptedException {
     waitingFor = "starting";
-    stoppedReport = null;
+    stoppedReport = Report.LOADING;
     checkpoints.sweep(List.of());
-    files.repair(knownTerm, config.self());
+    found.files.repair(knownTerm, config.self());
+    folder.mark().reset(found.files.last().getIndex());
     checkpointSource.set(null);
-    Replica current = new Replica(config, peers, machine, checkpoints.latest(), admitted, disk);
+    Replica current =
+        new Replica(config, peers, machine, checkpoints.latest(), admitted, folder, disk);
     try (current) {
       replica = current;
       for (; !isClosed(); pause(config.heartbeat())) {
+        folder.checkInPlace();
         current.checkHealth();
         current.checkElection();
         onTick.accept(current);
@@ -255,18 +309,20 @@ final class Voter implements AutoCloseable {
       }
     } finally {
       knownTerm = Math.max(knownTerm, current.term());
+      syncedIndex = current.syncedIndex();
+      if (current.outvoted()) admission = null;
       replica = null;
     }
   }
 
-  /** An order lowers a floor that only a lost voter could meet, and is otherwise void. */
+  /** An order is void at a voter that has a leader. Any other compares logs anew. */
   private boolean isOverruled(Replica current) throws IOException {
     if (!folder.overruled()) return false;
-    if (current.whole()) {
+    if (current.leader().isPresent()) {
       folder.clearOverrule();
       return false;
     }
-    floor = null;
+    admission = null;
     return true;
   }
 
@@ -285,8 +341,8 @@ final class Voter implements AutoCloseable {
   }
 
   private Report report() {
-    Report stopped = stoppedReport;
-    return stopped != null ? stopped : running().report();
+    Replica current = replica;
+    return current == null ? stoppedReport : current.report();
   }
 
   private void announce(String reason) {
@@ -298,7 +354,7 @@ final class Voter implements AutoCloseable {
     try {
       var _ = closed.await(time.toNanos(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
-      closed.countDown();
+      LOG.warn("{} was interrupted, and goes on until it is closed", config.self(), e);
     }
   }
 }

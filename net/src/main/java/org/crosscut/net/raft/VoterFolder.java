@@ -5,13 +5,17 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.Objects;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.Disk;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +25,8 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * lock           held while the voter runs
  * owner          Envelope("log-owner", version 1) of string: the voter and the set of all voters
+ * lineage        Envelope("log-lineage", version 1) of {@link Lineage}; absent before 0.4
+ * committed      see {@link CommitMark}
  * overrule       empty; an operator's order, valid for ten minutes from its modification time
  * probe          see {@link DiskWatch}
  * ratis/         see {@link LogFiles}
@@ -36,20 +42,62 @@ final class VoterFolder implements Closeable {
   private static final Duration OVERRULE_LIFETIME = Duration.ofMinutes(10);
 
   private final Path folder;
-  private final FileChannel lock;
+  private final String owner;
+  private final CommitMark mark;
+  private volatile Lock lock;
+
+  /** The file is held open, so no other can get its key. */
+  private record Lock(FileChannel channel, @Nullable Object fileKey) {}
 
   VoterFolder(LogConfig config) throws IOException {
-    folder = Disk.createFolder(config.folder());
-    lock =
-        FileChannel.open(
-            folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    folder = config.folder();
+    owner = config.self() + " of " + config.voters().stream().sorted().toList();
+    mark = new CommitMark(config);
+    lock = take(folder, owner);
+  }
+
+  CommitMark mark() {
+    return mark;
+  }
+
+  /** Whether the path now leads to another folder than the one that was locked, or to none. */
+  boolean swapped() throws IOException {
     try {
-      if (!tryLock()) throw new IOException(folder + " is in use by a running node");
-      claim(config.self() + " of " + config.voters().stream().sorted().toList());
-    } catch (IOException e) {
-      lock.close();
-      throw e;
+      return !Objects.equals(lock.fileKey, keyOfLock(folder));
+    } catch (NoSuchFileException gone) {
+      return true;
     }
+  }
+
+  /** Takes the folder that has been put in this one's place. */
+  void retake() throws IOException {
+    Lock old = lock;
+    lock = take(folder, owner);
+    old.channel.close();
+  }
+
+  /** Throws unless writes to the files that a replica holds open still end up in this folder. */
+  void checkInPlace() throws IOException {
+    if (swapped()) throw new IOException(folder + " was swapped under the running node");
+    mark.check();
+  }
+
+  /** Null if the record is damaged. */
+  @Nullable Lineage lineage() throws IOException {
+    try {
+      byte[] bytes = Files.readAllBytes(folder.resolve("lineage"));
+      return Lineage.read(Envelope.read("log-lineage", 1, bytes));
+    } catch (NoSuchFileException none) {
+      return Lineage.NONE;
+    } catch (FormatException e) {
+      LOG.warn("the lineage in {} will be taken from the other voters: {}", folder, e.getMessage());
+      return null;
+    }
+  }
+
+  void adopt(Lineage lineage) throws IOException {
+    byte[] bytes = lineage.write(new ByteWriter()).toArray();
+    Disk.write(folder.resolve("lineage"), Envelope.seal("log-lineage", 1, bytes));
   }
 
   static void overrule(Path folder) throws IOException {
@@ -68,10 +116,27 @@ final class VoterFolder implements Closeable {
 
   @Override
   public void close() throws IOException {
-    lock.close();
+    lock.channel.close();
   }
 
-  private boolean tryLock() throws IOException {
+  private static Lock take(Path folder, String owner) throws IOException {
+    Path file = Disk.createFolder(folder).resolve("lock");
+    FileChannel lock = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (!tryLock(lock)) throw new IOException(folder + " is in use by a running node");
+      claim(folder, owner);
+      return new Lock(lock, keyOfLock(folder));
+    } catch (IOException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  private static @Nullable Object keyOfLock(Path folder) throws IOException {
+    return Files.readAttributes(folder.resolve("lock"), BasicFileAttributes.class).fileKey();
+  }
+
+  private static boolean tryLock(FileChannel lock) throws IOException {
     try {
       return lock.tryLock() != null;
     } catch (OverlappingFileLockException heldByThisProcess) {
@@ -79,7 +144,7 @@ final class VoterFolder implements Closeable {
     }
   }
 
-  private void claim(String owner) throws IOException {
+  private static void claim(Path folder, String owner) throws IOException {
     Path file = folder.resolve("owner");
     if (Files.exists(file)) {
       try {

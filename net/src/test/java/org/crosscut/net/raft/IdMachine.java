@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class IdMachine implements Machine {
   final AtomicBoolean failNextApply = new AtomicBoolean();
   final AtomicBoolean failNextRestore = new AtomicBoolean();
+  volatile String premise = "";
   private final List<Long> ids = new ArrayList<>();
   private final Path ballast;
 
@@ -34,6 +35,11 @@ final class IdMachine implements Machine {
   /** Once a negative id is applied, checkpoints also link a file of several pieces. */
   private boolean hasBallast() {
     return ids.stream().anyMatch(id -> id < 0);
+  }
+
+  @Override
+  public String premise() {
+    return premise;
   }
 
   @Override

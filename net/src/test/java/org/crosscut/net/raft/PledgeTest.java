@@ -52,7 +52,7 @@ class PledgeTest {
       byte[] reply =
           candidate
               .listen()
-              .call(follower, Transport.VOTE, request.toByteArray(), Duration.ofSeconds(30))
+              .call(follower, Transport.VOTE, candidate.stamp().on(request), Duration.ofSeconds(30))
               .exceptionally(_ -> new byte[0])
               .join();
       assertFalse(RequestVoteReplyProto.parseFrom(reply).getServerReply().getSuccess());

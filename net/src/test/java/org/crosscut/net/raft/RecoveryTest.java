@@ -224,9 +224,13 @@ class RecoveryTest {
   private static Replica startTrusting(Node node) throws IOException {
     node.machine.restore(null);
     Peers peers = new Peers(node.listen(), node.config.voters());
-    Replica replica =
-        new Replica(
-            node.config, peers, node.machine, null, Positions.NONE, new DiskWatch(node.config));
+    Replica replica;
+    try (VoterFolder folder = new VoterFolder(node.config)) {
+      folder.mark().reset(Long.MAX_VALUE);
+      Survey.Admit unproved = new Survey.Admit(0, Positions.NONE, Lineage.NONE);
+      DiskWatch disk = new DiskWatch(node.config);
+      replica = new Replica(node.config, peers, node.machine, null, unproved, folder, disk);
+    }
     peers.serve(Transport.VOTE, (_, body) -> replica.onVote(body));
     peers.serve(Transport.ENTRIES, (_, body) -> replica.onEntries(body));
     return replica;

@@ -27,6 +27,7 @@ class ResignationTest {
           new Transport(
               config,
               new Peers(node.listen(), config.voters()),
+              new Stamp(Lineage.NONE, ""),
               Positions.NONE,
               new Followers(config, _ -> {}),
               new DiskWatch(config),

@@ -2,72 +2,150 @@ package org.crosscut.net.raft;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.crosscut.net.raft.Report.Standing;
+import org.crosscut.net.raft.Survey.Admit;
+import org.crosscut.net.raft.Survey.Order;
+import org.crosscut.net.raft.Survey.Stop;
+import org.crosscut.net.raft.Survey.Verdict;
+import org.crosscut.net.raft.Survey.Wait;
 import org.junit.jupiter.api.Test;
 
+/** The first report of each survey is the voter's own. */
 class SurveyTest {
   private static final List<String> THREE = List.of("a", "b", "c");
   private static final List<String> FIVE = List.of("a", "b", "c", "d", "e");
-  private static final Report EMPTY = new Report(0, Positions.NONE, Standing.UNPROVEN);
+  private static final Report EMPTY =
+      new Report(0, Positions.NONE, Standing.UNPROVEN, Lineage.NONE);
+  private static final Lineage SITE = Lineage.NONE.continued(Positions.NONE, false);
+  private static final Lineage OTHER = Lineage.NONE.continued(Positions.NONE, false);
 
   @Test
   void aNewSiteFormsOnceAllHaveAnswered() {
-    assertInstanceOf(Survey.Wait.class, verdict(THREE, true, false, EMPTY, EMPTY));
-    assertEquals(
-        new Survey.Admit(0, Positions.NONE), verdict(THREE, false, false, EMPTY, EMPTY, EMPTY));
+    for (Order order : Order.values()) {
+      assertInstanceOf(Wait.class, verdict(THREE, true, order, EMPTY, EMPTY));
+      assertInstanceOf(Wait.class, verdict(FIVE, true, order, EMPTY, EMPTY, EMPTY, EMPTY));
+    }
+    Admit founded = admitted(verdict(THREE, false, Order.NONE, EMPTY, EMPTY, EMPTY));
+    assertEquals(new Admit(0, Positions.NONE, founded.lineage()), founded);
+    assertTrue(founded.lineage().continues(Lineage.NONE, Positions.NONE));
+    Report founder = new Report(0, Positions.NONE, Standing.WHOLE, founded.lineage());
+    assertEquals(founded, verdict(THREE, false, Order.NONE, EMPTY, founder, EMPTY));
   }
 
   @Test
   void theFloorIsTheLatestTermsLogAndNotTheLongest() {
-    Report longest = new Report(7, TermIndex.valueOf(2, 90), Standing.UNPROVEN);
+    Report longest = new Report(7, TermIndex.valueOf(2, 90), Standing.UNPROVEN, SITE);
     assertEquals(
-        new Survey.Admit(7, TermIndex.valueOf(3, 50)),
-        verdict(THREE, false, false, EMPTY, longest, report(3, Standing.WHOLE)));
+        new Admit(7, TermIndex.valueOf(3, 50), SITE),
+        verdict(THREE, false, Order.NONE, EMPTY, longest, report(3, Standing.WHOLE)));
   }
 
   @Test
   void aLeaderAloneProvesNothingBecauseItMayBeDeposed() {
-    assertInstanceOf(
-        Survey.Wait.class, verdict(THREE, true, false, EMPTY, report(3, Standing.LEADING)));
+    assertInstanceOf(Wait.class, unordered(THREE, EMPTY, report(3, Standing.LEADING)));
   }
 
   @Test
   void anAbsenteeIsSparedOnlyByWholeVotersWithTheirLeader() {
     Report leader = report(3, Standing.LEADING);
     Report whole = report(3, Standing.WHOLE);
-    assertInstanceOf(Survey.Admit.class, verdict(FIVE, true, false, EMPTY, leader, whole, whole));
-    assertInstanceOf(Survey.Wait.class, verdict(FIVE, false, false, EMPTY, leader, whole, whole));
-    assertInstanceOf(Survey.Wait.class, verdict(FIVE, true, false, EMPTY, whole, whole, whole));
+    admitted(unordered(FIVE, EMPTY, leader, whole, whole));
+    assertInstanceOf(Wait.class, verdict(FIVE, false, Order.NONE, EMPTY, leader, whole, whole));
+    assertInstanceOf(Wait.class, unordered(FIVE, EMPTY, whole, whole, whole));
     for (Report doubtful : List.of(report(3, Standing.UNPROVEN), report(4, Standing.WHOLE))) {
-      assertInstanceOf(
-          Survey.Wait.class, verdict(FIVE, true, false, EMPTY, leader, whole, doubtful));
+      assertInstanceOf(Wait.class, unordered(FIVE, EMPTY, leader, whole, doubtful));
     }
   }
 
   @Test
   void aLostMajorityNeedsAnOrderAndNeverPassesForANewSite() {
-    Report damaged = new Report(3, Positions.NONE, Standing.DAMAGED);
+    Report damaged = new Report(3, Positions.NONE, Standing.DAMAGED, SITE);
     Report whole = report(3, Standing.WHOLE);
-    assertInstanceOf(Survey.Wait.class, verdict(THREE, true, false, damaged, EMPTY, EMPTY));
-    assertInstanceOf(Survey.Wait.class, verdict(THREE, true, false, damaged, EMPTY, whole));
-    assertEquals(new Survey.Admit(3, whole.last()), verdict(THREE, true, true, EMPTY, whole));
-    assertInstanceOf(Survey.Wait.class, verdict(THREE, true, true, whole));
+    assertInstanceOf(Wait.class, unordered(THREE, damaged, EMPTY, EMPTY));
+    assertInstanceOf(Wait.class, unordered(THREE, damaged, EMPTY, whole));
+    assertInstanceOf(Wait.class, verdict(THREE, true, Order.RIPE, whole));
+
+    assertInstanceOf(Wait.class, verdict(THREE, true, Order.RIPE, EMPTY, whole));
+    Admit overruled = admitted(verdict(THREE, true, Order.RIPE, whole, EMPTY));
+    assertEquals(new Admit(3, whole.last(), overruled.lineage()), overruled);
+    assertEquals(Optional.of(overruled.lineage().lastId()), overruled.lineage().lastOverrule());
+    Report source = new Report(3, whole.last(), Standing.WHOLE, overruled.lineage());
+    assertEquals(overruled, verdict(THREE, true, Order.RIPE, EMPTY, source));
+    assertNotEquals(overruled, verdict(THREE, true, Order.RIPE, whole, EMPTY));
+  }
+
+  @Test
+  void anOrderPassesOverNoVoterThatLoadsItsDiskOrMayBeStarting() {
+    Report old = report(2, Standing.UNPROVEN);
+    assertInstanceOf(Wait.class, verdict(FIVE, true, Order.FRESH, old, EMPTY, EMPTY, EMPTY));
+    assertInstanceOf(
+        Wait.class, verdict(FIVE, true, Order.RIPE, old, EMPTY, EMPTY, EMPTY, Report.LOADING));
+    admitted(verdict(FIVE, true, Order.FRESH, old, EMPTY, EMPTY, EMPTY, EMPTY));
+  }
+
+  @Test
+  void anotherSitesLogCountsForNothingAndIsNeverOverruled() {
+    Report own = report(3, Standing.UNPROVEN);
+    Report foreign = new Report(9, TermIndex.valueOf(9, 70), Standing.UNPROVEN, OTHER);
+    assertEquals(new Admit(3, own.last(), SITE), unordered(THREE, own, foreign, own));
+    for (Order order : Order.values()) {
+      assertInstanceOf(Stop.class, verdict(THREE, true, order, foreign, own, own));
+      assertInstanceOf(Stop.class, verdict(THREE, true, order, own, foreign, EMPTY));
+      assertInstanceOf(Stop.class, verdict(THREE, true, order, EMPTY, foreign, own));
+    }
+  }
+
+  @Test
+  void aDiskFromBeforeAnOverruleRejoinsOnlyIfItHoldsNothingThatWasGivenUp() {
+    Lineage restored = SITE.continued(TermIndex.valueOf(3, 50), true);
+    Report current = new Report(4, TermIndex.valueOf(4, 60), Standing.UNPROVEN, restored);
+    Report backup = report(3, Standing.UNPROVEN);
+    Report lost = report(8, Standing.UNPROVEN);
+    assertEquals(new Admit(4, current.last(), restored), unordered(THREE, backup, current, lost));
+    assertInstanceOf(Stop.class, unordered(THREE, lost, current, backup));
+    assertInstanceOf(Stop.class, unordered(THREE, current, lost, lost));
+  }
+
+  @Test
+  void disksOfEarlierReleasesShareTheLineageThatTheLongestDraws() {
+    Report behind = new Report(3, TermIndex.valueOf(3, 40), Standing.UNPROVEN, Lineage.NONE);
+    Report longest = new Report(3, TermIndex.valueOf(3, 50), Standing.UNPROVEN, Lineage.NONE);
+    assertInstanceOf(Wait.class, unordered(THREE, behind, longest, behind));
+    Admit first = admitted(unordered(THREE, longest, behind, behind));
+    assertEquals(Optional.empty(), first.lineage().lastOverrule());
+    Report drawn = new Report(3, longest.last(), Standing.WHOLE, first.lineage());
+    assertEquals(first, unordered(THREE, behind, drawn, behind));
+
+    Report upgraded = new Report(4, TermIndex.valueOf(4, 51), Standing.WHOLE, first.lineage());
+    assertEquals(first.lineage(), admitted(unordered(THREE, behind, upgraded, drawn)).lineage());
+    assertInstanceOf(Wait.class, unordered(THREE, behind, upgraded, behind));
   }
 
   private static Report report(long term, Standing standing) {
-    return new Report(term, TermIndex.valueOf(term, 50), standing);
+    return new Report(term, TermIndex.valueOf(term, 50), standing, SITE);
   }
 
-  private static Survey.Verdict verdict(
-      List<String> voters, boolean settled, boolean overruled, Report... answers) {
+  private static Admit admitted(Verdict verdict) {
+    return assertInstanceOf(Admit.class, verdict);
+  }
+
+  private static Verdict unordered(List<String> voters, Report... answers) {
+    return verdict(voters, true, Order.NONE, answers);
+  }
+
+  private static Verdict verdict(
+      List<String> voters, boolean settled, Order order, Report... answers) {
     Map<String, Report> reports = new HashMap<>();
     for (Report answer : answers)
       reports.put(voters.get(reports.size()), Report.decode(answer.encode()));
-    return new Survey(voters, reports, settled, overruled).verdict();
+    return new Survey("a", voters, reports, settled, order).verdict();
   }
 }

@@ -103,6 +103,18 @@ final class TestSite implements AutoCloseable {
       copy(folder.resolve("backup" + number), config.folder());
     }
 
+    /** What heads this voter's calls. It must be stopped. */
+    Stamp stamp() throws IOException {
+      try (VoterFolder stopped = new VoterFolder(config)) {
+        return new Stamp(Objects.requireNonNull(stopped.lineage()), machine.premise());
+      }
+    }
+
+    /** Waits until its status says so. */
+    void awaitStatus(String part) {
+      await(number + " says: " + part, () -> log().status().contains(part));
+    }
+
     List<Path> segments() {
       return files(RatisSettings.logFolder(config)).stream()
           .flatMap(file -> Segment.named(file).stream())
@@ -268,7 +280,7 @@ final class TestSite implements AutoCloseable {
     }
   }
 
-  private static void copy(Path from, Path to) throws IOException {
+  static void copy(Path from, Path to) throws IOException {
     Disk.deleteTree(to);
     Files.copy(from, to);
     for (Path child : Disk.list(from)) copy(child, to.resolve(from.relativize(child)));

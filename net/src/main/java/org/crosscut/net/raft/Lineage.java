@@ -1,0 +1,88 @@
+package org.crosscut.net.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.ByteWriter;
+
+/**
+ * Which log a disk holds. Raft takes two entries of one term and index to be equal, which is false
+ * for another site's log, and for one that went on where an overrule later cut it. So a log gets a
+ * random id when it is founded, and another at each overrule.
+ *
+ * <pre>
+ * Lineage    = count:varint Generation{count}          oldest first
+ * Generation = id:string after:Position overruled:u8
+ * </pre>
+ */
+record Lineage(List<Generation> generations) {
+  /** Of an empty disk, and of one that a release before 0.4 wrote. */
+  static final Lineage NONE = new Lineage(List.of());
+
+  /** The entries that follow the position {@code after}. */
+  record Generation(String id, TermIndex after, boolean overruled) {}
+
+  /** With a new generation, which no other call can draw again. */
+  Lineage continued(TermIndex after, boolean overruled) {
+    List<Generation> longer = new ArrayList<>(generations);
+    longer.add(new Generation(UUID.randomUUID().toString(), after, overruled));
+    return new Lineage(List.copyOf(longer));
+  }
+
+  /** Whether this is {@code parent} as {@link #continued} after that position. */
+  boolean continues(Lineage parent, TermIndex after) {
+    return generations.size() == parent.generations.size() + 1
+        && descendsFrom(parent)
+        && generations.getLast().after.equals(after);
+  }
+
+  /** Without the generations of which a log that ends at {@code last} has no entry. */
+  Lineage upTo(TermIndex last) {
+    return new Lineage(
+        generations.stream().takeWhile(each -> !Positions.reaches(each.after, last)).toList());
+  }
+
+  boolean descendsFrom(Lineage other) {
+    int count = other.generations.size();
+    return generations.size() > count && generations.subList(0, count).equals(other.generations);
+  }
+
+  /** Whether a log of the other lineage that ends at {@code last} is an earlier state of this. */
+  boolean covers(Lineage other, TermIndex last) {
+    return upTo(last).equals(other.upTo(last));
+  }
+
+  String firstId() {
+    return generations.isEmpty() ? "" : generations.getFirst().id;
+  }
+
+  String lastId() {
+    return generations.isEmpty() ? "" : generations.getLast().id;
+  }
+
+  Optional<String> lastOverrule() {
+    return generations.reversed().stream()
+        .filter(Generation::overruled)
+        .map(Generation::id)
+        .findFirst();
+  }
+
+  ByteWriter write(ByteWriter out) {
+    out.writeVarInt(generations.size());
+    for (Generation each : generations) {
+      Positions.write(out.writeString(each.id), each.after).writeByte(each.overruled ? 1 : 0);
+    }
+    return out;
+  }
+
+  static Lineage read(ByteReader in) {
+    List<Generation> generations = new ArrayList<>();
+    for (int left = in.readVarInt(); left > 0; left--) {
+      generations.add(new Generation(in.readString(), Positions.read(in), in.readByte() != 0));
+    }
+    return new Lineage(List.copyOf(generations));
+  }
+}

@@ -1,0 +1,179 @@
+package org.crosscut.net.raft;
+
+import static org.crosscut.net.TestNetwork.await;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosscut.base.files.ContentName;
+import org.crosscut.net.raft.TestSite.Node;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Restores, upgrades, and disks that hold some other log. */
+@Execution(ExecutionMode.CONCURRENT)
+class LineageTest {
+  private static final int REPEATS = Integer.getInteger("raft.restores", 1);
+
+  @TempDir Path folder;
+
+  /** Of three voters and of five, the one with the backup starts in each place. */
+  static Stream<Arguments> starts() {
+    return IntStream.range(0, REPEATS)
+        .boxed()
+        .flatMap(seed ->
+            Stream.of(3, 5)
+                .flatMap(size ->
+                    IntStream.range(0, size).mapToObj(place -> Arguments.of(size, place, seed))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("starts")
+  void aRestoreKeepsTheBackupInAnyOrderOfStarting(int size, int place, int seed)
+      throws IOException {
+    try (TestSite site = TestSite.started(folder, size)) {
+      site.append(site.nodes.getFirst(), 20, 100);
+      site.assertNothingLost();
+      String identity = site.nodes.getFirst().log().identity();
+      List<Node> order = new ArrayList<>(site.nodes);
+      Collections.shuffle(order, new Random(31L * seed + place));
+      order.forEach(Node::stop);
+      for (Node node : order) {
+        if (node != order.get(place)) node.wipe();
+        ReplicatedLog.overrule(node.config.folder());
+      }
+      for (Node node : order.subList(0, place)) node.start();
+      if (place > size / 2) TestSite.refusal(order.getFirst().log().append(IdMachine.entry(99, 8)));
+      for (Node node : order.subList(place, size)) {
+        node.start();
+        // Odd seeds let each majority go on before the next voter comes.
+        if (seed % 2 == 1 && order.indexOf(node) >= size / 2) site.append(node, 1, 100);
+      }
+      site.append(order.getFirst(), 5, 100);
+      site.assertNothingLost();
+      Optional<String> overrule = order.getFirst().log().lastOverrule();
+      assertTrue(overrule.isPresent());
+      for (Node node : order) {
+        assertEquals(identity, node.log().identity());
+        assertEquals(overrule, node.log().lastOverrule());
+      }
+    }
+  }
+
+  @Test
+  void anotherSitesFolderNeitherErasesNorIsErased() throws IOException {
+    Path foreign;
+    try (TestSite other = TestSite.started(Files.createDirectory(folder.resolve("other")), 3)) {
+      for (int i = 0; i < 2; i++) {
+        other.leaderFirst().getFirst().stop();
+        other.startAll().append(other.nodes.getFirst(), 15, 50);
+      }
+      other.assertNothingLost();
+      foreign = other.nodes.get(1).config.folder();
+    }
+    try (TestSite site = TestSite.started(folder, 3)) {
+      site.append(site.nodes.getFirst(), 10, 100);
+      site.assertNothingLost();
+      site.nodes.forEach(Node::stop);
+      TestSite.copy(foreign, site.nodes.get(1).config.folder());
+      assertStaysOut(site, site.nodes.get(1));
+    }
+  }
+
+  @Test
+  void aLostDiskThatTurnsUpAfterARestoreNeitherErasesNorIsErased() throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      Node restored = site.nodes.getFirst();
+      Node lost = site.nodes.getLast();
+      site.append(restored, 10, 100);
+      site.assertNothingLost();
+      restored.backUp();
+      for (int i = 0; i < 2; i++) site.startAll().leaderFirst().getFirst().stop();
+      site.startAll();
+      lost.backUp();
+      for (Node node : site.nodes) node.wipe();
+      restored.restoreBackup();
+      for (Node node : site.nodes) ReplicatedLog.overrule(node.config.folder());
+      site.startAll().append(restored, 10, 100);
+      site.assertNothingLost();
+      site.nodes.forEach(Node::stop);
+      lost.restoreBackup();
+      assertStaysOut(site, lost);
+    }
+  }
+
+  @Test
+  void foldersOfEarlierReleasesGetOneIdentityAndADamagedRecordIsMended() throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      Node first = site.nodes.getFirst();
+      site.append(first, 10, 100);
+      site.nodes.get(1).stop();
+      site.append(first, 10, 100);
+      String before = first.log().identity();
+      site.nodes.forEach(Node::stop);
+      for (Node node : site.nodes) {
+        Files.delete(node.config.folder().resolve("lineage"));
+        Files.delete(node.config.folder().resolve("committed"));
+      }
+      site.startAll().assertNothingLost();
+      String identity = first.log().identity();
+      assertNotEquals(before, identity);
+
+      first.stop();
+      TestSite.flipByte(first.config.folder().resolve("lineage"), 20);
+      site.startAll().assertNothingLost();
+      for (Node node : site.nodes) {
+        assertEquals(identity, node.log().identity());
+        assertEquals(Optional.empty(), node.log().lastOverrule());
+      }
+    }
+  }
+
+  @Test
+  void votersWithDifferentPremisesMakeNoMajority() throws IOException {
+    try (TestSite site = new TestSite(folder, 3, config -> config)) {
+      Node odd = site.nodes.getFirst();
+      odd.machine.premise = "another secret";
+      for (Node node : site.nodes) node.start();
+      site.append(site.nodes.get(1), 5, 100);
+      site.nodes.getLast().stop();
+      TestSite.refusal(site.nodes.get(1).log().append(IdMachine.entry(99, 8)));
+      assertFalse(odd.log().caughtUp());
+      assertEquals(List.of(), odd.machine.ids());
+    }
+  }
+
+  private static void assertStaysOut(TestSite site, Node stranger) throws IOException {
+    List<String> before = contents(stranger);
+    for (Node node : site.nodes) node.start();
+    stranger.awaitStatus("Set its data folder aside");
+    await("it is a trouble", () -> stranger.log().diskTrouble().isPresent());
+    site.append(site.nodes.getFirst(), 5, 100);
+    assertFalse(stranger.log().caughtUp());
+    assertEquals(before, contents(stranger));
+    stranger.wipe();
+    site.startAll().assertNothingLost();
+  }
+
+  private static List<String> contents(Node node) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (Path segment : node.segments()) names.add(ContentName.of(segment));
+    return names;
+  }
+}
