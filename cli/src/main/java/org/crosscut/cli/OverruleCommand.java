@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterFile;
+import org.crosscut.cluster.LocalCluster;
+import org.crosscut.cluster.LocalCluster.Lifetime;
 import org.crosscut.cluster.Repairs;
 import org.crosscut.site.NodeConfig;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +57,11 @@ final class OverruleCommand extends Action {
 
   private List<Path> dataFolders() {
     if (config != null && folder == null) {
-      return List.of(Path.of(NodeConfig.read(config).data()));
+      NodeConfig node = NodeConfig.read(config);
+      if (!node.self().voter()) {
+        throw new Failure(node.name() + " is a worker. Run this on each of the site's voters.");
+      }
+      return List.of(Path.of(node.data()));
     }
     if (config != null || folder == null || site == null) {
       throw new Failure("give either DIR and SITE, or --config FILE.");
@@ -65,6 +71,8 @@ final class OverruleCommand extends Action {
       throw new Failure(
           folder + " describes real hosts. Use --config on each of the site's voters.");
     }
-    return file.site(site).nodes().stream().map(node -> Path.of(node.data())).toList();
+    try (LocalCluster cluster = LocalCluster.at(folder, Lifetime.DETACHED)) {
+      return file.site(site).nodes().stream().map(node -> cluster.data(node.name())).toList();
+    }
   }
 }

@@ -190,6 +190,11 @@ public final class LocalCluster implements AutoCloseable {
     folder.locked(() -> spawn(node));
   }
 
+  /** Waits until a running node has caught up. */
+  void awaitReady(String node, Reporter reporter) {
+    readiness(reporter).await(List.of(node), Goal.READY, Readiness.PATIENCE);
+  }
+
   /** Waits until all nodes, which must be running, have caught up and hear every site. */
   public void awaitHealthy(Duration patience) {
     readiness(Reporter.SILENT).await(nodes(), Goal.CONNECTED, patience);
@@ -228,9 +233,9 @@ public final class LocalCluster implements AutoCloseable {
     return file().nodes().stream().map(Node::name).toList();
   }
 
-  /** The folder that is a node's disk. */
+  /** The folder that is a node's disk. cluster.json says where it was, should it have moved. */
   public Path data(String node) {
-    return Path.of(node(node).data());
+    return Path.of(NodeConfig.read(folder.config(node(node).name())).data());
   }
 
   /** The file with a node's output. */

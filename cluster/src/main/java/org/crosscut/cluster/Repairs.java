@@ -22,7 +22,8 @@ public final class Repairs {
    * Starts a node again on an empty disk, and waits until it has caught up.
    *
    * @return where the old disk was set aside
-   * @throws Failure unless every other voter of the site is ready, before anything is changed
+   * @throws Failure unless a majority of the site's voters are ready without it, before anything is
+   *     changed
    */
   public static Path replace(LocalCluster cluster, String node, Reporter reporter) {
     ClusterFile file = cluster.client().file();
@@ -40,7 +41,8 @@ public final class Repairs {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    cluster.start(node, reporter);
+    cluster.launch(node);
+    cluster.awaitReady(node, reporter);
     return aside;
   }
 
@@ -50,12 +52,15 @@ public final class Repairs {
       throw new Failure(
           "%s has too few other voters to rebuild %s's log from.".formatted(site.site(), node));
     }
-    for (String other : others) {
-      if (site.status(other).filter(NodeStatus::ready).isEmpty()) {
-        throw new Failure(
-            "%s is not ready, and %s may hold the only copy of some transfers. Start %s first."
-                .formatted(other, node, other));
-      }
+    List<String> unready =
+        others.stream()
+            .filter(other -> site.status(other).filter(NodeStatus::ready).isEmpty())
+            .toList();
+    if (others.size() - unready.size() <= site.nodes().size() / 2) {
+      String other = unready.getFirst();
+      throw new Failure(
+          "%s is not ready, and %s may hold the only copy of some transfers. Start %s first."
+              .formatted(other, node, other));
     }
   }
 
