@@ -50,6 +50,7 @@ public final class ProcessMain {
     return service;
   }
 
+  /** At a bank's voter this never returns, but throws if the others have another secret. */
   private static Node startNode(Path configFile) throws IOException, InterruptedException {
     NodeConfig config = NodeConfig.read(configFile);
     boolean hub = config.site().equals(NodeConfig.HUB);
@@ -57,7 +58,7 @@ public final class ProcessMain {
     Node node = closeAtExit(hub ? HubNode.start(config) : BankNode.start(config));
     Preparation.schedule(node);
     if (secret != null) {
-      secret.awaitMajority(node);
+      secret.guard(node);
     }
     return node;
   }

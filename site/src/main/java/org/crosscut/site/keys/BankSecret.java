@@ -6,17 +6,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
+import org.crosscut.base.codec.Sha256;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.node.Node;
@@ -25,23 +23,21 @@ import org.crosscut.site.node.Node;
  * The secret from which a bank derives each round's keys. A round that one voter began and another
  * ended would mix two sets of pseudonyms unless both hold the same.
  *
- * <p>A starting voter sends the others a random challenge, and they answer with its HMAC under
- * their secret, which shows whether that is the same and nothing else about it.
+ * <p>So its fingerprint is the premise of the bank's log, and voters that differ never work
+ * together. This class tells the operator, and ends a voter that can be in no majority.
  */
 public final class BankSecret {
   public static final int LEAST_BYTES = 32;
 
-  private static final String METHOD = "secret.prove";
-  private static final String MAC = "HmacSHA256";
-  private static final byte[] PURPOSE = "crosscut: same secret?".getBytes(US_ASCII);
+  private static final String METHOD = "secret.fingerprint";
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration PAUSE = Duration.ofMillis(250);
+  private static final Duration PAUSE = Duration.ofSeconds(1);
 
-  private final byte[] secret;
+  private final byte[] fingerprint;
   private final Map<String, Boolean> agrees = new ConcurrentSkipListMap<>();
 
   private BankSecret(byte[] secret) {
-    this.secret = secret;
+    fingerprint = fingerprint(secret).getBytes(US_ASCII);
   }
 
   public static byte[] draw() {
@@ -67,20 +63,25 @@ public final class BankSecret {
     }
   }
 
+  /** Says whether two voters hold the same secret, and nothing else about it. */
+  public static String fingerprint(byte[] secret) {
+    return new Sha256().add("crosscut: same secret?").add(secret).hex();
+  }
+
   /**
-   * Answers the other voters from now on, and waits until a majority is known to hold this secret.
+   * Compares with the other voters for as long as the node runs.
    *
-   * @throws IOException once so many hold another that none can
+   * @throws IOException once so many hold another secret that no majority can hold this one
    */
-  public void awaitMajority(Node node) throws IOException, InterruptedException {
-    node.rpc().handle(METHOD, (_, challenge) -> prove(challenge));
+  public void guard(Node node) throws IOException, InterruptedException {
+    node.rpc().handle(METHOD, (_, _) -> fingerprint);
     node.troubles().watch("secret", this::disagreement);
     List<String> voters = node.config().voters().stream().map(Member::name).toList();
     int majority = voters.size() / 2 + 1;
     agrees.put(node.config().name(), true);
-    while (holders(true).size() < majority) {
+    while (true) {
       voters.stream()
-          .filter(voter -> !agrees.getOrDefault(voter, false))
+          .filter(voter -> !voter.equals(node.config().name()))
           .map(voter -> ask(node, voter))
           .toList()
           .forEach(CompletableFuture::join);
@@ -90,17 +91,14 @@ public final class BankSecret {
       }
       Thread.sleep(PAUSE);
     }
-    // Whoever differs from a majority finds that out itself, and stops.
-    agrees.clear();
   }
 
   private CompletableFuture<?> ask(Node node, String voter) {
-    byte[] challenge = draw();
     return node.rpc()
-        .call(voter, METHOD, challenge, CALL_TIMEOUT)
-        .handle((proof, silence) ->
+        .call(voter, METHOD, new byte[0], CALL_TIMEOUT)
+        .handle((theirs, silence) ->
             silence == null
-                ? agrees.put(voter, MessageDigest.isEqual(proof, prove(challenge)))
+                ? agrees.put(voter, Arrays.equals(theirs, fingerprint))
                 : agrees.remove(voter));
   }
 
@@ -114,16 +112,5 @@ public final class BankSecret {
     return holders(false).stream()
         .reduce((first, second) -> first + " and " + second)
         .map(others -> NodeConfig.SECRET_FILE + " here differs from that of " + others);
-  }
-
-  private byte[] prove(byte[] challenge) {
-    try {
-      Mac mac = Mac.getInstance(MAC);
-      mac.init(new SecretKeySpec(secret, MAC));
-      mac.update(PURPOSE);
-      return mac.doFinal(challenge);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("every JDK has " + MAC, e);
-    }
   }
 }
