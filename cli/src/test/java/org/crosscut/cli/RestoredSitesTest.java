@@ -72,6 +72,7 @@ class RestoredSitesTest {
           cut(cluster, 2).transfers(), cut(cluster, cluster.client().latestId()).transfers());
 
       restoreFromAfterTheLastCut(cluster);
+      restoreFromBeforeWhatTheHubNeverSaw(cluster);
 
       refuse("no round is running", "cancel", dir);
       succeed("link", dir, "bank1", "--cut");
@@ -104,6 +105,26 @@ class RestoredSitesTest {
     cluster.start("hub-1", Reporter.SILENT);
     awaitRefusal("bank1: its data is an old copy", "round", dir, "--k", K);
     awaitRefusal("It had at least", "status", dir, "--check");
+    succeed("accept-loss", dir, "bank1");
+    succeed("round", dir, "--k", K);
+  }
+
+  /** The bank is cut off, and has stopped in good order only for its backup. */
+  private void restoreFromBeforeWhatTheHubNeverSaw(LocalCluster cluster) throws IOException {
+    Path dir = cluster.folder().path();
+    Path backup = scratch.resolve("later backup");
+    cluster.stop("bank1-1");
+    copy(cluster.data("bank1-1"), backup);
+    succeed("link", dir, "bank1", "--cut");
+    cluster.start("bank1-1", Reporter.SILENT);
+    post(cluster, "unwitnessed", "bank1,p,bank1,t,5");
+    cluster.kill("bank1-1");
+    Folders.delete(cluster.data("bank1-1"));
+    copy(backup, cluster.data("bank1-1"));
+    cluster.start("bank1-1", Reporter.SILENT);
+    succeed("link", dir, "bank1", "--heal");
+
+    awaitRefusal("bank1: its data is a copy", "round", dir, "--k", K);
     succeed("accept-loss", dir, "bank1");
     succeed("round", dir, "--k", K);
   }

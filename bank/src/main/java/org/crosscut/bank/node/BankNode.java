@@ -49,9 +49,9 @@ public final class BankNode {
       // Release 0.2 kept a round's ids here, and may have been stopped during one.
       Disk.deleteTree(node.path("spill"));
       SharedCurrency currency = new SharedCurrency(config, ledger);
-      BankRole role = new BankRole(config, ledger, currency);
+      BankRole role = new BankRole(config, ledger, currency, node.path("origin"));
       var voter = Voter.start(node, worker, role);
-      role.servedBy(voter.log());
+      role.servedBy(voter);
       LabelTables tables = new LabelTables(voter.files());
       node.repeat("tidy", TIDY_EVERY, tables::tidy);
       VoterService service =

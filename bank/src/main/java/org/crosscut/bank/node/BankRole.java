@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.BankRound;
@@ -20,7 +19,6 @@ import org.crosscut.base.codec.FormatException;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Snapshot;
-import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
@@ -31,6 +29,7 @@ import org.crosscut.protocol.control.BankState;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.Participant;
 import org.crosscut.site.NodeConfig;
+import org.crosscut.site.keys.BankSecret;
 import org.crosscut.site.node.Computation;
 import org.crosscut.site.node.Role;
 import org.crosscut.site.node.RoundState;
@@ -51,19 +50,19 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   private final Ledger ledger;
   private final SharedCurrency currency;
   private final byte[] secret;
-  private final WatermarkSeal seal;
-  private final CompletableFuture<ReplicatedLog> log = new CompletableFuture<>();
+  private final LedgerMarks marks;
   private final RoundState<BankState> rounds = new RoundState<>(BankState.class, BankState.EMPTY);
   private @Nullable Briefed briefed;
 
   private record Briefed(AttemptId attempt, Brief brief) {}
 
-  BankRole(NodeConfig config, Ledger ledger, SharedCurrency currency) throws IOException {
+  BankRole(NodeConfig config, Ledger ledger, SharedCurrency currency, Path origin)
+      throws IOException {
     this.currency = currency;
     this.config = config;
     this.ledger = ledger;
     this.secret = Files.readAllBytes(Path.of(config.keys(), NodeConfig.SECRET_FILE));
-    this.seal = new WatermarkSeal(secret);
+    this.marks = new LedgerMarks(ledger, new Origin(origin, WatermarkSeal.keyOf(secret)));
   }
 
   @Override
@@ -111,6 +110,11 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   }
 
   @Override
+  public String premise() {
+    return BankSecret.fingerprint(secret);
+  }
+
+  @Override
   public boolean busy() {
     // A checkpoint taken while segments merge would keep their inputs on the disk.
     return rounds.get().open() || !ledger.compact();
@@ -129,19 +133,23 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
             round -> ledger.snapshot(round).accounts().size(),
             nowMillis)
         .sharing(currency)
-        .witnessed(new LedgerMarks(ledger, seal, () -> log.join().awaitCurrent(), tenure::wake));
+        .witnessed(marks.of(tenure));
   }
 
-  /** Says which log applies its entries here, once that has started. */
-  void servedBy(ReplicatedLog started) {
-    log.complete(started);
+  /** To be called once, as soon as the voter has started. */
+  void servedBy(Voter<BankState, ?, ?> voter) {
+    marks.start(voter);
   }
 
   /** For the bank's own status: the loss, with how many rows it had and has, if that is known. */
   String describe(BankState.Loss loss) {
+    if (loss.mark() != null && marks.open(loss.mark()).isEmpty()) {
+      return loss.detail()
+          + ". Or else it is whole but cannot prove it: the hub's watermark is from another bank.secret";
+    }
     return loss.detail()
         + Optional.ofNullable(loss.mark())
-            .flatMap(seal::open)
+            .flatMap(marks::open)
             .map(mark ->
                 String.format(
                     Locale.ROOT,

@@ -4,6 +4,7 @@ import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
@@ -19,48 +20,78 @@ import org.crosscut.ledger.Watermark;
  * when the bank saves how many transfers.
  *
  * <pre>
- * Sealed = base64(nonce:u8{12} AES-GCM(Watermark))    the key is SHA-256(purpose 0x00 bank.secret)
+ * Sealed = base64(nonce:u8{12} AES-GCM(Mark))    the key is SHA-256(purpose 0x00 bank.secret)
+ * Mark   = Watermark openLoss:u64 vouched:u8 endedRun:u64    release 0.3 has only the first
  * </pre>
  */
 final class WatermarkSeal {
   private static final int NONCE_BYTES = 12;
   private static final int TAG_BITS = 128;
 
-  private final SecureRandom random = new SecureRandom();
-  private final SecretKeySpec key;
+  /**
+   * @param openLoss names the loss that awaited an operator, or is 0
+   * @param vouched whether the folder that it comes from was vouched for
+   * @param endedRun the {@link Origin}'s run that acknowledged nothing after this, or 0
+   */
+  record Mark(Watermark watermark, long openLoss, boolean vouched, long endedRun) {}
 
-  WatermarkSeal(byte[] secret) {
-    String digest = new Sha256().add("crosscut: watermark").add(secret).hex();
-    key = new SecretKeySpec(HexFormat.of().parseHex(digest), "AES");
+  private final SecureRandom random = new SecureRandom();
+  private final List<String> keys;
+
+  /** It seals with the last of these keys, and opens with any. */
+  WatermarkSeal(List<String> keys) {
+    this.keys = keys;
   }
 
-  String seal(Watermark mark) {
+  static String keyOf(byte[] secret) {
+    return new Sha256().add("crosscut: watermark").add(secret).hex();
+  }
+
+  String seal(Mark mark) {
+    ByteWriter plain =
+        mark.watermark
+            .write(new ByteWriter())
+            .writeLong(mark.openLoss)
+            .writeBoolean(mark.vouched)
+            .writeLong(mark.endedRun);
     byte[] nonce = new byte[NONCE_BYTES];
     random.nextBytes(nonce);
     try {
-      byte[] text =
-          cipher(Cipher.ENCRYPT_MODE, nonce).doFinal(mark.write(new ByteWriter()).toArray());
+      byte[] text = cipher(Cipher.ENCRYPT_MODE, keys.getLast(), nonce).doFinal(plain.toArray());
       return Base64.getEncoder().encodeToString(Packed.join(nonce, text));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("every JDK has AES-GCM", e);
     }
   }
 
-  /** Empty unless it was sealed under this secret, which a bank may change. */
-  Optional<Watermark> open(String sealed) {
+  /** Empty unless it was sealed under one of the keys. */
+  Optional<Mark> open(String sealed) {
+    return keys.stream().flatMap(key -> open(sealed, key).stream()).findFirst();
+  }
+
+  private static Optional<Mark> open(String sealed, String key) {
     try {
       byte[] bytes = Base64.getDecoder().decode(sealed);
-      Cipher cipher = cipher(Cipher.DECRYPT_MODE, bytes);
+      Cipher cipher = cipher(Cipher.DECRYPT_MODE, key, bytes);
       byte[] plain = cipher.doFinal(bytes, NONCE_BYTES, bytes.length - NONCE_BYTES);
-      return Optional.of(Watermark.read(new ByteReader(plain)));
+      ByteReader in = new ByteReader(plain);
+      Watermark watermark = Watermark.read(in);
+      return Optional.of(
+          in.remaining() == 0
+              ? new Mark(watermark, 0, false, 0)
+              : new Mark(watermark, in.readLong(), in.readBoolean(), in.readLong()));
     } catch (GeneralSecurityException | IllegalArgumentException notOurs) {
       return Optional.empty();
     }
   }
 
-  private Cipher cipher(int mode, byte[] nonceFirst) throws GeneralSecurityException {
+  private static Cipher cipher(int mode, String key, byte[] nonceFirst)
+      throws GeneralSecurityException {
     Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
-    cipher.init(mode, key, new GCMParameterSpec(TAG_BITS, nonceFirst, 0, NONCE_BYTES));
+    cipher.init(
+        mode,
+        new SecretKeySpec(HexFormat.of().parseHex(key), "AES"),
+        new GCMParameterSpec(TAG_BITS, nonceFirst, 0, NONCE_BYTES));
     return cipher;
   }
 }

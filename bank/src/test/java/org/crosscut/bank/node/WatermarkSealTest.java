@@ -3,29 +3,35 @@ package org.crosscut.bank.node;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import java.util.List;
 import java.util.Optional;
+import org.crosscut.bank.node.WatermarkSeal.Mark;
 import org.crosscut.ledger.Watermark;
 import org.crosscut.site.keys.BankSecret;
 import org.junit.jupiter.api.Test;
 
 class WatermarkSealTest {
   private static final String KEY = "ab".repeat(12);
-  private final WatermarkSeal seal = new WatermarkSeal(BankSecret.draw());
+  private final String key = WatermarkSeal.keyOf(BankSecret.draw());
+  private final WatermarkSeal seal = new WatermarkSeal(List.of(key));
 
   @Test
   void theHubCannotTellAnIdleBankFromABusyOne() {
-    Watermark small = new Watermark(1, 2, KEY);
+    Mark small = new Mark(new Watermark(1, 2, KEY), 0, false, 0);
     assertNotEquals(seal.seal(small), seal.seal(small));
     assertEquals(
-        seal.seal(small).length(), seal.seal(new Watermark(1L << 50, 1L << 40, KEY)).length());
+        seal.seal(small).length(),
+        seal.seal(new Mark(new Watermark(1L << 50, 1L << 40, KEY), -1, true, 1L << 40)).length());
   }
 
   @Test
   void onlyTheSameSecretOpensIt() {
-    Watermark mark = new Watermark(7, 9, KEY);
+    Mark mark = new Mark(new Watermark(7, 9, KEY), 3, true, 4);
     String sealed = seal.seal(mark);
     assertEquals(Optional.of(mark), seal.open(sealed));
-    assertEquals(Optional.empty(), new WatermarkSeal(BankSecret.draw()).open(sealed));
+    String later = WatermarkSeal.keyOf(BankSecret.draw());
+    assertEquals(Optional.empty(), new WatermarkSeal(List.of(later)).open(sealed));
+    assertEquals(Optional.of(mark), new WatermarkSeal(List.of(key, later)).open(sealed));
     assertEquals(Optional.empty(), seal.open(""));
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(BankEvent.Closed.class),
   @JsonSubTypes.Type(BankEvent.Missed.class),
   @JsonSubTypes.Type(BankEvent.Lost.class),
+  @JsonSubTypes.Type(BankEvent.Doubted.class),
   @JsonSubTypes.Type(BankEvent.LossAccepted.class)
 })
 public sealed interface BankEvent {
@@ -44,6 +45,14 @@ public sealed interface BankEvent {
 
   /** The {@link Witness} has this sealed watermark, and this log does not go through it. */
   record Lost(String mark) implements BankEvent {}
+
+  /**
+   * Why the log may lack acknowledged entries, whatever the {@link Witness} saw.
+   *
+   * @param overrule names the last that it went through, if any
+   * @param copy names the copied folder that it goes on from, if it does
+   */
+  record Doubted(@Nullable String overrule, @Nullable String copy) implements BankEvent {}
 
   /** An operator lets rounds go on from a log whose loss names this round. */
   record LossAccepted(long round) implements BankEvent {}

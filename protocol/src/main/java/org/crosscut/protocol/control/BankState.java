@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -17,13 +18,14 @@ import org.jspecify.annotations.Nullable;
  * prepared         → closed    Served, for the prepared attempt
  * joined, prepared → closed    Closed, for this round, unless what is prepared was published
  * any              → the same  Served, which appends times and bytes to the newest clustering
- * any              → the same  Missed, for a round after the newest joined, or Lost; then LossAccepted
+ * any              → the same  Missed, for a round after the newest joined, Lost or Doubted; then LossAccepted
  * </pre>
  *
  * @param attempt the newest that was joined
  * @param tenure the one that may compute it
  * @param open whether its round's cut is still pinned
- * @param loss if the log has ever been found to lack a published cut, or a watermark
+ * @param loss if the log has ever been found to lack a published cut or a watermark, or been in
+ *     doubt
  */
 public record BankState(
     long version,
@@ -38,18 +40,27 @@ public record BankState(
       new BankState(0, AttemptId.NONE, 0, false, null, List.of(), null);
 
   /**
-   * The log is an old copy, or new, and so lacks transfers that were acknowledged.
+   * The log is an old copy, or new, and so lacks transfers that were acknowledged, or may.
    *
    * @param round a published one whose cut it lacked, or 0
    * @param mark the last sealed watermark that it was found to lack
+   * @param doubt the last that was logged
    */
-  public record Loss(long round, boolean accepted, @Nullable String mark) {
+  public record Loss(
+      long round, boolean accepted, @Nullable String mark, BankEvent.@Nullable Doubted doubt) {
+    /** Tells this loss from others, and is never 0. */
+    long id() {
+      return (long) Arrays.asList(round, mark, String.valueOf(doubt)).hashCode() << 1 | 1;
+    }
+
     /** For the bank's status, and as the reason for refusing a round. */
     public String detail() {
       String cause =
-          round == 0
-              ? "an old copy, which lacks"
-              : "older than clustering " + round + ", so it may lack";
+          round > 0
+              ? "older than clustering " + round + ", so it may lack"
+              : mark != null
+                  ? "an old copy, which lacks"
+                  : "a copy, or was overruled, so it may lack";
       return "its data is %s transfers that were acknowledged. Load them again, then run 'crosscut accept-loss'"
           .formatted(cause);
     }
@@ -68,6 +79,14 @@ public record BankState(
   /** Whether this log knows that it lacks that sealed watermark. */
   boolean hasLost(String mark) {
     return loss != null && mark.equals(loss.mark);
+  }
+
+  /** Whether the log has yet to record that doubt. */
+  boolean isNews(BankEvent.Doubted doubt) {
+    BankEvent.Doubted known =
+        Objects.requireNonNullElse(doubt(), new BankEvent.Doubted(null, null));
+    return (doubt.overrule() != null && !doubt.overrule().equals(known.overrule()))
+        || (doubt.copy() != null && !doubt.copy().equals(known.copy()));
   }
 
   @Override
@@ -101,12 +120,14 @@ public record BankState(
       case BankEvent.Closed e when open && e.round() == attempt.round() && !owes(e.published()) ->
           closed(clusterings);
       case BankEvent.Missed e when missed(e.round()) ->
-          with(new Loss(e.round(), false, lostMark()));
+          with(new Loss(e.round(), false, lostMark(), doubt()));
       case BankEvent.Lost e when !hasLost(e.mark()) ->
-          with(new Loss(unacceptedLoss().map(Loss::round).orElse(0L), false, e.mark()));
+          with(new Loss(lostRound(), false, e.mark(), doubt()));
+      case BankEvent.Doubted e when isNews(e) ->
+          with(new Loss(lostRound(), false, unacceptedLoss().map(Loss::mark).orElse(null), e));
       case BankEvent.LossAccepted e
           when loss != null && !loss.accepted && loss.round == e.round() ->
-          with(new Loss(e.round(), true, loss.mark));
+          with(new Loss(e.round(), true, loss.mark, loss.doubt));
       default -> this;
     };
   }
@@ -138,6 +159,14 @@ public record BankState(
 
   private BankState closed(List<Clustering> kept) {
     return new BankState(version + 1, attempt, tenure, false, null, kept, loss);
+  }
+
+  private long lostRound() {
+    return unacceptedLoss().map(Loss::round).orElse(0L);
+  }
+
+  private BankEvent.@Nullable Doubted doubt() {
+    return loss == null ? null : loss.doubt;
   }
 
   private @Nullable String lostMark() {

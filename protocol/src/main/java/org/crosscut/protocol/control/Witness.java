@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
  * A bank leader's dealings with the hub as the witness of how far its log had got, which a log that
  * is restored from a backup cannot know. The hub keeps a watermark that only the bank can read.
  *
- * <p>A tenure first asks for it, and joins no round until it has compared it with the log. Only
- * then, and only while no loss awaits an operator, does it send newer ones in its place. It does so
- * whether or not there are new transfers, so the hub learns nothing from them.
+ * <p>A tenure first asks for it, and joins no round until it has compared it with the log, and has
+ * logged any doubt of the log's past: the last moments before a loss leave no watermark. Only then
+ * does it send newer ones in its place. It does so whether or not there are new transfers, so the
+ * hub learns nothing from them. While a loss awaits an operator they name it, so that a log that is
+ * restored again cannot pass for whole.
  */
 public final class Witness {
   /** Under a heartbeat, so that one goes with each of the hub's. */
@@ -21,11 +23,22 @@ public final class Witness {
 
   /** The bank's watermarks. No method blocks. */
   public interface Marks {
-    /** The log's present one, which looks unlike any other and is as long. */
-    String seal();
+    /**
+     * The log's present one, which looks unlike any other and is as long. The first call says that
+     * the log is known to be whole, or knows that it is not.
+     *
+     * @param openLoss names the loss that awaits an operator, or is 0
+     */
+    String seal(long openLoss);
 
-    /** Whether the log goes through this one; empty until that is known. */
-    Optional<Boolean> holds(String sealed);
+    /**
+     * Whether the log goes through this one, which names no loss but {@code knownLoss}; empty until
+     * that is known.
+     */
+    Optional<Boolean> holds(String sealed, long knownLoss);
+
+    /** What the log's past leaves in doubt, despite this watermark; empty until that is known. */
+    Optional<BankEvent.Doubted> doubt(String sealed);
   }
 
   /** Where the hub keeps each bank's newest. No method blocks. */
@@ -51,6 +64,7 @@ public final class Witness {
   private final Pacer inRound = new Pacer(IN_A_ROUND_MILLIS);
   private @Nullable String testimony;
   private boolean prompted;
+  private boolean settled;
 
   Witness(Marks marks, Consumer<Signal> toHub) {
     this.marks = marks;
@@ -71,22 +85,42 @@ public final class Witness {
       toHub.accept(new Signal.Mark(null));
     } else if (prompted
         && isSettled(state)
-        && state.unacceptedLoss().isEmpty()
         && (state.open() ? inRound : betweenRounds).due(state.attempt().round(), nowMillis)) {
-      toHub.accept(new Signal.Mark(marks.seal()));
+      toHub.accept(
+          new Signal.Mark(marks.seal(state.unacceptedLoss().map(BankState.Loss::id).orElse(0L))));
     }
     prompted = false;
   }
 
-  /** What the log must learn, if it lacks what the hub saw. */
+  /** What the log must learn, if it lacks what the hub saw, or may lack more. */
   Optional<BankEvent> loss(BankState state) {
-    return Optional.ofNullable(testimony)
-        .filter(mark -> !state.hasLost(mark) && !marks.holds(mark).orElse(true))
-        .map(BankEvent.Lost::new);
+    if (testimony == null) {
+      return Optional.empty();
+    }
+    // Both are awaited, so that an operator does not accept half of a loss.
+    Optional<BankEvent.Doubted> doubt = marks.doubt(testimony);
+    Optional<Boolean> compared = isAccountedFor(testimony, state);
+    if (doubt.isEmpty() || compared.isEmpty()) {
+      return Optional.empty();
+    }
+    return compared.get()
+        ? doubt.filter(state::isNews).map(BankEvent.class::cast)
+        : Optional.of(new BankEvent.Lost(testimony));
   }
 
   /** Whether the log is known to be whole, or knows that it is not. */
   boolean isSettled(BankState state) {
-    return testimony != null && (state.hasLost(testimony) || marks.holds(testimony).orElse(false));
+    settled =
+        settled
+            || (testimony != null
+                && isAccountedFor(testimony, state).orElse(false)
+                && marks.doubt(testimony).filter(doubt -> !state.isNews(doubt)).isPresent());
+    return settled;
+  }
+
+  private Optional<Boolean> isAccountedFor(String mark, BankState state) {
+    return state.hasLost(mark)
+        ? Optional.of(true)
+        : marks.holds(mark, state.loss() == null ? 0 : state.loss().id());
   }
 }

@@ -109,6 +109,59 @@ class RestoredDataTest {
     assertPublishes(world, 5);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondRestoreIsNoticedWhateverWasSavedWhileTheFirstAwaitedTheOperator(boolean saves) {
+    List<String> history = new ArrayList<>(List.of("older backup", "newer backup"));
+    Simulation world = witnessed(history);
+    SimulatedBank bank = world.banks.getFirst();
+    BankState backup = bank.state;
+    if (!saves) history.add("lost");
+    world.time.runFor(2_000);
+    history.retainAll(List.of("older backup"));
+    bank.restore(backup);
+    world.time.runFor(5_000);
+    if (saves) history.add("meanwhile");
+    world.time.runFor(5_000);
+    history.remove("meanwhile");
+    history.add("newer backup");
+    bank.restore(backup);
+    world.time.runFor(5_000);
+    assertTrue(bank.state.unacceptedLoss().isPresent());
+  }
+
+  @Test
+  void eachCopyOrOverruleStopsRoundsOnceThoughTheHubSawNothingThatIsLost() {
+    Simulation world = witnessed(new ArrayList<>(List.of("all that the hub saw")));
+    SimulatedBank bank = world.banks.getFirst();
+    long round = 1;
+    for (BankEvent.Doubted doubt :
+        List.of(
+            new BankEvent.Doubted(null, "copy"),
+            new BankEvent.Doubted("first", null),
+            new BankEvent.Doubted("second", "another copy"))) {
+      bank.doubt = doubt;
+      bank.restore(bank.state);
+      world.time.runFor(3_000);
+      world.hub.request();
+      world.time.runFor(10_000);
+      String detail = bank.state.unacceptedLoss().orElseThrow().detail();
+      assertEquals("bank0: " + detail, world.hub.state.ended().getLast().refusal());
+      bank.commit(new BankEvent.LossAccepted(0));
+      bank.doubt = new BankEvent.Doubted(doubt.overrule(), null);
+      bank.restore(bank.state);
+      assertPublishes(world, round += 2);
+    }
+  }
+
+  private static Simulation witnessed(List<String> history) {
+    Simulation world = new Simulation(3);
+    world.banks.getFirst().history = history;
+    world.runCalmly();
+    assertPublishes(world, 1);
+    return world;
+  }
+
   @Test
   void noFaultMakesAWholeLogSeemOld() {
     for (long seed = 0; seed < 40; seed++) {

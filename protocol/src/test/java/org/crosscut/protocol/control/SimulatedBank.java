@@ -21,6 +21,7 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
   /** What it has acknowledged, oldest first, if the hub is to be its witness. */
   @Nullable List<String> history;
 
+  BankEvent.Doubted doubt = new BankEvent.Doubted(null, null);
   long position;
   long acknowledged;
 
@@ -55,15 +56,21 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
     return new BankLeader();
   }
 
-  private record HistoryMarks(List<String> history) implements Witness.Marks {
+  private record HistoryMarks(List<String> history, BankEvent.Doubted doubt)
+      implements Witness.Marks {
     @Override
-    public String seal() {
-      return history.getLast();
+    public String seal(long openLoss) {
+      return history.getLast() + (openLoss == 0 ? "" : "/" + openLoss);
     }
 
     @Override
-    public Optional<Boolean> holds(String sealed) {
-      return Optional.of(sealed.isEmpty() || history.contains(sealed));
+    public Optional<Boolean> holds(String sealed, long knownLoss) {
+      return Optional.of(sealed.isEmpty() || history.contains(sealed.replace("/" + knownLoss, "")));
+    }
+
+    @Override
+    public Optional<BankEvent.Doubted> doubt(String sealed) {
+      return Optional.of(doubt);
     }
   }
 
@@ -74,7 +81,7 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
             site, world.names.size(), tenure, 3, this, this, _ -> world.accounts, time.now());
 
     BankLeader() {
-      if (history != null) participant.witnessed(new HistoryMarks(history));
+      if (history != null) participant.witnessed(new HistoryMarks(history, doubt));
     }
 
     @Override

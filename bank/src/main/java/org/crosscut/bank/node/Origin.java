@@ -1,0 +1,129 @@
+package org.crosscut.bank.node;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.files.Disk;
+import org.crosscut.protocol.Json;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Whether a voter's data folder is the very one that it last ran on, or a copy such as a backup.
+ * Each start makes the file {@code origin} anew and writes into it that file's own inode and time
+ * of birth, which no copy of it has. A rolled-back snapshot of the whole disk does have them.
+ *
+ * <pre>
+ * Origin = Envelope("crosscut.origin", 1, Saved as JSON)
+ * </pre>
+ */
+final class Origin {
+  private static final Logger LOG = LoggerFactory.getLogger(Origin.class);
+  private static final String FORMAT = "crosscut.origin";
+
+  /**
+   * @param id is drawn when the copy is noticed
+   * @param ofRun the last run that it was copied from
+   */
+  record Copy(String id, long ofRun) {}
+
+  /**
+   * A folder that is neither is new, or from an earlier release.
+   *
+   * @param vouched whether it has caught up with a log that is whole, or knows that it is not
+   */
+  record Standing(boolean vouched, @Nullable Copy copy) {}
+
+  /**
+   * @param run counts the starts
+   * @param keys those of the watermarks, under each {@code bank.secret} so far; the newest is last
+   */
+  private record Saved(String place, long run, Standing standing, List<String> keys) {}
+
+  private final Path file;
+  private final long run;
+  private final List<String> keys;
+  private volatile Standing standing;
+
+  Origin(Path file, String key) {
+    this.file = file;
+    Saved before = read(file);
+    run = before.run + 1;
+    keys =
+        Stream.concat(before.keys.stream().filter(old -> !old.equals(key)), Stream.of(key))
+            .toList();
+    standing = before.standing;
+    save();
+  }
+
+  long run() {
+    return run;
+  }
+
+  List<String> keys() {
+    return keys;
+  }
+
+  Standing standing() {
+    return standing;
+  }
+
+  void vouch() {
+    standing = new Standing(true, null);
+    save();
+  }
+
+  private static Saved read(Path file) {
+    try {
+      Saved saved = Json.read(Envelope.open(FORMAT, 1, Files.readAllBytes(file)), Saved.class);
+      if (saved.place.equals(placeOf(file))) return saved;
+      LOG.info("this data folder is a copy");
+      Copy earlier = saved.standing.copy;
+      return new Saved(
+          "", saved.run, copyOf(earlier == null ? saved.run : Long.MAX_VALUE), saved.keys);
+    } catch (NoSuchFileException e) {
+      return new Saved("", 0, new Standing(false, null), List.of());
+    } catch (IOException | FormatException e) {
+      LOG.warn(
+          "taking this data folder for a copy, since {} is unreadable: {}", file, e.toString());
+      return new Saved("", 0, copyOf(Long.MAX_VALUE), List.of());
+    }
+  }
+
+  private static Standing copyOf(long run) {
+    return new Standing(false, new Copy(UUID.randomUUID().toString(), run));
+  }
+
+  /** A voter with a full disk must still start. The file that stays errs towards doubt. */
+  private void save() {
+    Path draft = Disk.draftOf(file);
+    try {
+      Disk.createFolder(Disk.parent(file));
+      Files.deleteIfExists(draft);
+      Files.createFile(draft);
+      FileTime made = Files.getLastModifiedTime(draft);
+      byte[] saved = Json.write(new Saved(placeOf(draft), run, standing, keys));
+      Files.write(draft, Envelope.seal(FORMAT, 1, saved));
+      // A system that keeps no time of birth gives this one in its place.
+      Files.setLastModifiedTime(draft, made);
+      Disk.publish(draft, file);
+    } catch (IOException e) {
+      LOG.warn("cannot save {}: {}", file, e.toString());
+    }
+  }
+
+  /** The device is left out, since its number may change with a reboot. */
+  private static String placeOf(Path file) throws IOException {
+    FileTime born = Files.readAttributes(file, BasicFileAttributes.class).creationTime();
+    return Files.getAttribute(file, "unix:ino") + " " + born;
+  }
+}
