@@ -2,6 +2,7 @@ package org.crosscut.node;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.crosscut.bank.node.BankNode;
@@ -52,6 +53,7 @@ public final class ProcessMain {
 
   /** At a bank's voter this never returns, but throws if the others have another secret. */
   private static Node startNode(Path configFile) throws IOException, InterruptedException {
+    System.setErr(new PrintStream(new Outlet(System.err), true, System.err.charset()));
     NodeConfig config = NodeConfig.read(configFile);
     boolean hub = config.site().equals(NodeConfig.HUB);
     BankSecret secret = hub || !config.self().voter() ? null : BankSecret.read(config);
