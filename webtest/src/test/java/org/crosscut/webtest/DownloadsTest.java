@@ -6,22 +6,19 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.Socket;
-import java.net.http.HttpTimeoutException;
-import java.nio.channels.FileChannel;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLException;
 import org.crosscut.base.files.Disk;
-import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.cluster.ClusterSpec;
 import org.junit.jupiter.api.Test;
@@ -29,7 +26,6 @@ import org.junit.jupiter.api.Test;
 /** Large pages, for more clients than a voter has threads or heap. */
 class DownloadsTest {
   private static final int ISLANDS = 60_000;
-  private static final int PAGE_BYTES = 4096;
   private static final int CLIENTS = 270;
   private static final String PAGE = LATEST + "/clusters?limit=100000";
 
@@ -41,7 +37,7 @@ class DownloadsTest {
               .mapToObj(i -> "a,%d,a,%d,1".formatted(2 * i, 2 * i + 1))
               .toArray(String[]::new);
       cluster.save("a", Published.batch("islands", rows));
-      cluster.save("a", star());
+      cluster.save("a", star("p", ISLANDS / 2));
       cluster.round(1);
       Caller bank = cluster.at("a");
       String request =
@@ -70,27 +66,28 @@ class DownloadsTest {
 
   /** A mapped file that is cut short throws an error, and not an exception, where it is read. */
   @Test
-  void labelsThatCannotBeReadToTheEndDoNotPassForAll() throws IOException {
+  void aDownloadThatFailsMidwayDoesNotEndAsIfWhole() throws IOException {
     try (Consortium cluster = new Consortium(ClusterSpec.of(List.of("a"), 1))) {
-      cluster.save("a", star());
+      // Far more than the sockets hold, so the node has yet to read most of it.
+      for (int part = 0; part < 8; part++) cluster.save("a", star(part + "x".repeat(110), 20_000));
       cluster.round(1);
-      Caller bank = cluster.at("a");
-      String whole = bank.get(LATEST + "/labels").text();
-      Path largest =
-          Disk.list(cluster.cluster().data("a-1").resolve("files")).stream()
-              .filter(DownloadsTest::holdsNames)
-              .max(Comparator.comparing(file -> file.toFile().length()))
-              .orElseThrow();
-      try (FileChannel file = FileChannel.open(largest, StandardOpenOption.WRITE)) {
-        file.truncate(file.size() / 2 / PAGE_BYTES * PAGE_BYTES);
+      String request =
+          Wire.request(
+              "GET " + LATEST + "/labels HTTP/1.1",
+              "Authorization: Bearer " + cluster.entry("a").token(),
+              "Connection: close");
+      ByteArrayOutputStream rest = new ByteArrayOutputStream();
+      try (Socket socket = Wire.send(cluster, "a-1", request)) {
+        String head = new String(socket.getInputStream().readNBytes(1000), ISO_8859_1);
+        assertTrue(head.startsWith("HTTP/1.1 200") && head.contains("chunked"), head);
+        for (Path file : Disk.list(cluster.cluster().data("a-1").resolve("files"))) {
+          if (holdsNames(file)) Files.write(file, new byte[0]);
+        }
+        socket.getInputStream().transferTo(rest);
+      } catch (SocketException | SSLException reset) {
+        assertTrue(rest.size() > 0, reset.toString());
       }
-
-      try {
-        Reply reply = bank.askUnchecked(Request.get(LATEST + "/labels"));
-        assertTrue(reply.status() != 200 || reply.text().equals(whole), "a part passed for all");
-      } catch (UncheckedIOException brokenOff) {
-        assertFalse(brokenOff.getCause() instanceof HttpTimeoutException);
-      }
+      assertFalse(rest.toString(ISO_8859_1).endsWith("\r\n0\r\n\r\n"), "a part passed for all");
     }
   }
 
@@ -102,11 +99,11 @@ class DownloadsTest {
     }
   }
 
-  private static Request star() {
+  private static Request star(String prefix, int payees) {
     return Published.batch(
-        "star",
-        IntStream.range(0, ISLANDS / 2)
-            .mapToObj("a,hub,a,account-%012d,1"::formatted)
+        "star " + prefix.hashCode(),
+        IntStream.range(0, payees)
+            .mapToObj(i -> "a,hub,a," + prefix + i + ",1")
             .toArray(String[]::new));
   }
 }

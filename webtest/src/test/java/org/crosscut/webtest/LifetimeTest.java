@@ -4,12 +4,10 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -157,9 +155,9 @@ class LifetimeTest {
 
   @Test
   @Order(7)
-  void aDownloadThatFailsMidwayDoesNotEndAsIfWhole() throws IOException {
-    assertEquals(
-        ACCOUNTS + 1, bank.expect(200, Published.LATEST + "/labels").text().lines().count());
+  void aDownloadOfDamagedLabelsIsWholeOnceTheyAreCopiedAgain() throws IOException {
+    String whole = bank.expect(200, Published.LATEST + "/labels").text();
+    assertEquals(ACCOUNTS + 1, whole.lines().count());
     for (Path file : Disk.list(cluster.data(voters.getFirst()).resolve("files"))) {
       int name = Files.readString(file, ISO_8859_1).lastIndexOf(PREFIX);
       if (name >= 0) {
@@ -169,7 +167,7 @@ class LifetimeTest {
         }
       }
     }
-    assertThrows(UncheckedIOException.class, () -> bank.get(Published.LATEST + "/labels"));
+    assertEquals(whole, bank.expect(200, Published.LATEST + "/labels").text());
   }
 
   @Test
