@@ -97,7 +97,7 @@ public final class CandidateRoutes {
 
   /** The rank of the candidate that the request's path names, by its rank or by its id. */
   public static int rank(Context request, Outcome outcome) {
-    String text = request.pathParam("rank");
+    String text = request.pathParam("rank").toUpperCase(Locale.ROOT);
     int count = outcome.candidates().size();
     int rank =
         text.matches("R\\d{1,18}-\\d{1,9}")
@@ -145,7 +145,10 @@ public final class CandidateRoutes {
     int[] places =
         IntStream.range(0, all.size())
             .filter(place -> cluster.isEmpty() || all.get(place).cluster() == cluster.get())
-            .filter(place -> bank.isEmpty() || all.get(place).accountsByBank().get(bank.get()) > 0)
+            .filter(place ->
+                bank.isEmpty()
+                    || all.get(place).accountsByBank().get(bank.get()) > 0
+                    || (changes.isPresent() && mayHaveLeft(outcome, place + 1, bank.get())))
             .filter(place ->
                 changes.isEmpty()
                     || outcome
@@ -157,6 +160,20 @@ public final class CandidateRoutes {
     Sorting sorting = Sorting.of(request, COLUMNS.keySet(), "rank");
     Column column = Objects.requireNonNull(COLUMNS.get(sorting.column()));
     return sorting.apply(places, place -> column.value(place + 1, all.get(place)));
+  }
+
+  /** That a bank's last member has left a ring is news at that bank. In doubt it is shown. */
+  private boolean mayHaveLeft(Outcome outcome, int rank, int bank) {
+    return outcome
+        .trail(rank)
+        .filter(trail -> trail.change() == Trail.Change.CHANGED && trail.left() > 0)
+        .filter(trail ->
+            servedClusterings
+                .kept(outcome.lineage().since())
+                .map(earlier -> servedClusterings.outcome(earlier).candidates())
+                .map(earlier -> earlier.get(trail.earlierRank() - 1).accountsByBank().get(bank) > 0)
+                .orElse(true))
+        .isPresent();
   }
 
   private void one(Context request) {

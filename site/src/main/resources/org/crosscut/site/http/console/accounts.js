@@ -32,7 +32,8 @@ export function accountsPage(view) {
       { class: 'card' },
       oneFieldForm({ label: 'Account id', input, button: 'Look up', submit }),
       note(
-        'Give the whole id: letter case, spaces and leading zeros count. Every look-up is recorded in the audit log.',
+        'Give the whole id. Letter case, spaces and leading zeros count, but a valid IBAN is found in ' +
+          'any spelling. Every look-up is recorded in the audit log.',
       ),
     ),
     card('Results', null, results),

@@ -37,6 +37,11 @@ export function remember(changes) {
   history.replaceState({ ...visit(), ...changes }, '');
 }
 
+/** Changes the address without a new visit. */
+export function rewrite(target) {
+  history.replaceState(visit(), '', target);
+}
+
 /** The token in a `#token=...` link, which is taken out of the address bar and this history entry. */
 export function takeLinkedToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get('token');

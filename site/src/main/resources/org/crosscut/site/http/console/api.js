@@ -54,6 +54,14 @@ export async function get(path, query = {}, patienceMillis = PATIENCE_MILLIS) {
   return reply.json();
 }
 
+/** Like `get`, but the numbers in these fields are their digits, of which a float keeps only 15. */
+export async function getExactly(path, fields) {
+  const reply = await call(path, { signal: AbortSignal.timeout(PATIENCE_MILLIS) });
+  return JSON.parse(await reply.text(), (field, value, ...[context]) =>
+    typeof value === 'number' && fields.includes(field) ? (context?.source ?? value) : value,
+  );
+}
+
 /** Like `get`, but null for a 404. */
 export function find(path, query = {}) {
   return get(path, query).catch((error) => (error.status === 404 ? null : Promise.reject(error)));

@@ -1,13 +1,24 @@
 /** @fileoverview The ranked ring candidates, and the page of one. */
 
-import { href, hrefIn, hrefWith } from './address.js';
+import { href, hrefIn } from './address.js';
 import { get } from './api.js';
 import { bankLegend, bankMix } from './bars.js';
 import { candidateColumns, clusterLink, clusterName, groupFigures, unitOf } from './columns.js';
 import { el } from './dom.js';
 import { evidence } from './evidence.js';
-import { amount, count, moment, percent, plural } from './format.js';
-import { card, choices, columns, empty, figures, heading, link, note, tag } from './parts.js';
+import { amount, capitalized, count, moment, percent, plural } from './format.js';
+import {
+  card,
+  columns,
+  empty,
+  figures,
+  filter,
+  heading,
+  link,
+  linkIfKept,
+  note,
+  tag,
+} from './parts.js';
 import { PAGE_ROWS, pagedTable, pageQuery } from './table.js';
 
 /** The list's filters and order. A candidate's address has them too, and its place as `at`. */
@@ -31,7 +42,7 @@ export async function candidatesPage(view) {
       `Small groups that span banks and keep their ${unitOf(view)} among themselves. `,
       'A rank is a reason to look, not a finding.',
     ),
-    filters(view, list, compared && page.since),
+    filters(view, compared && page.since),
     el(
       'div',
       { class: 'card' },
@@ -45,38 +56,28 @@ export async function candidatesPage(view) {
   ];
 }
 
-function filters(view, list, since) {
-  const option = (name, label, value) => [
-    label,
-    hrefWith(view, { [name]: value }),
-    list[name] === value,
+function filters(view, since) {
+  const at = (bank) => `With accounts at ${bank}`;
+  const news = [
+    [`New or changed since clustering ${since}`, 'new_or_changed'],
+    ['New', 'new'],
   ];
   return el(
     'div',
     { class: 'filters' },
-    view.atBank &&
-      choices('Bank', [
-        option('bank', 'All banks', undefined),
-        option('bank', `With accounts at ${view.site}`, view.site),
-      ]),
-    since &&
-      choices('Change', [
-        option('change', 'Any', undefined),
-        option('change', `New or changed since clustering ${since}`, 'new_or_changed'),
-        option('change', 'New', 'new'),
-      ]),
-    list.cluster !== undefined &&
-      choices('Cluster', [
-        option('cluster', 'Anywhere', undefined),
-        option('cluster', clusterName(view, list.cluster), list.cluster),
-      ]),
+    filter(view, 'bank', [['All banks'], ...(view.atBank ? [[at(view.site), view.site]] : [])], at),
+    filter(view, 'change', [['Any'], ...(since ? news : [])], (change) =>
+      capitalized(change.replaceAll('_', ' ')),
+    ),
+    filter(view, 'cluster', [['Anywhere']], (cluster) => clusterName(view, cluster)),
   );
 }
 
 export async function candidatePage(view) {
-  const [candidate, summary] = await Promise.all([
+  const [candidate, summary, { clusterings }] = await Promise.all([
     get(`${view.base}/candidates/${encodeURIComponent(view.address.item)}`),
     get(`${view.base}/summary`),
+    get('clusterings'),
   ]);
   view.sameInNewer = candidate.id && `candidates/${candidate.id}`;
   const [pager, own] = await Promise.all([neighbours(view, candidate), evidence(view, candidate)]);
@@ -92,7 +93,7 @@ export async function candidatePage(view) {
       percent(candidate.cross_bank_share),
       `of the ${unitOf(view)} inside it`,
     ]),
-    columns(reason(view, candidate), bankMix(view, candidate)),
+    columns(reason(view, candidate, clusterings), bankMix(view, candidate)),
     own,
   ];
 }
@@ -121,26 +122,26 @@ async function neighbours(view, candidate) {
   );
 }
 
-function reason(view, candidate) {
+function reason(view, candidate, kept) {
   const place = clusterLink(view, candidate.cluster);
   return card(
     'Why it ranks here',
     candidate.since !== undefined && candidate.change && tag(candidate.change),
     el('p', {}, candidate.reason),
-    candidate.id && el('p', {}, past(candidate)),
+    candidate.id && el('p', {}, past(candidate, kept)),
     candidate.found_as === 'hidden'
       ? note('It is hidden inside ', place, ', so the labels alone would not show it.')
       : note('It is all, or nearly all, of ', place, '.'),
   );
 }
 
-function past({ change, since, first_clustering, first_at, earlier_rank, joined, left }) {
+function past({ change, since, first_clustering, first_at, earlier_rank, joined, left }, kept) {
   if (change === 'new') return 'Its id is new: no candidate of the round before is known to match it.';
   return [
     `It was first listed in clustering ${first_clustering}`,
     first_at && `, of ${moment(first_at)}`,
     `. In clustering ${since} it had `,
-    link(href(`candidates/${earlier_rank}`, { in: since }), `rank ${earlier_rank}`),
+    linkIfKept(kept, since, `candidates/${earlier_rank}`, `rank ${earlier_rank}`),
     change === 'steady'
       ? ' and the same members.'
       : `. Since then ${plural(joined, 'account')} joined and ${count(left)} left, at all banks.`,

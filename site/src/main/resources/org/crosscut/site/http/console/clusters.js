@@ -1,6 +1,6 @@
 /** @fileoverview The table of clusters and islands, and the page of one. */
 
-import { href, hrefIn, hrefWith } from './address.js';
+import { hrefIn } from './address.js';
 import { get } from './api.js';
 import { bankLegend, bankMix } from './bars.js';
 import { candidateColumns, clusterColumns, clusterName, groupFigures } from './columns.js';
@@ -8,13 +8,14 @@ import { el } from './dom.js';
 import { capitalized, count } from './format.js';
 import {
   card,
-  choices,
   columns,
   downloadButton,
   empty,
   figures,
+  filter,
   heading,
   link,
+  linkIfKept,
   note,
   tag,
 } from './parts.js';
@@ -40,11 +41,7 @@ export async function clustersPage(view) {
   const shown = Object.entries(clusterColumns(view)).filter(
     ([name]) => compared || name !== 'change',
   );
-  const option = (name, label, value) => [
-    label,
-    hrefWith(view, { [name]: value }),
-    view.address.query[name] === value,
-  ];
+  const changes = Object.keys(MEANINGS).map((name) => [capitalized(name), name]);
   return [
     heading(
       'Clusters',
@@ -54,16 +51,8 @@ export async function clustersPage(view) {
     el(
       'div',
       { class: 'filters' },
-      choices('Kind', [
-        option('kind', 'All', undefined),
-        option('kind', 'Clusters', 'cluster'),
-        option('kind', 'Islands', 'island'),
-      ]),
-      compared &&
-        choices('Change', [
-          option('change', 'Any change', undefined),
-          ...Object.keys(MEANINGS).map((name) => option('change', capitalized(name), name)),
-        ]),
+      filter(view, 'kind', [['All'], ['Clusters', 'cluster'], ['Islands', 'island']]),
+      filter(view, 'change', [['Any change'], ...(compared ? changes : [])]),
     ),
     el(
       'div',
@@ -90,10 +79,11 @@ export async function clusterPage(view) {
     cluster: cluster.cluster,
     limit: LISTED_CANDIDATES,
   });
+  const { clusterings } = await get('clusterings');
   return [
     heading(clusterName(view, cluster.cluster), `In clustering ${cluster.clustering}.`),
     figures(...groupFigures(cluster)),
-    columns(bankMix(view, cluster), lineage(cluster)),
+    columns(bankMix(view, cluster), lineage(cluster, clusterings)),
     ownAccounts(view, cluster),
     candidatesInside(view, cluster, inside),
   ];
@@ -109,7 +99,7 @@ function ownAccounts(view, { cluster, clustering, accounts, accounts_by_bank: by
   );
 }
 
-function lineage({ since, change, from }) {
+function lineage({ since, change, from }, kept) {
   if (since === undefined) {
     return card('What changed', null, empty('There is no earlier clustering to compare it with.'));
   }
@@ -117,7 +107,7 @@ function lineage({ since, change, from }) {
     .slice(0, LISTED_SOURCES)
     .map((id, place) => [
       place > 0 && ', ',
-      link(href(`clusters/${id}`, { in: since }), `cluster ${id}`),
+      linkIfKept(kept, since, `clusters/${id}`, `cluster ${id}`),
     ]);
   const more = from.length - sources.length;
   return card(

@@ -1,13 +1,15 @@
 /** @fileoverview This bank's part of a ring candidate: its members, their payments, and the files. */
 
 import { hrefIn } from './address.js';
-import { get } from './api.js';
+import { getExactly } from './api.js';
 import { bankColour, bankName } from './bars.js';
 import { el } from './dom.js';
 import { count, exact, plural, weight } from './format.js';
 import { accountId, card, columns, downloadButton, empty, link, note, tag } from './parts.js';
 import { ringDrawing } from './ring.js';
 import { table } from './table.js';
+
+const AMOUNTS = ['amount', 'paid_here', 'received_here', 'paid_abroad', 'received_abroad'];
 
 export async function evidence(view, candidate) {
   if (!view.atBank) {
@@ -22,7 +24,7 @@ export async function evidence(view, candidate) {
     return noneHere(view, []);
   }
   const path = `${view.base}/candidates/${candidate.rank}`;
-  const part = await get(`${path}/members`);
+  const part = await getExactly(`${path}/members`, AMOUNTS);
   if (part.accounts.length === 0) return noneHere(view, part.left ?? []);
   const name = `${candidate.id ?? `candidate-${candidate.rank}`}-clustering-${candidate.clustering}`;
   const save = (what) =>
@@ -51,7 +53,8 @@ export async function evidence(view, candidate) {
 }
 
 function noneHere(view, left) {
-  const ours = link(hrefIn(view, 'candidates', { bank: view.site }), 'See those that have one.');
+  const list = { ...view.address.query, at: null, bank: view.site };
+  const ours = link(hrefIn(view, 'candidates', list), 'See those that have one.');
   return card('Members', null, empty(`It has no account at ${view.site}. `, ours), departed(left));
 }
 
@@ -130,7 +133,7 @@ function drawing(view, accounts, payments) {
   const arrows = payments.map((payment) => ({
     from: node(payment.from_bank, payment.from_account),
     to: node(payment.to_bank, payment.to_account),
-    weight: payment.amount,
+    weight: Number(payment.amount),
   }));
   return ringDrawing([...nodes.values()], arrows);
 }

@@ -11,7 +11,7 @@
  */
 
 import { forgetLookUps } from './accounts.js';
-import { currentAddress, href, remember, takeLinkedToken, visit } from './address.js';
+import { currentAddress, href, remember, rewrite, takeLinkedToken, visit } from './address.js';
 import { find, forgetToken, get, hasToken, keepToken } from './api.js';
 import { isBusy, showBareHeader, showBusy, showHeader, showPage } from './frame.js';
 import { clearNotices, showNotices } from './notices.js';
@@ -60,14 +60,21 @@ async function load(loaded, isCurrent) {
   const home = homeOf(loaded.session);
   if (home !== null && currentAddress().page === '') history.replaceState(null, '', href(home));
   const address = currentAddress();
-  const pinned = address.query.in ?? visit().clustering;
   loaded.status = await get('status');
-  const manifest = await (pinned
-    ? get(`clusterings/${encodeURIComponent(pinned)}`)
-    : find('clusterings/latest'));
-  if (isCurrent() && !isGeneral(address)) remember({ clustering: manifest?.id });
+  const manifest = await manifestAt(address);
+  if (isCurrent() && manifest !== null && !isGeneral(address)) {
+    if (address.page === '') remember({ clustering: manifest.id });
+    else rewrite(href(address.path, { ...address.query, in: manifest.id }));
+  }
   loaded.view = { ...loaded.session, address, manifest, base: `clusterings/${manifest?.id}` };
   return pageOf(loaded.view);
+}
+
+/** An address that names no clustering shows the one of its last visit, or else the newest. */
+async function manifestAt({ query }) {
+  if (query.in !== undefined) return get(`clusterings/${encodeURIComponent(query.in)}`);
+  const { clustering } = visit();
+  return (clustering && (await find(`clusterings/${clustering}`))) ?? find('clusterings/latest');
 }
 
 async function draw() {
@@ -85,8 +92,8 @@ async function draw() {
   }
   ({ session, status, view } = loaded);
   if (session !== null) {
-    const within = view?.manifest && view.manifest.id < status.latest ? view.manifest.id : null;
-    showHeader(session, tabsOf(session, currentAddress(), within), () => signOut(null));
+    const tabs = tabsOf(session, currentAddress(), view?.manifest?.id, status?.latest);
+    showHeader(session, tabs, () => signOut(null));
     showNotices(status, view);
   }
   showPage(content, session?.site);
@@ -99,7 +106,10 @@ async function isOutdated(before, now) {
   if (before === null) return !hasClustering;
   const follows = isGeneral(address) || (address.page === '' && !address.query.in);
   if (before.latest !== now.latest && (follows || !hasClustering)) return true;
-  return address.page === 'rounds' && !session.atBank && roundsHaveChanged().catch(() => false);
+  if (address.page !== 'rounds' || session.atBank) return false;
+  // A request that was turned down because of a site must not say so once that site is back.
+  if (now.unreachable.length < before.unreachable.length) return true;
+  return roundsHaveChanged().catch(() => false);
 }
 
 async function checkStatus() {
@@ -137,7 +147,7 @@ function navigate() {
 function searchOnSlash(event) {
   if (event.key === '/' && session?.atBank && !event.target.matches('input')) {
     event.preventDefault();
-    location.hash = href('accounts', { in: currentAddress().query.in });
+    location.hash = href('accounts', { in: view?.manifest?.id });
     document.querySelector('[data-first]')?.focus();
   }
 }

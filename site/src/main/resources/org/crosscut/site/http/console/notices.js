@@ -5,14 +5,15 @@ import { byId, el, fill } from './dom.js';
 import { moment } from './format.js';
 import { link } from './parts.js';
 
-/** The steps of a round, and the stages that hub and banks report in each. Others are solving. */
+/** The steps of a round, and the stages that hub and banks report in each. */
 const STEPS = [
-  ['Cut', ['cutting', 'starting again']],
-  ['Sparsify', ['sparsify', 'build', 'resistances', 'sample']],
-  ['Solve', []],
+  ['Cut', ['cutting', 'forming a team', 'starting again']],
+  ['Sparsify', ['sparsify']],
+  ['Solve', ['label table', 'solve at hub']],
   ['Refine', ['labels', 'refine at banks']],
   ['Publish', ['score', 'score at hub', 'publishing']],
 ];
+const SPARSIFYING = 1;
 const SOLVING = 2;
 const REFINING = 3;
 
@@ -31,11 +32,13 @@ function whyStale(status) {
   }[status.stale_because];
 }
 
-function stepOf({ site, stage }) {
+export function stepOf({ site, stage }) {
   // The hub refines its own solution while solving; a bank refines afterwards.
   if (stage === 'refine' && site !== 'hub') return REFINING;
   const step = STEPS.findIndex(([, stages]) => stages.includes(stage));
-  return step < 0 ? SOLVING : step;
+  if (step >= 0) return step;
+  // All other stages are of a site's own work.
+  return site === 'hub' ? SOLVING : SPARSIFYING;
 }
 
 function progress(status) {
@@ -58,7 +61,14 @@ function progress(status) {
   );
 }
 
-function banners(status, manifest, sameInNewer) {
+/** The same list with the same filters, or the same ring, in another clustering. */
+function sameIn(clustering, { address, sameInNewer }) {
+  if (address.item) return href(sameInNewer ?? address.page, { in: clustering });
+  return href(address.page, { ...address.query, offset: null, in: clustering });
+}
+
+function banners(status, view) {
+  const manifest = view?.manifest ?? null;
   const superseded = manifest !== null && status.latest > manifest.id;
   return [
     status.stale &&
@@ -73,7 +83,7 @@ function banners(status, manifest, sameInNewer) {
       banner(
         'old',
         `This is clustering ${manifest.id}.`,
-        link(href(sameInNewer ?? '', { in: status.latest }), `Clustering ${status.latest} is newer.`),
+        link(sameIn(status.latest, view), `Clustering ${status.latest} is newer.`),
       ),
     status.stage !== '' && progress(status),
   ];
@@ -86,7 +96,7 @@ export function showNotices(status, view) {
     {},
     status === null
       ? banner('stale', 'This node does not answer.', 'The page may be out of date. Trying again…')
-      : banners(status, view?.manifest ?? null, view?.sameInNewer),
+      : banners(status, view),
   );
   // Redrawing the same words would drop the focus, and a screen reader would repeat them.
   if (next.innerHTML !== shown) fill(byId('notices'), next);

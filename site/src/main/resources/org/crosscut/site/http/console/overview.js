@@ -5,7 +5,18 @@ import { get } from './api.js';
 import { bankColour, bankLegend, bankName, bar, bars } from './bars.js';
 import { candidateColumns, clusterName, unitOf } from './columns.js';
 import { el } from './dom.js';
-import { ago, amount, bytes, count, moment, percent, plural, ratio, seconds } from './format.js';
+import {
+  ago,
+  amount,
+  bytes,
+  compact,
+  count,
+  moment,
+  percent,
+  plural,
+  ratio,
+  seconds,
+} from './format.js';
 import { card, columns, empty, figures, heading, link, note } from './parts.js';
 import { scatter } from './scatter.js';
 import { table } from './table.js';
@@ -76,7 +87,8 @@ function topCandidates(view, page, summary) {
       empty(`No small group that spans banks keeps its ${unitOf(view)} among itself.`),
     );
   }
-  const { rank, id, change, accounts, mix, score } = candidateColumns(view, page);
+  const { rank, id, change, accounts, mix } = candidateColumns(view, page);
+  const score = { title: 'Score', numeric: true, cell: (row) => compact(row.score) };
   const news = (summary.candidate_changes.new ?? 0) + (summary.candidate_changes.changed ?? 0);
   const toNews = hrefIn(view, 'candidates', { change: 'new_or_changed' });
   return card(

@@ -46,11 +46,11 @@ export function homeOf(session) {
   return allowedAt(session)[0]?.page || null;
 }
 
-/** The tabs stay in the clustering `within`, if one is given. */
-export function tabsOf(session, address, within) {
+/** The tabs stay in the clustering `within`. Only the overview of the newest follows the rounds. */
+export function tabsOf(session, address, within, latest) {
   return allowedAt(session).map(({ page, label, general }) => [
     label,
-    href(page, { in: general ? null : within }),
+    href(page, { in: general || (page === '' && within === latest) ? null : within }),
     page === address.page,
   ]);
 }

@@ -1,7 +1,9 @@
 /** @fileoverview The small pieces that pages are made of. */
 
+import { href, hrefWith } from './address.js';
 import { getFile } from './api.js';
 import { el } from './dom.js';
+import { capitalized } from './format.js';
 
 const SAVING_MILLIS = 60000;
 
@@ -61,19 +63,33 @@ export function accountId(id) {
   return el('bdi', { class: 'account' }, id);
 }
 
-/** Links that choose one of several filters, each a `[label, target, chosen]`. */
-export function choices(name, options) {
-  return el(
-    'nav',
-    { class: 'choices', 'aria-label': name },
-    options.map(([label, target, chosen]) =>
-      el(
-        'a',
-        { href: target, 'aria-current': chosen && 'true', 'data-focus': `${name} ${label}` },
-        label,
-      ),
-    ),
+/**
+ * Links that set the address's parameter `name`, each a `[label, value]`, with the first for none.
+ * A value that is in force is always shown, also where it would not be offered.
+ */
+export function filter(view, name, [none, ...offered], describe = capitalized) {
+  const current = view.address.query[name];
+  const isOffered = current === undefined || offered.some(([, value]) => value === current);
+  const options = isOffered ? offered : [...offered, [describe(current), current]];
+  const option = ([label, value]) =>
+    el(
+      'a',
+      {
+        href: hrefWith(view, { [name]: value }),
+        'aria-current': value === current && 'true',
+        'data-focus': `${name} ${label}`,
+      },
+      label,
+    );
+  return (
+    options.length > 0 &&
+    el('nav', { class: 'choices', 'aria-label': capitalized(name) }, [none, ...options].map(option))
   );
+}
+
+/** A link into an earlier clustering, or only its text if that is not among those `kept`. */
+export function linkIfKept(kept, clustering, path, text) {
+  return kept.some(({ id }) => id === clustering) ? link(href(path, { in: clustering }), text) : text;
 }
 
 /** Saves a reply under this name. A plain link could not carry the token. */
