@@ -14,6 +14,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="CrosscutSiteDown", site="north"}', value: 1}
 
+  - name: a site that never gets a first clustering is critical after a night
+    interval: 1m
+    input_series:
+      - {series: 'up{job="crosscut", site="north"}', values: 1x1600}
+      - {series: 'crosscut_ready{site="north"}', values: 1x1600}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 1590m
+        exp_samples:
+          - {labels: '{alertname="CrosscutNoClustering", site="north"}', value: 1}
+
   - name: a first burst of refused tokens alerts, since nodes list the count from zero
     interval: 1m
     input_series:

@@ -8,6 +8,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.site }} has had no new clustering for over 26 hours."
+      - alert: CrosscutNoClustering
+        expr: count by (site) (crosscut_ready) unless on (site) crosscut_clustering_timestamp_seconds
+        for: 26h
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} has run for over 26 hours, and has no clustering."
       - alert: CrosscutStale
         expr: min by (site) (crosscut_stale) == 1
         for: 5m

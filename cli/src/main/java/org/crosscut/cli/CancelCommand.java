@@ -1,8 +1,10 @@
 package org.crosscut.cli;
 
+import java.time.Duration;
 import java.util.Map;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterClient;
+import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.SiteClient;
 import picocli.CommandLine.Command;
@@ -21,13 +23,26 @@ final class CancelCommand extends FolderAction {
   void run(Terminal terminal) {
     try (ClusterClient cluster = client()) {
       SiteClient hub = cluster.hub();
-      JsonNode newest = hub.send(Request.get("/v1/rounds?limit=1")).orFail().json().at("/rounds/0");
+      Reply rounds = hub.send(Request.get("/v1/rounds?limit=1")).orFail();
+      JsonNode newest = rounds.json().at("/rounds/0");
       if (!newest.path("state").asString("").equals("running")) {
-        throw new Failure("no round is running.");
+        throw new Failure(
+            rounds.mayBeBehind()
+                ? "no voter of the hub that answers has a leader, so none can tell whether a round is running."
+                : "no round is running.");
       }
       long id = newest.path("id").asLong();
-      hub.send(Request.postJson("/v1/rounds/" + id + "/cancel", Map.of())).orFail();
+      Reply reply = hub.send(Request.postJson("/v1/rounds/" + id + "/cancel", Map.of()));
+      // A first try whose reply was lost may be what has ended it.
+      if (!reply.succeeded() && !isCancelled(hub, id)) {
+        reply.orFail();
+      }
       terminal.print("Round " + id + " is cancelled.");
     }
+  }
+
+  private static boolean isCancelled(SiteClient hub, long id) {
+    Reply round = hub.send(Request.get("/v1/rounds/" + id), Duration.ZERO);
+    return round.succeeded() && round.json().path("reason").asString("").startsWith("cancelled by");
   }
 }

@@ -22,6 +22,7 @@ import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
+import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.input.PlainLines;
@@ -59,6 +60,8 @@ class RestoredSitesTest {
       succeed("start", dir, "hub-1");
       awaitSuccess("round", dir, "--k", K);
       assertEquals(2, cluster.client().latestId());
+      Reply first = cluster.client().hub().send(Request.get("/v1/rounds/1"));
+      assertEquals("published", first.json().path("state").asString());
 
       cluster.kill("bank0-1");
       Folders.delete(cluster.data("bank0-1"));
@@ -76,11 +79,15 @@ class RestoredSitesTest {
 
       refuse("no round is running", "cancel", dir);
       succeed("link", dir, "bank1", "--cut");
-      long id = cluster.client().startRound(RoundRequest.of(K));
+      Request keyed =
+          Request.postJson("/v1/rounds", RoundRequest.of(K)).withHeader("Idempotency-Key", "once");
+      long id = cluster.client().hub().send(keyed).orFail().json().path("id").asLong();
+      assertEquals(id, cluster.client().hub().send(keyed).orFail().json().path("id").asLong());
       succeed("cancel", dir);
       Failure end =
           assertThrows(Failure.class, () -> cluster.client().awaitRound(id, Reporter.SILENT));
       assertContains(String.valueOf(end.getMessage()), "cancelled by");
+      assertEquals(id, cluster.client().hub().send(keyed).orFail().json().path("id").asLong());
       succeed("link", dir, "bank1", "--heal");
       succeed("round", dir, "--k", K);
       awaitSuccess("status", dir, "--check");

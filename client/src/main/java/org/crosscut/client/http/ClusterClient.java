@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import org.crosscut.client.Failure;
@@ -112,7 +113,11 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Asks for a round and returns its id. */
   public long startRound(RoundRequest request) {
-    Reply reply = hub().send(Request.postJson("/v1/rounds", request), ROUND_REQUEST_PATIENCE);
+    // With the key, a request whose reply was lost opens no second round when it is sent again.
+    Request keyed =
+        Request.postJson("/v1/rounds", request)
+            .withHeader("Idempotency-Key", UUID.randomUUID().toString());
+    Reply reply = hub().send(keyed, ROUND_REQUEST_PATIENCE);
     if (!reply.succeeded()) {
       throw new Failure("the round was refused: " + reply.detail());
     }

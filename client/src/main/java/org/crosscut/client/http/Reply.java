@@ -21,6 +21,16 @@ public record Reply(String node, int status, HttpHeaders headers, byte[] body) {
     return this;
   }
 
+  /** Whether its node is out of touch with its site, so that another may know better. */
+  public boolean mayBeBehind() {
+    return headers.firstValue("Crosscut-Behind").isPresent();
+  }
+
+  /** The id of the clustering that it is from, or 0. */
+  long clustering() {
+    return headers.firstValueAsLong("Crosscut-Clustering").orElse(0);
+  }
+
   public JsonNode json() {
     return Json.MAPPER.readTree(body);
   }

@@ -108,8 +108,9 @@ public final class SiteClient implements AutoCloseable {
   }
 
   /**
-   * Asks node after node, each at least once, until one gives an answer other than 503. The request
-   * must be safe to repeat.
+   * Asks node after node, each at least once, until one gives an answer other than 503. One that
+   * says that it may be behind is believed only if no other does better. The request must be safe
+   * to repeat.
    *
    * @return that answer, or a 503 if there was nothing better within {@code patience}
    * @throws Failure if no node answered at all
@@ -163,21 +164,29 @@ public final class SiteClient implements AutoCloseable {
     Duration pause = FIRST_PAUSE;
     while (true) {
       Reply unavailable = null;
+      Reply behind = null;
       String silence = "";
       int first = preferred.get();
       for (int step = 0; step < nodes.size(); step++) {
         int index = (first + step) % nodes.size();
         try {
+          Request asked = behind == null ? request : request.withTimeout(STATUS_TIMEOUT);
           Reply reply =
-              file == null ? ask(nodes.get(index), request) : save(nodes.get(index), request, file);
-          if (reply.status() != UNAVAILABLE) {
+              file == null ? ask(nodes.get(index), asked) : save(nodes.get(index), asked, file);
+          if (reply.status() == UNAVAILABLE) {
+            unavailable = reply;
+          } else if (file == null && reply.mayBeBehind()) {
+            behind = behind == null || reply.clustering() > behind.clustering() ? reply : behind;
+          } else {
             preferred.compareAndSet(first, index);
             return reply;
           }
-          unavailable = reply;
         } catch (IOException e) {
           silence = urls.get(nodes.get(index)) + ": " + describe(e);
         }
+      }
+      if (behind != null) {
+        return behind;
       }
       if (System.nanoTime() - deadline > 0) {
         if (unavailable == null) {

@@ -1,6 +1,8 @@
 package org.crosscut.hub.node;
 
 import java.io.IOException;
+import java.time.Instant;
+import java.time.InstantSource;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ClusteringRoutes;
@@ -20,8 +22,10 @@ public final class HubNode {
     if (config.self().voter()) {
       MarkBook marks = new MarkBook(node.path("watermarks"));
       marks.start(node);
-      HubRole role = new HubRole(config, marks);
+      Diary diary = new Diary(node.path("jury"), Instant.now());
+      HubRole role = new HubRole(config, marks, new Juror(diary, InstantSource.system()));
       var voter = Voter.start(node, worker, role);
+      voter.recallSilence(diary.outages(Instant.now()));
       Jury jury = role.convene(voter);
       Api api = new Api(voter);
       ServedClusterings servedClusterings = new ServedClusterings(voter);

@@ -35,11 +35,12 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
 
   private final NodeConfig config;
   private final MarkBook marks;
-  private final Juror juror = new Juror();
+  private final Juror juror;
   private final CompletableFuture<Jury> jury = new CompletableFuture<>();
   private final RoundState<HubState> rounds = new RoundState<>(HubState.class, HubState.EMPTY);
 
-  HubRole(NodeConfig config, MarkBook marks) {
+  HubRole(NodeConfig config, MarkBook marks, Juror juror) {
+    this.juror = juror;
     this.marks = marks;
     this.config = config;
   }

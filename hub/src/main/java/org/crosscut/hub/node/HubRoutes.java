@@ -59,23 +59,20 @@ final class HubRoutes {
     if (asked == null) {
       throw new ApiError(400, "k, the number of clusters, is required");
     }
-    long id = desk.open(asked, Call.of(request).caller().name());
+    long id = desk.open(asked, Call.of(request).caller().name(), request.header("Idempotency-Key"));
     Call.of(request).aboutRound(id);
     Api.json(request.status(202), Map.of("id", id));
   }
 
   private static void list(RoundDesk desk, Context request) {
     Paging paging = Paging.of(request);
+    ServedClusterings.sayIfBehind(request, desk.mayBeBehind());
     List<RoundDesk.Standing> all = desk.rounds();
     Api.json(request, new Page(all.size(), paging.rows(all.size(), all::get)));
   }
 
   private static RoundDesk.Standing standing(RoundDesk desk, Context request) {
-    String id = request.pathParam("id");
-    return desk.rounds().stream()
-        .filter(round -> Long.toString(round.id()).equals(id))
-        .findFirst()
-        .orElseThrow(() -> new ApiError(404, "the hub remembers no round " + id));
+    return desk.round(request.pathParam("id"));
   }
 
   private static void cancel(RoundDesk desk, Context request) {

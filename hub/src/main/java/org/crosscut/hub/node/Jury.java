@@ -8,7 +8,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.hub.node.Juror.Open;
 import org.crosscut.protocol.Json;
+import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.control.HubEvent;
 import org.crosscut.protocol.control.HubEvent.Refused;
 import org.crosscut.protocol.control.HubState;
@@ -21,27 +23,40 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets the hub refuse a round in time while it cannot write its log. No leader proposes to publish
  * without the consent of a majority of {@link Juror}s. So once a majority support a refusal, it can
- * be told, and whoever can next write will log it. Jurors have only their memory.
+ * be told, and whoever can next write will log it. Jurors that may have forgotten a refusal do not
+ * consent, and if too few are left the leader refuses the round.
  *
  * <pre>
- * hub.consent    round:u64          replies yes or no
+ * hub.consent    Open as JSON       replies yes or no
+ * hub.clear      Open as JSON       the same, and binds nobody
+ * hub.present    anything           replies whether it has caught up
  * hub.refuse     Refused as JSON    the same
  * hub.orphaned   empty              replies whether it finds the round overdue, with no leader
  * </pre>
  */
 final class Jury {
   private static final String CONSENT = "hub.consent";
+  private static final String CLEAR = "hub.clear";
+  private static final String PRESENT = "hub.present";
   private static final String REFUSE = "hub.refuse";
   private static final String ORPHANED = "hub.orphaned";
 
   private static final Duration LOOK = Duration.ofMillis(200);
   private static final Duration CALL_LIMIT = Duration.ofSeconds(2);
 
+  private static final Duration WRITE_EVERY = Duration.ofMillis(300);
+
+  private static final String LAPSED =
+      "most of the hub's voters were down until it was overdue, and may have refused it before";
+
   /** A log that works has taken the refusal by then. */
   private static final long LOGGING_MILLIS = 400;
 
   /** With no leader nobody listens, so a bank gets a little more time. */
   private static final long UNWATCHED_OUTAGE_MILLIS = Timing.OUTAGE_MILLIS + 500;
+
+  /** Voters that catch up together need a moment to learn which rounds they are unsure of. */
+  private static final int MOST_REASSURANCES = 10;
 
   private record Proposed(Refused refusal, long atMillis) {}
 
@@ -50,24 +65,31 @@ final class Jury {
   private final Juror juror;
   private volatile @Nullable Proposed proposed;
   private volatile @Nullable Refused verdict;
+  private int failedReassurances;
 
   Jury(Voter<HubState, ?, ?> voter, Juror juror) {
     this.voter = voter;
     this.config = voter.node().config();
     this.juror = juror;
-    serve(CONSENT, body -> juror.consent(new ByteReader(body).readLong()));
+    serve(CONSENT, body -> juror.consent(Json.read(body, Open.class)));
+    serve(CLEAR, body -> juror.isClear(Json.read(body, Open.class)));
+    serve(PRESENT, _ -> voter.served().isPresent());
     serve(REFUSE, body -> juror.refuse(Json.read(body, Refused.class)));
     serve(ORPHANED, _ -> orphaned().isPresent());
     voter.node().repeat("jury", LOOK, this::look);
+    voter.node().repeat("jury-diary", WRITE_EVERY, () -> juror.write(voter.silence()));
   }
 
   /** Completes with whether the leader may propose the event. */
   CompletableFuture<Boolean> allows(HubEvent event) {
     if (event instanceof HubEvent.Published published) {
-      long round = published.clustering().attempt().round();
-      return poll(CONSENT, new ByteWriter().writeLong(round).toArray());
+      Manifest manifest = published.clustering().manifest();
+      return poll(CONSENT, Json.write(new Open(manifest.id(), manifest.requestedAt())));
     }
-    if (event instanceof Refused refusal) proposed = new Proposed(refusal, Node.monotonicMillis());
+    if (event instanceof Refused refusal
+        && (proposed == null || proposed.refusal.round() != refusal.round())) {
+      proposed = new Proposed(refusal, Node.monotonicMillis());
+    }
     return CompletableFuture.completedFuture(true);
   }
 
@@ -80,6 +102,7 @@ final class Jury {
   private void look() {
     Optional<HubState> served = voter.served();
     served.ifPresent(state -> juror.beganAfter(state.attempt().round()));
+    served.flatMap(HubState::open).map(Open::of).ifPresent(this::settleDoubt);
     served
         .flatMap(HubState::open)
         .flatMap(round -> motion(round.spec().round()))
@@ -90,6 +113,26 @@ final class Jury {
                     if (carried) verdict = refusal;
                   });
         });
+  }
+
+  /**
+   * One that is unsure is reassured by a majority that are clear. If a majority answer and too few
+   * of them are clear, no publication would get consent.
+   */
+  private void settleDoubt(Open round) {
+    byte[] asked = Json.write(round);
+    if (juror.isUnsure(round)) {
+      if (poll(CLEAR, asked).join()) {
+        juror.reassure(round);
+      } else if (poll(PRESENT, asked).join() && ++failedReassurances >= MOST_REASSURANCES) {
+        juror.refuse(new Refused(round.id(), LAPSED, Instant.now()));
+      }
+    }
+  }
+
+  /** Says that no round after this one had been opened when this process began. */
+  void beganAfter(long round) {
+    juror.beganAfter(round);
   }
 
   private Optional<Refused> motion(long round) {

@@ -7,6 +7,7 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.List;
+import java.util.stream.Stream;
 import org.crosscut.protocol.control.HubState.Ended;
 import org.crosscut.site.NodeConfig;
 
@@ -26,17 +27,23 @@ record Nightly(LocalTime at, ZoneId zone, Duration retryAfter) {
         Duration.parse(schedule.retryAfter()));
   }
 
-  /** A time that the clocks skip falls an hour later, and one that they repeat counts once. */
+  /**
+   * A time that the clocks skip falls as much later, and one that they repeat counts once. Either
+   * may be across midnight.
+   */
   Instant lastSlot(Instant now) {
     LocalDate today = now.atZone(zone).toLocalDate();
-    Instant slot = ZonedDateTime.of(today, at, zone).toInstant();
-    return slot.isAfter(now) ? ZonedDateTime.of(today.minusDays(1), at, zone).toInstant() : slot;
+    return Stream.iterate(today.plusDays(1), day -> day.minusDays(1))
+        .map(day -> ZonedDateTime.of(day, at, zone).toInstant())
+        .filter(slot -> !slot.isAfter(now))
+        .findFirst()
+        .orElseThrow();
   }
 
   /**
    * Whether to ask for a round, given that none is running.
    *
-   * @param upSince when this node started; a new hub waits for its first slot
+   * @param upSince when this node first ran with a schedule; a new hub waits for its first slot
    */
   boolean due(Instant now, Instant upSince, List<Ended> ended) {
     Instant slot = lastSlot(now);

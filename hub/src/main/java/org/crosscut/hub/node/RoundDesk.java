@@ -9,6 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteReader;
+import org.crosscut.base.codec.Sha256;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.Coordinator;
@@ -60,7 +61,7 @@ final class RoundDesk {
     }
   }
 
-  private record Ask(RoundRequest request, String by) {}
+  private record Ask(RoundRequest request, String by, @Nullable String key) {}
 
   private record Answer(long round, int status, String detail) {}
 
@@ -75,9 +76,14 @@ final class RoundDesk {
     voter.node().rpc().handle(OPEN, (_, body) -> Json.write(answer(Json.read(body, Ask.class))));
   }
 
-  /** The new round's id. Throws {@link ApiError} or {@link Unavailable} with the cause. */
-  long open(RoundRequest request, String by) {
-    Ask ask = new Ask(request, by);
+  /**
+   * The new round's id, or that of the round which the same caller, request and key have opened.
+   * Throws {@link ApiError} or {@link Unavailable} with the cause.
+   */
+  long open(RoundRequest request, String by, @Nullable String key) {
+    String digest =
+        key == null ? null : Sha256.hexOf(Json.write(new Ask(request, by, key))).substring(0, 32);
+    Ask ask = new Ask(request, by, digest);
     Answer answer = voter.tenure().isPresent() ? answer(ask) : forward(ask);
     if (answer.round == 0) {
       throw new ApiError(answer.status, answer.detail);
@@ -96,7 +102,24 @@ final class RoundDesk {
     }
   }
 
+  /** The first of two such requests may take effect while the second is being refused. */
   private Answer answer(Ask ask) {
+    return opened(ask)
+        .orElseGet(() -> {
+          Answer fresh = answerAfresh(ask);
+          return fresh.round == 0 ? opened(ask).orElse(fresh) : fresh;
+        });
+  }
+
+  private Optional<Answer> opened(Ask ask) {
+    return opened(ask, voter.state());
+  }
+
+  private static Optional<Answer> opened(Ask ask, HubState state) {
+    return Optional.ofNullable(ask.key).flatMap(state::roundOf).map(id -> new Answer(id, 202, ""));
+  }
+
+  private Answer answerAfresh(Ask ask) {
     Instant at = Instant.now();
     long deadlineNanos = System.nanoTime() + RECONNECTING.toNanos();
     while (awaitsBanks() && System.nanoTime() < deadlineNanos) {
@@ -124,7 +147,9 @@ final class RoundDesk {
     if (!unreachable.isEmpty()) {
       return new Answer(0, 503, voter.node().keys().whyUnreachable(unreachable));
     }
-    return log(new HubEvent.Requested(spec, at, ask.by, tenure.get().id()));
+    jury.beganAfter(state.attempt().round());
+    return opened(ask, state)
+        .orElseGet(() -> log(new HubEvent.Requested(spec, at, ask.by, tenure.get().id(), ask.key)));
   }
 
   private boolean awaitsBanks() {
@@ -172,7 +197,29 @@ final class RoundDesk {
       throw new CatchingUp();
     }
     Stream<Standing> current = Optional.ofNullable(state.current()).map(this::standing).stream();
-    return Stream.concat(current, state.ended().reversed().stream().map(Standing::of)).toList();
+    Stream<HubState.Ended> known =
+        state.ended().reversed().stream().filter(round -> !round.forgotten());
+    return Stream.concat(current, known.map(Standing::of)).toList();
+  }
+
+  /** Whether this voter may not have heard of the latest rounds. */
+  boolean mayBeBehind() {
+    return !voter.ready();
+  }
+
+  /** How the round with this id stands. */
+  Standing round(String id) {
+    boolean behind = mayBeBehind();
+    Optional<Standing> found =
+        rounds().stream().filter(round -> Long.toString(round.id()).equals(id)).findFirst();
+    if (found.isEmpty() && behind) {
+      throw new CatchingUp();
+    }
+    boolean forgotten =
+        voter.state().ended().stream()
+            .anyMatch(round -> round.forgotten() && Long.toString(round.round()).equals(id));
+    return found.orElseThrow(() ->
+        new ApiError(404, forgotten ? HubState.FORGOTTEN : "the hub remembers no round " + id));
   }
 
   private Standing standing(HubState.Current round) {

@@ -84,6 +84,7 @@ final class RoundWatch {
   private static List<AuditEntry> steps(HubState state) {
     List<AuditEntry> steps = new ArrayList<>();
     for (HubState.Ended round : state.ended()) {
+      if (round.forgotten()) continue;
       Action end = round.refusal() == null ? Action.ROUND_PUBLISHED : Action.ROUND_REFUSED;
       String by = round.requestedBy();
       steps.add(began(round.requestedAt(), by, round.round()));

@@ -1,7 +1,14 @@
 package org.crosscut.hub.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import org.crosscut.base.files.Disk;
 import org.crosscut.protocol.control.HubState;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.node.Voter;
@@ -17,7 +24,8 @@ final class Scheduler {
   private final RoundDesk desk;
   private final Nightly nightly;
   private final RoundRequest request;
-  private Instant upSince = Instant.now();
+  private final Path sinceFile;
+  private Instant upSince;
   private String lastObstacle = "";
 
   private Scheduler(Voter<HubState, ?, ?> voter, RoundDesk desk, NodeConfig.Schedule schedule) {
@@ -27,17 +35,35 @@ final class Scheduler {
     this.request = RoundRequest.withDefaults(schedule.k());
     // A wrong k must stop the node now, not the round at night.
     request.spec(1, voter.node().config());
+    this.sinceFile = voter.node().path("scheduled-since");
+    this.upSince = firstStart(sinceFile, Instant.now());
   }
 
   static void start(Voter<HubState, ?, ?> voter, RoundDesk desk, NodeConfig.Schedule schedule) {
     voter.node().repeat("schedule", LOOK, new Scheduler(voter, desk, schedule)::look);
   }
 
+  /** The file holds it as text, so that a first night which is missed runs late like any other. */
+  static Instant firstStart(Path file, Instant now) {
+    try {
+      Instant first = Instant.parse(Files.readString(file));
+      if (!first.isAfter(now)) return first;
+    } catch (IOException | DateTimeParseException e) {
+      LOG.debug("no earlier start is known: {}", e.toString());
+    }
+    try {
+      Disk.write(file, now.toString().getBytes(UTF_8));
+    } catch (IOException e) {
+      LOG.warn("cannot save {}: {}", file, e.toString());
+    }
+    return now;
+  }
+
   private void look() {
     Instant now = Instant.now();
     if (now.isBefore(upSince)) {
       // The node started under a clock that was ahead.
-      upSince = now;
+      upSince = firstStart(sinceFile, now);
     }
     HubState state = voter.state();
     if (voter.tenure().isEmpty()
@@ -46,7 +72,7 @@ final class Scheduler {
       return;
     }
     try {
-      LOG.info("began the scheduled round {}", desk.open(request, "schedule"));
+      LOG.info("began the scheduled round {}", desk.open(request, "schedule", null));
       lastObstacle = "";
     } catch (RuntimeException e) {
       String obstacle = String.valueOf(e.getMessage());

@@ -1,33 +1,102 @@
 package org.crosscut.hub.node;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Map;
+import org.crosscut.hub.node.Juror.Open;
 import org.crosscut.protocol.control.HubEvent;
+import org.crosscut.protocol.control.Silence;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class JurorTest {
-  private final Juror juror = new Juror();
+  private static final Silence CALM = new Silence(Map.of(0, 500L), 0);
+  private static final Silence OUTAGE = new Silence(Map.of(0, 9_000L, 1, 500L), 0);
+
+  @TempDir Path folder;
+  private Instant now = Instant.parse("2026-01-01T00:00:00Z");
 
   @Test
   void itNeverSupportsBothEndingsOfARound() {
+    Juror juror = start();
     juror.beganAfter(0);
-    assertTrue(juror.consent(1));
+    assertTrue(juror.consent(open(1)));
     assertTrue(juror.refuse(refusal(2)));
     assertFalse(juror.refuse(refusal(1)));
-    assertFalse(juror.consent(2));
-    assertTrue(juror.consent(3));
+    assertFalse(juror.consent(open(2)));
+    assertTrue(juror.consent(open(3)));
   }
 
   @Test
   void itSupportsNoRefusalOfARoundThatAnEarlierProcessMayHaveLetThrough() {
+    Juror juror = start();
     assertFalse(juror.refuse(refusal(7)));
     juror.beganAfter(7);
     juror.beganAfter(8);
     assertFalse(juror.refuse(refusal(7)));
-    assertFalse(juror.consent(7));
+    assertFalse(juror.consent(open(7)));
     assertTrue(juror.refuse(refusal(8)));
+  }
+
+  @Test
+  void aRefusalCountsOnceItIsWrittenAndOutlastsARestart() {
+    Juror juror = running(CALM);
+    Open round = open(1);
+    assertFalse(juror.refuse(refusal(1)));
+    juror.write(CALM);
+    assertTrue(juror.refuse(refusal(1)));
+    assertFalse(start().consent(round));
+  }
+
+  @Test
+  void withADeadDiskItSupportsARefusalOnlyOnceItsSuccessorsWouldBeUnsure() {
+    Juror juror = running(OUTAGE);
+    Open round = open(1);
+    now = now.plusSeconds(3);
+    assertFalse(juror.refuse(refusal(1)));
+    now = now.plusSeconds(1);
+    assertTrue(juror.refuse(refusal(1)));
+    for (int restarts = 0; restarts < 2; restarts++) {
+      juror = start();
+      assertFalse(juror.consent(round));
+      juror.write(CALM);
+    }
+    assertTrue(juror.consent(open(2)));
+    juror.reassure(round);
+    assertTrue(juror.consent(round));
+  }
+
+  @Test
+  void aQuickRestartCostsNoRoundAndForgetsNoOutage() {
+    running(OUTAGE);
+    Open round = open(1);
+    now = now.plusSeconds(2);
+    assertTrue(start().consent(round));
+    assertEquals(Map.of(0, 11_000L), diary().outages(now).millisBySite());
+  }
+
+  private Juror running(Silence silence) {
+    Juror juror = start();
+    juror.beganAfter(0);
+    now = now.plusSeconds(60);
+    juror.write(silence);
+    return juror;
+  }
+
+  private Juror start() {
+    return new Juror(diary(), () -> now);
+  }
+
+  private Diary diary() {
+    return new Diary(folder.resolve("jury"), now);
+  }
+
+  private Open open(long round) {
+    return new Open(round, now);
   }
 
   private static HubEvent.Refused refusal(long round) {

@@ -4,14 +4,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
 import java.util.List;
 import org.crosscut.protocol.control.HubState.Ended;
 import org.crosscut.site.NodeConfig.Schedule;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class NightlyTest {
   private static final Nightly NIGHTLY =
@@ -30,6 +34,39 @@ class NightlyTest {
     assertEquals(365, ended.size());
     assertEquals(Instant.parse("2026-01-02T01:30:00Z"), ended.getFirst().requestedAt());
     assertEquals(Instant.parse("2026-07-01T00:30:00Z"), ended.get(180).requestedAt());
+  }
+
+  @Test
+  void everyZoneHasOneRoundANightAroundEachChangeOfClocks() {
+    for (String zone : ZoneId.getAvailableZoneIds()) {
+      Instant after = Instant.parse("2010-01-01T00:00:00Z");
+      for (int changes = 0; changes < 34; changes++) {
+        ZoneOffsetTransition change = ZoneId.of(zone).getRules().nextTransition(after);
+        if (change == null) break;
+        after = change.getInstant();
+        for (String at : List.of("23:30", "00:00", "00:30", "02:30")) {
+          assertOneRoundANight(Nightly.of(new Schedule(at, zone, 10, "PT10M")), after);
+        }
+      }
+    }
+  }
+
+  private static void assertOneRoundANight(Nightly nightly, Instant change) {
+    Instant before = Instant.MIN;
+    for (int minutes = -90; minutes <= 90; minutes += 15) {
+      Instant now = change.plus(Duration.ofMinutes(minutes));
+      Instant slot = nightly.lastSlot(now);
+      assertFalse(slot.isAfter(now) || slot.isBefore(before), () -> nightly + " at " + now);
+      before = slot;
+    }
+  }
+
+  @Test
+  void aFirstNightThatIsMissedIsMadeUp(@TempDir Path folder) {
+    Instant morning = Instant.parse("2026-01-02T08:00:00Z");
+    Path file = folder.resolve("since");
+    assertFalse(NIGHTLY.due(NEW_YEAR_NOON, Scheduler.firstStart(file, NEW_YEAR_NOON), List.of()));
+    assertTrue(NIGHTLY.due(morning, Scheduler.firstStart(file, morning), List.of()));
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.crosscut.base.codec.Envelope;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Reply;
@@ -129,6 +130,35 @@ class ReadsTest {
 
     cluster.kill(leader);
     assertEquals(503, bank.ask(follower, CLUSTERS).status());
+  }
+
+  @Test
+  void aRestartedVoterPassesOnNoOlderClusteringThanItHasServed() throws IOException {
+    cluster.pause(third);
+    try {
+      long round = scene.round().id();
+      Path served = cluster.data(follower).resolve("served");
+      assertEquals(round, clustering(bank.ask(follower, CLUSTERS).orFail()));
+      assertTrue(Tasks.await(PATIENCE, () -> savedId(served) == round));
+      cluster.kill(leader, follower);
+      cluster.launch(follower);
+      assertTrue(Tasks.await(PATIENCE, () -> bank.status(follower).isPresent()));
+      cluster.resume(third);
+      Reply own = bank.ask(third, CLUSTERS).orFail();
+      assertTrue(own.mayBeBehind());
+      Reply relayed = bank.ask(follower, CLUSTERS);
+      assertTrue(relayed.status() == 503 || clustering(relayed) == round);
+    } finally {
+      cluster.resume(third);
+    }
+  }
+
+  private static long savedId(Path file) {
+    try {
+      return Envelope.read("crosscut.served", 1, Files.readAllBytes(file)).readVarLong();
+    } catch (IOException notYet) {
+      return 0;
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What the hub's leader has heard from the banks. */
 final class Banks {
@@ -17,6 +18,9 @@ final class Banks {
   private final Hearing hearing;
   private final IntToLongFunction millisSinceData;
   private final TreeMap<Integer, Report> newest = new TreeMap<>();
+
+  private long firstHeardMillis = Long.MAX_VALUE;
+  private long lastHeardMillis;
 
   Banks(int count, IntToLongFunction millisSinceData, long nowMillis) {
     this.count = count;
@@ -32,6 +36,8 @@ final class Banks {
         || known.sequence() < report.sequence()) {
       newest.put(bank, report);
     }
+    firstHeardMillis = Math.min(firstHeardMillis, nowMillis);
+    lastHeardMillis = nowMillis;
   }
 
   Silence silence(long nowMillis) {
@@ -86,14 +92,26 @@ final class Banks {
     return newest.values().stream().mapToLong(report -> report.served().round()).max().orElse(0);
   }
 
-  /** What the hub must log if banks know more than it does, because its data was lost. */
+  /**
+   * What the hub must log if banks know more than it does, because its data was lost. It gives the
+   * other banks a moment, since any of them may be the one that serves the last round.
+   */
   Optional<HubEvent> aheadOf(HubState state, Instant now) {
     List<Report> ahead = newest.values().stream().filter(r -> isAhead(r, state)).toList();
     long version = ahead.stream().mapToLong(Report::hubVersion).max().orElse(0);
+    boolean waited = lastHeardMillis - firstHeardMillis > Timing.UNREACHABLE_MILLIS;
     return ahead.stream()
         .map(Report::attempt)
         .max(Comparator.naturalOrder())
-        .map(attempt -> new HubEvent.CaughtUp(state.version(), version, attempt, now));
+        .<HubEvent>map(attempt ->
+            new HubEvent.CaughtUp(
+                state.version(), version, attempt, now, published(attempt.round())))
+        .filter(_ -> allHeard() || waited || state.open().isPresent());
+  }
+
+  private @Nullable Boolean published(long round) {
+    if (newest.values().stream().anyMatch(report -> report.latest() == round)) return true;
+    return allHeard() ? false : null;
   }
 
   private static boolean isAhead(Report report, HubState state) {

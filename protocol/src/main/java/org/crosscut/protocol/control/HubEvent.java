@@ -19,8 +19,17 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(HubEvent.CaughtUp.class)
 })
 public sealed interface HubEvent {
-  /** Opens a round, and claims its first attempt for a tenure. */
-  record Requested(RoundSpec spec, Instant at, String by, long tenure) implements HubEvent {}
+  /**
+   * Opens a round, and claims its first attempt for a tenure.
+   *
+   * @param key by which a repeated request finds it
+   */
+  record Requested(RoundSpec spec, Instant at, String by, long tenure, @Nullable String key)
+      implements HubEvent {
+    public Requested(RoundSpec spec, Instant at, String by, long tenure) {
+      this(spec, at, by, tenure, null);
+    }
+  }
 
   /**
    * Has sites begin again, with the next attempt's number.
@@ -52,6 +61,9 @@ public sealed interface HubEvent {
    * @param from the version that was found to be behind, since a deposed leader's always is
    * @param version the newest that a bank has heard
    * @param attempt the newest that a bank has joined
+   * @param published whether the banks serve that round; absent if they could not tell
    */
-  record CaughtUp(long from, long version, AttemptId attempt, Instant at) implements HubEvent {}
+  record CaughtUp(
+      long from, long version, AttemptId attempt, Instant at, @Nullable Boolean published)
+      implements HubEvent {}
 }

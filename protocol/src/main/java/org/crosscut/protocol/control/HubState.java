@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * open      → committed  Published, with the newest attempt's number
  * open      → none       Refused
  * committed → none       Finished
- * any       → none       CaughtUp, from this version; a round that it forgot counts as refused
+ * any       → none       CaughtUp, from this version; a round that it forgot leaves the stale mark
  * </pre>
  *
  * @param attempt the newest attempt at any round
@@ -45,9 +45,12 @@ public record HubState(
           List.of(),
           Attempts.together(0));
 
-  /** The reason given for a round that only the banks remember. */
+  /** Stands for the reason of a round whose end the banks cannot tell either. */
   public static final String FORGOTTEN =
       "the hub's data was lost or restored, and it has no record of how this round ended";
+
+  static final String BROKEN_OFF =
+      "the hub's data was lost or restored, and no bank serves this round";
 
   private static final int ENDED_ROUNDS_KEPT = 1000;
 
@@ -65,7 +68,12 @@ public record HubState(
    * @param traffic as last logged, for a later tenure to count on from
    */
   public record Current(
-      RoundSpec spec, Instant requestedAt, String requestedBy, long tenure, Traffic traffic) {}
+      RoundSpec spec,
+      Instant requestedAt,
+      String requestedBy,
+      long tenure,
+      Traffic traffic,
+      @Nullable String key) {}
 
   /** A round that is over: published, unless it has a reason for its refusal. */
   public record Ended(
@@ -73,7 +81,29 @@ public record HubState(
       Instant requestedAt,
       String requestedBy,
       Instant endedAt,
-      @Nullable String refusal) {}
+      @Nullable String refusal,
+      @Nullable String key) {
+    public Ended(
+        long round,
+        Instant requestedAt,
+        String requestedBy,
+        Instant endedAt,
+        @Nullable String refusal) {
+      this(round, requestedAt, requestedBy, endedAt, refusal, null);
+    }
+
+    /** Whether nobody knows how it ended. It may have been published. */
+    public boolean forgotten() {
+      return FORGOTTEN.equals(refusal);
+    }
+  }
+
+  /** The round that a request with this key opened, if it is remembered. */
+  public Optional<Long> roundOf(String key) {
+    return current != null && key.equals(current.key)
+        ? Optional.of(attempt.round())
+        : ended.stream().filter(round -> key.equals(round.key)).map(Ended::round).findFirst();
+  }
 
   /** The round that has been neither committed nor refused. */
   public Optional<Current> open() {
@@ -126,7 +156,7 @@ public record HubState(
     if (e.spec().round() != attempt.round() + 1) {
       return this;
     }
-    Current round = new Current(e.spec(), e.at(), e.by(), e.tenure(), Traffic.NONE);
+    Current round = new Current(e.spec(), e.at(), e.by(), e.tenure(), Traffic.NONE, e.key());
     return next(new AttemptId(e.spec().round(), 1), Attempts.together(1), round);
   }
 
@@ -145,13 +175,15 @@ public record HubState(
   }
 
   private HubState caughtUp(HubEvent.CaughtUp e) {
-    String refusal = open().isPresent() ? FORGOTTEN : null;
+    String ending = e.published() == null ? FORGOTTEN : e.published() ? null : BROKEN_OFF;
+    String refusal =
+        open().isEmpty() ? null : e.attempt().round() == attempt.round() ? ending : FORGOTTEN;
     HubState idle = current == null ? this : end(current, e.at(), refusal, clusterings);
     AttemptId newest = e.attempt().isAfter(attempt) ? e.attempt() : attempt;
     List<Ended> history =
         newest.round() == attempt.round()
             ? idle.ended
-            : idle.endedWith(new Ended(newest.round(), e.at(), "unknown", e.at(), FORGOTTEN));
+            : idle.endedWith(new Ended(newest.round(), e.at(), "unknown", e.at(), ending));
     long beyond = Math.max(version, e.version()) + 1;
     Attempts all = Attempts.together(newest.number());
     return new HubState(beyond, newest, all, null, history, clusterings, publishedBy);
@@ -164,7 +196,8 @@ public record HubState(
   }
 
   private static Current claimed(Current round, long tenure, Traffic traffic) {
-    return new Current(round.spec, round.requestedAt, round.requestedBy, tenure, traffic);
+    return new Current(
+        round.spec, round.requestedAt, round.requestedBy, tenure, traffic, round.key);
   }
 
   private HubState next(AttemptId newest, Attempts bySite, Current round) {
@@ -172,7 +205,8 @@ public record HubState(
   }
 
   private HubState end(Current round, Instant at, @Nullable String refusal, List<Clustering> kept) {
-    Ended last = new Ended(attempt.round(), round.requestedAt, round.requestedBy, at, refusal);
+    Ended last =
+        new Ended(attempt.round(), round.requestedAt, round.requestedBy, at, refusal, round.key);
     return new HubState(version + 1, attempt, attempts, null, endedWith(last), kept, publishedBy);
   }
 

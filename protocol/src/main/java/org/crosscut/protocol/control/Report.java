@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param attempt the newest that the bank has joined
  * @param accounts how many accounts, its own and its payees, the bank knows at the cut
  * @param cut once prepared; its amount is rounded
+ * @param latest the round of the newest clustering in its log
  * @param served the attempt that made the newest clustering that all its live voters serve
  * @param servedFinished whether that clustering's times and bytes have been appended
  * @param silentMillis for each bank that it cannot hear, for how long
@@ -28,6 +29,7 @@ public record Report(
     Standing standing,
     long accounts,
     Manifest.@Nullable Cut cut,
+    long latest,
     AttemptId served,
     boolean servedFinished,
     Map<Integer, Long> silentMillis,

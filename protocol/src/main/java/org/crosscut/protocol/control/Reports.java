@@ -79,6 +79,7 @@ final class Reports {
             standing,
             state.open() ? accountsAtCut.applyAsLong(state.attempt().round()) : 0,
             state.prepared() == null ? null : state.prepared().cut().rounded(),
+            state.latestAttempt().round(),
             shared.latestAttempt(),
             shared.latest().map(Clustering::finished).orElse(false),
             silent,

@@ -19,8 +19,23 @@ class RestoredDataTest {
     world.hub.restore(HubState.EMPTY);
     world.time.runFor(5_000);
     assertTrue(world.hub.stale() && world.banks.getFirst().stale());
-    assertEquals(HubState.FORGOTTEN, world.hub.state.ended().getLast().refusal());
+    assertEquals(2, world.hub.state.ended().getLast().round());
+    assertNull(world.hub.state.ended().getLast().refusal());
     assertPublishes(world, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRoundThatALostHubHadOpenIsRefusedOnlyIfNoBankCanBeServingIt(boolean aBankIsOut) {
+    Simulation world = Simulation.calm(each -> each.banks.size() == 3);
+    world.hub.request();
+    world.time.runFor(500);
+    if (aBankIsOut) world.cutSince[0] = world.time.now();
+    world.hub.restore(HubState.EMPTY);
+    world.time.runFor(9_000);
+    assertEquals(
+        aBankIsOut ? HubState.FORGOTTEN : HubState.BROKEN_OFF,
+        world.hub.state.ended().getLast().refusal());
   }
 
   /** The backup and the loss each fall at any moment of a round, and banks may change leaders. */

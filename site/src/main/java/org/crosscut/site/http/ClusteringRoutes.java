@@ -28,7 +28,7 @@ public final class ClusteringRoutes {
         Api.ANALYSIS_OR_ADMIN,
         request -> {
           Stream<Manifest> kept =
-              servedClusterings.kept().reversed().stream().map(Clustering::manifest);
+              servedClusterings.kept(request).reversed().stream().map(Clustering::manifest);
           Api.json(request, Map.of("clusterings", kept.map(Kept::of).toList()));
         });
     api.get(

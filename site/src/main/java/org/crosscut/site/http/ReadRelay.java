@@ -7,8 +7,10 @@ import java.net.Proxy;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URL;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.crosscut.site.NodeConfig;
@@ -28,7 +30,11 @@ final class ReadRelay {
   private static final String RELAYED = "Crosscut-Relayed";
 
   private static final List<String> REPLY_HEADERS =
-      List.of("Content-Type", ServedClusterings.CLUSTERING_HEADER, ServedClusterings.STALE_HEADER);
+      List.of(
+          "Content-Type",
+          ServedClusterings.CLUSTERING_HEADER,
+          ServedClusterings.STALE_HEADER,
+          ServedClusterings.BEHIND_HEADER);
   private static final int CONNECT_MILLIS = 1000;
   private static final int SILENCE_MILLIS = 5000;
 
@@ -42,25 +48,49 @@ final class ReadRelay {
     sockets = voter.node().credentials().siteContext().getSocketFactory();
   }
 
-  /** Makes a peer's reply this request's, and says whether any peer gave one. */
+  /**
+   * Makes a peer's reply this request's, and says whether any peer gave one. One that may be behind
+   * is the last resort, and is not believed if it names an older clustering than this node has.
+   */
   boolean answer(Context request) {
     if (request.header(RELAYED) != null || !request.req().getMethod().equals("GET")) {
       return false;
     }
+    List<Member> behind = new ArrayList<>();
     for (Member peer : peers()) {
-      try {
-        HttpsURLConnection asked = ask(peer, request);
-        if (asked.getResponseCode() != 503) {
-          adopt(asked, request);
-          return true;
-        }
-        // Closing the body, unlike the connection, saves the next request a handshake.
-        asked.getErrorStream().close();
-      } catch (IOException | URISyntaxException e) {
-        LOG.debug("cannot relay a read to {}: {}", peer.name(), e.getClass().getSimpleName());
+      if (relay(peer, request, asked -> !(isBehind(asked) && behind.add(peer)))) return true;
+    }
+    long least = voter.newestServed().get();
+    return behind.stream()
+        .anyMatch(peer -> relay(peer, request, asked -> clusteringOf(asked, least) >= least));
+  }
+
+  private boolean relay(Member peer, Context request, Predicate<HttpsURLConnection> fit) {
+    try {
+      HttpsURLConnection asked = ask(peer, request);
+      if (asked.getResponseCode() != 503 && fit.test(asked)) {
+        voter.newestServed().raise(clusteringOf(asked, 0));
+        // This voter's own handler may have said so before it gave up.
+        request.res().setHeader(ServedClusterings.BEHIND_HEADER, null);
+        adopt(asked, request);
+        return true;
       }
+      // Closing the body, unlike the connection, saves the next request a handshake.
+      (asked.getResponseCode() < 400 ? asked.getInputStream() : asked.getErrorStream()).close();
+    } catch (IOException | URISyntaxException e) {
+      LOG.debug("cannot relay a read to {}: {}", peer.name(), e.getClass().getSimpleName());
     }
     return false;
+  }
+
+  private static boolean isBehind(HttpsURLConnection asked) {
+    return asked.getHeaderField(ServedClusterings.BEHIND_HEADER) != null;
+  }
+
+  /** A reply about a clustering that names none says that there is none yet. */
+  private static long clusteringOf(HttpsURLConnection asked, long otherwise) {
+    boolean ofLatest = asked.getURL().getPath().contains("/clusterings/latest");
+    return asked.getHeaderFieldLong(ServedClusterings.CLUSTERING_HEADER, ofLatest ? 0 : otherwise);
   }
 
   /** The leader comes first, since it is known to be alive and is never behind. */

@@ -15,6 +15,8 @@ public final class ServedClusterings {
   static final String CLUSTERING_HEADER = "Crosscut-Clustering";
   static final String STALE_HEADER = "Crosscut-Stale";
 
+  static final String BEHIND_HEADER = "Crosscut-Behind";
+
   /** A clustering, and whether it was stale when it was picked. */
   public record Picked(Clustering clustering, boolean stale) {
     public Manifest manifest() {
@@ -37,6 +39,7 @@ public final class ServedClusterings {
   /** The clustering that the path names. It is stale if it is not the newest, too. */
   public Picked pick(Context request) {
     String id = request.pathParam("id");
+    sayIfBehind(request, id.equals("latest") && !voter.ready());
     Picked picked =
         find(id)
             .or(() -> {
@@ -48,6 +51,11 @@ public final class ServedClusterings {
     request.header(CLUSTERING_HEADER, Long.toString(picked.id()));
     request.header(STALE_HEADER, Boolean.toString(picked.stale));
     return picked;
+  }
+
+  /** Marks a reply that another voter may know better, since this one is out of touch. */
+  public static void sayIfBehind(Context request, boolean behind) {
+    if (behind) request.header(BEHIND_HEADER, "true");
   }
 
   private Optional<Picked> find(String id) {
@@ -86,7 +94,8 @@ public final class ServedClusterings {
   }
 
   /** The clusterings that this voter can serve, oldest first. */
-  List<Clustering> kept() {
+  List<Clustering> kept(Context request) {
+    sayIfBehind(request, !voter.ready());
     return served().clusterings();
   }
 

@@ -56,6 +56,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final FileStore files;
   private final Gateway gateway;
   private final ServedState<S> servedState;
+  private final NewestServed newestServed;
   private final Tally tally;
   private final Porterage porterage;
   private final LastBulletin lastBulletin = new LastBulletin();
@@ -64,6 +65,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final Loop loop = new Loop("voter", TICK_MILLIS);
   private volatile @Nullable Leading<S, E, R> leading;
   private volatile Told lastSilence = new Told(Silence.NONE, 0);
+  private volatile Told recalled = lastSilence;
 
   private Voter(Node node, Role<S, E, R> role) throws IOException {
     this.node = node;
@@ -75,6 +77,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
         bytes -> folder.toFile().getUsableSpace() - bytes >= LogConfig.DEFAULT_FLOOR_BYTES / 8;
     files = node.own(new FileStore(folder, config.name(), voters, node.rpc(), FILE_GRACE, hasRoom));
     gateway = node.own(new Gateway(node.gatewayConfig(), node.credentials()));
+    newestServed = new NewestServed(node.path("served"));
     tally = new Tally(gateway.meter()::since);
     LogConfig logConfig = LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), voters);
     porterage = new Porterage(node, gateway, tally);
@@ -94,6 +97,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
         .handle(Bulletin.METHOD, (_, body) -> voter.follow(Json.read(body, Bulletin.Sent.class)));
     worker.serveBeside(new VoterDuties(voter));
     voter.servedState.start(node.troubles());
+    node.repeat("newest-served", Duration.ofMillis(TICK_MILLIS), voter::saveNewestServed);
     node.troubles().watch("bug", voter.loop::trouble);
     voter.loop.start(Thread.ofPlatform(), () -> voter.step(Node.monotonicMillis()));
     return voter;
@@ -171,6 +175,17 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
         .filter(_ -> log.leader().isEmpty());
   }
 
+  /** For how long nothing is known to have come from each site, by the last word of a leader. */
+  public Silence silence() {
+    Told told = lastSilence.silence.equals(Silence.NONE) ? recalled : lastSilence;
+    return told.silence.longerBy(Node.monotonicMillis() - told.atMillis);
+  }
+
+  /** Goes on from an earlier process's {@link #silence}, if no leader knows better. */
+  public void recallSilence(Silence silence) {
+    recalled = new Told(silence, Node.monotonicMillis());
+  }
+
   public long millisSinceLeader() {
     return Node.monotonicMillis() - lastSilence.atMillis;
   }
@@ -186,6 +201,15 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
    */
   public Optional<S> served() {
     return servedState.served();
+  }
+
+  public NewestServed newestServed() {
+    return newestServed;
+  }
+
+  private void saveNewestServed() {
+    served().ifPresent(state -> newestServed.set(state.latestAttempt().round()));
+    newestServed.save();
   }
 
   /** Whether reads here are marked stale. */
@@ -329,7 +353,11 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
       Tenure<S, E, R> tenure = new Tenure<>(this, term);
       Decider<S> decider = role.decider(tenure, files, nowMillis);
       Told told = lastSilence;
-      decider.inherit(told.silence.after(nowMillis - told.atMillis), nowMillis);
+      decider.inherit(
+          told.silence.equals(Silence.NONE)
+              ? silence()
+              : told.silence.after(nowMillis - told.atMillis),
+          nowMillis);
       leading = new Leading<>(tenure, decider);
     }
     return leading;

@@ -1,0 +1,46 @@
+# A round has one ending, told the same everywhere (K14, K13, O13, N6, N7, and a repeated request)
+
+**Found by** testers of saved data, of rounds, of the operator's tools and of the clients.
+
+## A refusal that a restart undid (K14)
+
+With full disks the hub's voters agreed on a refusal in memory and told it. Restarted, they published the round.
+
+Each voter now keeps a `Diary`, rewritten three times a second, with the banks' silence and the refusal that it supports. Its vote
+counts only if its next process would allow for it: the refusal is on the page, or the page has *lapsed*, which means that its silence
+and its age add up to an outage. A process that starts on a lapsed page is unsure of the open round and withholds its consent, until a
+majority that are sure reassure it. If there is no such majority, the round is refused.
+
+| Option | Verdict |
+|---|---|
+| Tell a refusal only once it is on disk | A hub with dead disks would say "running" for as long as they are dead |
+| Refuse the round after every restart of a majority | A restart of three seconds would cost a round |
+| **A page that lapses** | Chosen. A dead disk and a dead process look alike afterwards, so one of them must pay. |
+
+**Cost.** A round is refused if most of the hub's voters are down for 13 s. It used to go on. This reads the wall clock across a
+restart; a clock that has gone back counts as a lapse. **Test:** `JurorTest`.
+
+## A late refusal (K13)
+
+A restart forgot how long a bank had been silent. The same page now hands the outages to the next process. A refusal can still be
+late while the hub has no leader, or while a paused bank's kernel goes on delivering its upload: those bytes cannot be told from a
+slow bank's, whose round must go on. **Test:** `JurorTest.aQuickRestartCostsNoRoundAndForgetsNoOutage`.
+
+## Published, and then refused (O13)
+
+A lost hub called every round that it had forgotten refused. It now waits a moment for all banks. If one serves the round it is
+published, if none does it is refused, and if some bank is silent the hub answers 404 and says that it has no record.
+**Tests:** `RestoredDataTest`, `RestoredSitesTest`.
+
+## A voter that is behind (N6, N7)
+
+A voter that was parted from its leader answered from its old state, and both relays and commands took the first answer. Such a reply
+now has the header `Crosscut-Behind`. Commands and relays believe it only if no other voter does better, and a relay never passes on
+an older clustering than its node has served, which it saves within 0.1 s. A round that such a voter does not know is passed on, not
+denied. I first meant the parted voter to relay every read, but a site without a quorum would then wait seconds for dead peers.
+**Test:** `ReadsTest.aRestartedVoterPassesOnNoOlderClusteringThanItHasServed`.
+
+## A request that is sent twice
+
+`round` repeated its POST when a reply was lost, and so opened two rounds, or called its own round refused. The request now takes an
+`Idempotency-Key`, which the log keeps with the round. **Test:** `RestoredSitesTest`.
