@@ -28,6 +28,18 @@
       <artifactId>iban4j</artifactId>
       <version>3.2.13-RELEASE</version>
     </dependency>
+    <!-- Only its IBAN registry is used, which has the countries that iban4j lacks. -->
+    <dependency>
+      <groupId>commons-validator</groupId>
+      <artifactId>commons-validator</artifactId>
+      <version>1.11.0</version>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>org.crosscut</groupId>
       <artifactId>crosscut-testing</artifactId>

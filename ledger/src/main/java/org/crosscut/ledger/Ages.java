@@ -50,6 +50,18 @@ final class Ages {
     return mark == null ? 0 : mark.getValue();
   }
 
+  /** A total of proven time by which the position had been logged. */
+  long loggedBy(long position) {
+    long total = totalMillis();
+    for (Map.Entry<Long, Long> mark : marks.descendingMap().entrySet()) {
+      if (mark.getValue() < position) {
+        break;
+      }
+      total = mark.getKey();
+    }
+    return total;
+  }
+
   void write(ByteWriter out) {
     out.writeVarInt(marks.size());
     marks.forEach((total, position) -> out.writeVarLong(total).writeVarLong(position));

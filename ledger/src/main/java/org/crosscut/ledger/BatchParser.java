@@ -8,14 +8,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.Digests;
-import org.crosscut.ledger.rows.Ibans;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Misread.Doubt;
@@ -50,6 +51,8 @@ final class BatchParser {
   private final Decimal amount = new Decimal();
   private final int[] fieldOf = new int[COLUMNS.size()];
   private final Terms terms;
+  private final Ids.Spelling spelling;
+  private final Predicate<byte[]> storedBefore;
   private final Currencies currencies = new Currencies();
   private final Digests digests = new Digests();
   private final Name payer = new Name();
@@ -64,12 +67,30 @@ final class BatchParser {
     int from;
     int to;
 
+    void set(byte[] text, int start, int end) {
+      bytes = text;
+      from = start;
+      to = end;
+    }
+
+    /** False if either end is anything that may be padding, or begins a guard. */
+    boolean isBare() {
+      return from < to && bytes[from] > ' ' && bytes[from] != '=' && bytes[to - 1] > ' ';
+    }
+
     boolean is(Name other) {
       return Arrays.equals(bytes, from, to, other.bytes, other.from, other.to);
     }
   }
 
-  private BatchParser(Members members, byte[] csv, Terms terms) {
+  private BatchParser(
+      Members members,
+      byte[] csv,
+      Terms terms,
+      Ids.Spelling spelling,
+      Predicate<byte[]> storedBefore) {
+    this.spelling = spelling;
+    this.storedBefore = storedBefore;
     this.terms = terms;
     row = new CsvScanner(csv);
     this.members = members;
@@ -80,7 +101,30 @@ final class BatchParser {
   }
 
   static Batch parse(Members members, String key, byte[] csv, Terms terms) {
-    BatchParser parser = new BatchParser(members, csv, terms);
+    return parse(members, key, csv, terms, _ -> false);
+  }
+
+  /**
+   * @param storedBefore whether an earlier release stored an account, given as its bank and name
+   */
+  static Batch parse(
+      Members members, String key, byte[] csv, Terms terms, Predicate<byte[]> storedBefore) {
+    return parse(new BatchParser(members, csv, terms, Ids.CANONICAL, storedBefore), key, csv);
+  }
+
+  /** With the ids that release 0.3 would have digested. */
+  static Batch parseAsRelease03(Members members, byte[] csv) {
+    Terms literal = new Terms("", true, null);
+    return parse(new BatchParser(members, csv, literal, Ids.AS_RELEASE_03, _ -> false), "", csv);
+  }
+
+  /** Only a batch's digests, by which it is known again whatever its text is. */
+  static Batch unread(String key, byte[] csv, Terms terms) {
+    byte[] origin = new Origin("", 0, terms.part(), Map.of()).encode();
+    return new Batch(keyDigest(key), bodyDigest(csv), List.of(), new byte[0], origin);
+  }
+
+  private static Batch parse(BatchParser parser, String key, byte[] csv) {
     try {
       parser.readAll();
     } catch (Misread misread) {
@@ -88,7 +132,7 @@ final class BatchParser {
     }
     return new Batch(
         keyDigest(key),
-        new ByteReader(sha256(csv)).readLong(),
+        bodyDigest(csv),
         parser.totals(),
         parser.rows.toArray(),
         parser.origin().encode());
@@ -194,8 +238,8 @@ final class BatchParser {
     if (!owned && payeeBank != members.self()) {
       throw row.bad("neither end of the transfer is at " + members.names().get(members.self()));
     }
-    readAccount(FROM_ACCOUNT, payer);
-    readAccount(TO_ACCOUNT, payee);
+    readAccount(FROM_ACCOUNT, payerBank, payer);
+    readAccount(TO_ACCOUNT, payeeBank, payee);
     readAmount();
     if (currencyField != Currencies.NO_COLUMN && currencyField < row.fields()) {
       currencies.see(row.text(currencyField), row.line());
@@ -231,21 +275,43 @@ final class BatchParser {
             .formatted(COLUMNS.get(column), row.quote(field), members.names()));
   }
 
-  private void readAccount(int column, Name into) {
+  private void readAccount(int column, int bank, Name into) {
     int field = fieldOf[column];
-    String problem = accountProblem(row.length(field));
+    into.set(row.bytes(), row.start(field), row.end(field));
+    if (!into.isBare()) {
+      undress(column, bank, into);
+    }
+    String problem = accountProblem(into.to - into.from);
     if (problem != null) {
       throw row.bad(COLUMNS.get(column) + " " + problem);
     }
-    Doubt doubt =
-        terms.literalIds() ? null : Ids.doubt(row.bytes(), row.start(field), row.end(field));
+    Doubt doubt = terms.literalIds() ? null : Ids.doubt(into.bytes, into.from, into.to);
     if (doubt != null) {
       throw Ids.misread(doubt, row.text(field), row.line());
     }
-    byte[] iban = Ibans.respelled(row.bytes(), row.start(field), row.end(field));
-    into.bytes = iban == null ? row.bytes() : iban;
-    into.from = iban == null ? row.start(field) : 0;
-    into.to = iban == null ? row.end(field) : iban.length;
+    byte[] respelled = spelling.respelled(into.bytes, into.from, into.to);
+    if (respelled != null) {
+      into.set(respelled, 0, respelled.length);
+    }
+  }
+
+  /** Takes off what the reader of files takes off. Earlier releases left it on in a batch. */
+  private void undress(int column, int bank, Name name) {
+    int field = fieldOf[column];
+    String written = row.text(field);
+    String id =
+        terms.literalIds()
+            ? written
+            : Ids.unguarded(row.isQuoted(field) ? written : Ids.unpadded(written));
+    if (!Ids.canonical(id).equals(Ids.canonical(written))
+        && storedBefore.test(Packed.join(new byte[] {(byte) bank}, written.getBytes(UTF_8)))) {
+      throw row.bad(
+          ("%s %s would be read as %s, but an earlier release saved it as it is written. To go on"
+                  + " with that account, send the header Literal-Ids: true")
+              .formatted(COLUMNS.get(column), Misread.show(written), Misread.show(id)));
+    }
+    byte[] bytes = id.getBytes(UTF_8);
+    name.set(bytes, 0, id.isBlank() ? 0 : bytes.length);
   }
 
   static @Nullable String accountProblem(int lengthBytes) {
@@ -299,6 +365,10 @@ final class BatchParser {
 
   static byte[] keyDigest(String key) {
     return Arrays.copyOf(sha256(key.getBytes(UTF_8)), Batch.KEY_DIGEST_BYTES);
+  }
+
+  private static long bodyDigest(byte[] csv) {
+    return new ByteReader(sha256(csv)).readLong();
   }
 
   private static byte[] sha256(byte[] bytes) {

@@ -174,6 +174,10 @@ final class CsvScanner implements Row {
     return true;
   }
 
+  boolean isQuoted(int field) {
+    return start(field) > 0 && bytes[start(field) - 1] == '"';
+  }
+
   /** The array in which the row's fields lie. */
   byte[] bytes() {
     return bytes;

@@ -2,6 +2,7 @@ package org.crosscut.ledger;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.store.Decimal;
@@ -36,7 +37,7 @@ final class Cut implements Snapshot {
     this.pairs = pairs;
   }
 
-  static Cut read(ByteReader in, Spellings names, PairStore pairs) {
+  static Cut read(ByteReader in, LongFunction<Spellings> namesAt, PairStore pairs) {
     Header header =
         new Header(
             in.readVarLong(),
@@ -45,7 +46,7 @@ final class Cut implements Snapshot {
             in.readVarLong(),
             Decimal.readValue(in),
             PeerTotals.read(in));
-    return new Cut(header, new Accounts(names, in.readVarInt()), pairs);
+    return new Cut(header, new Accounts(namesAt.apply(header.position()), in.readVarInt()), pairs);
   }
 
   void write(ByteWriter out) {

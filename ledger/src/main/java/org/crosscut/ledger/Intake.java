@@ -7,9 +7,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.crosscut.base.Unavailable;
+import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.store.Decimal;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Intake {
   public static final int MAX_BATCH_BYTES = 4_000_000;
   public static final int MAX_LINE_CHARS = 65_536;
-  public static final int MAX_ACCOUNT_BYTES = 128;
+  public static final int MAX_ACCOUNT_BYTES = Ids.MAX_BYTES;
   public static final int MAX_KEY_CHARS = 255;
 
   /** Batches in progress may hold this much CSV; more are turned away before they are parsed. */
@@ -32,7 +35,12 @@ public final class Intake {
   private final Members members;
   private final GroupCommit log;
   private final Semaphore room = new Semaphore(ROOM_BYTES);
-  private volatile Function<Batch, @Nullable Verdict> withoutLog = _ -> null;
+  private volatile Function<Batch, @Nullable Verdict> saved = _ -> null;
+  private volatile BooleanSupplier full = () -> false;
+  private volatile Predicate<byte[]> storedBefore = _ -> false;
+  private volatile BooleanSupplier lacksCurrency = () -> false;
+  private volatile Runnable catchUp = () -> {};
+  private volatile Consumer<String> agree = _ -> {};
 
   /** {@code append} commits an entry and yields what {@link Ledger#apply} returned for it. */
   public Intake(List<String> banks, int bank, Function<byte[], CompletableFuture<byte[]>> append) {
@@ -51,10 +59,26 @@ public final class Intake {
 
   /**
    * While the log is too {@code full} for data, a key that has saved a batch still gets its
-   * receipt.
+   * receipt. So does one whose batch an earlier release saved and this one would refuse.
    */
   public void replayFrom(Ledger ledger, BooleanSupplier full) {
-    withoutLog = batch -> full.getAsBoolean() ? ledger.find(batch) : null;
+    this.full = full;
+    saved = ledger::find;
+    storedBefore = ledger::storedBefore;
+    lacksCurrency = () -> ledger.provenance().currency().isEmpty();
+  }
+
+  /** Has a refusal wait until the ledger knows the keys that were saved before this node began. */
+  public void beforeRefusing(Runnable catchUp) {
+    this.catchUp = catchUp;
+  }
+
+  /**
+   * Has each new batch that names a currency wait for {@code agree}, which returns once the ledger
+   * has the cluster's, whichever that is, or throws {@link Unavailable}.
+   */
+  public void agreeOnCurrency(Consumer<String> agree) {
+    this.agree = agree;
   }
 
   /** Why an account id would be refused, as the end of a sentence about it; empty if it is fine. */
@@ -111,8 +135,23 @@ public final class Intake {
       throw new Unavailable("too many batches are in progress; send this one again shortly");
     }
     try {
-      Batch batch = BatchParser.parse(members, key, csv, terms).withMarks(marks);
-      Verdict known = withoutLog.apply(batch);
+      Batch batch;
+      try {
+        batch = BatchParser.parse(members, key, csv, terms, storedBefore).withMarks(marks);
+      } catch (BadBatch bad) {
+        catchUp.run();
+        Batch unread = BatchParser.unread(key, csv, terms);
+        Verdict earlier = saved.apply(unread);
+        if (earlier == null || earlier.bodyDigest() != unread.bodyDigest()) {
+          throw bad;
+        }
+        return earlier.receipt();
+      }
+      Verdict known = full.getAsBoolean() ? saved.apply(batch) : null;
+      String currency = Origin.of(batch).currency();
+      if (!currency.isEmpty() && lacksCurrency.getAsBoolean() && saved.apply(batch) == null) {
+        agree.accept(currency);
+      }
       Verdict verdict = known != null ? known : log.commit(batch.encode());
       if (verdict.objection().equals(LoadsChanged.WHY)) {
         throw new LoadsChanged();

@@ -56,6 +56,11 @@ public final class Ledger implements AutoCloseable {
     return stamper.now();
   }
 
+  /** The same for a cut, given when its round was asked for. Ask after {@link #stamp}. */
+  public Clocks clocks(long hubDateMillis) {
+    return new Clocks(hubDateMillis, stamper.jumpMillis());
+  }
+
   /** Applies an entry that an {@link Intake} appended, and returns the reply that it awaits. */
   public synchronized byte[] apply(long position, byte[] entry) {
     Entry decoded = Entry.decode(entry);
@@ -81,6 +86,19 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
+  /** Whether an earlier release stored this record of an account. */
+  boolean storedBefore(byte[] record) {
+    return state.storedBefore(record);
+  }
+
+  /**
+   * The spellings under which earlier releases stored one of this bank's accounts, and so may have
+   * published it.
+   */
+  public List<String> spellingsOf(String account) {
+    return state.spellingsOf(account);
+  }
+
   /** What a sender should know, and which of its keys are used. */
   public synchronized Holdings holdings(List<String> keys) {
     try {
@@ -91,13 +109,14 @@ public final class Ledger implements AutoCloseable {
   }
 
   /**
-   * Where a batch's transfers were seen before. It saves nothing, and does not hold up the log.
+   * Where earlier releases saw a batch's transfers, whose ids must be as they were written. It
+   * saves nothing, and does not hold up the log.
    *
    * @param until loads with batches after this position are left out
    * @throws BadBatch if a row is wrong
    */
   public Sightings search(byte[] csv, long until) {
-    Batch batch = BatchParser.parse(members, "", csv, new Terms("", true, null));
+    Batch batch = BatchParser.parseAsRelease03(members, csv);
     return offTheLog(searched -> searched.search(batch, until));
   }
 
@@ -146,13 +165,20 @@ public final class Ledger implements AutoCloseable {
    *
    * @param windowDays the age at which published transfers leave the graph and the disk; 0 for
    *     never
+   * @param clocks null if a release before 0.4 logged the cut
    */
-  public synchronized void cut(long round, long position, Stamp stamp, int windowDays) {
+  public synchronized void cut(
+      long round, long position, Stamp stamp, int windowDays, @Nullable Clocks clocks) {
     if (windowDays < 0) {
       throw new IllegalArgumentException("windowDays must be >= 0, got " + windowDays);
     }
     age(position, stamp);
-    state.cut(round, position, stamp, windowDays);
+    try {
+      state.cut(round, position, stamp, windowDays, clocks);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    stamper.cut();
   }
 
   /** The round's snapshot; {@link Aborted} if it is not cut yet or has been released. */
@@ -182,7 +208,9 @@ public final class Ledger implements AutoCloseable {
 
   /** The transfers up to this round's cut may now expire. Valid before or after its release. */
   public synchronized void published(long round) {
-    state.published(round);
+    if (state.published(round)) {
+      stamper.checked();
+    }
   }
 
   /** The totals as of the last applied batch: one for each bank, in order. */

@@ -1,5 +1,7 @@
 package org.crosscut.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +18,8 @@ import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
+import org.crosscut.base.codec.Packed;
+import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.store.Dictionary;
 import org.crosscut.ledger.store.HeapWatch;
 import org.crosscut.ledger.store.LongLog;
@@ -30,17 +34,21 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Manifest = Envelope(members:string totals:List Window accounts:Dictionary KeyTable Store
- *                     count:varint Cut{count} Ages spelledAsSent:varint Watermark LongLog RowTable)
+ *                     Upgrade count:varint Cut{count} Ages spelledAsSent:varint
+ *                     Watermark LongLog RowTable)
+ * Upgrade  = upgradedAt:varint formerAccounts:varint respelled:varint
  * </pre>
  *
  * <p>Version 1 ends before {@code Ages}, and version 2 before {@code Watermark}. Version 3 has a
  * second store in place of the {@link LoadedRows}, which is dropped. Version 4 ends before {@code
- * RowTable}.
+ * RowTable}. No version before 5 has {@code Upgrade}.
  */
 final class LedgerState implements AutoCloseable {
   private static final String MANIFEST_FILE = "ledger.manifest";
   private static final String FORMAT = "crosscut.ledger";
   private static final int VERSION = 5;
+
+  private static final long NOT_YET = Long.MAX_VALUE;
 
   /** A key takes several times the heap of a row. */
   private static final int ROWS_A_KEY = 8;
@@ -51,7 +59,11 @@ final class LedgerState implements AutoCloseable {
   private final Ages ages = new Ages();
   private final Window window = new Window(ages);
   private final Provenance provenance = new Provenance();
-  private final Spellings spellings = new Spellings(accounts);
+
+  /** As entries of release 0.3 see the accounts of earlier ones. */
+  private final Spellings formerSpellings = new Spellings(accounts, Ids.AS_RELEASE_03);
+
+  private final Spellings spellings = new Spellings(accounts, Ids.CANONICAL);
   private final KeyTable keys;
   private final PairStore pairs;
   private final LongLog loadedRows;
@@ -60,6 +72,13 @@ final class LedgerState implements AutoCloseable {
   private final Map<Long, Cut> cuts = new ConcurrentSkipListMap<>();
   private volatile List<PeerTotals> totals;
   private volatile long heapBytes;
+
+  /** The position of this release's first entry, or {@link #NOT_YET}. */
+  private long upgradedAt = NOT_YET;
+
+  /** How many accounts earlier releases stored. */
+  private volatile int formerAccounts;
+
   private volatile Watermark watermark = Watermark.ofRowsAlone(0);
 
   LedgerState(Members members, Scratch scratch, int memtableRows) {
@@ -85,6 +104,9 @@ final class LedgerState implements AutoCloseable {
 
   /** Saves the batch unless its key or its rows are known, or there is an objection. */
   Verdict apply(long position, Stamp stamp, Batch batch) throws IOException {
+    if (batch.version() > 2) {
+      upgrade(position);
+    }
     Origin origin = Origin.of(batch);
     Load.Part part = origin.part();
     Marks marks = batch.marks().length == 0 ? null : Marks.decode(batch.marks());
@@ -127,6 +149,43 @@ final class LedgerState implements AutoCloseable {
     return verdict;
   }
 
+  /**
+   * Joins the accounts that earlier releases stored in several spellings, and drops what they took
+   * for a currency and is none. The first entry of this release does so, at every voter alike.
+   */
+  private void upgrade(long position) throws IOException {
+    if (upgradedAt == NOT_YET) {
+      upgradedAt = position;
+      provenance.upgradeCurrency();
+      if (!spellings.twins().isEmpty()) {
+        pairs.rekey(Shards.joining(spellings.twins()));
+      }
+      if (spellings.isEmpty()) {
+        // This spares later starts the search.
+        spellings.cover(0);
+      }
+    }
+  }
+
+  private void coverFormerAccounts() {
+    formerAccounts = accounts.size();
+    spellings.cover(formerAccounts);
+  }
+
+  private Spellings spellingsAt(long position) {
+    return position < upgradedAt ? formerSpellings : spellings;
+  }
+
+  boolean storedBefore(byte[] record) {
+    return accounts.find(record, formerAccounts) >= 0;
+  }
+
+  List<String> spellingsOf(String account) {
+    byte[] record =
+        Packed.join(new byte[] {(byte) members.self()}, Ids.canonical(account).getBytes(UTF_8));
+    return spellings.storedNames(record).stream().map(name -> new String(name, UTF_8)).toList();
+  }
+
   /** What is saved under the batch's key. */
   @Nullable Verdict find(Batch batch, Origin origin) throws IOException {
     return keys.find(batch.keyDigest(), origin.part() != null);
@@ -147,7 +206,8 @@ final class LedgerState implements AutoCloseable {
   Supplier<Sightings> search(Batch batch, long until) {
     List<Load> loads =
         provenance.loads().stream().filter(load -> load.position() <= until).toList();
-    Accounts old = new Accounts(spellings, keys.hasDatedTransfers() ? spellings.covered() : 0);
+    Accounts old =
+        new Accounts(spellings, keys.hasDatedTransfers() ? formerSpellings.covered() : 0);
     Consumer<LongConsumer> loaded = loadedRows.reading(until);
     pairs.compact();
     return () -> {
@@ -169,13 +229,18 @@ final class LedgerState implements AutoCloseable {
   }
 
   private Verdict save(long position, Stamp stamp, Batch batch) throws IOException {
-    if (window.add(position, stamp.dateMillis(), batch.ownedRows(), batch.ownedAmount())) {
+    boolean asBefore = batch.version() <= 2;
+    if (window.add(
+        position, stamp.dateMillis(), batch.ownedRows(), batch.ownedAmount(), asBefore)) {
       pairs.startEpoch(position);
     }
     boolean asSent = batch.origin().length == 0;
-    loader.load(asSent ? batch.rows() : spellings.asStored(batch.rows()));
+    loader.load(asSent ? batch.rows() : spellingsAt(position).asStored(batch.rows()));
     if (asSent) {
-      spellings.cover(accounts.size());
+      formerSpellings.cover(accounts.size());
+    }
+    if (asBefore) {
+      coverFormerAccounts();
     }
     List<PeerTotals> sums = new ArrayList<>(totals);
     batch.totals().forEach(more -> sums.set(more.bank(), sums.get(more.bank()).plus(more)));
@@ -188,18 +253,22 @@ final class LedgerState implements AutoCloseable {
     return verdict;
   }
 
-  void cut(long round, long position, Stamp stamp, int windowDays) {
+  void cut(long round, long position, Stamp stamp, int windowDays, @Nullable Clocks clocks)
+      throws IOException {
     if (cuts.containsKey(round)) {
       return;
     }
-    Window.View view = window.cut(round, position, stamp, windowDays);
+    if (clocks != null) {
+      upgrade(position);
+    }
+    Window.View view = window.cut(round, position, stamp, windowDays, clocks);
     pairs.keepEpochs(window.epochIds());
     loadedRows.forgetBefore(window.erasedBefore());
     markedRows.forgetUpTo(provenance.forgetBefore(window.erasedBefore()));
     pairs.pin(round, view.start());
     Cut.Header header =
         new Cut.Header(round, position, view.start(), view.transfers(), view.amount(), totals);
-    cuts.put(round, new Cut(header, new Accounts(spellings, accounts.size()), pairs));
+    cuts.put(round, new Cut(header, new Accounts(spellingsAt(position), accounts.size()), pairs));
   }
 
   @Nullable Snapshot snapshot(long round) {
@@ -220,8 +289,9 @@ final class LedgerState implements AutoCloseable {
     }
   }
 
-  void published(long round) {
-    window.published(round);
+  /** Says whether the cut had a checked date. */
+  boolean published(long round) {
+    return window.published(round);
   }
 
   int accounts() {
@@ -251,10 +321,11 @@ final class LedgerState implements AutoCloseable {
     accounts.checkpoint(scratch, folder, manifest);
     keys.checkpoint(folder, manifest);
     pairs.checkpoint(folder, manifest);
+    manifest.writeVarLong(upgradedAt).writeVarInt(formerAccounts).writeVarInt(spellings.covered());
     manifest.writeVarInt(cuts.size());
     cuts.values().forEach(cut -> cut.write(manifest));
     ages.write(manifest);
-    manifest.writeVarInt(spellings.covered());
+    manifest.writeVarInt(formerSpellings.covered());
     loadedRows.checkpoint(folder, watermark.write(manifest));
     markedRows.checkpoint(folder, manifest);
     provenance.checkpoint(folder);
@@ -276,15 +347,22 @@ final class LedgerState implements AutoCloseable {
     accounts.restore(scratch, folder, manifest, watch);
     keys.restore(folder, manifest, version);
     pairs.restore(folder, manifest);
+    if (version > 4) {
+      upgradedAt = manifest.readVarLong();
+      formerAccounts = manifest.readVarInt();
+      spellings.cover(manifest.readVarInt());
+    } else {
+      coverFormerAccounts();
+    }
     for (int left = manifest.readVarInt(); left > 0; left--) {
-      Cut cut = Cut.read(manifest, spellings, pairs);
+      Cut cut = Cut.read(manifest, this::spellingsAt, pairs);
       cuts.put(cut.round(), cut);
     }
     if (version > 1) {
       ages.read(manifest);
       provenance.restore(folder);
     }
-    spellings.cover(version == 1 ? accounts.size() : manifest.readVarInt());
+    formerSpellings.cover(version == 1 ? accounts.size() : manifest.readVarInt());
     if (version > 2) {
       watermark = Watermark.read(manifest);
     } else {
@@ -316,6 +394,10 @@ final class LedgerState implements AutoCloseable {
 
   private void measureHeap() {
     heapBytes =
-        accounts.heapBytes() + keys.heapBytes() + provenance.heapBytes() + spellings.heapBytes();
+        accounts.heapBytes()
+            + keys.heapBytes()
+            + provenance.heapBytes()
+            + spellings.heapBytes()
+            + formerSpellings.heapBytes();
   }
 }

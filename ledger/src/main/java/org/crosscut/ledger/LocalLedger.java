@@ -49,7 +49,7 @@ public final class LocalLedger implements AutoCloseable {
   public Snapshot cut() {
     sendRows();
     position++;
-    ledger.cut(position, position, Stamp.at(0), 0);
+    ledger.cut(position, position, Stamp.at(0), 0, new Clocks(0, 0));
     return ledger.snapshot(position);
   }
 

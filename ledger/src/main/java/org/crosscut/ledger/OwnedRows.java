@@ -5,6 +5,7 @@ import java.util.Arrays;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.ledger.rows.Digests;
+import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.store.Decimal;
 
 /** A cursor over those of a {@link Batch}'s rows that the bank owns. */
@@ -59,6 +60,8 @@ final class OwnedRows {
   }
 
   private int find(Accounts accounts, int start, int end) {
-    return accounts.find(rows[start + 1], Arrays.copyOfRange(rows, start + 2, end));
+    byte[] name = Ids.CANONICAL.respelled(rows, start + 2, end);
+    return accounts.find(
+        rows[start + 1], name == null ? Arrays.copyOfRange(rows, start + 2, end) : name);
   }
 }

@@ -17,6 +17,7 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.ledger.Load.Rows;
+import org.crosscut.ledger.rows.Currencies;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,13 @@ public final class Provenance {
 
   /** The first currency that any batch named, or "". */
   public synchronized String currency() {
-    return currency;
+    String name = Currencies.canonical(currency);
+    return Currencies.isKnown(name) ? name : "";
+  }
+
+  /** Release 0.3 kept any text, and its entries must replay against that. */
+  synchronized void upgradeCurrency() {
+    currency = currency();
   }
 
   public synchronized List<Load> loads() {

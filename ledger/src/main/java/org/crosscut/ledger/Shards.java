@@ -1,5 +1,6 @@
 package org.crosscut.ledger;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.crosscut.base.codec.Segments;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.ledger.store.Decimal;
 import org.crosscut.ledger.store.PairStore;
+import org.crosscut.ledger.store.Rekeying;
 import org.crosscut.ledger.store.Run;
 import org.crosscut.ledger.store.RunIndex;
 import org.crosscut.ledger.store.Sums;
@@ -151,6 +153,25 @@ public final class Shards {
       parts.add(run);
     }
     return Envelope.seal(FORMAT, VERSION, parts.toArray(byte[][]::new));
+  }
+
+  /** Moves each account's sums to the one that it maps to. What it paid that one adds no weight. */
+  static Rekeying.Rule joining(Int2IntMap twins) {
+    return place -> {
+      int major = Run.major(place.key());
+      int minor = Run.minor(place.key());
+      if (place.partition() >= COUNT) {
+        int payee = minor * COUNT + place.partition() - COUNT;
+        payee = twins.getOrDefault(payee, payee);
+        return new Rekeying.Place(COUNT + payee % COUNT, Run.key(major, payee / COUNT));
+      }
+      int payer = major * COUNT + place.partition();
+      payer = twins.getOrDefault(payer, payer);
+      int payee = twins.getOrDefault(minor, minor);
+      return payer == payee
+          ? null
+          : new Rekeying.Place(payer % COUNT, Run.key(payer / COUNT, payee));
+    };
   }
 
   static void addOwned(PairStore pairs, int payer, int payee, Decimal amount) {

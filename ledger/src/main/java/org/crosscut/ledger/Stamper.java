@@ -21,11 +21,18 @@ final class Stamper {
   private Applied proven;
   private Applied newest;
 
+  /** The date less the monotonic time, which changes only when the date is set. */
+  private long offsetAtCut;
+
+  private long offsetAtCheckedCut;
+
   Stamper(InstantSource date, LongSupplier monotonicMillis) {
     this.date = date;
     this.monotonicMillis = monotonicMillis;
     proven = new Applied(0, monotonicMillis.getAsLong());
     newest = proven;
+    offsetAtCut = offset();
+    offsetAtCheckedCut = offsetAtCut;
   }
 
   /** {@code provenUpTo} is what {@link Ages} says after the entry or checkpoint. */
@@ -34,6 +41,23 @@ final class Stamper {
     if (provenUpTo != proven.position) {
       proven = new Applied(provenUpTo, newest.atMillis);
     }
+  }
+
+  synchronized void cut() {
+    offsetAtCut = offset();
+  }
+
+  /** The last cut has been published, and the jumps before it are in its {@link Dates.Reading}. */
+  synchronized void checked() {
+    offsetAtCheckedCut = offsetAtCut;
+  }
+
+  synchronized long jumpMillis() {
+    return offset() - offsetAtCheckedCut;
+  }
+
+  private long offset() {
+    return date.millis() - monotonicMillis.getAsLong();
   }
 
   synchronized Stamp now() {

@@ -42,7 +42,7 @@ class IntakeTest {
         assertEquals(client > 15, receipts.get(client).get().replayed());
       }
       assertEquals(GroupCommit.MAX_ENTRIES_IN_FLIGHT + 1, position.get());
-      ledger.cut(1, position.incrementAndGet(), Stamp.at(0), 0);
+      ledger.cut(1, position.incrementAndGet(), Stamp.at(0), 0, new Clocks(0, 0));
       assertEquals(Map.of("x>a:y", 16f), Replica.edges(ledger.snapshot(1), Weighting.AMOUNT));
     }
   }

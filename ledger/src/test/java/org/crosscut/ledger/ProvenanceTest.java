@@ -265,13 +265,15 @@ class ProvenanceTest {
 
   /** Voters checkpoint at different places, so a replay must number accounts as it first did. */
   @Test
-  void spellingsThatWereStoredApartReplayApart() {
+  void spellingsThatWereStoredApartReplayApartAndAreThenJoined() {
     applyAsFirstVersion("x", SPACED);
     applyAsFirstVersion("x", IBAN);
-    bank.add("a,x,b," + SPACED + ",2");
+    applyAsSecondVersion("key", Terms.NONE, "a,x,b," + SPACED + ",2");
+    bank.ledger.cut(1, ++bank.position, bank.ledger.stamp(), 0, null);
+    assertEquals(Map.of("x>b:" + IBAN, 4f), Replica.edges(bank.cut(2, 0), Weighting.AMOUNT));
     assertEquals(
         Map.of("x>b:" + SPACED, 1f, "x>b:" + IBAN, 3f),
-        Replica.edges(bank.cut(1, 0), Weighting.AMOUNT));
+        Replica.edges(bank.ledger.snapshot(1), Weighting.AMOUNT));
   }
 
   /** A payment of 1 from this bank to "b", logged with its ids as they were sent. */

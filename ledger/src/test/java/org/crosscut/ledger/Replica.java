@@ -31,6 +31,12 @@ final class Replica implements AutoCloseable {
   /** How far the date is ahead of the true time. */
   long wrongByMillis;
 
+  /** The same, at the hub. */
+  long hubWrongByMillis;
+
+  /** The time in which no voter ran, which the monotonic clock has missed. */
+  private long downMillis;
+
   private final int memtableRows;
 
   Replica(Path folder, int memtableRows) {
@@ -49,7 +55,7 @@ final class Replica implements AutoCloseable {
   }
 
   Snapshot cut(long round, int windowDays) {
-    ledger.cut(round, ++position, stamp(), windowDays);
+    ledger.cut(round, ++position, stamp(), windowDays, ledger.clocks(nowMillis + hubWrongByMillis));
     return ledger.snapshot(round);
   }
 
@@ -61,8 +67,14 @@ final class Replica implements AutoCloseable {
 
   /** A new process on the same disk. The checkpoint is then deleted, as the log would in time. */
   void restart() throws IOException {
+    restartAfter(0);
+  }
+
+  void restartAfter(long millis) throws IOException {
     Path checkpoint = checkpoint();
     ledger.close();
+    nowMillis += millis;
+    downMillis += millis;
     ledger = newLedger();
     ledger.restore(checkpoint);
     Disk.deleteTree(checkpoint);
@@ -113,7 +125,8 @@ final class Replica implements AutoCloseable {
 
   private Ledger newLedger() {
     Stamper stamper =
-        new Stamper(() -> Instant.ofEpochMilli(nowMillis + wrongByMillis), () -> nowMillis);
+        new Stamper(
+            () -> Instant.ofEpochMilli(nowMillis + wrongByMillis), () -> nowMillis - downMillis);
     return new Ledger(folder, BANKS, 0, memtableRows, stamper);
   }
 

@@ -8,11 +8,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.crosscut.base.Weighting;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,18 +29,135 @@ class WrongClockTest {
   @TempDir Path folder;
   private long round;
 
-  @Test
-  void roundsAYearAheadEraseNothing() throws IOException {
+  @ParameterizedTest
+  @ValueSource(longs = {0, YEAR})
+  void roundsAYearAheadLeaveNothingOut(long hubWrongByMillis) throws IOException {
     try (Replica bank = new Replica(folder, 100)) {
       bank.add("a,x,a,y,5");
       publish(bank);
       bank.wrongByMillis = YEAR;
-      assertEquals(Set.of(), publish(bank));
-      assertEquals(Set.of(), publish(bank));
+      bank.hubWrongByMillis = hubWrongByMillis;
+      assertEquals(Set.of("x>a:y"), publish(bank));
+      assertEquals(Set.of("x>a:y"), publish(bank));
 
       bank.compactedBytes();
       bank.restart();
       bank.wrongByMillis = 0;
+      bank.hubWrongByMillis = 0;
+      assertEquals(Set.of("x>a:y"), publish(bank));
+    }
+  }
+
+  /**
+   * Either site's clock is set to anything at any time, also while the bank is down, and both may
+   * jump alike while it runs. The test alone knows the true ages.
+   */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void noClockMakesATransferLeaveEarly(int seed) throws IOException {
+    Random random = new Random(seed);
+    int days = 3;
+    Map<String, long[]> born = new HashMap<>();
+    long ranMillis = 0;
+    try (Replica bank = new Replica(folder, 100)) {
+      for (int step = 0; step < 150; step++) {
+        long error =
+            random.nextBoolean()
+                ? 0
+                : random.nextLong(1, 50) * DAY * (random.nextBoolean() ? 1 : -1);
+        switch (random.nextInt(8)) {
+          case 0 -> bank.wrongByMillis = error == bank.hubWrongByMillis ? 0 : error;
+          case 1 -> bank.hubWrongByMillis = error == bank.wrongByMillis ? 0 : error;
+          case 2 -> bank.restartAfter(random.nextLong(2 * DAY));
+          case 3, 4 -> {
+            bank.add("a,p" + step + ",a,q,1");
+            born.put("p" + step + ">a:q", new long[] {bank.nowMillis, ranMillis, round});
+          }
+          default -> {
+            boolean right = bank.wrongByMillis == 0 && bank.hubWrongByMillis == 0;
+            long both = right && random.nextInt(3) == 0 ? YEAR : 0;
+            bank.wrongByMillis += both;
+            bank.hubWrongByMillis += both;
+            Set<String> seen = publish(bank, days);
+            bank.wrongByMillis -= both;
+            bank.hubWrongByMillis -= both;
+            for (Map.Entry<String, long[]> row : born.entrySet()) {
+              long[] at = row.getValue();
+              boolean kept = seen.contains(row.getKey());
+              assertTrue(kept || bank.nowMillis - at[0] > days * DAY, row.getKey() + " left early");
+              boolean overdue = ranMillis - at[1] > (days + 2) * DAY && at[2] < round - 2;
+              assertFalse(kept && overdue, row.getKey() + " stays");
+            }
+          }
+        }
+        long passed = random.nextLong(DAY / 4);
+        bank.nowMillis += passed;
+        ranMillis += passed;
+        bank.add("b,x,a,q,1");
+      }
+    }
+  }
+
+  @Test
+  void theTimeThatABankWasDownCountsOnlyIfTheHubAgrees() throws IOException {
+    try (Replica bank = new Replica(folder, 100)) {
+      bank.add("a,x,a,y,5");
+      publish(bank);
+      bank.wrongByMillis = YEAR;
+      bank.restart();
+      assertEquals(Set.of("x>a:y"), publish(bank));
+      bank.wrongByMillis = 0;
+      bank.restartAfter((WINDOW_DAYS + 1) * DAY);
+      assertEquals(Set.of(), publish(bank));
+    }
+  }
+
+  @Test
+  void aClockThatIsBehindBeforeOrInACutMakesNothingLookOld() {
+    try (Replica bank = new Replica(folder, 100)) {
+      for (Set<String> all : List.of(Set.of("x>a:y"), Set.of("x>a:y", "p>a:q"))) {
+        bank.wrongByMillis = -YEAR;
+        if (all.size() > 1) {
+          publish(bank);
+        }
+        bank.add(all.size() > 1 ? "a,p,a,q,5" : "a,x,a,y,5");
+        bank.wrongByMillis = 0;
+        publish(bank);
+        assertEquals(all, publish(bank));
+        bank.nowMillis += 2 * DAY;
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMirrorKeepsNoTransferLonger(boolean mirrored) {
+    long hour = DAY / 24;
+    try (Replica bank = new Replica(folder, 100)) {
+      bank.add("a,x,a,y,5");
+      bank.nowMillis += hour;
+      publish(bank);
+      bank.nowMillis += 8 * hour;
+      if (mirrored) {
+        bank.add("b,p,a,y,5");
+      }
+      bank.nowMillis += WINDOW_DAYS * DAY - 9 * hour;
+      assertEquals(Set.of("x>a:y"), publish(bank));
+      bank.nowMillis += 1;
+      assertEquals(Set.of(), publish(bank));
+    }
+  }
+
+  /** Voters that have it in a checkpoint have erased them, so one that replays it must too. */
+  @Test
+  @KnownBug("a cut that release 0.2 logged under a wrong clock still erases when it is replayed")
+  void aReplayedCutOfTheSecondReleaseErasesNothingByItsDate() {
+    try (Replica bank = new Replica(folder, 100)) {
+      bank.add("a,x,a,y,5");
+      for (long date : List.of(bank.nowMillis, bank.nowMillis + YEAR)) {
+        bank.ledger.cut(++round, ++bank.position, Stamp.dateOnly(date), WINDOW_DAYS, null);
+        bank.ledger.published(round);
+      }
       assertEquals(Set.of("x>a:y"), publish(bank));
     }
   }
@@ -105,7 +224,11 @@ class WrongClockTest {
   }
 
   private Set<String> publish(Replica bank) {
-    Map<String, Float> edges = Replica.edges(bank.cut(++round, WINDOW_DAYS), Weighting.AMOUNT);
+    return publish(bank, WINDOW_DAYS);
+  }
+
+  private Set<String> publish(Replica bank, int days) {
+    Map<String, Float> edges = Replica.edges(bank.cut(++round, days), Weighting.AMOUNT);
     bank.ledger.published(round);
     bank.ledger.release(round);
     return edges.keySet();

@@ -42,7 +42,8 @@ public record Manifest(
    *
    * @param transfers the rows that the bank owns, from the window's start up to the position
    * @param amount their sum: exact at that bank, rounded elsewhere
-   * @param windowStart the first position still in the graph, if the bank keeps a window
+   * @param windowStart the first position still in the graph, if the bank keeps a window or an
+   *     earlier one has erased transfers
    */
   public record Cut(long position, long transfers, BigDecimal amount, @Nullable Long windowStart) {
     /** The cut as it may leave its bank. */

@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.ledger.LabelTable;
-import org.crosscut.ledger.rows.Ibans;
+import org.crosscut.ledger.Ledger;
+import org.crosscut.ledger.rows.Ids;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
@@ -32,8 +34,14 @@ final class AccountRoutes {
   private final FileStore files;
   private final ServedClusterings servedClusterings;
   private final LabelTables tables;
+  private final Ledger ledger;
 
-  AccountRoutes(Voter<?, ?, ?> voter, ServedClusterings servedClusterings, LabelTables tables) {
+  AccountRoutes(
+      Voter<?, ?, ?> voter,
+      ServedClusterings servedClusterings,
+      LabelTables tables,
+      Ledger ledger) {
+    this.ledger = ledger;
     this.bank = voter.node().config().site();
     this.files = voter.files();
     this.servedClusterings = servedClusterings;
@@ -77,9 +85,7 @@ final class AccountRoutes {
     ServedClusterings.Picked picked = servedClusterings.pick(request);
     LabelTable.Label label =
         tables
-            .read(
-                LabelTables.nameIn(picked.clustering()),
-                table -> table.find(account).or(() -> table.find(Ibans.canonical(account))))
+            .read(LabelTables.nameIn(picked.clustering()), table -> find(table, account))
             .orElseThrow(
                 () -> new ApiError(404, "clustering " + picked.id() + " has no such account"));
     Optional<Outcome> outcome =
@@ -91,6 +97,18 @@ final class AccountRoutes {
     Api.json(
         request,
         new Account(picked.id(), label.cluster(), picked.stale(), rank.orElse(null), ring));
+  }
+
+  /** A clustering that an earlier release published has ids as that release stored them. */
+  private Optional<LabelTable.Label> find(LabelTable table, String account) {
+    return table
+        .find(account)
+        .or(() -> table.find(Ids.canonical(account)))
+        .or(() ->
+            ledger.spellingsOf(account).stream()
+                .flatMap(stored -> Stream.of(stored, Ids.asRelease03(stored)))
+                .flatMap(name -> table.find(name).stream())
+                .findFirst());
   }
 
   private void pseudonyms(Context request) {

@@ -71,10 +71,13 @@ public final class BankNode {
       Intake intake =
           new Intake(config.banks(), config.siteNumber(), voter.log()::append, ledger::stamp);
       intake.replayFrom(ledger, () -> room.refusal().isPresent());
-      currency.start(node, intake);
+      intake.beforeRefusing(() -> {
+        if (!voter.log().caughtUp()) voter.log().awaitCurrent();
+      });
+      currency.start(node, voter.log(), intake);
       TransferRoutes.add(api, intake);
       TransferRoutes.addSearch(api, voter, ledger);
-      new AccountRoutes(voter, servedClusterings, tables).add(api);
+      new AccountRoutes(voter, servedClusterings, tables, ledger).add(api);
       ReconciliationRoutes.add(api, voter, ledger);
       LossRoutes.add(api, voter, role);
       api.start();

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.crosscut.bank.round.BankResult;
@@ -16,9 +18,11 @@ import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.codec.FormatException;
+import org.crosscut.ledger.Clocks;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Snapshot;
+import org.crosscut.ledger.Stamp;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
@@ -72,11 +76,20 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   @Override
   public byte[] entry(BankEvent event) {
-    return new RoundEntry(ledger.stamp(), config.policy().windowDays(), event).encode();
+    Stamp stamp = ledger.stamp();
+    Clocks clocks =
+        event instanceof BankEvent.Joined joined
+            ? ledger.clocks(
+                Objects.requireNonNullElse(joined.requestedAt(), Instant.EPOCH).toEpochMilli())
+            : null;
+    return new RoundEntry(stamp, clocks, config.policy().windowDays(), event).encode();
   }
 
   @Override
   public byte[] apply(long index, byte[] entry) {
+    if (currency.apply(entry)) {
+      return new byte[0];
+    }
     if (!RoundEntry.begins(entry)) {
       return ledger.apply(index, entry);
     }
@@ -85,7 +98,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     BankState after = before.apply(logged.event(), config.site());
     long round = after.attempt().round();
     if (after.open() && !before.open()) {
-      ledger.cut(round, index, logged.stamp(), logged.windowDays());
+      ledger.cut(round, index, logged.stamp(), logged.windowDays(), logged.clocks());
     }
     rounds.set(after);
     if (after.latestAttempt().isAfter(before.latestAttempt())) {
@@ -257,7 +270,10 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
       Voter<BankState, BankEvent, Participant.Result> voter, RoundSpec spec, List<byte[]> results) {
     BankResult result = BankResult.decode(results.getFirst());
     Snapshot snapshot = ledger.snapshot(spec.round());
-    Long windowStart = config.policy().window() == null ? null : snapshot.windowStart();
+    Long windowStart =
+        config.policy().window() == null && snapshot.windowStart() == 0
+            ? null
+            : snapshot.windowStart();
     List<String> parts =
         Stream.concat(result.labelParts().stream(), result.auditParts().stream()).toList();
     byte[] audit = spec.audit() ? AuditPseudonyms.encodeIndex(result.auditParts()) : null;

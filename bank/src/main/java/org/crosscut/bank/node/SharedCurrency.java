@@ -6,54 +6,119 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.LockSupport;
 import org.crosscut.base.Unavailable;
+import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.BadBatch;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Terms;
-import org.crosscut.ledger.rows.Currencies;
+import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.protocol.control.Participant;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.node.Node;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the first currency that any bank is sent the cluster's. A leader that hears of one, and has
- * none, logs an empty batch that names it. Only ISO codes cross links, and no other text from rows.
+ * Makes the first currency that any bank is sent the cluster's. A bank that has none saves no batch
+ * that names one until the hub, or a bank that has one, has said which. Its leader then logs an
+ * empty batch that names that. Only names from a fixed list cross links, and no text from rows.
+ *
+ * <p>Any voter takes batches, so it tells its leader of the wish through the log, in an entry that
+ * changes no state:
+ *
+ * <pre>
+ * Wish = 80:u8 currency:u8*
+ * </pre>
  */
 final class SharedCurrency implements Participant.Currency {
+  private static final byte WISH = 80;
   private static final Duration ADOPT_EVERY = Duration.ofMillis(100);
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final byte[] NO_ROWS =
       "from_bank,from_account,to_bank,to_account,amount\n".getBytes(UTF_8);
+
+  private record Wish(String code, long sinceNanos) {}
 
   private final NodeConfig config;
   private final Ledger ledger;
   private final Map<Integer, String> ofPeers = new ConcurrentSkipListMap<>();
+  private volatile @Nullable Wish wish;
+  private volatile @Nullable String granted;
 
   SharedCurrency(NodeConfig config, Ledger ledger) {
     this.config = config;
     this.ledger = ledger;
   }
 
-  void start(Node node, Intake intake) {
-    node.repeat("currency", ADOPT_EVERY, () -> adopt(intake));
+  void start(Node node, ReplicatedLog log, Intake clients) {
+    Intake own = new Intake(config.banks(), config.siteNumber(), log::append, ledger::stamp);
+    node.repeat("currency", ADOPT_EVERY, () -> adopt(log, own));
     node.troubles().watch("currency", this::clash);
+    if (config.banks().size() > 1) {
+      clients.agreeOnCurrency(code -> await(log, code));
+    }
+  }
+
+  /** Says whether the entry was a wish. */
+  boolean apply(byte[] entry) {
+    if (entry[0] == WISH) {
+      wish = new Wish(new String(entry, 1, entry.length - 1, UTF_8), System.nanoTime());
+    }
+    return entry[0] == WISH;
+  }
+
+  private void await(ReplicatedLog log, String code) {
+    long since = System.nanoTime();
+    var logged = log.append(Packed.join(new byte[] {WISH}, code.getBytes(UTF_8)));
+    while (own() == null) {
+      if (logged.isCompletedExceptionally() && logged.exceptionNow() instanceof Unavailable why) {
+        throw why;
+      }
+      if (System.nanoTime() - since > PATIENCE.toNanos()) {
+        throw new Unavailable(
+            "this bank has no currency yet, and the hub has not said which the cluster keeps."
+                + " Nothing was saved; send the batch again once the hub is in reach");
+      }
+      LockSupport.parkNanos(ADOPT_EVERY.toNanos() / 10);
+    }
   }
 
   @Override
   public @Nullable String own() {
     String own = ledger.provenance().currency();
-    return Currencies.isCode(own) ? own : null;
+    return own.isEmpty() ? null : own;
   }
 
   @Override
-  public void heard(int bank, String code) {
-    ofPeers.put(bank, code);
+  public @Nullable String wanted() {
+    Wish last = wish;
+    return last == null || own() != null || System.nanoTime() - last.sinceNanos > PATIENCE.toNanos()
+        ? null
+        : last.code;
   }
 
-  private void adopt(Intake intake) {
-    if (ledger.provenance().currency().isEmpty() && !ofPeers.isEmpty()) {
-      String code = ofPeers.values().iterator().next();
+  @Override
+  public void granted(String code) {
+    granted = code;
+  }
+
+  @Override
+  public void heard(int bank, @Nullable String code) {
+    if (code == null) {
+      ofPeers.remove(bank);
+    } else {
+      ofPeers.put(bank, code);
+    }
+  }
+
+  private void adopt(ReplicatedLog log, Intake intake) {
+    String code = ofPeers.values().stream().findFirst().orElse(granted);
+    granted = null;
+    if (!log.isLeader()) {
+      // Only a leader hears, so what another voter remembers may no longer be true.
+      ofPeers.clear();
+    } else if (own() == null && code != null) {
       try {
         intake.submit("crosscut-currency-" + code, NO_ROWS, new Terms(code, false, null));
       } catch (Unavailable | BadBatch notNowOrTooLate) {
@@ -65,9 +130,9 @@ final class SharedCurrency implements Participant.Currency {
 
   @Override
   public Optional<String> clash() {
-    String own = ledger.provenance().currency();
+    String own = own();
     return ofPeers.entrySet().stream()
-        .filter(peer -> !own.isEmpty() && !own.equals(peer.getValue()))
+        .filter(peer -> own != null && !own.equals(peer.getValue()))
         .findFirst()
         .map(peer ->
             "this bank's amounts are in %s, but %s's are in %s; empty one bank's voters, and ingest its files again with --rates"

@@ -8,7 +8,6 @@ import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
 import org.crosscut.ledger.Intake;
-import org.crosscut.ledger.rows.Ibans;
 import org.crosscut.ledger.rows.Ids;
 import org.jspecify.annotations.Nullable;
 
@@ -130,8 +129,12 @@ public final class PlainLines {
     if (!skipId() || Ids.doubt(text, start, at - 1) != null) {
       return false;
     }
-    byte[] iban = Ibans.respelled(text, start, at - 1);
+    byte[] iban = Ids.CANONICAL.respelled(text, start, at - 1);
     if (iban != null) {
+      if (Ids.AS_RELEASE_03.respelled(text, start, at - 1) == null) {
+        // The line would have two canonical forms: today's, and that in earlier loads.
+        return false;
+      }
       respelled.write(text, copiedTo, start - copiedTo);
       respelled.writeBytes(iban);
       copiedTo = at - 1;

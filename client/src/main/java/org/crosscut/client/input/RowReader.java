@@ -233,10 +233,8 @@ final class RowReader {
           "the account %s is not %s text. Name the file's encoding, as in --encoding windows-1252."
               .formatted(show(written), options.encoding()));
     }
-    // ="007" is how exports keep a spreadsheet from dropping the zeros.
-    boolean guarded = written.length() > 3 && written.startsWith("=\"") && written.endsWith("\"");
-    String id =
-        guarded && !options.literalIds() ? written.substring(2, written.length() - 1) : written;
+    String id = options.literalIds() ? written : Ids.unguarded(written);
+    id = id.isBlank() ? "" : id;
     // What a bank would refuse must show now, while nothing has been sent.
     require("account", id, Intake.accountProblem(id));
     byte[] bytes = id.getBytes(UTF_8);

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.crosscut.base.codec.Sha256;
+import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Row;
 import org.crosscut.ledger.rows.RowShape;
@@ -271,15 +272,7 @@ final class TextTable implements Table {
       }
       String field = new String(buffer, offset, length);
       spansLines |= quoted && (field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0);
-      row[index] = quoted ? field : unpad(field);
-    }
-
-    /** Fixed-width exports pad with NUL too. The parser takes a quote after padding as text. */
-    private static String unpad(String field) {
-      // Where files were joined, each has brought its byte-order mark.
-      String bare = (field.startsWith("\uFEFF") ? field.substring(1) : field).trim().strip();
-      boolean quoted = bare.length() > 1 && bare.startsWith("\"") && bare.endsWith("\"");
-      return quoted ? bare.substring(1, bare.length() - 1).replace("\"\"", "\"") : bare;
+      row[index] = quoted ? field : Ids.unpadded(field);
     }
 
     @Override

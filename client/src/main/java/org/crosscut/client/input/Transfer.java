@@ -1,6 +1,6 @@
 package org.crosscut.client.input;
 
-import org.crosscut.ledger.rows.Ibans;
+import org.crosscut.ledger.rows.Ids;
 
 /**
  * One row of an input file.
@@ -28,9 +28,20 @@ public record Transfer(
   public Transfer canonical() {
     return new Transfer(
         fromBank,
-        Ibans.canonical(fromAccount),
+        Ids.canonical(fromAccount),
         toBank,
-        Ibans.canonical(toAccount),
+        Ids.canonical(toAccount),
+        amount,
+        unconverted);
+  }
+
+  /** The same, between the ids that release 0.3 would have stored and digested. */
+  public Transfer asRelease03() {
+    return new Transfer(
+        fromBank,
+        Ids.asRelease03(fromAccount),
+        toBank,
+        Ids.asRelease03(toAccount),
         amount,
         unconverted);
   }

@@ -145,7 +145,8 @@ class HostFaultsTest {
     } finally {
       all.forEach(node -> hosts.setClock(node, Duration.ZERO));
     }
-    assertEquals(transfers(before) + transfers(ahead), transfers(scene.round()));
+    assertTrue(transfers(ahead) > transfers(before));
+    assertEquals(transfers(ahead), transfers(scene.round()));
   }
 
   private static long transfers(Manifest manifest) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.regex.Pattern;
+import org.apache.commons.validator.routines.IBANValidator;
 import org.iban4j.CountryCode;
 import org.iban4j.bban.BbanStructure;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives a valid IBAN one spelling: capitals, with no spaces. Valid means that its country's length
  * and pattern and its check digits all hold, so that hardly any other id is touched by chance.
+ *
+ * <p>Stored ids depend on both libraries' patterns: a newer version of either needs a migration.
  */
-public final class Ibans {
+final class Ibans {
   private static final int SHORTEST = 15;
   private static final int LONGEST = 34;
   private static final int LETTERS = 26;
@@ -24,18 +27,12 @@ public final class Ibans {
 
   private Ibans() {}
 
-  /** The id under which this account is kept. */
-  public static String canonical(String id) {
-    if (id.length() < SHORTEST) {
-      return id;
-    }
-    byte[] text = id.getBytes(UTF_8);
-    byte[] respelled = respelled(text, 0, text.length);
-    return respelled == null ? id : new String(respelled, US_ASCII);
-  }
-
-  /** The canonical form of the id in this range of UTF-8, or null if it needs no change. */
-  public static byte @Nullable [] respelled(byte[] text, int from, int to) {
+  /**
+   * The canonical form of the id in this range of UTF-8, or null if it needs no change.
+   *
+   * @param wholeRegistry false for only the countries and patterns that release 0.3 knew
+   */
+  static byte @Nullable [] respelled(byte[] text, int from, int to, boolean wholeRegistry) {
     if (to - from < SHORTEST || isDigit(text[from]) || isCompact(text, from, to)) {
       return null;
     }
@@ -47,39 +44,51 @@ public final class Ibans {
         continue;
       }
       if (next < 0) {
-        return withOtherSpaces(new String(text, from, to - from, UTF_8));
+        return withOtherSpaces(new String(text, from, to - from, UTF_8), wholeRegistry);
       }
       if (length == LONGEST || !(isCapital(next) || (length > 1 && isDigit(next)))) {
         return null;
       }
       iban[length++] = (byte) next;
     }
-    return length >= SHORTEST && isValid(iban, length) ? Arrays.copyOf(iban, length) : null;
+    return length >= SHORTEST && isValid(iban, length, wholeRegistry)
+        ? Arrays.copyOf(iban, length)
+        : null;
   }
 
-  private static byte @Nullable [] withOtherSpaces(String id) {
+  private static byte @Nullable [] withOtherSpaces(String id, boolean wholeRegistry) {
     String spaced = SPACE.matcher(id).replaceAll(" ");
     byte[] ascii = spaced.getBytes(UTF_8);
-    return ascii.length == spaced.length() ? respelled(ascii, 0, ascii.length) : null;
+    return ascii.length == spaced.length()
+        ? respelled(ascii, 0, ascii.length, wholeRegistry)
+        : null;
+  }
+
+  private static boolean isValid(byte[] iban, int length, boolean wholeRegistry) {
+    return hasCheckDigits(iban, length)
+        && (fitsPattern(iban, length)
+            || (wholeRegistry
+                && IBANValidator.getInstance().isValid(new String(iban, 0, length, US_ASCII))));
   }
 
   /** ISO 13616: with its first four characters moved to the end, the number is 1 modulo 97. */
-  private static boolean isValid(byte[] iban, int length) {
-    String pattern = PATTERNS[country(iban[0], iban[1])];
-    if (pattern == null || pattern.length() != length) {
-      return false;
-    }
+  private static boolean hasCheckDigits(byte[] iban, int length) {
     long rest = 0;
     for (int step = 4; step < length + 4; step++) {
       int at = step < length ? step : step - length;
-      boolean digit = isDigit(iban[at]);
-      if (pattern.charAt(at) == (digit ? 'a' : 'n')) {
-        return false;
-      }
-      rest = digit ? 10 * rest + iban[at] - '0' : 100 * rest + iban[at] - 'A' + 10;
+      rest = isDigit(iban[at]) ? 10 * rest + iban[at] - '0' : 100 * rest + iban[at] - 'A' + 10;
       rest = rest >= 1L << 55 ? rest % 97 : rest;
     }
     return rest % 97 == 1;
+  }
+
+  private static boolean fitsPattern(byte[] iban, int length) {
+    String pattern = PATTERNS[country(iban[0], iban[1])];
+    boolean fits = pattern != null && pattern.length() == length;
+    for (int at = 0; fits && pattern != null && at < length; at++) {
+      fits = pattern.charAt(at) != (isDigit(iban[at]) ? 'a' : 'n');
+    }
+    return fits;
   }
 
   /** The library has the countries' patterns. Its own check made a bulk load three times slower. */

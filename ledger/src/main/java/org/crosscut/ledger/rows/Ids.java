@@ -2,6 +2,8 @@ package org.crosscut.ledger.rows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.text.Normalizer;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -10,10 +12,29 @@ import org.crosscut.ledger.rows.Misread.Doubt;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Account ids that a tool wrote in place of the real one. A placeholder would become one account
- * that joins strangers, and an id that has been through a number would split or merge accounts.
+ * The spellings of one account id, and the ids that a tool wrote in place of the real one. A
+ * placeholder would become one account that joins strangers, and an id that has been through a
+ * number would split or merge accounts.
  */
 public final class Ids {
+  public static final int MAX_BYTES = 128;
+
+  /** Gives an id in a range of UTF-8 its one spelling, or null if it has that already. */
+  public interface Spelling {
+    byte @Nullable [] respelled(byte[] text, int from, int to);
+  }
+
+  /** A valid IBAN in capitals without spaces, and any other id with composed accents (NFC). */
+  public static final Spelling CANONICAL =
+      (text, from, to) -> {
+        byte[] iban = Ibans.respelled(text, from, to, true);
+        return iban == null ? composed(text, from, to) : iban;
+      };
+
+  /** What release 0.3 stored and digested. It must never change. */
+  public static final Spelling AS_RELEASE_03 =
+      (text, from, to) -> Ibans.respelled(text, from, to, false);
+
   private static final Set<String> PLACEHOLDERS =
       Set.of(
           "null",
@@ -44,6 +65,53 @@ public final class Ids {
       Pattern.compile("\\d+\\.0+|\\d[.,]\\d+[eE]\\+?\\d+|\\d[eE]\\+\\d+").asMatchPredicate();
 
   private Ids() {}
+
+  /** The id under which this account is kept. */
+  public static String canonical(String id) {
+    return spelled(id, CANONICAL);
+  }
+
+  public static String asRelease03(String id) {
+    return spelled(id, AS_RELEASE_03);
+  }
+
+  private static String spelled(String id, Spelling rule) {
+    byte[] text = id.getBytes(UTF_8);
+    byte[] respelled = rule.respelled(text, 0, text.length);
+    return respelled == null ? id : new String(respelled, UTF_8);
+  }
+
+  /** A few characters grow as they are composed. An id that would be too long stays as it is. */
+  private static byte @Nullable [] composed(byte[] text, int from, int to) {
+    int allBits = 0;
+    for (int at = from; at < to; at++) {
+      allBits |= text[at];
+    }
+    if (allBits >= 0) {
+      return null;
+    }
+    byte[] composed = Normalizer.normalize(of(text, from, to), Normalizer.Form.NFC).getBytes(UTF_8);
+    return composed.length > MAX_BYTES
+            || Arrays.equals(composed, 0, composed.length, text, from, to)
+        ? null
+        : composed;
+  }
+
+  /**
+   * An unquoted field without its padding, which may be NULs too, or the byte-order mark of a file
+   * that was joined on. A quote after padding has been taken as text.
+   */
+  public static String unpadded(String field) {
+    String bare = (field.startsWith("\uFEFF") ? field.substring(1) : field).trim().strip();
+    boolean quoted = bare.length() > 1 && bare.startsWith("\"") && bare.endsWith("\"");
+    return quoted ? bare.substring(1, bare.length() - 1).replace("\"\"", "\"") : bare;
+  }
+
+  /** 007 for ="007", which is how exports keep a spreadsheet from dropping the zeros. */
+  public static String unguarded(String id) {
+    boolean guarded = id.length() > 3 && id.startsWith("=\"") && id.endsWith("\"");
+    return guarded ? id.substring(2, id.length() - 1) : id;
+  }
 
   /** What is wrong with the id in this range of UTF-8, or null. It is quick for ordinary ids. */
   public static @Nullable Doubt doubt(byte[] text, int from, int to) {

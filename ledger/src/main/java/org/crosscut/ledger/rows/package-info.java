@@ -7,7 +7,7 @@
  * org.crosscut.ledger.rows.Ids} that its accounts are real, and {@link
  * org.crosscut.ledger.rows.OtherColumns} that no ignored column changes the meaning of its amount.
  * They object with a {@link org.crosscut.ledger.rows.Misread}, to which the reader adds its own way
- * of settling the doubt. {@link org.crosscut.ledger.rows.Ibans}, {@link
+ * of settling the doubt. {@link org.crosscut.ledger.rows.Ids}, {@link
  * org.crosscut.ledger.rows.Currencies} and {@link org.crosscut.ledger.rows.Direction} know the
  * spellings of their values. {@link org.crosscut.ledger.rows.Cells} is for ids on their way out,
  * and {@link org.crosscut.ledger.rows.Digests} for comparing sets of rows.

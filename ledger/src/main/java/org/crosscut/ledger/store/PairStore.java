@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Unavailable;
@@ -99,6 +100,37 @@ public final class PairStore implements AutoCloseable {
     tidier.wake();
   }
 
+  /** Moves sums to other keys, each within its epoch. Pins keep what they hold. */
+  public void rekey(Rekeying.Rule rule) throws IOException {
+    sealMemtable();
+    List<Long> ids;
+    synchronized (this) {
+      ids = List.copyOf(epochs.keySet());
+    }
+    for (long epoch : ids) {
+      Rekeying moves = new Rekeying(rule);
+      for (int partition = 0; partition < PARTITIONS; partition++) {
+        int read = partition;
+        moves.scan(
+            read, new Sums(readCurrent(() -> segmentsOf(epoch), all -> Segment.runs(all, read))));
+        if (moves.size() >= memtableRows || (partition == PARTITIONS - 1 && moves.size() > 0)) {
+          addTo(epoch, Segment.write(moves::toRun, scratch));
+          moves = new Rekeying(rule);
+        }
+      }
+    }
+  }
+
+  private synchronized List<Segment> segmentsOf(long epoch) {
+    return List.copyOf(epochs.getOrDefault(epoch, List.of()));
+  }
+
+  private synchronized void addTo(long epoch, Segment segment) {
+    epochs.computeIfAbsent(epoch, _ -> new ArrayList<>()).add(segment);
+    undeleted.add(segment);
+    tidier.wake();
+  }
+
   /** Holds the epochs from {@code firstEpoch} on. */
   public void pin(long id, long firstEpoch) {
     sealMemtable();
@@ -141,20 +173,20 @@ public final class PairStore implements AutoCloseable {
    * The runs of one partition in all epochs, with every row from before the last {@link #compact}.
    */
   public List<byte[]> runs(int partition) {
-    return readCurrent(segments -> Segment.runs(segments, partition));
+    return readCurrent(this::current, segments -> Segment.runs(segments, partition));
   }
 
   /** The same, for a reader that may have some segments' runs. */
   public List<SegmentRun> currentRuns(int partition, LongPredicate isKnown) {
-    return readCurrent(segments -> Segment.runs(segments, partition, isKnown));
+    return readCurrent(this::current, segments -> Segment.runs(segments, partition, isKnown));
   }
 
-  private <T> T readCurrent(Function<List<Segment>, T> read) {
-    for (List<Segment> segments = current(); !closed; ) {
+  private <T> T readCurrent(Supplier<List<Segment>> current, Function<List<Segment>, T> read) {
+    for (List<Segment> segments = current.get(); !closed; ) {
       try {
         return read.apply(segments);
       } catch (IllegalStateException unmapped) {
-        List<Segment> merged = current();
+        List<Segment> merged = current.get();
         if (merged.equals(segments)) {
           throw unmapped;
         }

@@ -24,7 +24,7 @@ class IbansTest {
         " Gb82\u00A0West\u202F123456\t98765432 "
       })
   void aValidOneHasOneSpelling(String id) {
-    assertEquals("GB82WEST12345698765432", Ibans.canonical(id));
+    assertEquals("GB82WEST12345698765432", Ids.canonical(id));
   }
 
   @ParameterizedTest
@@ -35,7 +35,22 @@ class IbansTest {
         "xy82 an account name"
       })
   void anInvalidOneIsLeftAlone(String id) {
-    assertEquals(id, Ibans.canonical(id));
+    assertEquals(id, Ids.canonical(id));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DJ2100010000000154000100186",
+        "FK88SC123456789012",
+        "LY83002048000020100120361",
+        "MN121234123456789123",
+        "SO211000001001000100141"
+      })
+  void theWholeRegistryIsKnown(String iban) {
+    String typed = iban.toLowerCase(Locale.ROOT).replaceAll("....", "$0 ");
+    assertEquals(iban, Ids.canonical(typed));
+    assertEquals(typed, Ids.asRelease03(typed));
   }
 
   @Test
@@ -50,7 +65,7 @@ class IbansTest {
         }
         String compact = new String(iban);
         String typed = compact.toLowerCase(Locale.ROOT).replaceAll("....", "$0 ");
-        assertEquals(IbanUtil.isValid(compact) ? compact : typed, Ibans.canonical(typed));
+        assertEquals(IbanUtil.isValid(compact) ? compact : typed, Ids.canonical(typed));
       }
     }
   }
@@ -61,7 +76,7 @@ class IbansTest {
     SplittableRandom random = new SplittableRandom(1);
     for (int trial = 0; trial < 2000; trial++) {
       String id = "be42a" + HexFormat.of().toHexDigits(random.nextLong()).substring(5);
-      assertEquals(id, Ibans.canonical(id));
+      assertEquals(id, Ids.canonical(id));
     }
   }
 }

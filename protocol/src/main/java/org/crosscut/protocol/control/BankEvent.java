@@ -2,6 +2,7 @@ package org.crosscut.protocol.control;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.time.Instant;
 import org.crosscut.protocol.Manifest;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,18 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(BankEvent.LossAccepted.class)
 })
 public sealed interface BankEvent {
-  /** Claims an attempt for a tenure. A round's first is its marker: its position is the cut. */
-  record Joined(AttemptId attempt, long tenure) implements BankEvent {}
+  /**
+   * Claims an attempt for a tenure. A round's first is its marker: its position is the cut.
+   *
+   * @param requestedAt the round's, by the hub's clock, which checks the cut's date. Older logs
+   *     lack it.
+   */
+  record Joined(AttemptId attempt, long tenure, @Nullable Instant requestedAt)
+      implements BankEvent {
+    public Joined(AttemptId attempt, long tenure) {
+      this(attempt, tenure, null);
+    }
+  }
 
   /** The attempt's labels are stored. */
   record Prepared(AttemptId attempt, Participant.Result result) implements BankEvent {}

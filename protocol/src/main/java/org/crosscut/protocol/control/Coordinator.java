@@ -72,6 +72,7 @@ public final class Coordinator implements Decider<HubState> {
   private final Banks banks;
   private final Budget budget;
   private final Directives directives;
+  private final CurrencyUmpire umpire;
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Map<Integer, Signal.Fetch> fetches = new TreeMap<>();
   private final Spell allPrepared = new Spell();
@@ -99,6 +100,7 @@ public final class Coordinator implements Decider<HubState> {
     this.clock = clock;
     this.banks = new Banks(names.size(), effects::millisSinceData, nowMillis);
     this.budget = new Budget(names, effects.tally());
+    this.umpire = new CurrencyUmpire(names.size(), nowMillis);
     this.directives = new Directives(names.size(), banks, effects);
   }
 
@@ -114,6 +116,8 @@ public final class Coordinator implements Decider<HubState> {
       fetches.put(site, fetch);
     } else if (message instanceof Signal.Mark mark && book != null) {
       book.answer(site, mark).ifPresent(kept -> effects.signal(site, kept));
+    } else if (message instanceof Signal.Claim claim) {
+      umpire.hear(site, claim, nowMillis).ifPresent(answer -> effects.signal(site, answer));
     } else if (message instanceof Report report) {
       banks.hear(site, report, nowMillis);
       effects.tally().learn(report.count(), nowMillis);

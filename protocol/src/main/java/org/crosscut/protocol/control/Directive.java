@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import java.time.Instant;
 import java.util.List;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param attempt the bank's newest at any round
  * @param since the number of the oldest attempt at that round whose messages are not void
  * @param running that attempt's round, unless it has ended
+ * @param requestedAt when that round was asked for, by the hub's clock
  * @param count asks for the bytes of a round that is open or being published; it lists none
  * @param allowance how many bytes the bank may have sent in that round before its data must wait
  * @param published the bank's attempt that went into the newest clustering
@@ -24,6 +26,7 @@ public record Directive(
     AttemptId attempt,
     int since,
     @Nullable RoundSpec running,
+    @Nullable Instant requestedAt,
     Tally.@Nullable Count count,
     long allowance,
     AttemptId published,

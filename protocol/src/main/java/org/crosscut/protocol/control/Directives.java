@@ -41,6 +41,7 @@ final class Directives {
                 state.attemptAt(bank),
                 state.attempts().since(),
                 state.open().map(HubState.Current::spec).orElse(null),
+                state.open().map(HubState.Current::requestedAt).orElse(null),
                 count,
                 shares.allowance(bank),
                 state.publishedAt(bank),

@@ -34,7 +34,13 @@ public final class Participant implements Decider<BankState> {
     /** This bank's code, if it has one. */
     @Nullable String own();
 
-    void heard(int bank, String code);
+    /** The code of a batch that waits for this bank to have one. */
+    @Nullable String wanted();
+
+    /** Takes the hub's answer to that. */
+    void granted(String code);
+
+    void heard(int bank, @Nullable String code);
 
     /** Why this bank's amounts cannot be added to another's, if they cannot. */
     Optional<String> clash();
@@ -51,6 +57,7 @@ public final class Participant implements Decider<BankState> {
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Reports reports;
   private final Pacer pings = new Pacer(Timing.HEARTBEAT_MILLIS);
+  private final Pacer claims = new Pacer(CurrencyUmpire.CLAIM_MILLIS);
   private final Download download = new Download();
   private @Nullable Directive directive;
   private @Nullable String lackedOutcome;
@@ -98,8 +105,12 @@ public final class Participant implements Decider<BankState> {
     }
     if (site != hub) {
       hearing.heard(site, 0, nowMillis);
-      if (currency != null && message instanceof Signal.Ping(String code) && code != null) {
+      if (currency != null && message instanceof Signal.Ping(String code)) {
         currency.heard(site, code);
+      }
+    } else if (message instanceof Signal.Claim answer) {
+      if (currency != null && answer.kept() != null) {
+        currency.granted(answer.kept());
       }
     } else if (message instanceof Signal.Piece piece) {
       download.accept(piece).ifPresent(outcomes::store);
@@ -130,6 +141,14 @@ public final class Participant implements Decider<BankState> {
       witness.step(state, nowMillis);
     }
     reports.send(state, standing(state, nowMillis), directive, nowMillis);
+    if (currency != null) {
+      Signal.Claim claim = new Signal.Claim(currency.own(), currency.wanted());
+      // It is news to a hub that has just been reached, and one that waits asks more often.
+      long again = claim.wanted() == null ? 0 : nowMillis / Timing.HEARTBEAT_MILLIS;
+      if (claims.due(List.of(claim, directive == null, again), nowMillis)) {
+        effects.signal(hub, claim);
+      }
+    }
     Signal.Ping ping = new Signal.Ping(currency == null ? null : currency.own());
     if (pings.due(ping, nowMillis)) {
       for (int peer = 0; peer < hub; peer++) {
@@ -228,7 +247,7 @@ public final class Participant implements Decider<BankState> {
       return witness.loss(state);
     }
     if (wanted.running() != null && wanted.attempt().isAfter(state.attempt())) {
-      return Optional.of(new BankEvent.Joined(wanted.attempt(), tenure));
+      return Optional.of(new BankEvent.Joined(wanted.attempt(), tenure, wanted.requestedAt()));
     }
     if (state.open()
         && state.prepared() == null

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Directive.class),
   @JsonSubTypes.Type(Report.class),
   @JsonSubTypes.Type(Signal.Ping.class),
+  @JsonSubTypes.Type(Signal.Claim.class),
   @JsonSubTypes.Type(Signal.Fetch.class),
   @JsonSubTypes.Type(Signal.Piece.class),
   @JsonSubTypes.Type(Signal.Lacking.class),
@@ -21,6 +22,7 @@ public sealed interface Signal
     permits Directive,
         Report,
         Signal.Ping,
+        Signal.Claim,
         Signal.Fetch,
         Signal.Piece,
         Signal.Lacking,
@@ -36,6 +38,14 @@ public sealed interface Signal
       this(null);
     }
   }
+
+  /**
+   * From a bank to the {@link CurrencyUmpire}, and back.
+   *
+   * @param kept the bank's currency, if it has one; in the answer, the cluster's
+   * @param wanted that of a batch which waits for the bank to have one
+   */
+  record Claim(@Nullable String kept, @Nullable String wanted) implements Signal {}
 
   /**
    * A bank's sealed watermark, on its way to its {@link Witness} or back.

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.crosscut.lab.faults.history.Call;
-import org.crosscut.lab.faults.history.Fault;
 import org.crosscut.lab.faults.history.History;
 import org.crosscut.lab.faults.history.Workload;
 import org.jspecify.annotations.Nullable;
@@ -95,15 +94,14 @@ record SavedCheck(
   }
 
   /**
-   * No run lasts as long as a window, so only a round under a wrong clock may leave anything out.
+   * No run lasts as long as a window, so no round may leave anything out, whatever the clocks say.
    */
   private void checkWindow(Rounds.Round round, String bank, @Nullable Long start) {
     findings.expect(
         Promise.SAVED,
         start == null
-            || receipts.at(bank).stream().noneMatch(receipt -> receipt.position() < start)
-            || history.had(Fault.Kind.CLOCK_JUMP, bank, round.askedMillis(), round.endedMillis()),
-        "round %d left out all that %s saved before %d, although its clock was right",
+            || receipts.at(bank).stream().noneMatch(receipt -> receipt.position() < start),
+        "round %d left out all that %s saved before %d",
         round.id(),
         bank,
         start);
