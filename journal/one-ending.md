@@ -44,3 +44,9 @@ denied. I first meant the parted voter to relay every read, but a site without a
 
 `round` repeated its POST when a reply was lost, and so opened two rounds, or called its own round refused. The request now takes an
 `Idempotency-Key`, which the log keeps with the round. **Test:** `RestoredSitesTest`.
+
+## Not fixed: reads after a power cut (K20)
+
+A voter could serve its own last clustering at once, marked stale. But it cannot tell an old disk from its own, and would then serve
+an older `latest` than it has before. Only the other voters can tell it, and once they are up, what remains is the replay of the log.
+So reads still get 503 until then. `ReadsTest` has it as a known bug.

@@ -19,6 +19,7 @@ import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.site.http.NodeStatus;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -151,6 +152,16 @@ class ReadsTest {
     } finally {
       cluster.resume(third);
     }
+  }
+
+  @Test
+  @KnownBug(
+      "after a whole site restarts, reads get 503 until it has a leader and has replayed its log")
+  void theFirstVoterBackFromAPowerCutServesItsLastClusteringAsStale() throws IOException {
+    cluster.kill(leader, follower, third);
+    cluster.launch(follower);
+    assertTrue(Tasks.await(PATIENCE, () -> bank.status(follower).isPresent()));
+    assertEquals(200, bank.ask(follower, CLUSTERS).status());
   }
 
   private static long savedId(Path file) {

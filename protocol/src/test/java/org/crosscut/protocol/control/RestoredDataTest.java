@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -167,6 +168,23 @@ class RestoredDataTest {
       bank.restore(bank.state);
       assertPublishes(world, round += 2);
     }
+  }
+
+  @Test
+  @KnownBug("a bank's only disk, rolled back with no overrule, loses its last second unnoticed")
+  void aDiskThatIsRolledBackToBeforeWhatTheHubNeverSawIsNoticed() {
+    List<String> history = new ArrayList<>(List.of("in the snapshot"));
+    Simulation world = witnessed(history);
+    SimulatedBank bank = world.banks.getFirst();
+    BankState snapshot = bank.state;
+    world.cutSince[0] = world.time.now();
+    history.add("acknowledged");
+    world.time.runFor(500);
+    history.removeLast();
+    bank.restore(snapshot);
+    world.cutSince[0] = -1;
+    world.time.runFor(5_000);
+    assertTrue(bank.state.unacceptedLoss().isPresent());
   }
 
   private static Simulation witnessed(List<String> history) {

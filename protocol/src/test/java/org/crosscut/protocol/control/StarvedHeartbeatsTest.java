@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import org.crosscut.testing.KnownBug;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,6 +30,14 @@ class StarvedHeartbeatsTest {
     Simulation world = uploadingInSilence(seed, 4_000);
     world.time.runFor(4_000 + 15_000);
     assertEquals("cannot reach bank0", world.hub.state.ended().getLast().refusal());
+  }
+
+  @Test
+  @KnownBug("a round is refused late while a paused bank's kernel goes on delivering its upload")
+  void theRoundIsRefusedWithinFifteenSecondsOfAPause() {
+    Simulation world = uploadingInSilence(1, 10_000);
+    world.time.runFor(15_000);
+    assertNull(world.hub.state.current());
   }
 
   private static Simulation uploadingInSilence(long seed, int millis) {
