@@ -33,6 +33,7 @@ public final class InputFile {
   private final List<String> banks;
   private final int holder;
   private boolean asRelease02;
+  private boolean topLevelOnly;
 
   /**
    * What a file held.
@@ -138,9 +139,7 @@ public final class InputFile {
   /** The names of the other fields whose values {@link #readAsWritten} gives, in that order. */
   public List<String> otherColumns() {
     try (Table table = Table.open(path, options, holderName != null)) {
-      return IntStream.of(table.layout().otherFields())
-          .mapToObj(table.layout().header()::get)
-          .toList();
+      return IntStream.of(otherFields(table)).mapToObj(table.layout().header()::get).toList();
     } catch (BadInput bad) {
       throw new Failure(path + ": " + bad.getMessage());
     } catch (IOException failure) {
@@ -158,11 +157,23 @@ public final class InputFile {
     }
   }
 
+  private int[] otherFields(Table table) {
+    return topLevelOnly ? table.layout().topLevelOtherFields() : table.layout().otherFields();
+  }
+
+  /** The file with the other fields that release 0.3 digested: none from inside nested columns. */
+  public InputFile asRelease03() {
+    InputFile old = new InputFile(path, options, holderName, banks);
+    old.topLevelOnly = true;
+    return old;
+  }
+
   /** The file as release 0.2 read it, if that gave other ids: unmarked bytes were hexadecimal. */
   public Optional<InputFile> asRelease02() {
     try (Table table = Table.open(path, options, holderName != null)) {
       InputFile old = new InputFile(path, options, holderName, banks);
       old.asRelease02 = true;
+      old.topLevelOnly = true;
       return table.readAsRelease02() ? Optional.of(old) : Optional.empty();
     } catch (IOException failure) {
       throw unreadable(failure);
@@ -190,9 +201,9 @@ public final class InputFile {
     }
   }
 
-  private static long readRows(Table table, RowReader rows, BiConsumer<Transfer, String[]> sink)
+  private long readRows(Table table, RowReader rows, BiConsumer<Transfer, String[]> sink)
       throws IOException {
-    int[] otherFields = table.layout().otherFields();
+    int[] otherFields = otherFields(table);
     long transfers = 0;
     try {
       for (TableRow row = table.next(); row != null; row = table.next()) {

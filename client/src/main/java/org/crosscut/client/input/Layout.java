@@ -55,7 +55,7 @@ final class Layout {
     }
     refuseSharedFields();
     if (field(Column.CURRENCY) == ABSENT && !options.columns().containsKey(Column.CURRENCY)) {
-      fields[Column.CURRENCY.ordinal()] = Currencies.column(header, watchedFields(), 1);
+      fields[Column.CURRENCY.ordinal()] = Currencies.column(header, otherFields(), 1);
     }
     int[] directions = unusedNamed(Direction::isColumn);
     if (!options.columns().containsKey(Column.DIRECTION)) {
@@ -100,14 +100,19 @@ final class Layout {
 
   /** The fields that are no part of a transfer or its currency. */
   int[] otherFields() {
-    return IntStream.of(watchedFields()).filter(field -> field < width).toArray();
-  }
-
-  /** The same, with the parts of nested columns. */
-  int[] watchedFields() {
     return IntStream.range(0, header.size())
         .filter(field -> !uses(field) || field == field(Column.DIRECTION))
         .toArray();
+  }
+
+  /** The same, without the parts of nested columns. */
+  int[] topLevelOtherFields() {
+    return IntStream.of(otherFields()).filter(field -> field < width).toArray();
+  }
+
+  /** The currency that the amount's heading names, or "". */
+  String currencyOfHeading() {
+    return Currencies.inHeading(header.get(field(Column.AMOUNT)));
   }
 
   RowShape shape(char separator) {

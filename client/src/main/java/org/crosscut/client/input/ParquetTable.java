@@ -32,8 +32,8 @@ import org.crosscut.ledger.rows.Misread;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Parquet file, with its pages' checksums verified. A nested column reads as empty, and each
- * single value inside it as a further column, with a name such as {@code money.currency}.
+ * A Parquet file, with its pages' checksums verified. A nested column reads as empty, and each part
+ * of it as a further column, with a name such as {@code money.currency}.
  */
 final class ParquetTable implements Table {
   private final Path file;
@@ -42,12 +42,13 @@ final class ParquetTable implements Table {
   private final Layout layout;
   private final List<Leaf> leaves = new ArrayList<>();
   private final List<String> names = new ArrayList<>();
+  private final boolean literalIds;
   private boolean unmarkedAsHex;
   private List<ColumnReader> columns = List.of();
   private long leftInGroup;
   private long row;
 
-  /** A column that has at most one value in a row, and the field that shows it. */
+  /** A column of values, and the field that shows it. */
   private record Leaf(int field, ColumnDescriptor column) {}
 
   private ParquetTable(
@@ -58,14 +59,15 @@ final class ParquetTable implements Table {
     schema.getFields().forEach(field -> names.add(field.getName()));
     for (ColumnDescriptor column : schema.getColumns()) {
       String[] path = column.getPath();
-      if (column.getMaxRepetitionLevel() == 0) {
-        leaves.add(
-            new Leaf(path.length == 1 ? schema.getFieldIndex(path[0]) : names.size(), column));
-        if (path.length > 1) {
-          names.add(String.join(".", path));
-        }
+      boolean repeated = column.getMaxRepetitionLevel() > 0;
+      if (path.length == 1 && !repeated) {
+        leaves.add(new Leaf(schema.getFieldIndex(path[0]), column));
+      } else {
+        leaves.add(new Leaf(names.size(), column));
+        names.add(String.join(".", path) + (repeated ? " (list)" : ""));
       }
     }
+    literalIds = options.literalIds();
     layout = new Layout(names, schema.getFieldCount(), options, hasHolder);
     for (Column column : Column.values()) {
       if (layout.field(column) != Layout.ABSENT) {
@@ -97,7 +99,8 @@ final class ParquetTable implements Table {
 
   private PrimitiveType typeOf(Column column) {
     return leaves.stream()
-        .filter(leaf -> leaf.field == layout.field(column))
+        .filter(
+            leaf -> leaf.field == layout.field(column) && leaf.column.getMaxRepetitionLevel() == 0)
         .findFirst()
         .orElseThrow(() ->
             new BadInput(
@@ -157,6 +160,26 @@ final class ParquetTable implements Table {
 
   @Override
   public @Nullable TableRow next() throws IOException {
+    TableRow next = readRow();
+    if (next != null && !literalIds) {
+      refusePadding(next.text(layout.field(Column.FROM_ACCOUNT)));
+      refusePadding(next.text(layout.field(Column.TO_ACCOUNT)));
+    }
+    return next;
+  }
+
+  /** Text shows by its quotes whether spaces belong to an id. Parquet does not. */
+  private static void refusePadding(String id) {
+    if (id.strip().length() != id.length() && !id.isBlank()) {
+      throw new BadInput(
+          "the account "
+              + show(id)
+              + " has spaces around it, which may be a fixed-width column's padding."
+              + " Trim them in the export, or take ids as they are with --literal-ids.");
+    }
+  }
+
+  private @Nullable TableRow readRow() throws IOException {
     row++;
     try {
       while (leftInGroup == 0) {
@@ -170,8 +193,7 @@ final class ParquetTable implements Table {
       String[] values = new String[names.size()];
       Arrays.fill(values, "");
       for (int column = 0; column < leaves.size(); column++) {
-        values[leaves.get(column).field] = textOf(columns.get(column));
-        columns.get(column).consume();
+        values[leaves.get(column).field] = take(columns.get(column));
       }
       return new TableRow(values, row, false);
     } catch (RuntimeException | LinkageError unreadable) {
@@ -192,6 +214,20 @@ final class ParquetTable implements Table {
             reader.getFileMetaData().getCreatedBy());
     columns = leaves.stream().map(Leaf::column).map(store::getColumnReader).toList();
     leftInGroup = group.getRowCount();
+  }
+
+  /** The row's value, or its list of them. */
+  private String take(ColumnReader values) {
+    String first = textOf(values);
+    values.consume();
+    if (values.getDescriptor().getMaxRepetitionLevel() == 0) {
+      return first;
+    }
+    StringBuilder list = new StringBuilder(first);
+    for (; values.getCurrentRepetitionLevel() > 0; values.consume()) {
+      list.append(',').append(textOf(values));
+    }
+    return list.toString();
   }
 
   private String textOf(ColumnReader value) {
@@ -230,7 +266,7 @@ final class ParquetTable implements Table {
   /** Other columns may be of types that cannot be decoded here, so the bytes stand in for them. */
   @Override
   public String digestOfOtherColumns() throws IOException {
-    return layout.otherFields().length == 0 ? new Sha256().hex() : ContentName.of(file);
+    return layout.topLevelOtherFields().length == 0 ? new Sha256().hex() : ContentName.of(file);
   }
 
   @Override

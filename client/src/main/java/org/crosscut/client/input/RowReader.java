@@ -39,6 +39,8 @@ final class RowReader {
   private final Map<Skip, Long> skipped = new EnumMap<>(Skip.class);
   private final Currencies currencies = new Currencies();
   private final OtherColumns others;
+  private final String heading;
+  private final boolean oneByteEncoding;
 
   /** Whether the user has said what to do with credits, and there is a column that marks them. */
   private final boolean knowsCredits;
@@ -58,6 +60,11 @@ final class RowReader {
             table.suggestsDecimalComma(),
             () -> table.place(table.line()));
     options.rates().forEach((name, rate) -> rates.put(Currencies.canonical(name), rate));
+    heading = layout.currencyOfHeading();
+    oneByteEncoding =
+        table instanceof TextTable
+            && options.encoding().canEncode()
+            && options.encoding().newEncoder().maxBytesPerChar() == 1;
     int direction = layout.field(Column.DIRECTION);
     knowsCredits = direction != Layout.ABSENT && options.actsOnCredits();
     boolean chosen = options.columns().containsKey(Column.DIRECTION);
@@ -67,10 +74,10 @@ final class RowReader {
             layout.field(Column.CURRENCY) != Layout.ABSENT
                     || options.columns().containsKey(Column.CURRENCY)
                 ? new int[0]
-                : layout.watchedFields(),
+                : layout.otherFields(),
             chosen || knowsCredits
                 ? IntStream.of(direction).filter(field -> field != Layout.ABSENT).toArray()
-                : layout.watchedFields(),
+                : layout.otherFields(),
             new OtherColumns.Told(direction, chosen, meaningOfCredits()));
   }
 
@@ -233,6 +240,9 @@ final class RowReader {
           "the account %s is not %s text. Name the file's encoding, as in --encoding windows-1252."
               .formatted(show(written), options.encoding()));
     }
+    if (oneByteEncoding && !options.literalIds()) {
+      refuseIfUtf8(written);
+    }
     String id = options.literalIds() ? written : Ids.unguarded(written);
     id = id.isBlank() ? "" : id;
     // What a bank would refuse must show now, while nothing has been sent.
@@ -248,9 +258,23 @@ final class RowReader {
     return id;
   }
 
+  /** One --encoding serves a whole folder, and any bytes are text in such an encoding. */
+  private void refuseIfUtf8(String id) {
+    String other = new String(id.getBytes(options.encoding()), UTF_8);
+    if (other.length() < id.length()
+        && other.indexOf('\uFFFD') < 0
+        && other.indexOf('?') == id.indexOf('?')) {
+      throw new BadInput(
+          ("the account %s is %s in UTF-8, so this file may not be %s text. Load it by itself,"
+                  + " without --encoding, or take ids as they are with --literal-ids.")
+              .formatted(show(id), show(other), options.encoding()));
+    }
+  }
+
   private String convert(String amount, TableRow row) {
     String column = field(row, Column.CURRENCY).strip();
-    String named = Currencies.ofRow(column, amounts.unit(), row.line());
+    String unit = Currencies.ofRow(heading, amounts.unit(), row.line());
+    String named = Currencies.ofRow(column, unit, row.line());
     if (rates.isEmpty()) {
       currencies.see(named, row.line());
       return amount;

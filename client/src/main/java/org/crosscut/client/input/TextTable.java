@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.crosscut.base.codec.Sha256;
+import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Row;
@@ -209,7 +210,9 @@ final class TextTable implements Table {
     if (!isHeader(row, options)) {
       return header.above.stream().anyMatch(title -> Arrays.equals(title.values(), row.values()));
     }
-    if (!simplified(values).equals(simplified(header.names))) {
+    if (!simplified(values).equals(simplified(header.names))
+        || !Currencies.inHeading(row.text(layout.field(Column.AMOUNT)))
+            .equals(layout.currencyOfHeading())) {
       throw new BadInput("this is a second header, with other columns. " + ONE_TABLE);
     }
     return true;

@@ -180,6 +180,29 @@ class AsMeantTest {
     assertTrue(String.valueOf(refusal.getMessage()).contains("--encoding"), refusal.getMessage());
   }
 
+  @Test
+  void theAmountsHeadingMayNameTheCurrency() throws IOException {
+    String euros = HEADER + " (€)";
+    assertEquals("EUR", open(write(euros, "a,1,b,2,5"), NONE).read(_ -> {}).currency());
+    assertRefused("a column says", NONE, euros, "a,1,b,2,5 JPY");
+    assertRefused("second header", NONE, euros, "a,1,b,2,5", HEADER + " (¥)", "a,1,b,2,5");
+    InputOptions renamed = credits(null, Map.of(Column.AMOUNT, "all_amount_usd"));
+    Path file = write(HEADER.replace("amount", "all_amount_usd"), "a,1,b,2,5");
+    assertEquals("USD", open(file, renamed).read(_ -> {}).currency());
+  }
+
+  @Test
+  void anEncodingIsNotAppliedToAFileThatHasAnother() throws IOException {
+    Charset windows = Charset.forName("windows-1252");
+    var told =
+        new InputOptions(Map.of(), null, Map.of(), null, Map.of(), Set.of(), windows, false, null);
+    assertRefused("without --encoding", told, HEADER, "a,müller,b,2,5");
+    Files.writeString(path(), HEADER + "\na,müller,b,2,5\n", windows);
+    assertEquals("müller", read(path(), told).getFirst().fromAccount());
+    assertEquals(
+        "müller", read(write("\uFEFF" + HEADER, "a,müller,b,2,5"), told).getFirst().fromAccount());
+  }
+
   private static InputOptions skipping(Skip... kinds) {
     return new InputOptions(
         Map.of(), null, Map.of(), null, Map.of(), Set.of(kinds), UTF_8, false, null);

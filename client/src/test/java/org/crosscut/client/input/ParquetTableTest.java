@@ -73,6 +73,27 @@ class ParquetTableTest {
     assertThrows(Failure.class, () -> file(mixed).read(_ -> {}));
   }
 
+  @Test
+  void thePartsOfNestedColumnsTellRowsApart(@TempDir Path folder) throws IOException {
+    InputFile file = file(write(folder, 0, "ref-1", "ref-2"));
+    List<List<String>> others = new ArrayList<>();
+    file.readAsWritten((_, values) -> others.add(List.of(values)));
+    file.asRelease03().readAsWritten((_, values) -> others.add(List.of(values)));
+    assertEquals(
+        List.of(List.of("", "ref-1", "1,2"), List.of("", "ref-2", "1,2"), List.of(""), List.of("")),
+        others);
+  }
+
+  @Test
+  void refusesIdsThatMayBePadded(@TempDir Path folder) throws IOException {
+    var columns = Map.of(Column.TO_ACCOUNT, "money.code");
+    var options =
+        new InputOptions(columns, null, Map.of(), null, Map.of(), Set.of(), UTF_8, false, null);
+    Path path = write(folder, 0, "007   ");
+    Failure refusal = assertThrows(Failure.class, () -> TransferInput.open(path, options));
+    assertTrue(String.valueOf(refusal.getMessage()).contains("padding"), refusal.getMessage());
+  }
+
   /** One row for each currency, with typed numbers as its payer and amount. */
   private static Path write(Path folder, int idScale, String... currencies) throws IOException {
     MessageType schema =

@@ -40,6 +40,7 @@ class SameRulesTest {
           ''       | a,1,b,2,7 / a,"1,b,2,7 / a,3,b,4,9 / a,5",b,6,1   | 3 | 3 transfers
           ''       | a,1,b,2,7 / a,1,b,null,7                          | 3 | missing id
           ''       | a,\\N,b,2,7                                       | 2 | missing id
+          ''       | a,"NULL  ",b,2,7                                 | 2 | missing id
           ''       | a,NaN,b,2,7                                       | 2 | missing id
           ''       | a,880.0,b,2,7                                     | 2 | stored as a number
           ''       | a,1,b,4.2e+17,7                                   | 2 | stored as a number

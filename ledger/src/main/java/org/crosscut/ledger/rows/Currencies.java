@@ -43,6 +43,15 @@ public final class Currencies {
           "KR", Pattern.compile("Kr[oó]n").asPredicate(),
           "RS", Pattern.compile("Rupee").asPredicate());
 
+  /** Codes that are also words, names or countries. By themselves they name no currency. */
+  static final Set<String> ALSO_WORDS =
+      Set.of(
+          "ALL", "AMD", "ANG", "ATS", "BAM", "BOB", "CHE", "COP", "CUP", "DEM", "ESP", "GEL", "LAK",
+          "MAD", "MOP", "NAD", "PAB", "PEN", "PHP", "PTE", "ROL", "RON", "RUB", "SIT", "SOS", "TOP",
+          "TRY", "USN", "XTS", "XXX", "KR", "RS");
+
+  private static final Pattern WORD_OR_SIGN =
+      Pattern.compile("(?<!\\p{L})[A-Z]{1,3}\\p{Sc}|\\p{Sc}|\\p{L}{3,}");
   private static final Map<String, String> OTHER_NAMES = otherNames();
 
   private String lastSeen = "";
@@ -121,6 +130,20 @@ public final class Currencies {
               .formatted(Misread.show(unit), Misread.show(column)));
     }
     return named;
+  }
+
+  /** The one currency that a heading such as "Amount (€)" or "amount_usd" names, or "". */
+  public static String inHeading(String heading) {
+    List<String> named =
+        WORD_OR_SIGN
+            .matcher(heading)
+            .results()
+            .map(word -> canonical(word.group()))
+            .filter(name ->
+                isKnown(name) && (!ALSO_WORDS.contains(name) || heading.contains("(" + name + ")")))
+            .distinct()
+            .toList();
+    return named.size() == 1 ? named.getFirst() : "";
   }
 
   /** The field, among the {@code unused}, whose name says that it holds the currency. */

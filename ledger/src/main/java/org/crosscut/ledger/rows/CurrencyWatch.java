@@ -1,19 +1,11 @@
 package org.crosscut.ledger.rows;
 
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Judges whether one column names the currency. A few values of another kind do not clear it. */
 final class CurrencyWatch implements OtherColumns.Watch {
-  /** Codes that are also words, names or countries. By themselves they make no currency column. */
-  private static final Set<String> ALSO_WORDS =
-      Set.of(
-          "ALL", "AMD", "ANG", "ATS", "BAM", "BOB", "CHE", "COP", "CUP", "DEM", "ESP", "GEL", "LAK",
-          "MAD", "MOP", "NAD", "PAB", "PEN", "PHP", "PTE", "ROL", "RON", "RUB", "SIT", "SOS", "TOP",
-          "TRY", "USN", "XTS", "XXX", "KR", "RS");
-
   private static final Predicate<String> NAMES_ONE =
       Pattern.compile("curr?|devise|w(ä|ae?)hrung|valuta|waluta|moneda|moeda|divisa|munt")
           .asMatchPredicate();
@@ -76,7 +68,7 @@ final class CurrencyWatch implements OtherColumns.Watch {
     // Three digits are a currency only in a column that says so.
     if (text.equals(UNREADABLE)
         || (Currencies.isKnown(name) && (byName || !Character.isDigit(text.charAt(0))))) {
-      certain |= byName || !ALSO_WORDS.contains(name);
+      certain |= byName || !Currencies.ALSO_WORDS.contains(name);
       return Kind.CURRENCY;
     }
     return LIKE_A_CODE.test(text) ? Kind.UNKNOWN_CODE : Kind.TEXT;

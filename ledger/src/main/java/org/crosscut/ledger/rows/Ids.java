@@ -114,7 +114,15 @@ public final class Ids {
   }
 
   /** What is wrong with the id in this range of UTF-8, or null. It is quick for ordinary ids. */
-  public static @Nullable Doubt doubt(byte[] text, int from, int to) {
+  public static @Nullable Doubt doubt(byte[] text, int start, int end) {
+    int from = start;
+    int to = end;
+    while (from < to && text[from] == ' ') {
+      from++;
+    }
+    while (from < to && text[to - 1] == ' ') {
+      to--;
+    }
     if (from == to) {
       return null;
     }
