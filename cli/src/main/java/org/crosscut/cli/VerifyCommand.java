@@ -6,14 +6,17 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.crosscut.client.Failure;
+import org.crosscut.client.Folders;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.lab.central.WholeGraph;
 import org.crosscut.lab.verify.Report;
 import org.crosscut.lab.verify.Verifier;
 import org.crosscut.protocol.Json;
+import org.crosscut.protocol.Manifest;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,7 +63,9 @@ final class VerifyCommand extends Action {
     requireFile(out.resolve("clustering.json"));
     requireFile(central == null ? null : central.resolve("labels.csv"));
     requireFile(truth);
-    TransferInput transfers = TransferInput.open(input, reading.options());
+    Manifest manifest = Folders.readJson(out.resolve("clustering.json"), Manifest.class);
+    TransferInput transfers =
+        TransferInput.open(input, reading.options(), List.copyOf(manifest.cuts().keySet()));
     terminal.note("Reading " + input);
     Report report =
         Verifier.verify(

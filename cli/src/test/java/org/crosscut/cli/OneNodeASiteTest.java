@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -71,6 +72,18 @@ class OneNodeASiteTest {
     }
     assertEquals(601, labels.getFirst().size());
     assertEquals(labels.getFirst(), labels.getLast());
+  }
+
+  @Test
+  void verifyTakesItsBanksFromTheExportAndRefusesARunOfAnotherK() throws IOException {
+    Path input = Files.writeString(twoTriangles(), "north;7;west;1;5\n", StandardOpenOption.APPEND);
+    Path out = scratch.resolve("out");
+    succeed("run", input, "--k", 2, "--banks", "north,east", "--skip", "outsiders", "--out", out);
+    succeed("verify", input, out, "--skip", "outsiders");
+
+    Path central = scratch.resolve("central");
+    succeed("central", twoTriangles(), "--k", 3, "--out", central);
+    refuse("another k", "verify", twoTriangles(), out, "--central", central);
   }
 
   @Test

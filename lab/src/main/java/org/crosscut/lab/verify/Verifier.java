@@ -230,7 +230,7 @@ public final class Verifier {
         "tiny_clusters", Arrays.stream(sizes).filter(size -> size < Quality.TINY).count());
   }
 
-  private int[] centralLabels(@Nullable Path central) {
+  private int[] centralLabels(@Nullable Path central, int[] label) {
     if (central == null) {
       Method method = Method.parse(manifest.method());
       return Central.cluster(whole.graph(), k, method, manifest.seed(), Progress.NONE);
@@ -239,12 +239,21 @@ public final class Verifier {
     if (labels.missing() > 0 || labels.strayRows() > 0) {
       throw new Failure(central + " was made from another input.");
     }
+    if (!shapeOf(labels.byVertex()).equals(shapeOf(label))) {
+      throw new Failure(central + " was made with another k than the export's " + k + ".");
+    }
     return labels.byVertex();
+  }
+
+  /** What k fixes: the number of clusters and islands, and of the accounts in clusters. */
+  private List<Long> shapeOf(int[] label) {
+    return List.of(
+        Arrays.stream(label).distinct().count(), Arrays.stream(label).filter(id -> id < k).count());
   }
 
   private void checkQuality(int[] label, References references) {
     Graph graph = whole.graph();
-    Quality quality = new Quality(graph, k, centralLabels(references.central()));
+    Quality quality = new Quality(graph, k, centralLabels(references.central(), label));
     if (references.independent()) {
       Path truth = references.truth();
       quality.addIndependentRuns(
