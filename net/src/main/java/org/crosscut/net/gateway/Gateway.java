@@ -84,7 +84,13 @@ public final class Gateway implements AutoCloseable {
       peers.put(site, new Peer(site, mail, new Dispatch(), capture));
     }
     connector = new Connector(config, credentials, meter, this::peer);
-    Runnable tick = () -> peers.values().forEach(Peer::tick);
+    Runnable tick =
+        () -> {
+          for (Peer peer : peers.values()) {
+            peer.turnAway(node -> credentials.isRevoked(peer.site(), node));
+            peer.tick();
+          }
+        };
     Consumer<Throwable> note = e -> LOG.error("a tick of the gateway failed", e);
     clocks =
         List.of(

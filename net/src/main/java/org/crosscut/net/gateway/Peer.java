@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import org.crosscut.net.gateway.Packet.State;
 import org.crosscut.net.socket.Connection;
 import org.crosscut.protocol.control.AttemptId;
@@ -201,6 +202,15 @@ final class Peer {
       highestTerm = 0;
       mail.forgetStream();
     }
+  }
+
+  /** Ends the sessions of the nodes that their site has retired since they shook hands. */
+  synchronized void turnAway(Predicate<String> isRetired) {
+    Map.copyOf(voters)
+        .forEach((session, voter) -> {
+          if (isRetired.test(voter.node())) forget(session);
+        });
+    porters.stream().filter(lane -> isRetired.test(lane.node())).forEach(PorterLane::close);
   }
 
   synchronized void close() {

@@ -40,6 +40,10 @@ final class PorterLane {
     this.mail = mail;
   }
 
+  String node() {
+    return porter;
+  }
+
   /** Reads and writes until the connection ends. */
   void run() throws IOException {
     if (!(Packet.readFrom(connection) instanceof Packet.Terms terms)) {

@@ -110,7 +110,11 @@ public final class Credentials {
           KeyFolders.retired(keys).forEach(name -> revoke(site, name));
           X509Certificate extended = readCertificate(KeyFolders.AUTHORITY_CERTIFICATE);
           if (extended.getPublicKey().equals(authority.getPublicKey())) authority = extended;
-          if (readCertificate(KeyFolders.NODE_CERTIFICATE).equals(certificate())) return false;
+          // A key that has changed alone would stop the next start.
+          Identity found =
+              Identity.read(
+                  keys.resolve(KeyFolders.NODE_CERTIFICATE), keys.resolve(KeyFolders.NODE_KEY));
+          if (found.certificate().equals(certificate())) return false;
           Identity next = readIdentity();
           String named = nodeOf(next.certificate());
           if (!named.equals(node)) throw new CertificateException("they are those of " + named);
@@ -146,7 +150,7 @@ public final class Credentials {
     return isRevoked(site, name);
   }
 
-  private boolean isRevoked(int ofSite, String name) {
+  public boolean isRevoked(int ofSite, String name) {
     return !revoked.isEmpty() && revoked.contains(new Revoked(authorityIds.get(ofSite), name));
   }
 

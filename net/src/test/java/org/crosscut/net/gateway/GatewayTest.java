@@ -330,6 +330,27 @@ class GatewayTest {
   }
 
   @Test
+  void aNodeThatIsRetiredLosesTheSessionThatItHad() throws IOException {
+    try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1)) {
+      sites.leader(1).close();
+      GatewayConfig config =
+          new GatewayConfig(
+              sites.addresses().get(1).getFirst(),
+              sites.addresses(),
+              null,
+              folder.resolve("spool"),
+              null);
+      Credentials keys = Credentials.load(folder.resolve("1-0"), List.of());
+      try (Gateway hub = new Gateway(config, keys)) {
+        hub.setActive(true, 2);
+        Sites.awaitReachable(hub, 0, true);
+        keys.revoke(0, "0-0");
+        Sites.awaitReachable(hub, 0, false);
+      }
+    }
+  }
+
+  @Test
   void theCaptureHoldsWhatCrossed() throws Exception {
     try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1)) {
       BlockingQueue<byte[]> heard = signalsAt(sites.leader(1));
