@@ -3,6 +3,7 @@ package org.crosscut.site.http;
 import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 
 /** The reply to {@code GET /v1/reconciliation}: one bank's side of its dealings with each bank. */
 public record Dealings(String bank, List<Peer> peers) {
@@ -14,7 +15,13 @@ public record Dealings(String bank, List<Peer> peers) {
       long mirroredRows,
       BigDecimal mirroredAmount,
       Payees ownedPayees,
-      Payees mirroredPayees) {}
+      Payees mirroredPayees) {
+    /** During an upgrade, a bank may not have digests yet. */
+    public Peer {
+      ownedPayees = Objects.requireNonNullElse(ownedPayees, Payees.of(0, 0));
+      mirroredPayees = Objects.requireNonNullElse(mirroredPayees, Payees.of(0, 0));
+    }
+  }
 
   /**
    * A digest of who was paid, which is the same at both banks if they spell the payees alike.
