@@ -6,10 +6,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.stream.Stream;
+import org.crosscut.base.files.Disk;
 import org.crosscut.protocol.Json;
 import tools.jackson.core.JacksonException;
 
@@ -41,8 +40,7 @@ public final class Folders {
     try {
       Path folder = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
       Path draft = Files.createTempFile(folder, ".", ".tmp");
-      Files.write(draft, content, StandardOpenOption.DSYNC);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      Disk.publish(Files.write(draft, content), file);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -52,8 +52,8 @@ public final class Link {
       return cluster.isRunning(NAME)
           ? OptionalLong.of(cluster.link().control.bytesBetween(round.requestedAt(), end))
           : OptionalLong.empty();
-    } catch (IOException e) {
-      throw silent(e);
+    } catch (IOException silent) {
+      return OptionalLong.empty();
     }
   }
 

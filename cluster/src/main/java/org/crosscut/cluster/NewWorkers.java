@@ -83,6 +83,8 @@ public final class NewWorkers {
       }
       NodeConfig config = configOf(worker, voter);
       Folders.writeJson(folder.config(worker.name()), config);
+      // A command that was killed may have come this far.
+      listed.removeIf(node -> node.name().equals(worker.name()));
       listed.add(folder.listing(config));
     }
     file.withSite(

@@ -10,14 +10,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.crosscut.client.Failure;
-import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
@@ -30,9 +28,6 @@ import tools.jackson.databind.node.ObjectNode;
  * Writes the files of one clustering, whatever is published meanwhile.
  *
  * <p>Accounts come from the banks for which there is a token, so a bank can export its own side.
- *
- * <p>Files are gathered in a hidden folder first. Then any earlier export's files go, manifest
- * first, and the new ones move in, manifest last. So a folder with a manifest never mixes two.
  */
 public final class Export {
   static final String MANIFEST = "clustering.json";
@@ -83,15 +78,10 @@ public final class Export {
       Path out,
       Set<Extra> extras,
       Reporter reporter) {
-    try {
-      Path draft = Files.createTempDirectory(Files.createDirectories(out), ".export-");
-      try {
-        Manifest manifest = new Export(cluster, link, id, draft).gather(extras, reporter);
-        moveIn(draft, out);
-        return manifest;
-      } finally {
-        Folders.delete(draft);
-      }
+    try (Draft draft = new Draft(out)) {
+      Manifest manifest = new Export(cluster, link, id, draft.folder()).gather(extras, reporter);
+      draft.moveIn(names());
+      return manifest;
     } catch (IOException e) {
       throw cannotWrite(out, e);
     } catch (UncheckedIOException e) {
@@ -217,17 +207,11 @@ public final class Export {
     } while (next >= 0 && next != '\n');
   }
 
-  private static void moveIn(Path draft, Path out) throws IOException {
+  /** Of all files that an export may have, the manifest first. */
+  private static List<String> names() {
     List<String> names = new ArrayList<>(List.of(MANIFEST, SPARSIFIER));
     TABLES.forEach(table -> names.addAll(List.of(table + ".csv", table + Copies.PARQUET)));
     ACCOUNT_TABLES.forEach(table -> names.add(table + Copies.SPREADSHEET));
-    for (String name : names) {
-      Files.deleteIfExists(out.resolve(name));
-    }
-    for (String name : names.reversed()) {
-      if (Files.exists(draft.resolve(name))) {
-        Files.move(draft.resolve(name), out.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-      }
-    }
+    return names;
   }
 }

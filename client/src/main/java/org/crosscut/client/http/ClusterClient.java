@@ -62,9 +62,11 @@ public final class ClusterClient implements AutoCloseable {
     return banks().stream().filter(this::hasToken).toList();
   }
 
-  /** Where to read what every site serves: the hub or, without its token, a bank. */
+  /** Where to read what every site serves: the hub or, without its token or its reply, a bank. */
   public SiteClient overview() {
-    return hasToken(NodeConfig.HUB) || ownBanks().isEmpty() ? hub() : site(ownBanks().getFirst());
+    return ownBanks().isEmpty() || (hasToken(NodeConfig.HUB) && hub().isReady())
+        ? hub()
+        : site(ownBanks().getFirst());
   }
 
   public SiteClient site(String name) {

@@ -151,6 +151,11 @@ public final class SiteClient implements AutoCloseable {
         : Optional.of(reply.orFail().as(NodeStatus.class));
   }
 
+  /** Whether any node says that it is. */
+  boolean isReady() {
+    return nodes.stream().anyMatch(node -> status(node).filter(NodeStatus::ready).isPresent());
+  }
+
   /** The node that says that it leads. Later requests go there first, which saves them a hop. */
   public Optional<String> findLeader() {
     Optional<String> leader =

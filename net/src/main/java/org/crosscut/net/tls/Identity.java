@@ -18,21 +18,22 @@ record Identity(X509Certificate certificate, PrivateKey key) {
   static Identity read(Path certificateFile, Path keyFile)
       throws IOException, GeneralSecurityException {
     X509Certificate certificate = Pem.readCertificates(certificateFile).getFirst();
-    PKCS8EncodedKeySpec encoded = Pem.readKey(keyFile);
     Signature signature = Signature.getInstance(signatureAlgorithm(certificate.getPublicKey()));
-    String mismatch = keyFile + " is not the key of " + certificateFile;
-    try {
-      PrivateKey key =
-          KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
-              .generatePrivate(encoded);
-      signature.initSign(key);
-      byte[] proof = signature.sign();
-      signature.initVerify(certificate.getPublicKey());
-      if (signature.verify(proof)) return new Identity(certificate, key);
-    } catch (GeneralSecurityException ofAnotherKind) {
-      throw new KeyException(mismatch, ofAnotherKind);
+    KeyException mismatch = new KeyException(keyFile + " is not the key of " + certificateFile);
+    for (PKCS8EncodedKeySpec encoded : Pem.readKeys(keyFile)) {
+      try {
+        PrivateKey key =
+            KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
+                .generatePrivate(encoded);
+        signature.initSign(key);
+        byte[] proof = signature.sign();
+        signature.initVerify(certificate.getPublicKey());
+        if (signature.verify(proof)) return new Identity(certificate, key);
+      } catch (GeneralSecurityException ofAnotherKind) {
+        mismatch.addSuppressed(ofAnotherKind);
+      }
     }
-    throw new KeyException(mismatch);
+    throw mismatch;
   }
 
   /** How the holder of such a key signs. */

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.MessageDigest;
+import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -20,6 +21,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -77,7 +79,7 @@ public final class KeyFolders {
     requireNoAuthority(site);
     Path folder = site.authorityFolder();
     Authority authority = KeyWork.in(folder, () -> Authority.create(site.name()));
-    Pem.writeKey(folder.resolve(AUTHORITY_KEY), authority.key());
+    Pem.writeKeys(folder.resolve(AUTHORITY_KEY), List.of(authority.key()));
     writeAuthority(folder, authority.certificate());
     try {
       site.nodes().parallelStream().forEach(node -> writeUnchecked(node, authority));
@@ -206,7 +208,7 @@ public final class KeyFolders {
     }
   }
 
-  /** A running node watches its certificate, so that is written last. */
+  /** The old key stays beside the new until the certificate has changed, so no moment is unfit. */
   private static Instant writeNode(Node node, Authority authority)
       throws IOException, GeneralSecurityException {
     Set<String> hosts = new LinkedHashSet<>(node.hosts());
@@ -214,9 +216,21 @@ public final class KeyFolders {
     KeyPair keys = Authority.newKeyPair();
     X509Certificate certificate = authority.issue(node.name(), hosts, keys.getPublic());
     writeAuthority(node.keyFolder(), authority.certificate());
-    Pem.writeKey(node.keyFolder().resolve(NODE_KEY), keys.getPrivate());
-    Pem.writeCertificates(node.keyFolder().resolve(NODE_CERTIFICATE), List.of(certificate));
+    Path keyFile = node.keyFolder().resolve(NODE_KEY);
+    Path certificateFile = node.keyFolder().resolve(NODE_CERTIFICATE);
+    Optional<PrivateKey> old = keyInUse(certificateFile, keyFile);
+    if (old.isPresent()) Pem.writeKeys(keyFile, List.of(old.get(), keys.getPrivate()));
+    Pem.writeCertificates(certificateFile, List.of(certificate));
+    Pem.writeKeys(keyFile, List.of(keys.getPrivate()));
     return Validity.end(certificate);
+  }
+
+  private static Optional<PrivateKey> keyInUse(Path certificateFile, Path keyFile) {
+    try {
+      return Optional.of(Identity.read(certificateFile, keyFile).key());
+    } catch (IOException | GeneralSecurityException newOrUnfit) {
+      return Optional.empty();
+    }
   }
 
   private static void writeAuthority(Path folder, X509Certificate authority) throws IOException {

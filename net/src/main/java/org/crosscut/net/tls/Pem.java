@@ -10,8 +10,6 @@ import java.io.InputStream;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
@@ -34,8 +32,8 @@ final class Pem {
 
   private Pem() {}
 
-  static void writeKey(Path file, PrivateKey key) throws IOException {
-    write(file, List.of(new PemObject(PRIVATE_KEY, key.getEncoded())));
+  static void writeKeys(Path file, List<PrivateKey> keys) throws IOException {
+    write(file, keys.stream().map(key -> new PemObject(PRIVATE_KEY, key.getEncoded())).toList());
   }
 
   static void writeCertificates(Path file, List<X509Certificate> certificates) throws IOException {
@@ -46,15 +44,21 @@ final class Pem {
     write(file, blocks);
   }
 
-  /** The first private key in a file, which may also be in OpenSSL's older forms for EC and RSA. */
-  static PKCS8EncodedKeySpec readKey(Path file) throws IOException, GeneralSecurityException {
+  /** Returns at least one. They may also be in OpenSSL's older forms for EC and RSA. */
+  static List<PKCS8EncodedKeySpec> readKeys(Path file)
+      throws IOException, GeneralSecurityException {
+    List<PKCS8EncodedKeySpec> keys = new ArrayList<>();
     try (PEMParser parser = new PEMParser(Files.newBufferedReader(file, ISO_8859_1))) {
       for (Object block; (block = parser.readObject()) != null; ) {
         Object key = block instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : block;
-        if (key instanceof PrivateKeyInfo info) return new PKCS8EncodedKeySpec(info.getEncoded());
+        if (key instanceof PrivateKeyInfo info)
+          keys.add(new PKCS8EncodedKeySpec(info.getEncoded()));
       }
     }
-    throw new InvalidKeySpecException(file + " holds no private key, or only an encrypted one");
+    if (keys.isEmpty()) {
+      throw new InvalidKeySpecException(file + " holds no private key, or only an encrypted one");
+    }
+    return keys;
   }
 
   /** Returns at least one certificate. */
@@ -81,7 +85,6 @@ final class Pem {
     Path folder = Disk.parent(file);
     Files.createDirectories(folder, asFileAttribute(fromString("rwx------")));
     Path draft = Files.createTempFile(folder, "pem", "", asFileAttribute(fromString("rw-------")));
-    Files.writeString(draft, text.toString(), US_ASCII, StandardOpenOption.DSYNC);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    Disk.publish(Files.writeString(draft, text.toString(), US_ASCII), file);
   }
 }

@@ -10,8 +10,10 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -21,6 +23,28 @@ import org.junit.jupiter.api.io.TempDir;
 
 class KeyFoldersTest {
   @TempDir Path folder;
+
+  @Test
+  void aRenewalThatBreaksOffLeavesKeysThatWorkAndAKeyAloneIsNoticed() throws Exception {
+    TestNetwork network = new TestNetwork(folder, 2);
+    Path keys = network.keyFolder(0, 0);
+    Credentials running = network.credentials(0, 0);
+    List<PrivateKey> both = new ArrayList<>();
+    for (Path node : List.of(keys, network.keyFolder(0, 1))) {
+      both.add(Identity.read(node.resolve("node.pem"), node.resolve("node.key")).key());
+    }
+    for (List<PrivateKey> order : List.of(both, both.reversed())) {
+      Pem.writeKeys(keys.resolve("node.key"), order);
+      assertEquals(running.certificate(), network.credentials(0, 0).certificate());
+    }
+
+    Pem.writeKeys(keys.resolve("node.key"), List.of(both.getLast()));
+    assertThrows(IOException.class, running::refresh);
+
+    KeyFolders.issue(network.authorityFolder(0), new KeyFolders.Node("0-0", List.of(), keys));
+    assertTrue(running.refresh());
+    assertEquals(1, Pem.readKeys(keys.resolve("node.key")).size());
+  }
 
   @Test
   void aCertificateProvesItsSiteAndOpensNoOther() throws Exception {
