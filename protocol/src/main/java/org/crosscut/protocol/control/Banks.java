@@ -48,6 +48,21 @@ final class Banks {
     hearing.inherit(silence, nowMillis);
   }
 
+  List<Integer> silent(long nowMillis) {
+    return IntStream.range(0, count)
+        .filter(bank -> hearing.isSilent(bank, millisSinceData, nowMillis))
+        .boxed()
+        .toList();
+  }
+
+  Reach reach(long nowMillis) {
+    List<Integer> silent = silent(nowMillis);
+    boolean witnessed = newest.keySet().stream().anyMatch(b -> !hearing.unreachable(b, nowMillis));
+    return new Reach(
+        silent.stream().filter(bank -> witnessed && silenceAtPeers(bank, nowMillis) < 0).toList(),
+        silent.size() == count);
+  }
+
   Optional<Report> report(int bank) {
     return Optional.ofNullable(newest.get(bank));
   }

@@ -190,6 +190,11 @@ public final class Coordinator implements Decider<HubState> {
     return new Health(refused || !unreachable.isEmpty(), refused, unreachable, stage(state));
   }
 
+  @Override
+  public Reach reach(long nowMillis) {
+    return banks.reach(nowMillis);
+  }
+
   private String stage(HubState state) {
     if (state.current() == null) {
       return "";

@@ -23,4 +23,6 @@ public interface Decider<S extends SiteState> {
   void inherit(Silence silence, long nowMillis);
 
   Health health(S state, long nowMillis);
+
+  Reach reach(long nowMillis);
 }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param lastCut the newest round known to be published, for which every bank has logged a cut
  * @param commit of that clustering, unless the bank is known to have it
  * @param deafMillis for how long the hub has had nothing from the bank
+ * @param silent the banks from which the hub itself has had nothing for long, if there are any
+ * @param echo the {@linkplain Report#stamp stamp} of the bank's newest report, which dates this
  */
 public record Directive(
     long version,
@@ -34,7 +36,9 @@ public record Directive(
     @Nullable Commit commit,
     boolean stale,
     List<Integer> unreachable,
-    long deafMillis)
+    long deafMillis,
+    @Nullable List<Integer> silent,
+    int echo)
     implements Signal {
 
   /**

@@ -27,12 +27,21 @@ final class Directives {
       long nowMillis) {
     Silence silence = banks.silence(nowMillis);
     long lastCut = Math.max(state.latestAttempt().round(), banks.newestServed());
+    List<Integer> silent = banks.silent(nowMillis);
     for (int bank = 0; bank < pacers.size(); bank++) {
       Optional<Report> report = banks.report(bank);
       long heldAt = report.filter(Report::held).map(Report::wantedBytes).orElse(0L);
       long deafMillis = silence.millisBySite().getOrDefault(bank, 0L);
       boolean deaf = deafMillis > Hearing.USUAL_DEAFNESS_MILLIS;
-      Object gist = List.of(state.version(), health.unreachable(), shares.bound(), heldAt, deaf);
+      Object gist =
+          List.of(
+              state.version(),
+              health.unreachable(),
+              shares.bound(),
+              heldAt,
+              deaf,
+              silent,
+              report.map(Report::tenure));
       if (pacers.get(bank).due(gist, nowMillis)) {
         effects.signal(
             bank,
@@ -49,7 +58,9 @@ final class Directives {
                 report.flatMap(has -> commitFor(has, state)).orElse(null),
                 health.stale(),
                 health.unreachable(),
-                deafMillis));
+                deafMillis,
+                silent.isEmpty() ? null : silent,
+                report.map(Report::stamp).orElse(0)));
       }
     }
   }

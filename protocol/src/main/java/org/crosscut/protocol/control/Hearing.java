@@ -68,6 +68,11 @@ final class Hearing {
     return Math.min(nowMillis - lastMillis[site], millisSinceData.applyAsLong(site));
   }
 
+  /** Whether neither signals nor data have come for long, whatever the site hears of this one. */
+  boolean isSilent(int site, IntToLongFunction millisSinceData, long nowMillis) {
+    return silence(site, millisSinceData, nowMillis) > Timing.UNREACHABLE_MILLIS;
+  }
+
   /** Since signals last passed both ways. */
   long silentMillis(int site, long nowMillis) {
     return nowMillis - lastMillis[site] + deafMillis[site];

@@ -1,9 +1,11 @@
 package org.crosscut.protocol.control;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,7 @@ public final class Participant implements Decider<BankState> {
   private final Pacer pings = new Pacer(Timing.HEARTBEAT_MILLIS);
   private final Pacer claims = new Pacer(CurrencyUmpire.CLAIM_MILLIS);
   private final Download download = new Download();
+  private final BitSet hearsHub = new BitSet();
   private @Nullable Directive directive;
   private @Nullable String lackedOutcome;
   private @Nullable Currency currency;
@@ -105,8 +108,9 @@ public final class Participant implements Decider<BankState> {
     }
     if (site != hub) {
       hearing.heard(site, 0, nowMillis);
-      if (currency != null && message instanceof Signal.Ping(String code)) {
-        currency.heard(site, code);
+      if (message instanceof Signal.Ping ping) {
+        hearsHub.set(site, ping.lacksHub() == null);
+        if (currency != null) currency.heard(site, ping.currency());
       }
     } else if (message instanceof Signal.Claim answer) {
       if (currency != null && answer.kept() != null) {
@@ -149,7 +153,10 @@ public final class Participant implements Decider<BankState> {
         effects.signal(hub, claim);
       }
     }
-    Signal.Ping ping = new Signal.Ping(currency == null ? null : currency.own());
+    Signal.Ping ping =
+        new Signal.Ping(
+            currency == null ? null : currency.own(),
+            hearing.unreachable(hub, nowMillis) ? true : null);
     if (pings.due(ping, nowMillis)) {
       for (int peer = 0; peer < hub; peer++) {
         if (peer != bank) {
@@ -192,11 +199,38 @@ public final class Participant implements Decider<BankState> {
       unreachable.addAll(directive.unreachable());
       unreachable.remove(bank);
       refused = directive.stale() && directive.unreachable().isEmpty();
-      behind = directive.stale() || directive.published().round() > state.latestAttempt().round();
+      behind =
+          directive.stale()
+              || !reports.isFresh(directive, nowMillis)
+              || directive.published().round() > state.latestAttempt().round();
       // A bank that is cut off cannot know that its round is still running.
       stage = effects.work(state.attempt()) instanceof Work.Running<?>(String s) ? s : "";
     }
     return new Health(behind || !unreachable.isEmpty(), refused, List.copyOf(unreachable), stage);
+  }
+
+  @Override
+  public Reach reach(long nowMillis) {
+    List<Integer> silent =
+        IntStream.rangeClosed(0, hub)
+            .filter(
+                site -> site != bank && hearing.isSilent(site, effects::millisSinceData, nowMillis))
+            .boxed()
+            .toList();
+    return new Reach(
+        silent.stream().filter(site -> isHeardByOthers(site, nowMillis)).toList(),
+        silent.size() == hub);
+  }
+
+  private boolean isHeardByOthers(int site, long nowMillis) {
+    if (site == hub) {
+      return hearsHub.stream().anyMatch(peer -> !hearing.unreachable(peer, nowMillis));
+    }
+    // While a round is being published, banks do not call each other.
+    return directive != null
+        && !hearing.unreachable(hub, nowMillis)
+        && (directive.running() != null || directive.count() == null)
+        && (directive.silent() == null || !directive.silent().contains(site));
   }
 
   private void compute(BankState state, Directive wanted, long nowMillis) {

@@ -37,4 +37,9 @@ public record Report(
     long wantedBytes,
     boolean held,
     Tally.@Nullable Count count)
-    implements Signal {}
+    implements Signal {
+  /** Tells it from the other reports of the last seconds, whichever tenure's they are. */
+  int stamp() {
+    return (int) (tenure * 1_000_003 + sequence);
+  }
+}

@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,6 +19,7 @@ final class Reports {
   private final Hearing hearing;
   private final LongUnaryOperator accountsAtCut;
   private final Pacer pacer = new Pacer(Timing.HEARTBEAT_MILLIS);
+  private final Map<Integer, Long> sentMillisByStamp = new HashMap<>();
   private long sequence;
   private long reportedVersion = -1;
   private Traffic reportedTraffic = Traffic.NONE;
@@ -69,8 +71,7 @@ final class Reports {
     if (!pacer.due(gist, nowMillis)) {
       return;
     }
-    effects.signal(
-        hub,
+    Report report =
         new Report(
             tenure,
             ++sequence,
@@ -86,7 +87,19 @@ final class Reports {
             deafMillis,
             wantedBytes,
             held,
-            countToTell(state, nowMillis)));
+            countToTell(state, nowMillis));
+    sentMillisByStamp.values().removeIf(sent -> nowMillis - sent > Timing.UNREACHABLE_MILLIS);
+    sentMillisByStamp.put(report.stamp(), nowMillis);
+    effects.signal(hub, report);
+  }
+
+  /**
+   * Whether the hub is known to have sent this lately. Its arrival proves nothing: it may have lain
+   * in a paused process's socket.
+   */
+  boolean isFresh(Directive directive, long nowMillis) {
+    Long sentMillis = sentMillisByStamp.get(directive.echo());
+    return sentMillis != null && nowMillis - sentMillis <= Timing.UNREACHABLE_MILLIS;
   }
 
   Silence silenceOfPeers(long nowMillis) {

@@ -32,10 +32,11 @@ public sealed interface Signal
    * From bank to bank, so that a broken link between two of them shows.
    *
    * @param currency the code of the sender's, once it has one
+   * @param lacksHub present if the sender does not hear the hub
    */
-  record Ping(@Nullable String currency) implements Signal {
+  record Ping(@Nullable String currency, @Nullable Boolean lacksHub) implements Signal {
     public Ping() {
-      this(null);
+      this(null, null);
     }
   }
 

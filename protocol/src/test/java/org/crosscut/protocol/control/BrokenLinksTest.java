@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -117,6 +118,48 @@ class BrokenLinksTest {
     Clustering published = small.hub.state.latest().orElseThrow();
     assertTrue(published.finished());
     assertTrue(published.manifest().bytes().total() < published.manifest().bytes().bound());
+  }
+
+  @Test
+  void directivesThatLayInAPausedBanksSocketDoNotLiftTheMark() {
+    SimulatedBank bank = world.banks.getFirst();
+    Decider<BankState> decider = bank.leaders.getFirst().decider();
+    world.hub.request();
+    world.time.runFor(300);
+    world.paused = 0;
+    world.cutSince[0] = world.time.now();
+    world.time.runFor(1_500);
+    world.paused = -1;
+    world.time.runFor(15_000);
+    assertEquals("cannot reach bank0", world.hub.state.ended().getLast().refusal());
+    world.inSocket.forEach(
+        unread -> decider.hear(unread.from(), unread.message(), world.time.now()));
+    assertTrue(bank.stale());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void onlyTheTwoEndsOfABrokenRouteSuspectIt(int other) {
+    world.parted = Set.of(0, other);
+    world.time.runFor(8_000);
+    for (int site = 0; site < world.sites(); site++) {
+      List<Integer> ends = site == 0 ? List.of(other) : site == other ? List.of(0) : List.of();
+      assertEquals(new Reach(ends, false), reachOf(site));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void nobodySuspectsItsRouteToASiteThatIsCutOff(int cut) {
+    world.cutSince[cut] = world.time.now();
+    world.time.runFor(8_000);
+    for (int site = 0; site < world.sites(); site++) {
+      assertEquals(new Reach(List.of(), site == cut), reachOf(site));
+    }
+  }
+
+  private Reach reachOf(int site) {
+    return world.site(site).leaders.getFirst().decider().reach(world.time.now());
   }
 
   private String stageAt(SimulatedBank bank) {

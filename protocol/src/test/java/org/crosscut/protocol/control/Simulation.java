@@ -3,6 +3,7 @@ package org.crosscut.protocol.control;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -34,8 +35,18 @@ final class Simulation {
   /** A site whose signals are all lost, or -1. */
   int muted = -1;
 
+  record Unread(int from, Signal message) {}
+
+  /** A site whose signals are also put {@link #inSocket}, or -1. */
+  int paused = -1;
+
+  final List<Unread> inSocket = new ArrayList<>();
+
   /** A site that gets no signals, or -1. */
   int deaf = -1;
+
+  /** Two sites whose leaders cannot reach each other, or none. */
+  Set<Integer> parted = Set.of();
 
   /** What a faulty program never sends, if anything. */
   String forgottenTopic = "";
@@ -146,11 +157,14 @@ final class Simulation {
   }
 
   boolean linked(int from, int to) {
-    return cutSince[from] < 0 && cutSince[to] < 0;
+    return cutSince[from] < 0
+        && cutSince[to] < 0
+        && !(parted.contains(from) && parted.contains(to));
   }
 
   void signal(int from, int to, Signal message) {
     invariants.sent(message);
+    if (to == paused) inSocket.add(new Unread(from, message));
     for (int copies = linked(from, to) && from != muted && to != deaf ? copies() : 0;
         copies > 0;
         copies--) {

@@ -1,6 +1,7 @@
 package org.crosscut.site.node;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -59,6 +60,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private final NewestServed newestServed;
   private final Tally tally;
   private final Porterage porterage;
+  private final StandDown standDown;
   private final LastBulletin lastBulletin = new LastBulletin();
   private final Lease lease = new Lease();
   private final BlockingQueue<Heard> heard = new ArrayBlockingQueue<>(MOST_WAITING_SIGNALS);
@@ -80,6 +82,9 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     newestServed = new NewestServed(node.path("served"));
     tally = new Tally(gateway.meter()::since);
     LogConfig logConfig = LogConfig.of(node.path(NodeConfig.LOG_FOLDER), config.name(), voters);
+    List<List<InetSocketAddress>> voterGateways = node.gatewayConfig().gateways();
+    standDown =
+        new StandDown(site -> site > config.siteNumber() && voterGateways.get(site).size() > 1);
     porterage = new Porterage(node, gateway, tally);
     log = node.own(ReplicatedLog.start(logConfig.withPatience(porterage::heavy), role, node.rpc()));
     servedState =
@@ -315,7 +320,13 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     tally.end(state.newestRoundOver());
     gateway.release(state.newestRoundOver());
     porterage.step(state, leader != null, nowMillis - lastSilence.atMillis, nowMillis);
+    if (bulletin().filter(told -> told.health().unreachable().isEmpty()).isPresent()) {
+      standDown.allReached();
+    }
     if (leader != null) {
+      if (standDown.isDue(leader.decider.reach(nowMillis), nowMillis)) {
+        log.giveWay("another voter may reach the sites that this one cannot");
+      }
       gateway.admitBanks(leader.decider.admitsBanks(state));
       gateway.setActive(true, leader.tenure.term());
       List<String> down = leader.tenure.rollCall();
@@ -346,6 +357,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
       LOG.info("no longer the leader");
       leading = null;
       before.tenure.end();
+      standDown.tenureEnded();
       gateway.setActive(false, before.tenure.term());
     }
     if (leads && leading == null) {

@@ -1,0 +1,65 @@
+package org.crosscut.site.node;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.crosscut.protocol.control.Reach;
+
+/**
+ * When a leader should give way because another voter may reach a site that it cannot. Only leaders
+ * hold sessions, so the way to find out is to try. A voter waits twice as long before each further
+ * try, since all of the site's routes may be broken. Not thread-safe.
+ */
+final class StandDown {
+  /** For third sites to notice a death too. An election then still comes before a refusal. */
+  private static final long FIRST_MILLIS = 2000;
+
+  /** For the other end to try first. */
+  private static final long SECOND_MILLIS = 14_000;
+
+  /** Most often the whole site is cut off, and an election only holds up its clients. */
+  private static final long ISOLATED_MILLIS = 24_000;
+
+  private static final int MOST_DOUBLINGS = 8;
+  private static final int EVERY_SITE = -1;
+
+  private final IntPredicate goesFirst;
+  private final Map<Integer, Long> sinceMillis = new HashMap<>();
+  private int tries;
+
+  /** {@code goesFirst} says whether a site's leader gives way before this one. */
+  StandDown(IntPredicate goesFirst) {
+    this.goesFirst = goesFirst;
+  }
+
+  /** Says that this site's leader, whichever it is, reaches all others. */
+  void allReached() {
+    tries = 0;
+  }
+
+  void tenureEnded() {
+    sinceMillis.clear();
+  }
+
+  /** Whether to give way now. */
+  boolean isDue(Reach reach, long nowMillis) {
+    List<Integer> suspects = reach.isolated() ? List.of(EVERY_SITE) : reach.parted();
+    sinceMillis.keySet().retainAll(suspects);
+    suspects.forEach(site -> sinceMillis.putIfAbsent(site, nowMillis));
+    boolean due =
+        sinceMillis.entrySet().stream()
+            .anyMatch(since -> nowMillis - since.getValue() >= patience(since.getKey()) << tries);
+    if (due) {
+      tries = Math.min(tries + 1, MOST_DOUBLINGS);
+      sinceMillis.clear();
+    }
+    return due;
+  }
+
+  private long patience(int site) {
+    return site == EVERY_SITE
+        ? ISOLATED_MILLIS
+        : goesFirst.test(site) ? SECOND_MILLIS : FIRST_MILLIS;
+  }
+}

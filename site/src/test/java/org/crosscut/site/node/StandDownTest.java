@@ -1,0 +1,37 @@
+package org.crosscut.site.node;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.crosscut.protocol.control.Reach;
+import org.junit.jupiter.api.Test;
+
+class StandDownTest {
+  private static final int GOES_FIRST = 2;
+  private final StandDown standDown = new StandDown(site -> site == GOES_FIRST);
+
+  @Test
+  void itTriesLessAndLessOftenUntilAllSitesAreReached() {
+    Reach parted = new Reach(List.of(1), false);
+    assertEquals(List.of(2L, 7L, 16L, 33L), secondsDue(parted));
+    standDown.tenureEnded();
+    standDown.allReached();
+    assertEquals(2, secondsDue(parted).getFirst());
+  }
+
+  @Test
+  void itWaitsForTheOtherEndToTry() {
+    assertEquals(14, secondsDue(new Reach(List.of(GOES_FIRST), false)).getFirst());
+  }
+
+  @Test
+  void aLeaderThatHearsNobodyGivesWayOnlyOnceAnyRoundHasBeenRefused() {
+    assertEquals(List.of(), secondsDue(new Reach(List.of(), false)));
+    assertEquals(List.of(24L), secondsDue(new Reach(List.of(), true)));
+  }
+
+  private List<Long> secondsDue(Reach reach) {
+    return LongStream.range(0, 60).filter(s -> standDown.isDue(reach, 1000 * s)).boxed().toList();
+  }
+}
