@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Row;
+import org.crosscut.ledger.rows.RowShape;
 
 /**
  * Walks the rows of UTF-8 CSV (RFC 4180, with any line ends). A field is a range of the text's own
@@ -35,6 +36,7 @@ final class CsvScanner implements Row {
    */
   CsvScanner(byte[] csv) {
     requireUtf8(csv);
+    refuseHoles(csv);
     bytes = csv;
     int mark = BYTE_ORDER_MARK.length;
     at = csv.length >= mark && Arrays.equals(csv, 0, mark, BYTE_ORDER_MARK, 0, mark) ? mark : 0;
@@ -52,9 +54,29 @@ final class CsvScanner implements Row {
     try {
       UTF_8.newDecoder().decode(text);
     } catch (CharacterCodingException e) {
-      long newlines = IntStream.range(0, text.position()).filter(i -> csv[i] == '\n').count();
-      throw new BadBatch(newlines + 1, "the text is not UTF-8");
+      throw new BadBatch(lineAt(csv, text.position()), "the text is not UTF-8");
     }
+  }
+
+  private static void refuseHoles(byte[] csv) {
+    for (int probe = 0; probe < csv.length; probe += RowShape.SECTOR_BYTES) {
+      int from = probe;
+      int to = probe;
+      while (to < csv.length && csv[to] == 0) {
+        to++;
+      }
+      while (to > probe && from > 0 && csv[from - 1] == 0) {
+        from--;
+      }
+      if (to - from >= RowShape.SECTOR_BYTES) {
+        long line = lineAt(csv, from);
+        throw new BadBatch(line, String.valueOf(RowShape.hole(line).getMessage()));
+      }
+    }
+  }
+
+  private static long lineAt(byte[] csv, int position) {
+    return 1 + IntStream.range(0, position).filter(i -> csv[i] == '\n').count();
   }
 
   /**

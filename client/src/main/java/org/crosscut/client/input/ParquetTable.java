@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -36,6 +38,11 @@ import org.jspecify.annotations.Nullable;
  * of it as a further column, with a name such as {@code money.currency}.
  */
 final class ParquetTable implements Table {
+  /** Bytes that are shown as hexadecimal only because of the NULs at their end. */
+  private static final Predicate<String> TEXT_AND_NULS =
+      Pattern.compile("0x(?:(?:[2-7]\\p{XDigit})+(?:00){2,}|(?:[2-7]\\p{XDigit}){7,}00)")
+          .asMatchPredicate();
+
   private final Path file;
   private final ParquetFileReader reader;
   private final MessageType schema;
@@ -170,11 +177,12 @@ final class ParquetTable implements Table {
 
   /** Text shows by its quotes whether spaces belong to an id. Parquet does not. */
   private static void refusePadding(String id) {
-    if (id.strip().length() != id.length() && !id.isBlank()) {
+    if ((id.trim().length() != id.length() && !id.isBlank())
+        || (id.endsWith("00") && TEXT_AND_NULS.test(id))) {
       throw new BadInput(
           "the account "
               + show(id)
-              + " has spaces around it, which may be a fixed-width column's padding."
+              + " has spaces or NULs around it, which may be a fixed-width column's padding."
               + " Trim them in the export, or take ids as they are with --literal-ids.");
     }
   }

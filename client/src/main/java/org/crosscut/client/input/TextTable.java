@@ -194,6 +194,9 @@ final class TextTable implements Table {
       return null;
     } catch (CsvParseException malformed) {
       Throwable cause = malformed.getCause() == null ? malformed : malformed.getCause();
+      if (cause instanceof Misread misread) {
+        throw misread;
+      }
       if (cause instanceof IOException unreadable) {
         throw new UncheckedIOException(unreadable);
       }
@@ -261,6 +264,8 @@ final class TextTable implements Table {
 
   /** Collects a row. Spaces around a field are padding unless they are inside its quotes. */
   private static final class Fields extends AbstractBaseCsvCallbackHandler<TableRow> {
+    private static final String HOLE = "\0".repeat(RowShape.SECTOR_BYTES);
+
     private String[] row = new String[8];
     private boolean spansLines;
 
@@ -274,6 +279,9 @@ final class TextTable implements Table {
         row = Arrays.copyOf(row, 2 * index);
       }
       String field = new String(buffer, offset, length);
+      if (length >= HOLE.length() && field.contains(HOLE)) {
+        throw RowShape.hole(line());
+      }
       spansLines |= quoted && (field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0);
       row[index] = quoted ? field : Ids.unpadded(field);
     }

@@ -25,6 +25,8 @@ import org.crosscut.client.Failure;
 import org.crosscut.client.input.InputOptions.DecimalMark;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The sample is from PyArrow: one uncompressed row, with page checksums, no statistics, ids as
@@ -84,12 +86,13 @@ class ParquetTableTest {
         others);
   }
 
-  @Test
-  void refusesIdsThatMayBePadded(@TempDir Path folder) throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"007   ", "007\0\0", "0x3030370000"})
+  void refusesIdsThatMayBePadded(String id, @TempDir Path folder) throws IOException {
     var columns = Map.of(Column.TO_ACCOUNT, "money.code");
     var options =
         new InputOptions(columns, null, Map.of(), null, Map.of(), Set.of(), UTF_8, false, null);
-    Path path = write(folder, 0, "007   ");
+    Path path = write(folder, 0, id);
     Failure refusal = assertThrows(Failure.class, () -> TransferInput.open(path, options));
     assertTrue(String.valueOf(refusal.getMessage()).contains("padding"), refusal.getMessage());
   }

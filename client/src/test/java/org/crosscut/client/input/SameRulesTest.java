@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A file and a batch with the same text get the same verdict. A slash stands for a line's end, and
- * a tilde for the lack of one.
+ * a tilde for the lack of one. An at sign is a sector of NULs.
  */
 class SameRulesTest {
   private static final List<String> BANKS = List.of("a", "b");
@@ -41,6 +41,8 @@ class SameRulesTest {
           ''       | a,1,b,2,7 / a,1,b,null,7                          | 3 | missing id
           ''       | a,\\N,b,2,7                                       | 2 | missing id
           ''       | a,"NULL  ",b,2,7                                 | 2 | missing id
+          ''       | a,################,b,2,7                          | 2 | missing id
+          ,note    | a,1,b,2,7,x / a,1,b,2,7,re@nt                     | 3 | NUL bytes
           ''       | a,NaN,b,2,7                                       | 2 | missing id
           ''       | a,880.0,b,2,7                                     | 2 | stored as a number
           ''       | a,1,b,4.2e+17,7                                   | 2 | stored as a number
@@ -95,6 +97,7 @@ class SameRulesTest {
           ,ccy,fee | a,1,b,2,7,EUR,USD / a,1,b,2,7,€,GBP
           ,ccy     | a,1,b,2,7,ＪＰＹ / a,1,b,2,7,jpy / a,1,b,2,7,392
           ,status  | a,1,b,2,7,C / a,1,b,2,7,C
+          ,ccy     | a,1,b,2,7,36 / a,1,b,2,7,AUD
           ,dc      | a,1,b,2,7,D
           ,dc      | a,1,b,2,7,D / a,1,b,2,-7,D
           ,grade   | a,1,b,2,7,A / a,1,b,2,7,B / a,1,b,2,7,C / a,1,b,2,7,D
@@ -118,7 +121,9 @@ class SameRulesTest {
         columns.contains("amount")
             ? PlainLines.HEADER.replace("amount", columns)
             : PlainLines.HEADER + columns;
-    return (header + "\n" + rows.replace(" / ", "\n") + "\n").replace("~\n", "");
+    return (header + "\n" + rows.replace(" / ", "\n") + "\n")
+        .replace("~\n", "")
+        .replace("@", "\0".repeat(512));
   }
 
   private InputFile file(String text) throws IOException {

@@ -73,8 +73,11 @@ public final class Currencies {
             Stream.of(
                     currency.getDisplayName(Locale.ENGLISH),
                     currency.getSymbol(Locale.ENGLISH),
-                    currency.getNumericCodeAsString())
+                    currency.getNumericCodeAsString(),
+                    String.valueOf(currency.getNumericCode()))
                 .forEach(name -> names.putIfAbsent(capitals(name), currency.getCurrencyCode())));
+    // Codes that have no number have this one.
+    names.keySet().removeAll(Set.of("0", "000"));
     names.keySet().removeAll(CODES);
     names.keySet().removeAll(SHARED_SIGNS.keySet());
     return Map.copyOf(names);

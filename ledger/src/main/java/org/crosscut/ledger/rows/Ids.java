@@ -131,7 +131,8 @@ public final class Ids {
           ? Doubt.DAMAGED_ID
           : null;
     }
-    return to - from <= LONGEST_PLACEHOLDER && isPlaceholder(of(text, from, to))
+    return (to - from <= LONGEST_PLACEHOLDER || text[from] == '#')
+            && isPlaceholder(of(text, from, to))
         ? Doubt.PLACEHOLDER
         : null;
   }
@@ -146,7 +147,9 @@ public final class Ids {
   }
 
   static boolean isPlaceholder(String text) {
-    return PLACEHOLDERS.contains(text.toLowerCase(Locale.ROOT));
+    // A spreadsheet fills a cell that is too narrow with hashes.
+    return PLACEHOLDERS.contains(text.toLowerCase(Locale.ROOT))
+        || (text.startsWith("###") && text.chars().allMatch(each -> each == '#'));
   }
 
   /** Every damaged form has a mark in one of these places. */

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * transfer: one in which a value holds the separator, or an earlier field is missing.
  */
 public final class RowShape {
+  /** A crash leaves whole sectors of NULs. Padding is shorter. */
+  public static final int SECTOR_BYTES = 512;
+
   private static final String QUOTE_IT = "Quote any value that holds the separator";
   private static final Predicate<String> HAS_CENTS =
       Pattern.compile("\\d[.,]\\d{1,2}(?!\\d)").asPredicate();
@@ -61,6 +64,14 @@ public final class RowShape {
     lastUsed = used.length() - 1;
     textComesFirst = used.cardinality() <= lastUsed;
     lastFields = width;
+  }
+
+  /** The objection to a text that has a sector of NULs. */
+  public static Misread hole(long line) {
+    return new Misread(
+        Doubt.SHAPE,
+        line,
+        "a block of NUL bytes stands where rows may have been. Export or copy it again");
   }
 
   /** Checks the next row that is not blank. */

@@ -1,0 +1,23 @@
+# Currencies that were added, or were none
+
+F8 and K18 were found by a tester of input files, R3 and R4 by a tester of what nodes serve, and O12 by a tester of the runbook.
+A tester of clients found the heading, and a later tester of the runbook the third bank.
+
+| Showed as | Cause | Fix |
+|---|---|---|
+| F8: `70000 JPY` beside a column that says EUR, one CNH in a column of codes, and € and £ in the wrong encoding were all added | The column won in silence; one odd value cleared it; any text was a currency | They must agree; `CurrencyWatch` weighs the whole column; see R3 |
+| `Amount (€)` and `Amount (¥)` were added | A heading's sign was punctuation | It names the file's currency |
+| R3: an IBAN in a `ccy` column became the currency, and reached the hub in a refusal | Any text was a currency | Only names from a fixed list are. Stored text is dropped by this release's first entry. |
+| R4: `$` at one bank and `¥` at another were added | Signs were not told to other banks | They are, now that they hold no text from rows |
+| K18: two banks were first sent different currencies, and no round ran again | Each took its own at once | A bank with none asks the hub (`CurrencyUmpire`), and answers 503 until it knows |
+| O12: the trouble outlived its remedy | A former leader kept what it had heard | Only a leader keeps it |
+| An emptied bank took the wrong currency again from a third | The remedy named one bank | It names every bank that keeps the wrong one |
+
+Refusing a bare `$` was considered. It says more than a row with no currency, which is accepted, so it stays a currency of its own that equals no code.
+
+`SameRulesTest`, `AsMeantTest`, `FormerDataTest`, `CurrencyUmpireTest` and `TwoCurrenciesTest` show these.
+
+## Cost
+
+A cluster's first batch that names a currency needs the hub, and waits for it for up to 5 s at a time. Each bank sends the hub a few dozen bytes every 3 s.
+The hub learns the currency.
