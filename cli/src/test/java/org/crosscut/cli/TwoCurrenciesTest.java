@@ -45,7 +45,7 @@ class TwoCurrenciesTest {
     }
   }
 
-  /** Earlier releases could come to that. Here the hub and east forget what they have agreed. */
+  /** Earlier releases could come to that. Here the hub loses its disk in between. */
   @Test
   void roundsAreRefusedUntilOneBankIsLoadedAgain(@TempDir Path scratch) throws IOException {
     try (TemporaryCluster temporary = new TemporaryCluster("-XX:TieredStopAtLevel=1")) {
@@ -57,6 +57,7 @@ class TwoCurrenciesTest {
       succeed("ingest", dir, yen);
       succeed("link", dir, "west", "--cut");
       cluster.kill("hub-1");
+      Folders.delete(cluster.data("hub-1"));
       succeed("start", dir, "hub-1");
       succeed("link", dir, "east", "--heal");
       assertEquals(200, send(cluster, "east", "EUR"));

@@ -135,7 +135,7 @@ final class SharedCurrency implements Participant.Currency {
         .filter(peer -> own != null && !own.equals(peer.getValue()))
         .findFirst()
         .map(peer ->
-            "this bank's amounts are in %s, but %s's are in %s; empty one bank's voters, and ingest its files again with --rates"
+            "this bank's amounts are in %s, but %s's are in %s; empty the voters of all banks that keep the wrong one, at the same time, and ingest their files again with --rates"
                 .formatted(own, config.siteName(peer.getKey()), peer.getValue()));
   }
 }

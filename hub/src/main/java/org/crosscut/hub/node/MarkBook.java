@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * Book = Envelope("crosscut.watermarks", 1, (bank:varint serial:varint sealed:string)*)
  * </pre>
+ *
+ * <p>Under the hub's own number it has the cluster's currency, unsealed.
  */
 final class MarkBook implements Witness.Book {
   private static final Logger LOG = LoggerFactory.getLogger(MarkBook.class);

@@ -116,8 +116,8 @@ public final class Coordinator implements Decider<HubState> {
       fetches.put(site, fetch);
     } else if (message instanceof Signal.Mark mark && book != null) {
       book.answer(site, mark).ifPresent(kept -> effects.signal(site, kept));
-    } else if (message instanceof Signal.Claim claim) {
-      umpire.hear(site, claim, nowMillis).ifPresent(answer -> effects.signal(site, answer));
+    } else if (message instanceof Signal.Claim claim && book != null) {
+      umpire.hear(site, claim, book, nowMillis).ifPresent(answer -> effects.signal(site, answer));
     } else if (message instanceof Report report) {
       banks.hear(site, report, nowMillis);
       effects.tally().learn(report.count(), nowMillis);

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The hub's answer to a bank that has no currency yet and is sent one. Two banks that are sent
- * different ones at once get the same answer. Only banks store it, so a new leader hears them
- * first.
+ * different ones get the same answer. What banks keep decides, so a new leader hears them first.
+ * For those that it cannot hear, the {@link Witness.Book} has the last answer, under the hub's
+ * number.
  */
 final class CurrencyUmpire {
   /** How often a bank says where it stands. */
@@ -28,18 +29,29 @@ final class CurrencyUmpire {
   }
 
   /** The reply, if one is due. */
-  Optional<Signal.Claim> hear(int bank, Signal.Claim claim, long nowMillis) {
+  Optional<Signal.Claim> hear(int bank, Signal.Claim claim, Witness.Book book, long nowMillis) {
     claims.put(bank, claim);
-    Optional<String> kept =
-        claims.values().stream().map(Signal.Claim::kept).filter(Objects::nonNull).findFirst();
-    if (kept.isPresent()) {
+    String recorded = book.kept(banks);
+    String answer =
+        claims.values().stream()
+            .map(Signal.Claim::kept)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+    if (answer != null) {
       granted = null;
-    } else if (granted == null
-        && (claims.size() == banks || nowMillis - sinceMillis > 2 * CLAIM_MILLIS)) {
+    } else if (granted != null) {
+      answer = granted;
+    } else if (claims.size() < banks && !recorded.isEmpty()) {
+      answer = recorded;
+    } else if (claims.size() == banks || nowMillis - sinceMillis > 2 * CLAIM_MILLIS) {
       granted = claim.wanted();
+      answer = granted;
     }
-    return kept.or(() -> Optional.ofNullable(granted))
-        .filter(_ -> claim.wanted() != null)
+    if (answer != null && !answer.equals(recorded)) {
+      book.keep(banks, answer);
+    }
+    return Optional.ofNullable(claim.wanted() == null ? null : answer)
         .map(code -> new Signal.Claim(code, null));
   }
 }
