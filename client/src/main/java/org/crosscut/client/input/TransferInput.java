@@ -3,8 +3,11 @@ package org.crosscut.client.input;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -51,7 +54,23 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
               return 0;
             },
             (_, _) -> {});
+    refuseLookalikes(input, banks);
     return open(input, options, List.copyOf(banks));
+  }
+
+  /** With no members to compare with, each spelling of a bank would become a bank of its own. */
+  private static void refuseLookalikes(Path input, SortedSet<String> banks) {
+    Map<String, String> byLook = new HashMap<>();
+    for (String bank : banks) {
+      String look = Normalizer.normalize(bank, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+      String other = byLook.put(look.replaceAll("^\\p{P}+|\\p{P}+$", ""), bank);
+      if (other != null) {
+        throw new Failure(
+            ("%s: the banks \"%s\" and \"%s\" may be one. If so, use --bank-names '%2$s=%3$s';"
+                    + " if not, give one of them another name in the same way.")
+                .formatted(input, other, bank));
+      }
+    }
   }
 
   /**

@@ -203,6 +203,14 @@ class AsMeantTest {
         "müller", read(write("\uFEFF" + HEADER, "a,müller,b,2,5"), told).getFirst().fromAccount());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"A", "a.", "ａ"})
+  void anotherSpellingOfABankIsNoNewBank(String name) throws IOException {
+    Path file = write(HEADER, "a,1,b,2,5", name + ",1,b,2,5");
+    Failure refusal = assertThrows(Failure.class, () -> TransferInput.open(file, NONE));
+    assertTrue(String.valueOf(refusal.getMessage()).contains("may be one"), refusal.getMessage());
+  }
+
   private static InputOptions skipping(Skip... kinds) {
     return new InputOptions(
         Map.of(), null, Map.of(), null, Map.of(), Set.of(kinds), UTF_8, false, null);
