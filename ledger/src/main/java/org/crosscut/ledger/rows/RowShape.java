@@ -191,11 +191,16 @@ public final class RowShape {
     String tail = row.text(amount + splits);
     if (separator.equals(",")
         && mayEndAnAmount(tail)
+        && mayBeginAnAmount(row.text(amount))
         && isOtherTransfer(row, joining(row, amount, splits))) {
       return true;
     }
-    return textComesFirst
-        && textBeforeLastUsed().anyMatch(at -> isOtherTransfer(row, joining(row, at, splits)));
+    for (int at = used.nextClearBit(0); at < lastUsed; at = used.nextClearBit(at + 1)) {
+      if (isOtherTransfer(row, joining(row, at, splits))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** This is asked of every row, and spares dates and most other fields the whole grammar. */
@@ -204,6 +209,12 @@ public final class RowShape {
         && Character.isDigit(text.charAt(0))
         && !(text.length() > 4 && "-/:".indexOf(text.charAt(2)) >= 0)
         && !(text.length() > 5 && "-/".indexOf(text.charAt(4)) >= 0);
+  }
+
+  /** Before a comma, a point can only group thousands. */
+  private static boolean mayBeginAnAmount(String text) {
+    int point = text.lastIndexOf('.');
+    return point < 0 || point == text.length() - 4;
   }
 
   private boolean idMayBeSplit(Row row, int splits) {
