@@ -10,6 +10,7 @@ F5 and F12 were found by a tester of input files, A4 and A5 by a tester of what 
 | A4: `101` and `101.0000000000` were two accounts | Only one or two zeros marked a damaged id | Any number does, and a decimal column of ids is refused |
 | `1.500` in a TSV was 1.5 | Only semicolons suggested decimal commas | Any separator but the comma does |
 | A currency inside a Parquet struct was ignored | Nested columns were not read | Their single values are columns |
+| `north` and `NORTH` were two banks for `inspect` and `run` (a sweep of re-saved files) | Any name that a file has is a member | Names that differ only so are refused |
 
 Reading `101.0000000000` as `101` was dropped: a bank that has loaded such a file holds the long form, and its accounts would have split in silence.
 

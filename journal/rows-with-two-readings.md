@@ -10,6 +10,7 @@ F10, F11, F6, F9 and F16, found by a tester of input files, and the lead on `cur
 | F9: under `--skip outsiders` a second header was skipped, and balances were saved as amounts | A header was looked for only in rows of another width |
 | F16: joined files with byte-order marks were refused | A repeated header had to be equal to the letter |
 | `curl -d` on a file with a further column got 200 and saved nothing | Without line ends, the rows are further columns of an empty batch |
+| A block of NULs in a last column hid the rows that it had overwritten (a tester of clients) | NULs are padding. A sector of them is now refused. |
 
 ## Fix
 
@@ -25,5 +26,6 @@ reason a surplus that all rows share passes when most of their amounts have cent
 
 ## Cost
 
-A plain file without a last line end is read by the slower reader. A file with further columns before the amount is checked for a second
-reading on every row. A cut in a last column of amounts whose decimals vary still cannot be seen.
+A plain file without a last line end is read by the slower reader. A file with further columns is checked for a second reading on every row:
+`inspect` of 2 million such rows, on three cores of a busy machine, took 3.4 and 4.2 s (columns after and before the amount) against 2.3 and 2.7.
+A cut in a last column of amounts whose decimals vary still cannot be seen.
