@@ -45,12 +45,18 @@ final class RunCommand extends Action {
       description = "Makes this a new load, even of transfers that were sent before.")
   private String loadId = "";
 
+  @Option(names = "--all-banks", description = "INPUT is one file for all banks.")
+  private boolean allBanks;
+
   @Override
   void run(Terminal terminal) throws IOException {
     RoundRequest request = round.request();
     List<String> banks = shape.banks();
     TransferInput transfers =
         banks == null ? discover() : TransferInput.open(input, reading.options(), banks);
+    if (allBanks) {
+      transfers.requireForAllBanks();
+    }
     ClusterSpec spec = shape.applyTo(ClusterSpec.of(transfers.banks(), 1));
     Ingest checked = Ingest.check(transfers, loadId, terminal);
     // An OUT that cannot be made should show before the work, not after it.

@@ -78,6 +78,20 @@ class MistakesTest {
         input, "from_bank,from_account,to_bank,to_account,amount\na,1,b,2,\"1,234\"\n");
     refuse("k must be", "run", input, "--k", 0, "--out", out);
     refuse("epsilon must be", "run", input, "--k", 2, "--epsilon", 1, "--out", out);
+    refuse("line 2", "run", input, "--k", 2, "--out", out, "--all-banks");
+    refuse(
+        "without --bank",
+        "run",
+        input,
+        "--k",
+        2,
+        "--out",
+        out,
+        "--all-banks",
+        "--bank",
+        "a",
+        "--decimal",
+        "point");
     refuse("line 2", "run", input, "--k", 2, "--out", out);
     assertFalse(Files.exists(out));
     assertContains(succeed("inspect", input, "--decimal", "comma"), "1.234");

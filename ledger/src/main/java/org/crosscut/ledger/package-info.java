@@ -14,7 +14,8 @@
  * Stamper} measures. {@code DatedKeys} holds the keys of entries from before there were such
  * stamps. {@link org.crosscut.ledger.Provenance} learns from each batch's {@code Origin} the
  * currency, the {@link org.crosscut.ledger.Load}s and the {@link org.crosscut.ledger.Payees}.
- * {@code Spellings} joins new rows to IBANs that were stored in another spelling. The {@link
+ * {@code Spellings} joins new rows to ids that were stored in another spelling, and {@code Dates}
+ * checks the dates by which the window leaves an {@code Epoch} out. The {@link
  * org.crosscut.ledger.Watermark} tells this history from an older copy's.
  *
  * <p><b>Before a load.</b> A sender asks for the {@link org.crosscut.ledger.Twins} of its rows,

@@ -106,6 +106,14 @@ public record TransferInput(List<String> banks, List<InputFile> files) {
     return new TransferInput(banks, files);
   }
 
+  /** Refuses an INPUT that its user has called one file for all banks, and that is not read so. */
+  public void requireForAllBanks() {
+    if (files.getFirst().holder().isPresent()) {
+      throw new Failure(
+          "--all-banks is for a single file, without --bank and under a name that is no bank's.");
+    }
+  }
+
   /** Refuses files that name different currencies, and returns the one that they name, or "". */
   public String requireOneCurrency(List<InputFile.Summary> summaryOfEachFile) {
     String first = "";
