@@ -27,6 +27,12 @@ public final class Repairs {
    */
   public static Path replace(LocalCluster cluster, String node, Reporter reporter) {
     ClusterFile file = cluster.client().file();
+    if (file.link() == null) {
+      throw new Failure(
+          cluster.folder().path()
+              + " describes real hosts, and nothing was changed. Start the node there on an empty"
+              + " data folder.");
+    }
     SiteClient site = cluster.client().site(file.siteOf(node));
     if (site.nodes().contains(node)) {
       requireOthersReady(site, node);
