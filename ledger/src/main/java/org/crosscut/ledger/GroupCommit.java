@@ -24,8 +24,9 @@ final class GroupCommit {
   /** Under the log's limit for an entry, and over the largest batch. */
   private static final int MAX_GROUP_BYTES = 4_100_000;
 
-  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(15);
+  /** For a batch's turn and its entry together. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
   private static final String RETRY = "; send the batch again with the same key";
 
   private static final class Waiter {
@@ -51,12 +52,15 @@ final class GroupCommit {
   /** Returns once the batch has been applied. After {@link Unavailable} it still may be. */
   Verdict commit(byte[] encodedBatch) {
     Waiter waiter = new Waiter(encodedBatch);
+    long deadline = System.nanoTime() + TIMEOUT.toNanos();
     try {
-      List<Waiter> group = awaitTurn(waiter);
+      List<Waiter> group = awaitTurn(waiter, deadline);
       if (!group.isEmpty()) {
         send(group);
       }
-      return waiter.verdict.get();
+      return waiter.verdict.get(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException e) {
+      throw new Unavailable("the log did not answer" + RETRY);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Unavailable("this node is stopping" + RETRY);
@@ -66,8 +70,8 @@ final class GroupCommit {
   }
 
   /** The group that this thread must send, or none if another thread has taken its batch. */
-  private synchronized List<Waiter> awaitTurn(Waiter waiter) throws InterruptedException {
-    long deadline = System.nanoTime() + QUEUE_TIMEOUT.toNanos();
+  private synchronized List<Waiter> awaitTurn(Waiter waiter, long deadline)
+      throws InterruptedException {
     queue.add(waiter);
     try {
       while (!waiter.taken
@@ -100,26 +104,20 @@ final class GroupCommit {
     return group;
   }
 
-  /** Gives every member of the group a verdict or a failure, whatever happens. */
-  private void send(List<Waiter> group) throws InterruptedException {
-    Throwable failure = new Unavailable("the log did not answer" + RETRY);
-    try {
-      byte[] entry = Entry.encode(clock.get(), group.stream().map(each -> each.batch).toList());
-      byte[] reply = append.apply(entry).get(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-      ByteReader verdicts = new ByteReader(reply);
-      group.forEach(each -> each.verdict.complete(Verdict.readReply(verdicts)));
-    } catch (ExecutionException e) {
-      failure = e.getCause() == null ? e : e.getCause();
-    } catch (TimeoutException e) {
-      failure.addSuppressed(e);
-    } catch (RuntimeException e) {
-      failure = e;
-    } finally {
-      for (Waiter each : group) {
-        each.verdict.completeExceptionally(failure);
-      }
-      finishEntry();
-    }
+  /** The entry stays in flight until the log answers, even if its batches have stopped waiting. */
+  private void send(List<Waiter> group) {
+    var _ =
+        CompletableFuture.completedFuture(group.stream().map(each -> each.batch).toList())
+            .thenCompose(batches -> append.apply(Entry.encode(clock.get(), batches)))
+            .thenAccept(reply -> {
+              ByteReader verdicts = new ByteReader(reply);
+              group.forEach(each -> each.verdict.complete(Verdict.readReply(verdicts)));
+            })
+            .whenComplete((_, failure) -> {
+              if (failure != null)
+                group.forEach(each -> each.verdict.completeExceptionally(failure));
+              finishEntry();
+            });
   }
 
   private synchronized void finishEntry() {
