@@ -121,6 +121,7 @@ final class Appender extends LogAppenderBase {
     long end = getRaftLog().getNextIndex();
     long next = Math.min(getFollower().getNextIndex(), end);
     TermIndex previous = getPrevious(next);
+    if (previous == null) previous = followers.checkpointAt(next - 1);
     if ((previous == null && next > 0) || (next < end && getRaftLog().getTermIndex(next) == null)) {
       transport.tellBehind(getFollowerId());
       throw new IOException("entry " + next + " has been purged");

@@ -15,14 +15,20 @@ import java.util.function.ToLongFunction;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
 import org.crosscut.net.store.FileCopy;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a checkpoint to a voter whose next entry has been purged. An empty {@code raft.checkpoint}
  * call returns the latest manifest and lends that checkpoint to the caller. Files arrive in {@code
  * incoming/} under their content names, so a copy resumes after a crash, from another voter, or
- * toward a newer checkpoint.
+ * toward a newer checkpoint. An empty {@code raft.renew} call keeps the loan, and the log after it,
+ * for as long as the borrower needs to check and restore its copy.
  */
 final class CheckpointCopy {
+  static final Duration RENEW_EVERY = Duration.ofMillis(500);
+
+  private static final String RENEW = "raft.renew";
+
   private record Loan(Checkpoint checkpoint, long usedNanos) {}
 
   private final LogConfig config;
@@ -31,6 +37,7 @@ final class CheckpointCopy {
   private final Path incoming;
   private final FileCopy files;
   private final Map<String, Loan> loans = new ConcurrentHashMap<>();
+  private volatile @Nullable String lender;
 
   CheckpointCopy(LogConfig config, Peers peers, Checkpoints checkpoints, Consumer<Path> onDamage) {
     this.config = config;
@@ -39,6 +46,24 @@ final class CheckpointCopy {
     incoming = config.folder().resolve("incoming");
     files = new FileCopy(peers.rpc(), "raft.checkpoint", this::findLent, onDamage);
     peers.serve("raft.checkpoint", (voter, _) -> lend(voter).encode());
+    peers.serve(
+        RENEW,
+        (voter, _) -> {
+          touch(voter);
+          return Peers.EMPTY;
+        });
+  }
+
+  /** Tells the voter that lent the last checkpoint, if any, that this one still needs its log. */
+  void renewLoan() {
+    String voter = lender;
+    if (voter == null) return;
+    var _ = peers.call(voter, RENEW, Peers.EMPTY, config.electionTimeout());
+  }
+
+  /** Says that this voter answers its leader again, which then keeps what it needs. */
+  void stopRenewing() {
+    lender = null;
   }
 
   /**
@@ -62,6 +87,7 @@ final class CheckpointCopy {
         Checkpoint.decode(
             peers.ask(voter, "raft.checkpoint", Peers.EMPTY, config.contactTimeout()));
     if (wanted.getIndex() <= appliedIndex) return false;
+    lender = voter;
     dropLeftovers(wanted);
     for (Checkpoint.Part part : wanted.parts()) obtain(voter, part, cancelled);
     Path draft = checkpoints.startDraft();
@@ -115,9 +141,12 @@ final class CheckpointCopy {
     return latest;
   }
 
+  private @Nullable Loan touch(String voter) {
+    return loans.computeIfPresent(voter, (_, old) -> new Loan(old.checkpoint, System.nanoTime()));
+  }
+
   private Path findLent(String voter, String name) throws IOException {
-    Loan loan =
-        loans.computeIfPresent(voter, (_, old) -> new Loan(old.checkpoint, System.nanoTime()));
+    Loan loan = touch(voter);
     Checkpoint.Part part = loan == null ? null : loan.checkpoint.withContent(name).orElse(null);
     if (loan == null || part == null) throw new IOException("that checkpoint is no longer on loan");
     return checkpoints.fileOf(loan.checkpoint, part);

@@ -49,7 +49,9 @@ final class Compactor {
     long needed = replica.followers().reachedByAllInContact();
     for (Checkpoint lent : onLoan) needed = Math.min(needed, lent.getIndex());
     boolean spare = needed < latest.getIndex() && canAffordLog(latest);
-    replica.purge(spare ? needed : latest.getIndex());
+    replica.followers().noteCheckpoint(latest.position(), spare ? needed : latest.getIndex());
+    // A follower's next request names its last entry, so that one stays too.
+    replica.purge(spare ? needed - 1 : latest.getIndex());
   }
 
   private boolean isDue(Applier applier) {
@@ -74,11 +76,13 @@ final class Compactor {
 
   /**
    * Whether to keep log for a live follower that lags. The limit is generous: one that is cut off
-   * from the log while it copies a checkpoint needs another, and may never catch up.
+   * from the log while it copies a checkpoint needs another, and may never catch up. But it gets
+   * only a quarter of the room above the floor, which the site needs more.
    */
   private boolean canAffordLog(Checkpoint latest) throws IOException {
     long limitBytes = Math.max(64 * config.checkpointBytes(), 2 * latest.bytes());
-    return config.hasRoomForData()
-        && Disk.bytesUnder(RatisSettings.logFolder(config)) <= limitBytes;
+    long logBytes = Disk.bytesUnder(RatisSettings.logFolder(config));
+    long roomBytes = config.freeBytes().getAsLong() - config.floorBytes();
+    return logBytes <= limitBytes && logBytes <= roomBytes / 3;
   }
 }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -47,12 +48,14 @@ final class DiskWatch {
     this.config = config;
   }
 
-  /** Writes and syncs a few bytes, however long that takes. */
+  /** Writes and syncs a few bytes, and makes a file, however long that takes. */
   void probe() {
     unfinishedProbe = OptionalLong.of(++probes);
     try (FileChannel file = FileChannel.open(config.folder().resolve("probe"), CREATE, WRITE)) {
       file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, probes));
       file.force(false);
+      // A disk that is out of inodes takes that write, and no new file.
+      Files.delete(Files.write(config.folder().resolve("probe.new"), new byte[0]));
       probeFailure = null;
     } catch (IOException e) {
       probeFailure = e;

@@ -1,17 +1,22 @@
 package org.crosscut.net.raft;
 
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.jspecify.annotations.Nullable;
 
 /** What a leader has lately heard from its followers. */
 final class Followers {
   private final LogConfig config;
   private final Consumer<Throwable> onFailure;
   private final Map<String, Appender> appenders = new ConcurrentHashMap<>();
+  private final NavigableMap<Long, TermIndex> checkpointed = new ConcurrentSkipListMap<>();
 
   Followers(LogConfig config, Consumer<Throwable> onFailure) {
     this.config = config;
@@ -21,6 +26,19 @@ final class Followers {
   /** Replaces the appender of an earlier term. */
   void add(Appender appender) {
     appenders.put(appender.getFollowerId().toString(), appender);
+  }
+
+  /**
+   * Remembers where checkpoints were taken, back to {@code neededIndex}. A follower that stands at
+   * one needs its term, which Ratis knows only for the latest.
+   */
+  void noteCheckpoint(TermIndex latest, long neededIndex) {
+    checkpointed.put(latest.getIndex(), latest);
+    checkpointed.headMap(neededIndex).clear();
+  }
+
+  @Nullable TermIndex checkpointAt(long index) {
+    return checkpointed.get(index);
   }
 
   synchronized void onAnswer() {

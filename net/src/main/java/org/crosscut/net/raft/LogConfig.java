@@ -126,7 +126,19 @@ public record LogConfig(
     return electionTimeout.multipliedBy(patient.getAsBoolean() ? 6 : 2);
   }
 
-  /** Longer than any election. After this much silence a follower may have fallen behind. */
+  /**
+   * The slowest vote that {@link ElectionPace} allows for. A disk that is slower counts as hung.
+   */
+  Duration longestVote() {
+    return electionTimeout.multipliedBy(5);
+  }
+
+  /** Longer than any election, however slow the disks. */
+  Duration longestElection() {
+    return contactTimeout().plus(longestVote().multipliedBy(2));
+  }
+
+  /** After this much silence a follower may have fallen behind. */
   Duration contactTimeout() {
     return electionTimeout.multipliedBy(3);
   }

@@ -27,8 +27,12 @@ record Peers(Rpc rpc, List<String> voters) {
 
   /** Calls and waits. */
   byte[] ask(String voter, String method, byte[] body, Duration timeout) throws IOException {
+    return await(voter, call(voter, method, body, timeout));
+  }
+
+  static byte[] await(String voter, CompletableFuture<byte[]> call) throws IOException {
     try {
-      return call(voter, method, body, timeout).get();
+      return call.get();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while calling " + voter);

@@ -91,7 +91,7 @@ final class RatisSettings {
     Log.setQueueElementLimit(properties, pendingEntries);
   }
 
-  private static TimeDuration time(Duration duration) {
+  static TimeDuration time(Duration duration) {
     return TimeDuration.valueOf(duration.toMillis(), TimeUnit.MILLISECONDS);
   }
 }

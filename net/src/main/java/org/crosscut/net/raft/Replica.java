@@ -34,7 +34,6 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 import org.crosscut.base.Unavailable;
-import org.crosscut.base.files.Disk;
 import org.crosscut.net.raft.Report.Standing;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +63,8 @@ final class Replica implements AutoCloseable {
 
   private final Contact contact;
   private final Pledge pledge;
+  private final ElectionPace pace;
+  private final Backlog backlog = new Backlog();
   private final DiskWatch disk;
 
   /** Bounds the threads that wait for the server's lock, should a disk hang under it. */
@@ -95,7 +96,8 @@ final class Replica implements AutoCloseable {
     if (!floor.equals(Positions.NONE) || Files.exists(RatisSettings.logFolder(config))) {
       pledge.give(System.nanoTime());
     }
-    transport = new Transport(config, peers, stamp, floor, followers, disk, pledge);
+    pace = new ElectionPace(config);
+    transport = new Transport(config, peers, stamp, floor, followers, disk, pledge, pace);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(config.self()))
@@ -108,6 +110,7 @@ final class Replica implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(RatisSettings.GROUP);
+      pace.steer(division);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -146,10 +149,11 @@ final class Replica implements AutoCloseable {
    * call a heartbeat. Ratis's election ends for good if it cannot save a term.
    */
   void checkElection() throws IOException {
+    pace.look(isLeader() || pledge.binds(System.nanoTime()));
     long stood = transport.stoodNanos();
     idleLooks = division.getInfo().isCandidate() && stood == stoodNanos ? idleLooks + 1 : 0;
     stoodNanos = stood;
-    if (idleLooks > config.electionTimeout().multipliedBy(10).dividedBy(config.heartbeat())) {
+    if (idleLooks > pace.timeout().multipliedBy(10).dividedBy(config.heartbeat())) {
       throw new IOException("its election has stopped");
     }
   }
@@ -253,12 +257,12 @@ final class Replica implements AutoCloseable {
     transport.checkCandidate(request);
     if (request.getPreVote()) return server.requestVote(request).toByteArray();
     if (!pledge.beginVote(System.nanoTime())) throw new IOException("it has a leader");
+    long beganNanos = System.nanoTime();
     try {
-      byte[] reply = server.requestVote(request).toByteArray();
-      // Ratis renames its vote into place, but does not sync the name.
-      Disk.sync(RatisSettings.logFolder(config));
-      return reply;
+      // Ratis does not sync the vote's name. Losing that is an old disk, which the survey covers.
+      return server.requestVote(request).toByteArray();
     } finally {
+      pace.voteTook(beganNanos);
       pledge.endVote();
     }
   }
@@ -287,12 +291,15 @@ final class Replica implements AutoCloseable {
     if (count > 0 && !config.hasRoomForControl(body.length)) {
       throw new IOException("the disk of " + config.self() + " is full");
     }
+    if (count > 0) awaitRoomInBacklog();
     if (!storing.tryLock(config.heartbeat().toNanos(), TimeUnit.NANOSECONDS)) {
       throw new IOException(config.self() + " is still storing earlier entries");
     }
     try {
       checkHealth();
-      return store(request).toByteArray();
+      AppendEntriesReplyProto reply = store(request);
+      if (reply.getResult() == AppendResult.SUCCESS) backlog.add(request.getEntriesList());
+      return reply.toByteArray();
     } finally {
       storing.unlock();
     }
@@ -344,6 +351,20 @@ final class Replica implements AutoCloseable {
     if (last != null) return last;
     SnapshotInfo checkpoint = applier.getLatestSnapshot();
     return checkpoint == null ? Positions.NONE : checkpoint.getTermIndex();
+  }
+
+  /** The leader's heartbeats go on beside a batch that waits here. */
+  private void awaitRoomInBacklog() throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + config.contactTimeout().toNanos();
+    RaftLog log = division.getRaftLog();
+    for (TermIndex applied = applier.getLastAppliedTermIndex();
+        backlog.isFull(applied.getIndex(), log.getLastCommittedIndex());
+        applied = applier.getLastAppliedTermIndex()) {
+      TermIndex next = TermIndex.valueOf(applied.getTerm(), applied.getIndex() + 1);
+      if (!applier.awaitApplied(next, deadlineNanos)) {
+        throw new IOException(config.self() + " is still applying earlier entries");
+      }
+    }
   }
 
   private byte[] onHeartbeat(AppendEntriesRequestProto request)

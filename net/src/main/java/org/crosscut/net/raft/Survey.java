@@ -71,7 +71,9 @@ record Survey(
     List<String> silent = voters.stream().filter(name -> !hasAnswered(name)).toList();
     List<String> lost = lost(site);
     boolean heardEnough = silent.isEmpty() || hasLiveQuorum(members, term);
-    boolean proved = heardEnough && lost.size() < majority();
+    // A site's only voter has nobody to show it an old disk, so there an order always counts.
+    boolean doubted = voters.size() == 1 && order != Order.NONE && !floor.equals(Positions.NONE);
+    boolean proved = heardEnough && lost.size() < majority() && !doubted;
     if (!proved && !mayOverrule(silent, floor)) {
       return new Wait(
           heardEnough

@@ -25,7 +25,7 @@ final class Surveyor {
     peers.serve("raft.report", (_, _) -> own.get().encode());
   }
 
-  /** Comes before the first survey after each load of the disk. */
+  /** Says that the voter has just stopped voting, or has been given another disk. */
   void begin() {
     begunNanos = System.nanoTime();
     unorderedNanos = begunNanos;
@@ -35,7 +35,7 @@ final class Surveyor {
   Survey survey(Report own, boolean overruled) {
     long nowNanos = System.nanoTime();
     long timeoutNanos = config.contactTimeout().toNanos();
-    boolean settled = nowNanos - begunNanos > timeoutNanos;
+    boolean settled = nowNanos - begunNanos > config.longestElection().toNanos();
     if (!overruled) unorderedNanos = nowNanos;
     Order given = nowNanos - unorderedNanos > GRACE * timeoutNanos ? Order.RIPE : Order.FRESH;
     List<String> others = config.others();

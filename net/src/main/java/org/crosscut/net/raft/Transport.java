@@ -66,8 +66,10 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private final Pledge pledge;
   private final Followers followers;
   private final DiskWatch disk;
+  private final ElectionPace pace;
   private volatile long abstainUntilNanos = System.nanoTime();
   private volatile long stoodNanos;
+  private volatile long canvassedNanos = System.nanoTime();
 
   Transport(
       LogConfig config,
@@ -76,7 +78,9 @@ final class Transport implements ServerFactory, RaftServerRpc {
       TermIndex floor,
       Followers followers,
       DiskWatch disk,
-      Pledge pledge) {
+      Pledge pledge,
+      ElectionPace pace) {
+    this.pace = pace;
     this.disk = disk;
     this.config = config;
     this.peers = peers;
@@ -137,7 +141,17 @@ final class Transport implements ServerFactory, RaftServerRpc {
     checkCandidate(request);
     if (System.nanoTime() - abstainUntilNanos < 0) throw new IOException("it has just resigned");
     String voter = request.getServerRequest().getReplyId().toStringUtf8();
-    byte[] reply = peers.ask(voter, VOTE, stamp.on(request), config.electionTimeout());
+    long sentNanos = System.nanoTime();
+    Duration limit = request.getPreVote() ? config.electionTimeout() : config.longestVote();
+    CompletableFuture<byte[]> call = peers.call(voter, VOTE, stamp.on(request), limit);
+    if (request.getPreVote()) {
+      canvassedNanos = sentNanos;
+    } else {
+      // It has saved its own vote since the pre-vote. The answer counts even if Ratis has given up.
+      pace.voteTook(canvassedNanos);
+      var _ = call.thenRun(() -> pace.voteTook(sentNanos));
+    }
+    byte[] reply = Peers.await(voter, call);
     // Ratis ignores the votes of empty logs. The floor covers that case, and lets them count.
     return RequestVoteReplyProto.parseFrom(reply).toBuilder().clearLastEntry().build();
   }

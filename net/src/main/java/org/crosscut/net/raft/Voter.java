@@ -31,7 +31,13 @@ final class Voter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
   private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(5);
 
-  private record Found(LogFiles files, @Nullable String damage, @Nullable Lineage lineage) {}
+  private record Found(
+      LogFiles files, @Nullable String damage, @Nullable Lineage lineage, long recheckNanos) {
+    /** What looked like damage may have been a passing error, so the disk is read again. */
+    boolean isDoubtful() {
+      return damage != null && System.nanoTime() - recheckNanos > 0;
+    }
+  }
 
   private final LogConfig config;
   private final Machine machine;
@@ -98,6 +104,7 @@ final class Voter implements AutoCloseable {
     AtomicReference<@Nullable Found> first = new AtomicReference<>(found);
     spawn("voter", () -> repeat(config.heartbeat(), () -> run(first.getAndSet(null), onTick)));
     spawn("disk-probe", () -> repeat(DiskWatch.PROBE_EVERY, disk::probe));
+    spawn("loan", () -> repeat(CheckpointCopy.RENEW_EVERY, copy::renewLoan));
     spawn("vacancy", () -> repeat(Vacancy.ASK_EVERY, vacancy::ask));
     spawn("disk-watch", () -> repeat(DiskWatch.LOOK_EVERY, this::watchDisk));
   }
@@ -216,10 +223,12 @@ final class Voter implements AutoCloseable {
   }
 
   private Found load() throws IOException {
+    long beganNanos = System.nanoTime();
     stoppedReport = Report.LOADING;
     if (folder.swapped()) {
       admission = null;
       folder.retake();
+      surveyor.begin();
     }
     String damage = null;
     try {
@@ -246,13 +255,14 @@ final class Voter implements AutoCloseable {
     knownTerm = Math.max(knownTerm, files.term());
     Standing standing = damage == null ? Standing.UNPROVEN : Standing.DAMAGED;
     stoppedReport = new Report(knownTerm, files.last(), standing, held);
-    return new Found(files, damage, held);
+    long nowNanos = System.nanoTime();
+    long pauseNanos = Math.max(LONGEST_BACKOFF.toNanos(), 4 * (nowNanos - beganNanos));
+    return new Found(files, damage, held, nowNanos + pauseNanos);
   }
 
   /** Returns null if the voter is closed first, or must load its disk again. */
   private Survey.@Nullable Admit awaitAdmission(Found found) throws IOException {
-    surveyor.begin();
-    for (; !isClosed() && !folder.swapped(); pause(config.heartbeat())) {
+    for (; !isClosed() && !folder.swapped() && !found.isDoubtful(); pause(config.heartbeat())) {
       if (!config.hasRoomForControl(0)) {
         announce("the disk is full");
         continue;
@@ -300,6 +310,7 @@ final class Voter implements AutoCloseable {
     try (current) {
       replica = current;
       for (; !isClosed(); pause(config.heartbeat())) {
+        copy.stopRenewing();
         folder.checkInPlace();
         current.checkHealth();
         current.checkElection();
@@ -312,6 +323,7 @@ final class Voter implements AutoCloseable {
       syncedIndex = current.syncedIndex();
       if (current.outvoted()) admission = null;
       replica = null;
+      surveyor.begin();
     }
   }
 

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.crosscut.base.files.Disk;
 import org.crosscut.net.TestNetwork;
@@ -16,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class IdMachine implements Machine {
   final AtomicBoolean failNextApply = new AtomicBoolean();
   final AtomicBoolean failNextRestore = new AtomicBoolean();
+
+  /** Taken to hold up {@link #apply} and {@link #restore}. */
+  final Semaphore gate = new Semaphore(1);
+
   volatile String premise = "";
   private final List<Long> ids = new ArrayList<>();
   private final Path ballast;
@@ -43,7 +48,17 @@ final class IdMachine implements Machine {
   }
 
   @Override
-  public synchronized byte[] apply(long index, byte[] entry) {
+  public byte[] apply(long index, byte[] entry) {
+    passGate();
+    return add(entry);
+  }
+
+  private void passGate() {
+    gate.acquireUninterruptibly();
+    gate.release();
+  }
+
+  private synchronized byte[] add(byte[] entry) {
     // After the change, as a real failure may leave half of one behind.
     ids.add(ByteBuffer.wrap(entry).getLong());
     if (failNextApply.getAndSet(false)) throw new IllegalStateException("planted failure");
@@ -61,7 +76,12 @@ final class IdMachine implements Machine {
   }
 
   @Override
-  public synchronized void restore(@Nullable Path folder) throws IOException {
+  public void restore(@Nullable Path folder) throws IOException {
+    passGate();
+    load(folder);
+  }
+
+  private synchronized void load(@Nullable Path folder) throws IOException {
     ids.clear();
     Disk.deleteTree(ballast);
     if (folder == null) return;

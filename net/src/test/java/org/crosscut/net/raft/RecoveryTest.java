@@ -15,10 +15,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.net.TestNetwork;
 import org.crosscut.net.raft.TestSite.Node;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -36,8 +40,8 @@ class RecoveryTest {
   void withoutASurveyAnOldDiskLosesAcknowledgedEntries() throws Exception {
     try (TestSite site = TestSite.started(folder, 3)) {
       List<Node> order = leaveEntriesOnTheFirstVoterAlone(site);
-      try (Replica first = startTrusting(order.get(1));
-          Replica second = startTrusting(order.get(2))) {
+      try (Replica first = order.get(1).startUnsurveyed(Duration.ZERO);
+          Replica second = order.get(2).startUnsurveyed(Duration.ZERO)) {
         // A leader that has applied nothing yet would lack every entry, and prove nothing.
         await("they elect a leader that commits", () -> commits(first) || commits(second));
         await("both have applied it", () -> hasApplied(order.get(1)) && hasApplied(order.get(2)));
@@ -92,14 +96,16 @@ class RecoveryTest {
       order.subList(2, 5).forEach(node -> node.freeBytes.set(0));
       CompletableFuture<byte[]> pending =
           order.getFirst().log().append(IdMachine.entry(1000, 100_000));
+      // The leader sends a follower nothing more until it has its answer.
       await("one follower has it", () -> order.get(1).logBytes() > 100_000);
-      // Time for its answer to reach the leader. Were this too short, the test would only prove
-      // less.
-      Thread.sleep(300);
+      var _ = order.getFirst().log().append(IdMachine.entry(1001, 100_000));
+      await("the leader knows that", () -> order.get(1).logBytes() > 200_000);
       order.get(1).wipe();
 
       order.get(2).freeBytes.set(Long.MAX_VALUE);
-      await("another follower has it", () -> order.get(2).logBytes() > 100_000);
+      await("another follower has it", () -> order.get(2).logBytes() > 200_000);
+      var _ = order.getFirst().log().append(IdMachine.entry(1002, 100_000));
+      await("the leader knows that too", () -> order.get(2).logBytes() > 300_000);
       assertThrows(Exception.class, () -> pending.get(500, TimeUnit.MILLISECONDS));
 
       // One of five may rejoin while another is down.
@@ -194,6 +200,59 @@ class RecoveryTest {
     }
   }
 
+  @Test
+  void aPassingErrorOnReadingACheckpointIsNotDamageForGood() throws IOException {
+    try (TestSite site = TestSite.started(folder, 1)) {
+      Node node = site.nodes.getFirst();
+      site.append(node, 5, 100);
+      node.compact();
+      node.machine.failNextRestore.set(true);
+      node.log().reportDamage(new IOException("a sync failed"));
+      await("the restore has failed", () -> !node.machine.failNextRestore.get());
+      site.append(node, 1, 100);
+      site.assertNothingLost();
+    }
+  }
+
+  @Test
+  void aDiskThatTakesNoNewFileIsATrouble() throws IOException {
+    LogConfig config = LogConfig.of(folder, "a", List.of("a")).withFreeBytes(() -> Long.MAX_VALUE);
+    DiskWatch disk = new DiskWatch(config);
+    disk.probe();
+    assertTrue(disk.trouble().isEmpty());
+    Files.createDirectory(folder.resolve("probe.new"));
+    disk.probe();
+    assertTrue(disk.trouble().isPresent());
+  }
+
+  @Test
+  void aThrowEndsNoneOfAVotersThreads() throws IOException {
+    AtomicInteger looks = new AtomicInteger();
+    LongSupplier gauge =
+        () -> {
+          boolean watching = Thread.currentThread().getName().startsWith("disk-watch");
+          if (watching && looks.getAndIncrement() == 0) throw new AssertionError("planted failure");
+          return Long.MAX_VALUE;
+        };
+    try (TestSite site = new TestSite(folder, 1, config -> config.withFreeBytes(gauge))) {
+      site.startAll();
+      await("the disk is watched again", () -> looks.get() > 1);
+    }
+  }
+
+  @Test
+  @KnownBug("with one of three voters down, restarting a second stops the site")
+  void aRestartBesideADeadVoterStopsNothing() throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      site.append(site.nodes.getFirst(), 5, 100);
+      site.nodes.get(2).stop();
+      site.nodes.get(1).stop();
+      site.nodes.get(1).start();
+      ReplicatedLog log = site.nodes.getFirst().log();
+      assertTrue(IntStream.range(0, 5).anyMatch(_ -> site.tryAppend(log, 100)));
+    }
+  }
+
   /** Of 200 entries, the last 100 are acknowledged by two voters, and one of those forgets them. */
   private static List<Node> leaveEntriesOnTheFirstVoterAlone(TestSite site) throws IOException {
     site.append(site.nodes.getFirst(), 100, 8);
@@ -219,20 +278,5 @@ class RecoveryTest {
 
   private static boolean hasApplied(Node node) {
     return node.machine.ids().contains(LATER_ID);
-  }
-
-  private static Replica startTrusting(Node node) throws IOException {
-    node.machine.restore(null);
-    Peers peers = new Peers(node.listen(), node.config.voters());
-    Replica replica;
-    try (VoterFolder folder = new VoterFolder(node.config)) {
-      folder.mark().reset(Long.MAX_VALUE);
-      Survey.Admit unproved = new Survey.Admit(0, Positions.NONE, Lineage.NONE);
-      DiskWatch disk = new DiskWatch(node.config);
-      replica = new Replica(node.config, peers, node.machine, null, unproved, folder, disk);
-    }
-    peers.serve(Transport.VOTE, (_, body) -> replica.onVote(body));
-    peers.serve(Transport.ENTRIES, (_, body) -> replica.onEntries(body));
-    return replica;
   }
 }

@@ -1,7 +1,8 @@
 package org.crosscut.net.raft;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.crosscut.net.TestNetwork.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,7 +18,7 @@ class ResignationTest {
   /** Patient followers wait for six timeouts, and would then vote for whoever stands first. */
   @Test
   void aLeaderThatHasResignedStandsNoSoonerThanPatientFollowersCanElectAnother(@TempDir Path folder)
-      throws IOException, InterruptedException {
+      throws IOException {
     try (TestSite site =
         new TestSite(
             folder, 3, config -> config.withElectionTimeout(TIMEOUT).withPatience(() -> true))) {
@@ -31,13 +32,20 @@ class ResignationTest {
               Positions.NONE,
               new Followers(config, _ -> {}),
               new DiskWatch(config),
-              new Pledge(TIMEOUT));
+              new Pledge(TIMEOUT),
+              new ElectionPace(config));
+      long resignedNanos = System.nanoTime();
       transport.abstain();
-      Thread.sleep(config.leadTimeout().plus(TIMEOUT));
-      RequestVoteRequestProto request = RequestVoteRequestProto.getDefaultInstance();
-      assertEquals(
-          "it has just resigned",
-          assertThrows(IOException.class, () -> transport.requestVote(request)).getMessage());
+      await("it stands", () -> !abstains(transport));
+      Duration abstained = Duration.ofNanos(System.nanoTime() - resignedNanos);
+      assertTrue(abstained.compareTo(config.leadTimeout().plus(TIMEOUT)) > 0, abstained.toString());
     }
+  }
+
+  /** A request that gets past the abstention fails too, since it is for no voter. */
+  private static boolean abstains(Transport transport) {
+    RequestVoteRequestProto request = RequestVoteRequestProto.getDefaultInstance();
+    Exception refusal = assertThrows(Exception.class, () -> transport.requestVote(request));
+    return "it has just resigned".equals(refusal.getMessage());
   }
 }

@@ -83,6 +83,14 @@ class SurveyTest {
   }
 
   @Test
+  void anOrderAlwaysCountsAtASitesOnlyVoter() {
+    Report intact = report(3, Standing.UNPROVEN);
+    assertEquals(SITE, admitted(unordered(List.of("a"), intact)).lineage());
+    Admit overruled = admitted(verdict(List.of("a"), false, Order.FRESH, intact));
+    assertTrue(overruled.lineage().lastOverrule().isPresent());
+  }
+
+  @Test
   void anOrderPassesOverNoVoterThatLoadsItsDiskOrMayBeStarting() {
     Report old = report(2, Standing.UNPROVEN);
     assertInstanceOf(Wait.class, verdict(FIVE, true, Order.FRESH, old, EMPTY, EMPTY, EMPTY));

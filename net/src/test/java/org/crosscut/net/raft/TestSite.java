@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.files.Disk;
 import org.crosscut.net.Relay;
@@ -77,6 +78,28 @@ final class TestSite implements AutoCloseable {
 
     void start() throws IOException {
       log = ReplicatedLog.start(config, machine, listen());
+    }
+
+    /** Runs Ratis with no survey and no floor. Each vote, but no pre-vote, takes that long. */
+    Replica startUnsurveyed(Duration voting) throws IOException {
+      machine.restore(null);
+      Peers peers = new Peers(listen(), config.voters());
+      Replica replica;
+      try (VoterFolder own = new VoterFolder(config)) {
+        own.mark().reset(Long.MAX_VALUE);
+        Survey.Admit unproved = new Survey.Admit(0, Positions.NONE, Lineage.NONE);
+        replica = new Replica(config, peers, machine, null, unproved, own, new DiskWatch(config));
+      }
+      Stamp stamp = new Stamp(Lineage.NONE, machine.premise());
+      peers.serve(
+          Transport.VOTE,
+          (_, body) -> {
+            if (!stamp.open(body, RequestVoteRequestProto.parser()).getPreVote())
+              Thread.sleep(voting);
+            return replica.onVote(body);
+          });
+      peers.serve(Transport.ENTRIES, (_, body) -> replica.onEntries(body));
+      return replica;
     }
 
     /** The network goes first, so that the others see a crash and not a farewell. */
