@@ -77,7 +77,7 @@ class AsMeantTest {
       List<Transfer> meant = new ArrayList<>();
       boolean split = false;
       for (int row = random.nextInt(1, 4); row > 0; row--) {
-        String amount = random.nextInt(1, 999) + ".50";
+        String amount = random.nextInt(1, 9999) + ".50";
         String memo = texts.get(random.nextInt(texts.size()));
         split |= memo.contains(",");
         lines.add(
