@@ -142,7 +142,10 @@ class PrivacyTest {
     for (String bank : Scene.BANKS) {
       for (Capture.Entry entry : capture(bank)) {
         if (entry.site() != HUB && entry.topic().equals(Capture.SIGNAL)) {
-          assertEquals(new Signal.Ping(), Json.read(entry.body(), Signal.class));
+          // Whether a bank hears the hub is no secret: the hub tells every bank.
+          assertTrue(
+              List.of(new Signal.Ping(), new Signal.Ping(null, true))
+                  .contains(Json.read(entry.body(), Signal.class)));
         } else if (entry.site() != HUB && !isControl(entry)) {
           assertTrue(BETWEEN_BANKS.contains(format(entry)), entry.topic());
         }
