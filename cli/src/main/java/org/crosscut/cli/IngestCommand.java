@@ -4,6 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.crosscut.client.Failure;
 import org.crosscut.client.http.ClusterClient;
+import org.crosscut.client.ingest.Doubts;
 import org.crosscut.client.ingest.Ingest;
 import org.crosscut.client.input.TransferInput;
 import picocli.CommandLine.Command;
@@ -37,9 +38,13 @@ final class IngestCommand extends FolderAction {
   @Option(
       names = "--resume",
       description =
-          "Takes rows that a moved or re-saved file shares with an earlier load as that load's,"
-              + " and adds only the rest.")
+          "Takes rows that may or may not be an earlier load's to be so, and adds only the rest.")
   private boolean resume;
+
+  @Option(
+      names = "--as-new",
+      description = "Takes such rows to be new transfers. Rows that are surely saved are left out.")
+  private boolean asNew;
 
   @Option(
       names = "--all-banks",
@@ -50,6 +55,9 @@ final class IngestCommand extends FolderAction {
 
   @Override
   void run(Terminal terminal) {
+    if (resume && asNew) {
+      throw new Failure("--resume and --as-new say opposite things of the same rows. Give one.");
+    }
     try (ClusterClient cluster = client()) {
       TransferInput transfers = TransferInput.open(input, flags.options(), cluster.banks());
       if (allBanks && transfers.files().getFirst().holder().isPresent()) {
@@ -70,7 +78,8 @@ final class IngestCommand extends FolderAction {
         if (!allBanks) {
           checked.refuseIfOneBanks();
         }
-        Steps.ingest(cluster, checked, resume, terminal);
+        Steps.ingest(
+            cluster, checked, resume ? Doubts.SAVED : asNew ? Doubts.NEW : Doubts.REFUSE, terminal);
       }
     }
   }

@@ -2,6 +2,7 @@ package org.crosscut.cli;
 
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.RoundRequest;
+import org.crosscut.client.ingest.Doubts;
 import org.crosscut.client.ingest.Ingest;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
@@ -23,14 +24,14 @@ final class Steps {
 
   /** Sends the input, and closes it. */
   static void ingest(ClusterClient cluster, Ingest checked, Terminal terminal) {
-    ingest(cluster, checked, false, terminal);
+    ingest(cluster, checked, Doubts.REFUSE, terminal);
   }
 
-  static void ingest(ClusterClient cluster, Ingest checked, boolean resume, Terminal terminal) {
+  static void ingest(ClusterClient cluster, Ingest checked, Doubts doubts, Terminal terminal) {
     long start = System.nanoTime();
     Ingest.Totals totals;
     try (checked) {
-      totals = checked.send(cluster, resume);
+      totals = checked.send(cluster, doubts);
     }
     long rows = totals.owned() + totals.mirrored();
     if (rows > 0 && totals.savedBefore() == rows) {

@@ -117,7 +117,7 @@ class FilesTest {
     succeed("ingest", cluster, write("2.csv", ",day", one, two, three));
     succeed("ingest", cluster, write("3.csv", ",day", four, one, two, three));
     assertContains(succeed("ingest", cluster, first), "already saved");
-    refuse("the longer", "ingest", cluster, write("4.csv", ",day", four, one));
+    assertContains(succeed("ingest", cluster, write("4.csv", ",day", four, one)), "already saved");
     refuse("shares rows", "ingest", cluster, write("5.csv", ",day", two, three, three + " late"));
     assertAdded(15);
   }
@@ -128,11 +128,11 @@ class FilesTest {
     succeed(
         "ingest", cluster, write("p.csv", ",day", shared + ",2026-03-01", "east,s2,east,s3,2,"));
     Path peer = write("q.csv", ",booked", "west,s1,west,s4,4,1.3.2026", shared + ",1.3.2026");
-    refuse("leave those rows out", "ingest", cluster, peer);
-    refuse("leave those rows out", "ingest", cluster, peer, "--bank", "west");
+    refuse("--resume", "ingest", cluster, peer);
     assertAdded(3);
     Path nextDay = write("r.csv", ",day", "west,s1,west,s4,4,2026-03-02", shared + ",2026-03-02");
     succeed("ingest", cluster, nextDay);
+    refuse("--resume", "ingest", cluster, peer, "--bank", "west");
     assertAdded(8);
 
     String paid = "west,s5,east,s6,16";
@@ -144,37 +144,50 @@ class FilesTest {
   }
 
   @Test
-  void aFileThatOverlapsTheMiddleOfALoadIsRefused() throws IOException {
+  void aFileThatOverlapsTheMiddleOfALoadIsRefusedUnlessDatesShowIt() throws IOException {
     for (String day : List.of("", "2026-03-01")) {
       succeed("ingest", cluster, stretch(1000, 2000, day));
-      for (int[] rows : new int[][] {{1997, 3000}, {0, 1003}, {900, 2100}, {1400, 1480}}) {
+      for (int[] rows : new int[][] {{1997, 3000}, {0, 1003}}) {
         refuse("shares rows", "ingest", cluster, stretch(rows[0], rows[1], day));
       }
       succeed("ingest", cluster, stretch(2000, 2100, day));
       succeed("ingest", cluster, stretch(1400, 1480, day), "--load-id", "new");
     }
+    refuse("shares rows", "ingest", cluster, stretch(900, 2100, ""));
+    refuse("shares rows", "ingest", cluster, stretch(1500, 1580, ""));
     assertAdded(2 * 1180);
+    succeed("ingest", cluster, stretch(900, 2100, "2026-03-01"));
+    succeed("ingest", cluster, stretch(1500, 1580, "2026-03-01"));
+    assertAdded(2 * 1180 + 100);
   }
 
   @Test
-  void aFewUndatedPaymentsThatRecurAmongNewOnesAreNewAndManyAreInDoubt() throws IOException {
+  void undatedPaymentsThatRecurAreInDoubtUntilTheyAreCalledNew() throws IOException {
     String orders = payments("n", 0, 4, "");
     String first = payments("n", 100, 150, "") + orders + payments("n", 150, 200, "");
     succeed("ingest", cluster, write("n1.csv", "", first));
-    succeed("ingest", cluster, write("n2.csv", "", orders + payments("n", 200, 300, "")));
+    Path second = write("n2.csv", "", orders + payments("n", 200, 300, ""));
+    refuse("--as-new", "ingest", cluster, second);
+    refuse("Give one", "ingest", cluster, second, "--as-new", "--resume");
+    succeed("ingest", cluster, second, "--as-new");
+    assertContains(succeed("ingest", cluster, second, "--as-new"), "already saved");
     Path few = write("n3.csv", "", payments("n", 300, 302, "") + orders);
-    refuse("--load-id", "ingest", cluster, few);
+    refuse("--as-new", "ingest", cluster, few);
     succeed("ingest", cluster, few, "--load-id", "third");
     assertAdded(214);
   }
 
   @Test
-  void anyExcerptOfALoadIsRefusedUnlessItsRowsAreOfOtherDays() throws IOException {
+  void noExcerptOfALoadIsAddedUnlessItsRowsAreOfOtherDays() throws IOException {
     succeed("ingest", cluster, write("all.csv", ",day", payments("e", 0, 5000, ",01/03/2026")));
     for (String day : List.of(",01/03/2026", ",1/3/2026 10:15", ",2026-03-01", ",")) {
       for (int rows : List.of(1, 20)) {
         Path part = write("part.csv", ",day", payments("e", 1200, 1200 + rows, day));
-        refuse("all.csv, which ", "ingest", cluster, part);
+        if (rows == 1 || day.equals(",")) {
+          refuse("all.csv, which ", "ingest", cluster, part);
+        } else {
+          assertContains(succeed("ingest", cluster, part), "already saved");
+        }
       }
     }
     succeed("ingest", cluster, write("next.csv", ",day", payments("e", 1200, 1220, ",01/04/2026")));
@@ -198,17 +211,18 @@ class FilesTest {
       succeed("ingest", cluster, write(from + ".csv", "", payments("t", from, from + 10, "")));
       statement.append(payments("t", from + 5, from + 6, ""));
     }
-    refuse("3 more in other loads", "ingest", cluster, write("one.csv", "", statement.toString()));
+    refuse("1 row of ", "ingest", cluster, write("one.csv", "", statement.toString()));
     assertAdded(40);
   }
 
   @Test
-  void aFileThatExtendsOneLoadByAnotherIsRefused() throws IOException {
+  void aFileThatJoinsTwoLoadsAddsNeither() throws IOException {
     String monday = payments("j", 0, 500, ",2026-06-01");
     String tuesday = payments("j", 495, 505, ",2026-06-02");
     succeed("ingest", cluster, write("mon.csv", ",day", monday));
     succeed("ingest", cluster, write("tue.csv", ",day", tuesday));
-    refuse("tue.csv, which ", "ingest", cluster, write("both.csv", ",day", monday + tuesday));
+    assertContains(
+        succeed("ingest", cluster, write("both.csv", ",day", monday + tuesday)), "already saved");
     succeed("ingest", cluster, write("more.csv", ",day", monday + tuesday.replace("-02", "-03")));
     assertAdded(520);
   }
@@ -244,7 +258,7 @@ class FilesTest {
     Path april = write("april/orders.csv", "", rent);
     refuse("march/orders.csv, which east saved at 2", "ingest", cluster, april);
     assertContains(succeed("ingest", cluster, april, "--resume"), "already saved");
-    refuse("--load-id", "ingest", cluster, write("more.csv", "", rent, "east,u1,west,u3,2"));
+    refuse("--as-new", "ingest", cluster, write("more.csv", "", rent, "east,u1,west,u3,2"));
     assertAdded(1);
     succeed("ingest", cluster, april, "--load-id", "april");
     succeed("ingest", cluster, write("march/orders.csv", "", rent, "east,u1,west,u3,2"));
@@ -263,7 +277,7 @@ class FilesTest {
             "east,r1,west,r2,1.5,2026-03-01");
     assertContains(succeed("ingest", cluster, sorted), "already saved");
     Path redated = write("in.csv", ",day", String.join("\n", rows).replace("2026-03-01", "1/3/26"));
-    refuse("--resume", "ingest", cluster, redated);
+    assertContains(succeed("ingest", cluster, redated), "already saved");
     assertAdded(101.5);
     succeed(
         "ingest", cluster, write("in.csv", ",day", String.join("\n", rows).replace("-01", "-02")));

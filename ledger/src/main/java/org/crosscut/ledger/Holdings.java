@@ -10,5 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param loads those that have transfers in the graph, or that such a one relies on; oldest first
  * @param oldKeys of the keys asked about, those that have saved a batch; null if none has and the
  *     bank has no key from release 0.2
+ * @param basis changes with each batch that is saved with {@link Marks}
  */
-public record Holdings(String currency, List<Load> loads, @Nullable List<String> oldKeys) {}
+public record Holdings(
+    String currency, List<Load> loads, @Nullable List<String> oldKeys, String basis) {}

@@ -192,7 +192,8 @@ final class LedgerState implements AutoCloseable {
   }
 
   Holdings holdings(List<String> asked) throws IOException {
-    return new Holdings(provenance.currency(), provenance.loads(), keys.usedAmong(asked));
+    return new Holdings(
+        provenance.currency(), provenance.loads(), keys.usedAmong(asked), provenance.basis());
   }
 
   /** A search among the rows with marks that are saved by now, for any thread to run. */

@@ -12,7 +12,7 @@ import org.crosscut.base.codec.FormatException;
  * Marks = basis:string reliesOn:varint width:u8 (digest:u64 mark:u8{width})*    one for each row
  * </pre>
  *
- * @param basis the {@link Provenance#basis} that the rows were compared with
+ * @param basis the {@link Holdings#basis} that the rows were compared with
  * @param reliesOn the position of the oldest load for whose sake the sender left rows out, or 0.
  *     The bank remembers it, and later ones with marks, while this load is in the graph.
  * @param rows the digests and marks

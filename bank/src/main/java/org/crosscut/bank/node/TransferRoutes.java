@@ -3,16 +3,24 @@ package org.crosscut.bank.node;
 import io.javalin.http.Context;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.concurrent.Callable;
 import org.crosscut.ledger.BadBatch;
 import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.KeyConflict;
 import org.crosscut.ledger.Ledger;
+import org.crosscut.ledger.LoadsChanged;
 import org.crosscut.ledger.Receipt;
 import org.crosscut.ledger.TooLarge;
+import org.crosscut.ledger.Twins;
+import org.crosscut.protocol.Json;
 import org.crosscut.site.http.Api;
 import org.crosscut.site.http.ApiError;
 import org.crosscut.site.node.Voter;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** The calls that take a batch: to save it, or to search for its rows. */
 final class TransferRoutes {
@@ -35,7 +43,15 @@ final class TransferRoutes {
         Api.INGEST,
         request -> {
           voter.log().awaitCurrent();
-          answer(request, () -> ledger.search(body(request), Long.MAX_VALUE));
+          long until = number("until", request.queryParam("until"), Long.MAX_VALUE);
+          answer(request, () -> ledger.search(body(request), until));
+        });
+    api.post(
+        "/v1/loads/twins",
+        Api.INGEST,
+        request -> {
+          voter.log().awaitCurrent();
+          answer(request, () -> ledger.twins(question(body(request))));
         });
   }
 
@@ -47,7 +63,11 @@ final class TransferRoutes {
     answer(
         request,
         () -> {
-          Receipt receipt = intake.submit(key, body(request), TermHeaders.read(request));
+          byte[] body = body(request);
+          int marks = (int) Math.min(number("Marks", request.header("Marks"), 0), body.length);
+          byte[] csv = marks == 0 ? body : Arrays.copyOfRange(body, marks, body.length);
+          Receipt receipt =
+              intake.submit(key, csv, TermHeaders.read(request), Arrays.copyOf(body, marks));
           if (receipt.replayed()) {
             request.header("Idempotent-Replayed", "true");
           } else {
@@ -65,9 +85,28 @@ final class TransferRoutes {
       throw new ApiError(400, String.valueOf(e.getMessage()));
     } catch (KeyConflict e) {
       throw new ApiError(409, String.valueOf(e.getMessage()));
+    } catch (LoadsChanged e) {
+      throw new ApiError(412, String.valueOf(e.getMessage()));
     } catch (TooLarge e) {
       throw new ApiError(413, String.valueOf(e.getMessage()));
     }
+  }
+
+  private static Twins.Question question(byte[] body) {
+    try {
+      JsonNode json = Json.MAPPER.readTree(body);
+      byte[] digests = Base64.getDecoder().decode(json.path("digests").asString(""));
+      return new Twins.Question(json.path("after").asLong(0), digests);
+    } catch (JacksonException | IllegalArgumentException _) {
+      throw new ApiError(400, "send JSON with after, and digests in base64");
+    }
+  }
+
+  private static long number(String name, @Nullable String text, long otherwise) {
+    if (text != null && !text.matches("\\d{1,18}")) {
+      throw new ApiError(400, name + " must be a whole number, got " + text);
+    }
+    return text == null ? otherwise : Long.parseLong(text);
   }
 
   /** Reads at most one byte more than the intake accepts. */

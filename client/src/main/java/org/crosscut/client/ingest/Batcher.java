@@ -9,9 +9,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.crosscut.client.input.PlainLines;
 import org.crosscut.client.input.Transfer;
-import org.crosscut.ledger.Load.Rows;
 
 /**
  * Cuts the rows for one bank into batches of plain CSV. It takes transfers or lines, not both.
@@ -33,29 +33,24 @@ final class Batcher {
 
   /** Rows {@code firstRow} to {@code firstRow + rows - 1} of a bank's, counted from 1. */
   record Batch(long firstRow, int rows, byte[] csv) {
-    Rows range() {
-      return new Rows(firstRow, firstRow + rows - 1);
-    }
-
-    /** A batch of some of its rows. */
-    Batch slice(Rows part) {
-      if (part.equals(range())) {
-        return this;
-      }
-      int header = skipRows(0, 1);
-      int from = skipRows(header, part.first() - firstRow);
+    /** The text of a batch of some of its rows. They are numbered among the bank's, from 0. */
+    byte[] select(IntPredicate wanted) {
+      int at = skipRow(0);
       ByteArrayOutputStream text = new ByteArrayOutputStream();
-      text.write(csv, 0, header);
-      text.write(csv, from, skipRows(from, part.count()) - from);
-      return new Batch(part.first(), (int) part.count(), text.toByteArray());
+      text.write(csv, 0, at);
+      for (int row = (int) firstRow - 1; at < csv.length; row++) {
+        int end = skipRow(at);
+        text.write(csv, at, wanted.test(row) ? end - at : 0);
+        at = end;
+      }
+      return text.toByteArray();
     }
 
-    private int skipRows(int from, long count) {
+    private int skipRow(int from) {
       int at = from;
-      boolean quoted = false;
-      for (long left = count; left > 0; at++) {
+      for (boolean quoted = false, ended = false; !ended; at++) {
         quoted ^= csv[at] == '"';
-        left -= csv[at] == '\n' && !quoted ? 1 : 0;
+        ended = csv[at] == '\n' && !quoted;
       }
       return at;
     }

@@ -5,23 +5,25 @@ import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.crosscut.base.Hashing;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Failure;
 import org.crosscut.client.ingest.Batcher.Batch;
-import org.crosscut.client.ingest.Fingerprint.Sums;
 import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.Transfer;
-import org.crosscut.ledger.Load;
+import org.crosscut.ledger.rows.Digests;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Key = first 32 hex digits of SHA-256(loadId 0x00 batch* otherColumns 0x00) "-" firstRow "-" lastRow
  * </pre>
  *
- * <p>Keys make a retry harmless. They are also all that a bank has of a load from before banks kept
- * {@link Load}s, so they must not change.
+ * <p>These keys are all that a bank has of a load from release 0.2, so they must not change.
  */
 final class Filling implements AutoCloseable {
   private static final int KEY_DIGITS = 32;
@@ -42,19 +43,36 @@ final class Filling implements AutoCloseable {
   /** In fewer rows, one bank may be at an end of each by chance. */
   private static final int ROWS_THAT_SHOW_AN_OWNER = 10;
 
+  private static final int[] NO_MARKS = {};
+
   private final InputFile file;
   private final String loadId;
   private final List<String> banks;
   private final List<Spool> spools;
   private final Sha256 content;
   private final List<Batcher> batchers;
-  private final Fingerprint fingerprint;
-  private final RowDigests digests = new RowDigests();
-  private Sample sample = new Sample(new Load.Rows(1, Long.MAX_VALUE));
-  private final Exporter.Tally dealings;
+  private final RowDigest digest;
+  private final Digests texts = new Digests();
+  private final Map<Integer, Prints> prints = new HashMap<>();
+  private final Span span = new Span();
+
+  /** The first rows wait here until their columns can be judged. */
+  private final List<Read> sample = new ArrayList<>();
+
+  private @Nullable Marker marker;
+  private String path = "";
+  private List<String> otherColumns = List.of();
+  private boolean dated;
+  private boolean converted;
   private boolean guessed;
   private long owned;
+  private long rows;
+  private long order;
+  private long others;
   private long spelling;
+  private long firstRow;
+  private long lastRow;
+  private long keysDigest;
 
   /** Sets of banks, as bits: those at an end of every row, and those that another has paid. */
   private long inEveryRow = -1;
@@ -71,8 +89,7 @@ final class Filling implements AutoCloseable {
     this.banks = banks;
     this.spools = spools;
     content = new Sha256().add(loadId);
-    fingerprint = new Fingerprint(banks, List.of());
-    dealings = new Exporter.Tally(banks.size());
+    digest = new RowDigest(banks);
     batchers =
         spools.stream()
             .map(spool -> new Batcher(banks, batch -> keep(batch, spool, onRows)))
@@ -89,51 +106,101 @@ final class Filling implements AutoCloseable {
   }
 
   InputFile.Summary read() {
+    otherColumns = file.otherColumns();
     try (Relay<Read> relay = new Relay<>(this::add)) {
       InputFile.Summary summary =
           file.readAsWritten((transfer, others) -> relay.accept(new Read(transfer, others)));
       relay.finish();
+      endSample();
       return seal(summary);
     }
   }
 
   private void add(Read row) {
+    if (marker == null) {
+      sample.add(row);
+      if (sample.size() == Marker.SAMPLE_ROWS) {
+        endSample();
+      }
+      return;
+    }
     Transfer transfer = row.transfer;
-    fingerprint.add(transfer, row.otherValues);
-    count(transfer.fromBank(), transfer.toBank());
+    converted |= !transfer.amount().equals(transfer.unconverted());
+    for (String value : row.otherValues) {
+      others = Hashing.mix(others, digestOf(value));
+    }
+    spell(
+        digestOf(
+            String.join(
+                ",",
+                banks.get(transfer.fromBank()),
+                transfer.fromAccount(),
+                banks.get(transfer.toBank()),
+                transfer.toAccount(),
+                transfer.unconverted())));
+    count(
+        transfer.fromBank(),
+        transfer.toBank(),
+        digest.of(transfer.canonical(), transfer.unconverted()),
+        marker.marks(row.otherValues));
     if (file.owns(transfer)) {
       batchers.get(transfer.fromBank()).add(transfer);
-      long digest = fingerprint.lastRow() + fingerprint.lastDay();
-      if (sample.wants(fingerprint.rows(), digest)) {
-        sample.add(digest, transfer, fingerprint.lastDate());
-      }
     }
     if (file.mirrors(transfer)) {
       batchers.get(transfer.toBank()).add(transfer);
     }
   }
 
+  private void endSample() {
+    if (marker == null) {
+      marker = new Marker(otherColumns, sample.stream().map(Read::otherValues).toList());
+      dated = marker.clues().stream().anyMatch(clue -> clue.kind() == Clue.Kind.DATE);
+      sample.forEach(this::add);
+      sample.clear();
+    }
+  }
+
   private void addLine(
       int fromBank, int toBank, byte[] text, int from, int to, byte @Nullable [] canonical) {
-    fingerprint.addLine(text, from, to, canonical);
-    count(fromBank, toBank);
+    spell(texts.of(text, from, to));
+    long row =
+        canonical == null
+            ? digest.ofLine(text, from, to)
+            : digest.ofLine(canonical, 0, canonical.length);
+    count(fromBank, toBank, row, NO_MARKS);
     if (file.owns(fromBank)) {
       batchers.get(fromBank).addLine(text, from, to);
-      if (sample.wants(fingerprint.rows(), fingerprint.lastRow())) {
-        String[] fields = new String(text, from, to - from, UTF_8).split(",", -1);
-        Transfer transfer = new Transfer(fromBank, fields[1], toBank, fields[3], fields[4]);
-        sample.add(fingerprint.lastRow(), transfer, 0);
-      }
     }
     if (file.mirrors(fromBank, toBank)) {
       batchers.get(toBank).addLine(text, from, to);
     }
   }
 
-  private void count(int fromBank, int toBank) {
-    digests.add(fingerprint.lastWholeRow());
-    dealings.add(fromBank, toBank, fingerprint.lastRow(), fingerprint.lastDay());
-    owned += file.owns(fromBank) ? 1 : 0;
+  private long digestOf(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return texts.of(bytes, 0, bytes.length);
+  }
+
+  private void spell(long line) {
+    spelling = Hashing.mix(spelling, line);
+  }
+
+  private void count(int fromBank, int toBank, long row, int[] marks) {
+    firstRow = rows++ == 0 ? row : firstRow;
+    lastRow = row;
+    order = Hashing.mix(order, row);
+    int day = 0;
+    if (dated) {
+      span.add(marks[0]);
+      day = Dates.day(marks[0]);
+    }
+    if (file.owns(fromBank)) {
+      owned++;
+      prints.computeIfAbsent(fromBank, _ -> new Prints()).add(row, marks, day, true);
+    }
+    if (file.mirrors(fromBank, toBank)) {
+      prints.computeIfAbsent(toBank, _ -> new Prints()).add(row, marks, day, false);
+    }
     inEveryRow &= 1L << fromBank | 1L << toBank;
     paidByOthers |= fromBank == toBank ? 0 : 1L << toBank;
   }
@@ -147,7 +214,9 @@ final class Filling implements AutoCloseable {
   private InputFile.Summary seal(InputFile.Summary summary) {
     batchers.forEach(Batcher::flush);
     String prefix = content.add(summary.otherColumns()).hex().substring(0, KEY_DIGITS);
-    spelling = HexFormat.fromHexDigitsToLong(prefix, 0, 2 * Long.BYTES);
+    keysDigest = HexFormat.fromHexDigitsToLong(prefix, 0, 2 * Long.BYTES);
+    prints.values().forEach(Prints::seal);
+    path = realPath();
     banks().forEach(bank -> spools.get(bank).seal(prefix));
     return summary;
   }
@@ -198,19 +267,6 @@ final class Filling implements AutoCloseable {
     }
   }
 
-  /** Unless the range is the whole file, this reads it again. */
-  Sample sample(Load.Rows range) {
-    return range.count() == fingerprint.rows()
-        ? sample
-        : again(
-            file,
-            again -> {
-              again.sample = new Sample(range);
-              again.read();
-              return again.sample;
-            });
-  }
-
   private <T> T again(InputFile reading, Function<Filling, T> use) {
     List<Spool> own = banks.stream().map(_ -> new Spool()).toList();
     try (Filling again = new Filling(reading, loadId, banks, own, _ -> {})) {
@@ -220,10 +276,6 @@ final class Filling implements AutoCloseable {
     }
   }
 
-  boolean hasLoadId() {
-    return !loadId.isEmpty();
-  }
-
   long owned() {
     return owned;
   }
@@ -231,7 +283,6 @@ final class Filling implements AutoCloseable {
   /** Refuses a file for all banks whose name or rows say that it may be one bank's own. */
   void refuseIfOneBanks() {
     guessed = file.holder().isEmpty();
-    long rows = fingerprint.sums().rows();
     boolean byRows = rows >= ROWS_THAT_SHOW_AN_OWNER && Long.bitCount(inEveryRow) == 1;
     for (int bank = 0; bank < banks.size() && rows > 0 && file.holder().isEmpty(); bank++) {
       if ((inEveryRow >>> bank & 1) != 0
@@ -245,33 +296,83 @@ final class Filling implements AutoCloseable {
     }
   }
 
-  Planner planner(List<Load> loads, boolean resume) {
+  /** What the file is known by from now on. */
+  Source source() {
     long own = file.holder().isPresent() ? 1L << file.holder().getAsInt() : 0;
-    Exporter exporter = dealings.of(guessed ? inEveryRow : own, guessed);
-    KnownFile known =
-        fingerprint.known(realPath(), loadId, spelling, digests.landmarks(), exporter);
-    return new Planner(known, resume, loads, digests, this::reread);
+    return new Source(
+        path,
+        RowDigest.ofText(loadId),
+        Hashing.mix(order, others),
+        spelling,
+        rows,
+        firstRow,
+        lastRow,
+        guessed ? inEveryRow : own,
+        guessed,
+        marker == null ? List.of() : marker.clues());
+  }
+
+  Span span() {
+    return span;
+  }
+
+  Spool spool(int bank) {
+    return spools.get(bank);
+  }
+
+  Prints prints(int bank) {
+    return Objects.requireNonNull(prints.get(bank));
+  }
+
+  List<String> bankNames() {
+    return banks;
+  }
+
+  boolean isForAllBanks() {
+    return file.holder().isEmpty();
+  }
+
+  /** Whether a rate was applied to any amount. */
+  boolean isConverted() {
+    return converted;
+  }
+
+  boolean takesAsDate(int otherField) {
+    return marker != null && marker.takesAsDate(otherField);
+  }
+
+  /** The start of its keys. */
+  long keysDigest() {
+    return keysDigest;
+  }
+
+  /** Reads the file again, to compare it with these loads. */
+  OldFingerprint asRelease03(List<OldNote> loads) {
+    OldFingerprint old = new OldFingerprint(file, banks, rows, loads);
+    long[] orderNow = {0};
+    file.asRelease03()
+        .readAsWritten((transfer, otherValues) -> {
+          old.add(transfer, otherValues);
+          orderNow[0] =
+              Hashing.mix(orderNow[0], digest.of(transfer.canonical(), transfer.unconverted()));
+        });
+    if (orderNow[0] != order) {
+      throw new Failure(file.path() + " changed while it was being read. Run this again.");
+    }
+    return old;
   }
 
   @Override
   public void close() {
-    digests.close();
+    prints.values().forEach(Prints::close);
   }
 
   private String realPath() {
     try {
-      String path = file.path().toRealPath().toString();
-      return path.substring(Math.max(0, path.length() - MAX_PATH_CHARS));
+      String real = file.path().toRealPath().toString();
+      return real.substring(Math.max(0, real.length() - MAX_PATH_CHARS));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private Map<Long, Sums> reread(Set<Long> stops) {
-    Fingerprint again = Fingerprint.of(file, banks, stops);
-    if (!again.sums().equals(fingerprint.sums())) {
-      throw new Failure(file.path() + " changed while it was being read. Run this again.");
-    }
-    return again.atStops();
   }
 }

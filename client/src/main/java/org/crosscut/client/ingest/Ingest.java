@@ -2,33 +2,30 @@ package org.crosscut.client.ingest;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
-import java.util.stream.Stream;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.Reply;
-import org.crosscut.client.http.Request;
 import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.ledger.Holdings;
-import org.crosscut.ledger.Load;
 
 /** An INPUT whose every row has been checked, and which can now be sent. */
 public final class Ingest implements AutoCloseable {
-  private static final Request HOLDINGS = Request.get("/v1/loads");
+  /** Each time that a run is overtaken, another has saved rows. */
+  private static final int MOST_ATTEMPTS = 50;
 
   private final List<String> banks;
   private final List<Spool> spools;
@@ -112,38 +109,96 @@ public final class Ingest implements AutoCloseable {
 
   /** Sends all banks the rows that they lack, at once, and returns when each is acknowledged. */
   public Totals send(ClusterClient cluster) {
-    return send(cluster, false);
+    return send(cluster, Doubts.REFUSE);
   }
 
   /**
    * The same.
    *
-   * @param resume whether rows that may or may not be an earlier load's are taken to be so
-   * @throws Failure before anything is saved, if that is in doubt or the currency is wrong
+   * @throws Failure before anything is saved, if rows stay in doubt or the currency is wrong
    */
-  public Totals send(ClusterClient cluster, boolean resume) {
-    Map<Integer, Holdings> held = new ConcurrentHashMap<>();
-    Tasks.map(
-        files.stream().flatMap(file -> file.filling.banks().stream()).toList(),
-        bank ->
-            held.put(
-                bank, cluster.site(banks.get(bank)).send(HOLDINGS).orFail().as(Holdings.class)));
+  public Totals send(ClusterClient cluster, Doubts doubts) {
+    Map<Integer, Bank> sites = new ConcurrentHashMap<>();
+    return send(
+        bank -> sites.computeIfAbsent(bank, _ -> new HttpBank(cluster.site(banks.get(bank)))),
+        () -> Tasks.map(cluster.ownBanks(), bank -> currencyIfUp(cluster, bank)),
+        doubts);
+  }
+
+  /** {@code currencies} gives those of all banks that can be asked. */
+  Totals send(IntFunction<Bank> sites, Supplier<List<String>> currencies, Doubts doubts) {
+    List<Share> shares = shares(sites);
     if (!currency.isEmpty()) {
-      checkCurrency(cluster, held);
+      checkCurrency(shares, currencies);
     }
-    if (held.values().stream().anyMatch(holdings -> holdings.oldKeys() != null)) {
-      refuseIfLoadedAsHex((bank, keys) -> Inquiry.hasOldKey(cluster.site(banks.get(bank)), keys));
+    if (shares.stream().anyMatch(share -> share.holdings().oldKeys() != null)) {
+      refuseIfLoadedAsHex((bank, keys) -> Spool.hasAny(sites.apply(bank), keys));
     }
-    List<Sender> senders = new ArrayList<>();
-    files.forEach(file -> senders.addAll(plan(file.filling, cluster, held, resume)));
-    long unsent = senders.stream().mapToLong(Sender::rows).sum();
-    AtomicLong saved = new AtomicLong(rows() - unsent);
+    long added = 0;
+    for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
+      List<String> remarks = compare(shares, doubts, added);
+      remarks.stream().limit(attempt == 0 ? remarks.size() : 0).forEach(reporter::note);
+      List<Sender> senders =
+          shares.stream()
+              .filter(share -> !share.isLoaded())
+              .map(share -> new Sender(share, currency))
+              .toList();
+      List<Sender> overtaken =
+          sendAll(senders, rows() - shares.stream().mapToLong(Share::unsavedRows).sum());
+      added += senders.stream().mapToLong(Sender::added).sum();
+      if (overtaken.isEmpty()) {
+        long owned = files.stream().mapToLong(file -> file.filling.owned()).sum();
+        return new Totals(owned, rows() - owned, rows() - added);
+      }
+      reporter.progress("Waiting for another load to end");
+      overtaken.forEach(sender -> sender.bank().awaitTurn());
+      shares = shares(sites);
+    }
+    throw new Failure(
+        "other loads keep coming between. The same command resumes, and doubles nothing.");
+  }
+
+  private List<Share> shares(IntFunction<Bank> sites) {
+    List<Supplier<Share>> asks = new ArrayList<>();
+    for (Checked file : files) {
+      file.filling
+          .banks()
+          .forEach(bank -> asks.add(() -> new Share(file.filling, bank, sites.apply(bank))));
+    }
+    return Tasks.map(asks, Supplier::get);
+  }
+
+  /** {@code added} are the rows that this run saved before another load came between. */
+  private List<String> compare(List<Share> shares, Doubts doubts, long added) {
+    AtomicLong compared = new AtomicLong();
+    IntConsumer onCompared =
+        more -> reporter.progress("Compared %,d rows".formatted(compared.addAndGet(more)));
+    List<Comparison> comparisons =
+        files.stream()
+            .map(file ->
+                new Comparison(
+                    file.filling.source(),
+                    shares.stream().filter(share -> share.file() == file.filling).toList(),
+                    doubts))
+            .toList();
     try {
-      List<Long> added =
-          Tasks.map(senders, sender -> sender.sendAll(more -> report(saved.addAndGet(more))));
-      long owned = files.stream().mapToLong(file -> file.filling.owned()).sum();
-      return new Totals(
-          owned, rows() - owned, rows() - added.stream().mapToLong(Long::longValue).sum());
+      return Tasks.map(comparisons, each -> each.run(onCompared)).stream()
+          .flatMap(List::stream)
+          .toList();
+    } catch (Failure refused) {
+      String sofar = "%s%nThis run had saved %,d rows when another load came between.";
+      throw added == 0
+          ? refused
+          : new Failure(sofar.formatted(refused.getMessage(), added), refused);
+    }
+  }
+
+  /** Returns those that another load has overtaken. */
+  private List<Sender> sendAll(List<Sender> senders, long savedBefore) {
+    AtomicLong saved = new AtomicLong(savedBefore);
+    try {
+      Tasks.map(senders, sender -> sender.sendAll(more -> report(saved.addAndGet(more))));
+      return senders.stream().filter(Sender::isOvertaken).toList();
     } catch (Failure failure) {
       throw new Failure(
           "%s%nAt least %,d of %,d rows are saved. The same command resumes, and doubles nothing."
@@ -156,36 +211,11 @@ public final class Ingest implements AutoCloseable {
     files.forEach(file -> file.filling.refuseIfLoadedAsHex(hasAnyKey));
   }
 
-  private List<Sender> plan(
-      Filling file, ClusterClient cluster, Map<Integer, Holdings> held, boolean resume) {
-    Map<Integer, List<Load>> loads = new LinkedHashMap<>();
-    file.banks().forEach(bank -> loads.put(bank, Objects.requireNonNull(held.get(bank)).loads()));
-    Planner planner = file.planner(loads.values().stream().flatMap(List::stream).toList(), resume);
-    List<Sender> senders = new ArrayList<>();
-    List<Planner.Plan> plans = new ArrayList<>();
-    loads.forEach((bank, known) -> {
-      Planner.Plan plan = planner.plan(banks.get(bank), spoolOf(bank).rows(), known);
-      senders.add(new Sender(cluster.site(banks.get(bank)), spoolOf(bank), currency, plan.steps()));
-      plans.add(plan);
-    });
-    if (!plans.isEmpty()) {
-      Planner.Plan plan =
-          Collections.min(plans, Comparator.comparingLong(each -> each.added().count()));
-      Inquiry inquiry = new Inquiry(cluster, banks, held, file, planner);
-      String finding =
-          plan.added().count() == planner.file().rows()
-              ? inquiry.ofNewFile(this::spoolOf)
-              : resume ? "" : inquiry.ofAddedRows(plan.added());
-      Stream.of(plan.remark(), finding).filter(remark -> !remark.isEmpty()).forEach(reporter::note);
-    }
-    return senders;
-  }
-
   /** Banks tell each other their currency within seconds. Until then, ask those that we can. */
-  private void checkCurrency(ClusterClient cluster, Map<Integer, Holdings> held) {
-    List<String> kept = held.values().stream().map(Holdings::currency).toList();
+  private void checkCurrency(List<Share> shares, Supplier<List<String>> others) {
+    List<String> kept = shares.stream().map(share -> share.holdings().currency()).toList();
     if (kept.stream().allMatch(String::isEmpty)) {
-      kept = Tasks.map(cluster.ownBanks(), bank -> currencyIfUp(cluster, bank));
+      kept = others.get();
     }
     for (String other : kept) {
       if (!other.isEmpty() && !other.equals(currency)) {
@@ -199,7 +229,7 @@ public final class Ingest implements AutoCloseable {
   /** One bank's load does not wait for another bank that is down. */
   private static String currencyIfUp(ClusterClient cluster, String bank) {
     try {
-      Reply reply = cluster.site(bank).send(HOLDINGS, Duration.ZERO);
+      Reply reply = cluster.site(bank).send(HttpBank.HOLDINGS, Duration.ZERO);
       return reply.succeeded() ? reply.as(Holdings.class).currency() : "";
     } catch (Failure silent) {
       return "";

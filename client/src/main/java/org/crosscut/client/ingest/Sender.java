@@ -1,77 +1,134 @@
 package org.crosscut.client.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.net.URLEncoder;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.client.Tasks;
-import org.crosscut.client.http.Reply;
-import org.crosscut.client.http.Request;
-import org.crosscut.client.http.SiteClient;
 import org.crosscut.client.ingest.Batcher.Batch;
-import org.crosscut.client.ingest.Planner.Step;
+import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Load;
 import org.crosscut.ledger.Load.Rows;
+import org.crosscut.ledger.LoadsChanged;
+import org.crosscut.ledger.Marks;
 
-/** Sends one bank the rows that it lacks, several batches at a time. */
-record Sender(SiteClient bank, Spool spool, String currency, List<Step> steps) {
+/**
+ * Sends one bank the rows that it lacks, as one new load, several batches at a time. A load with no
+ * rows is sent too, so that the bank goes on knowing those that the file still lists.
+ */
+final class Sender {
   /** Enough for one batch each to be crossing, parsed, replicated and applied, and some spare. */
   static final int BATCHES_IN_FLIGHT = 12;
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(20);
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final int MARKS_HEADER_BYTES = 256;
 
-  long rows() {
-    return steps.stream().flatMap(step -> step.rows().stream()).mapToLong(Rows::count).sum();
+  /** The unsaved rows of one batch of the spool, from one up to another. */
+  private record Piece(int batch, int from, int to, Rows place) {}
+
+  private final Share share;
+  private final String currency;
+  private final BitSet unsaved;
+  private final String id = UUID.randomUUID().toString().replace("-", "");
+  private final String note;
+  private final AtomicLong added = new AtomicLong();
+  private volatile boolean overtaken;
+
+  Sender(Share share, String currency) {
+    this.share = share;
+    this.currency = currency;
+    unsaved = share.unsaved();
+    int rows = unsaved.cardinality();
+    note = new Note(share.source(), share.prints().rows() - rows, rows).encode();
+  }
+
+  Bank bank() {
+    return share.bank();
+  }
+
+  boolean isOvertaken() {
+    return overtaken;
+  }
+
+  /** The rows that were new to the bank. */
+  long added() {
+    return added.get();
   }
 
   /**
-   * Returns, once every batch is acknowledged, how many rows were new to the bank.
+   * Returns true once every batch is acknowledged, and false if another load came between.
    *
    * @param onSaved told the rows of each batch that is acknowledged, from any thread
    */
-  long sendAll(IntConsumer onSaved) {
-    bank.findLeader();
-    long added = 0;
-    for (Step step : steps) {
-      Queue<Spool.Piece> pieces = new ConcurrentLinkedQueue<>();
-      step.rows().forEach(rows -> pieces.addAll(spool.pieces(rows)));
-      List<Long> byThread =
-          Tasks.map(
-              Collections.nCopies(BATCHES_IN_FLIGHT, pieces),
-              queue -> sendInTurn(step.load(), queue, onSaved));
-      added += byThread.stream().mapToLong(Long::longValue).sum();
-    }
-    return added;
+  boolean sendAll(IntConsumer onSaved) {
+    Queue<Piece> pieces = new ConcurrentLinkedQueue<>(pieces());
+    // Old keys name whole batches. Sent in order, those that a killed run leaves are whole too.
+    int atOnce = share.isUnderOldKeys() ? 1 : Math.min(BATCHES_IN_FLIGHT, pieces.size());
+    Tasks.map(Collections.nCopies(atOnce, pieces), queue -> sendInTurn(queue, onSaved));
+    return !overtaken;
   }
 
-  private long sendInTurn(Load load, Queue<Spool.Piece> pieces, IntConsumer onSaved)
-      throws IOException {
-    long added = 0;
-    for (Spool.Piece piece = pieces.poll(); piece != null; piece = pieces.poll()) {
-      Batch batch = spool.batch(piece.batch()).slice(piece.rows());
-      Reply reply = bank.send(request(load, batch), PATIENCE).orFail();
-      added += reply.headers().firstValue("Idempotent-Replayed").isPresent() ? 0 : batch.rows();
-      onSaved.accept(batch.rows());
+  private List<Piece> pieces() {
+    List<Piece> pieces = new ArrayList<>();
+    long next = Note.FIRST_ROW;
+    for (int batch = 0; batch < share.spool().batches(); batch++) {
+      Rows rows = share.spool().rowsOf(batch);
+      int room = Intake.MAX_BATCH_BYTES - MARKS_HEADER_BYTES - share.spool().bytesOf(batch);
+      int most = room / (Long.BYTES + share.prints().width());
+      for (int from = (int) rows.first() - 1; from < rows.last(); from += most) {
+        int to = (int) Math.min(rows.last(), (long) from + most);
+        int count = unsaved.get(from, to).cardinality();
+        if (count > 0) {
+          pieces.add(new Piece(batch, from, to, new Rows(next, next + count - 1)));
+          next += count;
+        }
+      }
     }
-    return added;
+    return pieces.isEmpty() ? List.of(new Piece(0, 0, 0, new Rows(next, next - 1))) : pieces;
   }
 
-  /** The ids have been judged here already, under the user's options. */
-  private Request request(Load load, Batch batch) {
-    Request request =
-        Request.transfers(spool.key(batch), batch.csv())
-            .withHeader("Load", new Load.Part(load.id(), batch.range(), load.note()).toString())
-            .withHeader("Literal-Ids", "true")
-            .withTimeout(TIMEOUT);
-    return currency.isEmpty()
-        ? request
-        : request.withHeader("Currency", URLEncoder.encode(currency, UTF_8));
+  private boolean sendInTurn(Queue<Piece> pieces, IntConsumer onSaved) throws IOException {
+    try {
+      for (Piece piece = pieces.poll(); piece != null && !overtaken; piece = pieces.poll()) {
+        added.addAndGet(send(piece) ? piece.place.count() : 0);
+        onSaved.accept((int) piece.place.count());
+      }
+    } catch (LoadsChanged _) {
+      overtaken = true;
+    }
+    return overtaken;
+  }
+
+  private boolean send(Piece piece) throws IOException {
+    Batch batch = share.spool().batch(piece.batch);
+    boolean whole = piece.place.count() == batch.rows();
+    ByteWriter rows = new ByteWriter();
+    for (int row = piece.from; row < piece.to; row++) {
+      if (unsaved.get(row)) {
+        share.prints().write(row, rows);
+      }
+    }
+    return share
+        .bank()
+        .save(
+            whole && share.isUnderOldKeys()
+                ? share.spool().key(batch)
+                : id + "-" + piece.place.first(),
+            whole
+                ? batch.csv()
+                : batch.select(row -> row >= piece.from && row < piece.to && unsaved.get(row)),
+            currency,
+            new Load.Part(id, piece.place, note),
+            new Marks(
+                share.holdings().basis(),
+                share.reliesOn(),
+                share.prints().width(),
+                rows.toArray()));
   }
 }

@@ -1,5 +1,9 @@
 package org.crosscut.client.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,10 +12,14 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import org.crosscut.client.Failure;
 import org.crosscut.client.ingest.Batcher.Batch;
+import org.crosscut.client.input.Transfer;
 import org.crosscut.ledger.Load.Rows;
 
 /**
@@ -25,9 +33,6 @@ final class Spool implements AutoCloseable {
   private String prefix = "";
 
   private record Place(long firstRow, int rows, long offset, int bytes) {}
-
-  /** Some or all of the rows of one batch. */
-  record Piece(int batch, Rows rows) {}
 
   static FileChannel namelessFile() {
     try {
@@ -82,21 +87,55 @@ final class Spool implements AutoCloseable {
     return places.isEmpty() ? 0 : places.getLast().firstRow + places.getLast().rows - 1;
   }
 
-  /** A range of rows, divided where batches end. An empty one at the end is one empty piece. */
-  List<Piece> pieces(Rows wanted) {
-    if (wanted.count() == 0) {
-      return List.of(new Piece(places.size() - 1, wanted));
-    }
-    List<Piece> pieces = new ArrayList<>();
+  /** Counted from 1. */
+  Rows rowsOf(int batch) {
+    Place place = places.get(batch);
+    return new Rows(place.firstRow, place.firstRow + place.rows - 1);
+  }
+
+  int bytesOf(int batch) {
+    return places.get(batch).bytes;
+  }
+
+  /** Gives some rows, in order and with their numbers, which count from 0. */
+  void forEach(BitSet rows, List<String> banks, ObjIntConsumer<Transfer> sink) {
     for (int batch = 0; batch < places.size(); batch++) {
-      Place place = places.get(batch);
-      long first = Math.max(wanted.first(), place.firstRow);
-      long last = Math.min(wanted.last(), place.firstRow + place.rows - 1);
-      if (first <= last) {
-        pieces.add(new Piece(batch, new Rows(first, last)));
+      int row = rows.nextSetBit((int) rowsOf(batch).first() - 1);
+      if (row >= 0 && row < rowsOf(batch).last()) {
+        for (CsvRecord record : records(batch, rows::get)) {
+          List<String> fields = record.getFields();
+          int payer = banks.indexOf(fields.get(0));
+          int payee = banks.indexOf(fields.get(2));
+          sink.accept(new Transfer(payer, fields.get(1), payee, fields.get(3), fields.get(4)), row);
+          row = rows.nextSetBit(row + 1);
+        }
       }
     }
-    return pieces;
+  }
+
+  /** One row, for a message. */
+  String show(int row) {
+    int batch = (int) places.stream().filter(place -> place.firstRow <= row + 1).count() - 1;
+    return String.join(",", records(batch, each -> each == row).getFirst().getFields());
+  }
+
+  private List<CsvRecord> records(int batch, IntPredicate wanted) {
+    try (var reader =
+        CsvReader.builder().ofCsvRecord(new String(batch(batch).select(wanted), UTF_8))) {
+      return reader.stream().skip(1).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Whether the bank has a batch under one of the keys that release 0.2 first sent at once. */
+  boolean wasBegunAt(Bank bank) {
+    return hasAny(bank, firstKeys(Sender.BATCHES_IN_FLIGHT));
+  }
+
+  static boolean hasAny(Bank bank, List<String> keys) {
+    List<String> found = bank.holdings(keys).oldKeys();
+    return found != null && !found.isEmpty();
   }
 
   Batch batch(int index) throws IOException {

@@ -1,11 +1,23 @@
 /**
  * Sends an INPUT to the banks, so that no transfer is lost or doubled however often it is run.
  *
- * <p>{@link org.crosscut.client.ingest.Ingest} first checks every row. Each file's {@code Filling}
- * has a {@code Batcher} cut each bank's rows into its {@code Spool}, and takes a {@code
- * Fingerprint} of them. A {@code Planner} compares that {@code KnownFile} with the {@code Note} of
- * each {@code Earlier} load that banks know. An {@code Inquiry} asks them about a {@code Sample} of
- * the rows that are left, and {@code Resemblance} judges where, and on which {@code Days}, they
- * have seen those. Only then does a {@code Sender} for each bank begin.
+ * <p><b>Reading.</b> {@link org.crosscut.client.ingest.Ingest} first checks every row. Each file's
+ * {@code Filling} has a {@code Batcher} cut each bank's rows into its {@code Spool}, and keeps
+ * their {@code Prints}: a {@code RowDigest}, and a mark for each {@code Clue} that the {@code
+ * Marker} finds among the further columns, such as {@code Dates}. The file as a whole is a {@code
+ * Source} with a {@code Span} of days.
+ *
+ * <p><b>Comparing.</b> For each {@code Bank}'s {@code Share} of the file, a {@code Pairing} fetches
+ * the saved rows with equal digests. A {@code Group} pairs them one to one, by the {@code Likeness}
+ * that a {@code Lens} sees in their marks. The {@code Overlap} with each earlier file, known by its
+ * {@code Note}, says which pairs are one transfer, and the {@code Comparison} leaves those out, or
+ * refuses what the user's {@link org.crosscut.client.ingest.Doubts} do not settle.
+ *
+ * <p><b>Sending.</b> Only then does a {@code Sender} for each bank begin. If another load comes
+ * between, the bank says so, and all is compared again.
+ *
+ * <p><b>Earlier releases</b> left no marks. {@code OldLoads} finds those of 0.3 by their {@code
+ * OldNote}, {@code Days} and {@code OldFingerprint}, and {@code OldSums} guesses at those of 0.2.
+ * Both use a {@code Search}.
  */
 package org.crosscut.client.ingest;

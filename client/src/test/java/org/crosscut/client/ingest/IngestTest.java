@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import org.crosscut.base.codec.Sha256;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
@@ -121,31 +122,39 @@ class IngestTest {
     String iban = "gb82 west 1234 5698 7654 32";
     String text = PlainLines.HEADER + "\na,%s,b,%1$s,10.50\nb,x y,a,%1$s,-200.0\n".formatted(iban);
     String other = "Title\n" + text.replace(iban, "GB82WEST12345698765432").replace(".0\n", "\n");
-    assertEquals(sums(other), sums(text));
-    assertNotEquals(sums(text.replace("200.0", "20")), sums(text));
+    assertEquals(source(other).content(), source(text).content());
+    assertNotEquals(source(text.replace("200.0", "20")).content(), source(text).content());
+    assertEquals(source("Title\n" + text), source(text));
   }
 
   /** If this fails, banks would not recognize the loads that they have. */
   @Test
   void fingerprintsNeverChange() throws IOException {
     assertEquals(
-        new Fingerprint.Sums(
-            1,
-            -8773409897867758544L,
-            4137038727472838336L,
-            9002358929064724123L,
-            -882847404968912905L),
-        sums(NIGHT));
+        new OldFingerprint.Sums(
+            1, -8773409897867758544L, 4137038727472838336L, 9002358929064724123L),
+        filled(NIGHT, filling -> filling.asRelease03(List.of()).sums()));
+    assertEquals(-8773409897867758544L, source(NIGHT).firstRow());
   }
 
-  private Fingerprint.Sums sums(String text) throws IOException {
+  private Source source(String text) throws IOException {
+    return filled(text, Filling::source);
+  }
+
+  private <T> T filled(String text, Function<Filling, T> use) throws IOException {
     Path path = Files.writeString(folder.resolve("all.csv"), text);
     List<String> banks = List.of("a", "b");
-    return Fingerprint.of(
-            TransferInput.open(path, InputOptions.DEFAULT, banks).files().getFirst(),
-            banks,
-            Set.of())
-        .sums();
+    var file = TransferInput.open(path, InputOptions.DEFAULT, banks).files().getFirst();
+    try (Spool a = new Spool();
+        Spool b = new Spool();
+        Filling plain = new Filling(file, "", banks, List.of(a, b), _ -> {});
+        Filling full = new Filling(file, "", banks, List.of(a, b), _ -> {})) {
+      if (plain.readIfPlain(_ -> {}).isPresent()) {
+        return use.apply(plain);
+      }
+      full.read();
+      return use.apply(full);
+    }
   }
 
   private static StringBuilder plainText(int rows, SplittableRandom random) {

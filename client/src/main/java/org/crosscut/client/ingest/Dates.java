@@ -1,0 +1,130 @@
+package org.crosscut.client.ingest;
+
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Reads one column's dates as marks, whatever their spelling. Banks store the marks, so they must
+ * never change.
+ *
+ * <pre>
+ * mark = day:u15 second:u17    days since 1980; the second is 0 if no time is given; 0 for no date
+ * </pre>
+ *
+ * <p>01/02/2027 is always read day first, so that equal texts have equal marks in any file.
+ */
+final class Dates {
+  private static final int SECOND_BITS = 17;
+  private static final int DAY_MASK = (1 << 15) - 1;
+  private static final long FIRST_DAY = LocalDate.of(1980, 1, 1).toEpochDay();
+  private static final List<String> MONTHS =
+      List.of("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec");
+
+  private static final String TIME =
+      "(?:[ T,]*(?<h>\\d{1,2})[:.]?(?<min>\\d\\d)(?:[:.]?(?<s>\\d\\d)(?:[.,]\\d+)?)? ?(?<half>[AP]M)?)?"
+          + " ?(?:Z|[A-Z]{3,4}|(?<=:.{2,13})[-+]\\d\\d(?::?\\d\\d)?)?";
+
+  /** Three numbers of two digits with hyphens or spaces between are as likely a sort code. */
+  private static final Pattern NUMERIC =
+      form("(?<d>\\d{1,2})(?<by>[-/. ])(?<m>\\d{1,2})\\k<by>(?<y>\\d{4}|(?<=[/.])\\d\\d)(?!\\d)");
+
+  private static final List<Pattern> FORMS =
+      List.of(
+          form("(?<y>\\d{4})([-/.])(?<m>\\d{1,2})\\2(?<d>\\d{1,2})(?!\\d)"),
+          NUMERIC,
+          form("(?<y>(?:19|20)\\d\\d)(?<m>\\d\\d)(?<d>\\d\\d)(?=$|\\D|\\d{6}$)"),
+          form("(?<d>\\d{1,2})[-/. ]*(?<m>[A-Z]{3,9})[-/. ]*(?<y>\\d{4}|\\d\\d)(?!\\d)"),
+          form("(?<m>[A-Z]{3,9})\\.? (?<d>\\d{1,2}),? (?<y>\\d{4})(?!\\d)"));
+
+  private final List<Matcher> matchers = FORMS.stream().map(form -> form.matcher("")).toList();
+  private String lastText = "";
+  private int lastMark;
+  private boolean eitherOrder;
+  private boolean dayFirst;
+
+  private static Pattern form(String date) {
+    return Pattern.compile(date + TIME, Pattern.CASE_INSENSITIVE);
+  }
+
+  int mark(String text) {
+    if (!text.equals(lastText)) {
+      lastText = text;
+      lastMark = 0;
+      for (Matcher matcher : matchers) {
+        if (matcher.reset(text.strip()).matches()) {
+          lastMark = read(matcher);
+          break;
+        }
+      }
+    }
+    return lastMark;
+  }
+
+  /** Whether, for all that was read, the month may come first. */
+  boolean maySwap() {
+    return eitherOrder && !dayFirst;
+  }
+
+  static int day(int mark) {
+    return mark >>> SECOND_BITS;
+  }
+
+  static boolean hasTime(int mark) {
+    return second(mark) > 0;
+  }
+
+  /** Of two marks of one day. A spreadsheet drops the seconds. */
+  static boolean timesDiffer(int one, int other) {
+    int unit = second(one) % 60 == 0 || second(other) % 60 == 0 ? 60 : 1;
+    return hasTime(one) && hasTime(other) && second(one) / unit != second(other) / unit;
+  }
+
+  /** The day with its day and month exchanged, if there is one. */
+  static int swapped(int day) {
+    LocalDate date = LocalDate.ofEpochDay(FIRST_DAY + day);
+    return date.getDayOfMonth() > MONTHS.size()
+        ? day
+        : dayOf(date.getYear(), date.getDayOfMonth(), date.getMonthValue());
+  }
+
+  private static int second(int mark) {
+    return mark & (1 << SECOND_BITS) - 1;
+  }
+
+  private static int dayOf(int year, int month, int day) {
+    return (int) (LocalDate.of(year, month, day).toEpochDay() - FIRST_DAY) & DAY_MASK;
+  }
+
+  private int read(Matcher date) {
+    int year = number(date, "y") + (date.group("y").length() == 2 ? 2000 : 0);
+    String name = date.group("m").toLowerCase(Locale.ROOT);
+    int month = name.length() > 2 ? MONTHS.indexOf(name.substring(0, 3)) + 1 : number(date, "m");
+    int day = number(date, "d");
+    int hour = number(date, "h");
+    if (date.group("half") != null) {
+      hour = hour % 12 + (date.group("half").equalsIgnoreCase("PM") ? 12 : 0);
+    }
+    if (hour > 24 || number(date, "min") > 59 || number(date, "s") > 60) {
+      return 0;
+    }
+    boolean numeric = date.pattern() == NUMERIC;
+    eitherOrder |= numeric && !date.group("by").equals(".");
+    dayFirst |= numeric && day > MONTHS.size();
+    try {
+      int days =
+          numeric && month > MONTHS.size() ? dayOf(year, day, month) : dayOf(year, month, day);
+      return days << SECOND_BITS | 3600 * hour + 60 * number(date, "min") + number(date, "s");
+    } catch (DateTimeException _) {
+      return 0;
+    }
+  }
+
+  private static int number(Matcher date, String group) {
+    String digits = date.group(group);
+    return digits == null ? 0 : Integer.parseInt(digits);
+  }
+}

@@ -1,0 +1,192 @@
+package org.crosscut.client.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.crosscut.base.Hashing;
+import org.crosscut.client.ingest.Clue.Kind;
+import org.crosscut.ledger.rows.Digests;
+import org.crosscut.ledger.rows.Row;
+
+/**
+ * Finds a file's {@link Clue}s, each column by its own name and first values, and gives each row's
+ * marks. Banks store the marks, so they must never change. A column that is missed only leaves more
+ * in doubt. It belongs to one thread.
+ */
+final class Marker {
+  /** Columns are judged by so many rows. */
+  static final int SAMPLE_ROWS = 4096;
+
+  private static final int MOST_OF_A_KIND = 2;
+
+  /** The share of a column's values that must be dates, or distinct. */
+  private static final double NEARLY_ALL = 0.9;
+
+  /** These change from one export of a transfer to the next, and say nothing about it. */
+  private static final Predicate<String> FLEETING =
+      names("status|state$|^(row|line)(no|nr|num|number|id|index)?$|^index$");
+
+  private static final Predicate<String> OF_THE_EXPORT =
+      names(
+          "export|extract|report|generat|snapshot|download|print|^as(of|at)|^run|^load|ingest|^etl"
+              + "|update|modified|statement|stichtag");
+
+  /** These stay the same from one payment to the next. */
+  private static final Predicate<String> OF_THE_PARTIES =
+      names(
+          "birth|^dob|open|since|expir|mandate|signed|iban|sort|^bic|bic$|swift|phone|zip|postcode|name$"
+              + "|(account|customer|creditor|debtor|merchant)(no|nr|number|id)?$");
+
+  private static final Predicate<String> SUMS = names("balance|saldo|amount|fee");
+  private static final Predicate<String> BOOKING =
+      names("book|buch|boek|post|compta|^trans|^txn|^pay|execut");
+  private static final Predicate<String> REFERENCE =
+      names(
+          "^ref|ref$|reference|uetr|endtoend|^(transaction|transfer|payment|txn?)(id|no|number)$");
+
+  /** Times of day, decimal numbers, and long numbers that a spreadsheet has rounded. */
+  private static final Predicate<String> NO_CODE =
+      Pattern.compile("\\d\\d?(:\\d\\d){1,2}|-?[\\d.,]*[.,]\\d\\d?|\\d([.,]\\d+)?E\\+\\d+")
+          .asMatchPredicate();
+
+  private record Column(Clue clue, int field, Dates dates) {}
+
+  private final List<Column> columns = new ArrayList<>();
+  private final List<Integer> rest = new ArrayList<>();
+  private final Digests digests = new Digests();
+
+  /** {@code sample} has the further values of the file's first rows. */
+  Marker(List<String> header, List<String[]> sample) {
+    List<String> names = header.stream().map(Row::simplify).toList();
+    List<Column> dates = new ArrayList<>();
+    List<Column> codes = new ArrayList<>();
+    for (int field = 0; field < names.size(); field++) {
+      String name = names.get(field);
+      int at = field;
+      List<String> values =
+          sample.stream().map(row -> row[at].strip()).filter(value -> !value.isEmpty()).toList();
+      if (FLEETING.test(name) || (!REFERENCE.test(name) && areRowNumbers(values))) {
+        continue;
+      }
+      rest.add(field);
+      if (OF_THE_EXPORT.test(name) || OF_THE_PARTIES.test(name) || SUMS.test(name)) {
+        continue;
+      }
+      if ((!REFERENCE.test(name) || name.contains("date")) && areDates(values)) {
+        dates.add(new Column(new Clue(Kind.DATE, name.hashCode(), false), field, new Dates()));
+      } else if (areCodes(values, REFERENCE.test(name))) {
+        Kind kind = REFERENCE.test(name) ? Kind.REFERENCE : Kind.CODE;
+        boolean letters = values.stream().anyMatch(value -> hasLetter(code(value)));
+        codes.add(new Column(new Clue(kind, name.hashCode(), letters), field, new Dates()));
+      }
+    }
+    if (dates.stream().anyMatch(date -> BOOKING.test(names.get(date.field)))) {
+      dates.removeIf(date -> !BOOKING.test(names.get(date.field)));
+    }
+    codes.sort(Comparator.comparing(code -> code.clue.kind()));
+    dates.stream().limit(MOST_OF_A_KIND).forEach(columns::add);
+    codes.stream().limit(MOST_OF_A_KIND).forEach(columns::add);
+    columns.forEach(column -> rest.remove((Integer) column.field));
+    rest.sort(Comparator.comparing(names::get));
+    if (dates.isEmpty() && !rest.isEmpty()) {
+      int name = rest.stream().map(names::get).toList().hashCode();
+      columns.add(new Column(new Clue(Kind.REST, name, false), -1, new Dates()));
+    }
+  }
+
+  /** Dates come first. They are final once all rows are marked. */
+  List<Clue> clues() {
+    return columns.stream()
+        .map(column ->
+            column.clue.kind() == Kind.DATE
+                ? new Clue(Kind.DATE, column.clue.name(), column.dates.maySwap())
+                : column.clue)
+        .toList();
+  }
+
+  boolean takesAsDate(int field) {
+    return columns.stream()
+        .anyMatch(column -> column.field == field && column.clue.kind() == Kind.DATE);
+  }
+
+  int[] marks(String[] values) {
+    int[] marks = new int[columns.size()];
+    for (int clue = 0; clue < marks.length; clue++) {
+      Column column = columns.get(clue);
+      marks[clue] =
+          switch (column.clue.kind()) {
+            case DATE -> column.dates.mark(values[column.field]);
+            case REFERENCE, CODE -> hash(code(values[column.field]));
+            case REST -> hashOfRest(values);
+          };
+    }
+    return marks;
+  }
+
+  private int hashOfRest(String[] values) {
+    long hash = 0;
+    for (int field : rest) {
+      hash = Hashing.mix(hash, hash(values[field].strip()));
+    }
+    return (int) hash;
+  }
+
+  private int hash(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return bytes.length == 0 ? 0 : (int) digests.of(bytes, 0, bytes.length);
+  }
+
+  /** A code as a spreadsheet would leave it, or "" if it is a word such as NOTPROVIDED. */
+  private static String code(String value) {
+    StringBuilder code = new StringBuilder(value.length());
+    boolean hasDigit = false;
+    boolean punctuated = false;
+    for (int at = 0; at < value.length(); at++) {
+      char next = value.charAt(at);
+      hasDigit |= Character.isDigit(next);
+      punctuated |= next == '.' || next == ',' || next == ':' || next == '+';
+      boolean padding = code.isEmpty() && next == '0';
+      if (!padding && next != '=' && next != '"' && !Character.isWhitespace(next)) {
+        code.append(next);
+      }
+    }
+    boolean says = hasDigit && !(punctuated && NO_CODE.test(value.strip()));
+    return says ? code.toString().toUpperCase(Locale.ROOT) : "";
+  }
+
+  private static boolean hasLetter(String code) {
+    return code.chars().anyMatch(Character::isLetter);
+  }
+
+  private static boolean areRowNumbers(List<String> values) {
+    return values.stream().allMatch(value -> value.matches("\\d{1,9}"))
+        && values.stream().distinct().count() == values.size()
+        && values.stream().anyMatch(value -> Integer.parseInt(value) <= 2);
+  }
+
+  private static boolean areDates(List<String> values) {
+    Dates dates = new Dates();
+    long read = values.stream().filter(value -> dates.mark(value) != 0).count();
+    return read > 0 && read >= NEARLY_ALL * values.size();
+  }
+
+  /** Text with spaces is a memo, unless it is called a reference. */
+  private static boolean areCodes(List<String> values, boolean called) {
+    List<String> codes = values.stream().map(Marker::code).filter(code -> !code.isEmpty()).toList();
+    long distinct = codes.stream().distinct().count();
+    return called
+        ? 2 * distinct > codes.size()
+        : distinct > 0
+            && distinct >= NEARLY_ALL * values.size()
+            && values.stream().noneMatch(value -> value.contains(" "));
+  }
+
+  private static Predicate<String> names(String pattern) {
+    return Pattern.compile(pattern).asPredicate();
+  }
+}

@@ -1,0 +1,166 @@
+package org.crosscut.client.ingest;
+
+import static org.crosscut.client.ingest.Likeness.BARE;
+import static org.crosscut.client.ingest.Likeness.SAME_DAY;
+import static org.crosscut.client.ingest.Likeness.SAME_REFERENCE;
+import static org.crosscut.client.ingest.Likeness.SURE;
+
+import java.util.Arrays;
+
+/**
+ * What a file shares with one earlier file, at all its banks, and what that says of each kind of
+ * pair. Two rows alone seldom tell whether they are one transfer. But an export that has one saved
+ * row again has most of its neighbours again too, and a payment that recurs comes by itself. No
+ * I/O.
+ */
+final class Overlap {
+  /** Fewer equal rows may be payments made twice. */
+  private static final int ROWS_THAT_SHOW = 3;
+
+  /** Rows with no clue may be equal by chance if they are under one in so many. */
+  private static final int BY_CHANCE = 100;
+
+  enum Verdict {
+    SAVED,
+    IN_DOUBT,
+    NEW
+  }
+
+  /**
+   * What is known of the file as a whole.
+   *
+   * @param rows for all banks, with mirrors
+   * @param sameDay its rows that are {@code SURE} or {@code SAME_DAY}, with mirrors, of any file
+   * @param bare its rows with no clue that are equal to saved ones and not shown to be those
+   * @param shown its rows that are shown to be saved, by files that had left out fewer than this
+   */
+  record Context(long rows, long sameDay, long bare, long shown) {}
+
+  final Source earlier;
+  final String description;
+  private final Source file;
+  private final long[] pairs = new long[Likeness.values().length];
+  private final long[] transfers = new long[Likeness.values().length];
+  private final long[] rowsOfThoseDays = new long[Likeness.values().length];
+  private long saved;
+  private long leftOut;
+  private long restDiffers;
+  private boolean atAnEnd;
+
+  Overlap(Source file, Source earlier, String description) {
+    this.file = file;
+    this.earlier = earlier;
+    this.description = description;
+  }
+
+  /** Whether so many of so many rows with no clue, none at an end of a file, are a coincidence. */
+  static boolean isChance(long equal, long rows) {
+    return BY_CHANCE * equal < rows;
+  }
+
+  /** Counts in one bank's loads of the earlier file. */
+  synchronized void addBank(long savedRows, long leftOutRows) {
+    saved += savedRows;
+    leftOut += leftOutRows;
+  }
+
+  /**
+   * @param isCopy whether the file's row is counted at another bank as well
+   * @param rowsOfDay the bank's rows of the pair's day, if it is the first such pair of that day
+   */
+  synchronized void addPair(
+      Likeness likeness, long digest, boolean isCopy, boolean differs, long rowsOfDay) {
+    pairs[likeness.ordinal()]++;
+    transfers[likeness.ordinal()] += isCopy ? 0 : 1;
+    rowsOfThoseDays[likeness.ordinal()] += rowsOfDay;
+    restDiffers += differs ? 1 : 0;
+    atAnEnd |= file.endsIn(digest) || earlier.endsIn(digest);
+  }
+
+  long pairs(Likeness... kinds) {
+    return Arrays.stream(kinds).mapToLong(kind -> pairs[kind.ordinal()]).sum();
+  }
+
+  /** The same without copies, for messages. */
+  long transfers(Likeness kind) {
+    return transfers[kind.ordinal()];
+  }
+
+  long leftOut() {
+    return leftOut;
+  }
+
+  Verdict verdict(Likeness likeness, Context context) {
+    boolean exportedAgain = isExportedAgain(context);
+    return switch (likeness) {
+      case SURE -> Verdict.SAVED;
+      case SAME_DAY, CORRECTED -> savedIf(exportedAgain);
+      case SAME_REFERENCE -> savedIf(exportedAgain || isKeptInPlace() || isContained(context));
+      case UNCLEAR -> Verdict.IN_DOUBT;
+      case BARE ->
+          exportedAgain || isContained(context)
+              ? Verdict.SAVED
+              : doubtIf(
+                  atAnEnd
+                      || !isChance(pairs(BARE), saved)
+                      || !isChance(context.bare, context.rows));
+      case SWAPPED -> doubtIf(exportedAgain || isMost(likeness));
+      case RESTAMPED ->
+          doubtIf(exportedAgain || (transfers(likeness) >= ROWS_THAT_SHOW && isMost(likeness)));
+      case REPLACED -> areCorrections(likeness) ? Verdict.SAVED : doubtIf(exportedAgain);
+      case RENAMED -> doubtIf(areCorrections(likeness));
+      case APART -> Verdict.NEW;
+    };
+  }
+
+  /** Whether an undated file has all the rows of the earlier one, in its place or as its copy. */
+  boolean isContained(Context context) {
+    return pairs(SURE, SAME_DAY, SAME_REFERENCE, BARE) == saved
+        && context.shown >= leftOut
+        && restAgrees()
+        && (file.isAt(earlier.path()) || file.isResaved(earlier));
+  }
+
+  /** By dates. A lone row shows it only if it is all that was saved, and the file goes on. */
+  private boolean isExportedAgain(Context context) {
+    boolean lone =
+        context.sameDay == pairs(SURE, SAME_DAY) && transfers(SURE) + transfers(SAME_DAY) < 2;
+    return lone
+        ? context.sameDay == saved
+            && atAnEnd
+            && (file.rows() > 1 || file.isAt(earlier.path()) || file.isResaved(earlier))
+        : isMost(SURE, SAME_DAY);
+  }
+
+  /** Whether the file has all that was saved but a few rows, and such a twin for each of those. */
+  private boolean areCorrections(Likeness kind) {
+    return pairs(SURE, SAME_DAY, SAME_REFERENCE, Likeness.CORRECTED, kind) == saved
+        && 4 * pairs(kind) <= saved;
+  }
+
+  private boolean isKeptInPlace() {
+    return file.isAt(earlier.path()) && 2 * pairs(SAME_REFERENCE) >= saved && restAgrees();
+  }
+
+  private boolean restAgrees() {
+    return 2 * restDiffers <= pairs(SAME_REFERENCE, BARE);
+  }
+
+  /** Whether such pairs are half of what was saved, or half of the file's rows of their days. */
+  private boolean isMost(Likeness... kinds) {
+    long count = pairs(kinds);
+    long ofThoseDays =
+        Arrays.stream(kinds).mapToLong(kind -> rowsOfThoseDays[kind.ordinal()]).max().orElse(0);
+    long distinct = Arrays.stream(kinds).mapToLong(this::transfers).sum();
+    return count > 0
+        && (2 * count >= saved || (distinct >= ROWS_THAT_SHOW && 2 * count >= ofThoseDays));
+  }
+
+  private static Verdict savedIf(boolean shown) {
+    return shown ? Verdict.SAVED : Verdict.IN_DOUBT;
+  }
+
+  private static Verdict doubtIf(boolean suspect) {
+    return suspect ? Verdict.IN_DOUBT : Verdict.NEW;
+  }
+}

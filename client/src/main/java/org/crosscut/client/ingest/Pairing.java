@@ -1,0 +1,191 @@
+package org.crosscut.client.ingest;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.IntConsumer;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.client.ingest.Group.Member;
+import org.crosscut.ledger.Load;
+import org.crosscut.ledger.Twins;
+
+/**
+ * Pairs each of a file's rows for one bank with a row that the bank has saved, if it has an equal
+ * one. It asks in the order of the digests, a slice at a time, so the bank reads what it has once,
+ * and this takes eight bytes of heap a row.
+ */
+final class Pairing {
+  private static final int BUCKET_BITS = 16;
+  private static final int ROWS_A_SLICE = Twins.MOST_DIGESTS / 2;
+  private static final Likeness[] KINDS = Likeness.values();
+
+  /** Hears of a row that has a pair. */
+  interface Visitor {
+    void visit(int row, Overlap overlap, Likeness likeness, long oldestPosition);
+  }
+
+  /** One bank's loads of one earlier file. */
+  private record Earlier(Overlap overlap, long oldestPosition) {}
+
+  private final Share share;
+  private final Source file;
+  private final List<Earlier> earlier = new ArrayList<>();
+  private final List<Lens> lenses = new ArrayList<>();
+  private final Map<String, Integer> numbers = new HashMap<>();
+  private final LongSet daysSeen = new LongOpenHashSet();
+  private final BitSet owned;
+
+  /** For each row 0, or one more than its pair's number and likeness. */
+  private int[] pairs = new int[0];
+
+  /** {@code overlaps} gives the one that all banks share, for an earlier file and its name. */
+  Pairing(Share share, BiFunction<Source, String, Overlap> overlaps) {
+    this.share = share;
+    file = share.source();
+    owned = share.prints().owned();
+    Map<Source, List<Load>> bySource = new LinkedHashMap<>();
+    for (Load load : share.holdings().loads().reversed()) {
+      Note.of(load)
+          .ifPresent(
+              note -> bySource.computeIfAbsent(note.source(), _ -> new ArrayList<>()).add(load));
+    }
+    Comparator<Source> likelierFirst =
+        Comparator.comparing((Source source) -> !file.isSameJob(source))
+            .thenComparing(source -> !file.isAt(source.path()));
+    for (Source source : bySource.keySet().stream().sorted(likelierFirst).toList()) {
+      List<Load> loads = bySource.getOrDefault(source, List.of());
+      Overlap overlap =
+          overlaps.apply(source, Note.describe(source.path(), share.name(), loads.getLast()));
+      overlap.addBank(
+          loads.stream().mapToLong(Note::savedRows).sum(),
+          Note.of(loads.getLast()).orElseThrow().leftOut());
+      loads.forEach(load -> numbers.put(load.id(), earlier.size()));
+      earlier.add(new Earlier(overlap, loads.getLast().position()));
+      lenses.add(new Lens(file, share.file().span(), source));
+    }
+  }
+
+  /** Pairs the rows that are not known to be saved. {@code onRows} hears of each slice's. */
+  void run(IntConsumer onRows) {
+    if (earlier.isEmpty()) {
+      return;
+    }
+    Prints prints = share.prints();
+    BitSet rows = share.unsaved();
+    pairs = new int[prints.rows()];
+    int[] ends = new int[(1 << BUCKET_BITS) + 1];
+    rows.stream().forEach(row -> ends[bucket(prints.digest(row)) + 1]++);
+    Arrays.parallelPrefix(ends, Integer::sum);
+    int[] order = new int[rows.cardinality()];
+    rows.stream().forEach(row -> order[ends[bucket(prints.digest(row))]++] = row);
+    int start = 0;
+    for (int end : ends) {
+      if (end - start >= ROWS_A_SLICE || (end == order.length && end > start)) {
+        pairSlice(Arrays.stream(order, start, end).asLongStream().toArray());
+        onRows.accept(end - start);
+        start = end;
+      }
+    }
+  }
+
+  void forEach(Visitor visitor) {
+    for (int row = 0; row < pairs.length; row++) {
+      if (pairs[row] > 0) {
+        Earlier other = earlier.get((pairs[row] - 1) / KINDS.length);
+        visitor.visit(
+            row, other.overlap, KINDS[(pairs[row] - 1) % KINDS.length], other.oldestPosition);
+      }
+    }
+  }
+
+  private static int bucket(long digest) {
+    return (int) (digest >>> (Long.SIZE - BUCKET_BITS));
+  }
+
+  private void pairSlice(long[] rows) {
+    long[] digests = Arrays.stream(rows).map(row -> share.prints().digest((int) row)).toArray();
+    LongArrays.radixSort(digests, rows);
+    Long2ObjectMap<List<Member>> twins = fetch(new LongOpenHashSet(digests).toLongArray());
+    int end = 0;
+    while (end < rows.length) {
+      int start = end;
+      while (end < rows.length && digests[end] == digests[start]) {
+        end++;
+      }
+      List<Member> saved = twins.remove(digests[start]);
+      if (saved != null) {
+        List<Member> mine = new ArrayList<>(end - start);
+        for (int at = start; at < end; at++) {
+          mine.add(new Member((int) rows[at], file, share.prints().marks((int) rows[at])));
+        }
+        pairGroup(digests[start], mine, saved);
+      }
+    }
+  }
+
+  /** Loads that are newer than the holdings are left out: the bank will ask to compare again. */
+  private Long2ObjectMap<List<Member>> fetch(long[] digests) {
+    Long2ObjectMap<List<Member>> twins = new Long2ObjectOpenHashMap<>();
+    long after = 0;
+    do {
+      Twins page = share.bank().twins(Twins.Question.of(after, digests));
+      page.forEach((digest, load, bytes) -> {
+        Integer number = numbers.get(load);
+        if (number != null) {
+          Source source = earlier.get(number).overlap.earlier;
+          ByteReader in =
+              new ByteReader(Arrays.copyOf(bytes, Integer.BYTES * source.clues().size()));
+          int[] marks = new int[source.clues().size()];
+          Arrays.setAll(marks, _ -> in.readInt());
+          if (lenses.get(number).mayConcern(marks)) {
+            twins
+                .computeIfAbsent(digest, _ -> new ArrayList<>(1))
+                .add(new Member(number, source, marks));
+          }
+        }
+      });
+      after = page.next();
+    } while (after != 0);
+    return twins;
+  }
+
+  /** Rows that a {@code --load-id} orders to be saved once more come last, to be counted. */
+  private void pairGroup(long digest, List<Member> mine, List<Member> saved) {
+    saved.sort(Comparator.comparingInt(twin -> twin.number));
+    Group group = new Group(mine, lenses);
+    if (file.loadId() != Source.NO_LOAD_ID) {
+      List<Member> own =
+          saved.stream().filter(twin -> twin.source.loadId() == file.loadId()).toList();
+      group.pairWith(own, (row, twin) -> record(digest, row, twin));
+    }
+    group.pairWith(saved, (row, twin) -> record(digest, row, twin));
+  }
+
+  private void record(long digest, Member row, Member twin) {
+    int pair = twin.number * KINDS.length + row.likeness.ordinal() + 1;
+    pairs[row.number] = pair;
+    int day = file.dated() ? Dates.day(row.marks[0]) : 0;
+    boolean firstOfDay = daysSeen.add((long) pair << Integer.SIZE | day);
+    boolean weak = row.likeness == Likeness.BARE || row.likeness == Likeness.SAME_REFERENCE;
+    earlier
+        .get(twin.number)
+        .overlap
+        .addPair(
+            row.likeness,
+            digest,
+            share.file().isForAllBanks() && !owned.get(row.number),
+            weak && lenses.get(twin.number).restDiffers(row.marks, twin.marks),
+            firstOfDay ? share.prints().rowsOn(day) : 0);
+  }
+}

@@ -1,0 +1,111 @@
+package org.crosscut.client.ingest;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.util.BitSet;
+import org.crosscut.base.codec.ByteWriter;
+
+/**
+ * The digest and marks of each row of a file that goes to one bank, in a temporary file. Rows are
+ * numbered from 0. One thread fills it; once it is sealed, any may read it.
+ */
+final class Prints implements AutoCloseable {
+  private final FileChannel file = Spool.namelessFile();
+  private final ByteBuffer pending = ByteBuffer.allocate(1 << 16).order(ByteOrder.nativeOrder());
+  private final Arena arena = Arena.ofShared();
+  private final BitSet owned = new BitSet();
+  private final Int2IntMap rowsByDay = new Int2IntOpenHashMap();
+  private MemorySegment sealed = MemorySegment.NULL;
+  private int rows;
+  private int width;
+
+  /** All rows have as many marks. {@code day} is that of its first date, or 0. */
+  void add(long digest, int[] marks, int day, boolean isOwned) {
+    width = Integer.BYTES * marks.length;
+    if (pending.remaining() < Long.BYTES + width) {
+      flush();
+    }
+    pending.putLong(digest);
+    for (int mark : marks) {
+      pending.putInt(mark);
+    }
+    rowsByDay.mergeInt(day, 1, Integer::sum);
+    owned.set(rows, isOwned);
+    rows = Math.incrementExact(rows);
+  }
+
+  void seal() {
+    flush();
+    try {
+      sealed = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  int rows() {
+    return rows;
+  }
+
+  /** The bytes of a row's marks. */
+  int width() {
+    return width;
+  }
+
+  int rowsOn(int day) {
+    return rowsByDay.get(day);
+  }
+
+  /** Those whose payer is at the bank. */
+  BitSet owned() {
+    return (BitSet) owned.clone();
+  }
+
+  long digest(int row) {
+    return sealed.get(ValueLayout.JAVA_LONG_UNALIGNED, start(row));
+  }
+
+  int[] marks(int row) {
+    int[] marks = new int[width / Integer.BYTES];
+    long start = start(row) + Long.BYTES;
+    MemorySegment.copy(sealed, ValueLayout.JAVA_INT_UNALIGNED, start, marks, 0, marks.length);
+    return marks;
+  }
+
+  /** As a row of {@link org.crosscut.ledger.Marks}. */
+  void write(int row, ByteWriter out) {
+    out.writeLong(digest(row));
+    for (int mark : marks(row)) {
+      out.writeInt(mark);
+    }
+  }
+
+  private long start(int row) {
+    return (long) row * (Long.BYTES + width);
+  }
+
+  private void flush() {
+    Spool.append(file, pending.flip());
+    pending.clear();
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (arena.scope().isAlive()) {
+        arena.close();
+        file.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

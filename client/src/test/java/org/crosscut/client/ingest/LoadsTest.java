@@ -1,0 +1,252 @@
+package org.crosscut.client.ingest;
+
+import static java.util.stream.Collectors.joining;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Tasks;
+import org.crosscut.client.input.InputOptions;
+import org.crosscut.client.input.PlainLines;
+import org.crosscut.ledger.Load;
+import org.crosscut.testing.KnownBug;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Single habits of exports that the model of nights lacks. All rows are inside the bank "a". */
+class LoadsTest {
+  private final Path folder;
+  private final LocalBanks banks;
+
+  LoadsTest(@TempDir Path folder) {
+    this.folder = folder;
+    banks = new LocalBanks(folder);
+  }
+
+  @AfterEach
+  void close() {
+    banks.close();
+  }
+
+  @Test
+  void aFeedsNoteIsNeverTakenForOurs() throws IOException {
+    List<String> notes = List.of("file1:payments.csv", "file2:", "file3:AAAA", "file3:_____w");
+    for (String note : notes) {
+      Load.Part part = new Load.Part(note, new Load.Rows(1, 1), note);
+      banks.post(0, note, PlainLines.HEADER + "\na,x,a,y,1\n", part);
+    }
+    load(write("1.csv", "", rows(0, 5, _ -> "")));
+    assertSaved(9);
+  }
+
+  @Test
+  void aKilledLoadIsFinishedByTheNextNightsFileWithItsNewestRowsFirst() throws IOException {
+    String old = rows(0, 90_000, row -> ",2027-01-04,R" + row);
+    killHalfWay(write("a.csv", ",booked,reference", old));
+    load(
+        write(
+            "a.csv",
+            ",booked,reference",
+            rows(90_000, 90_010, row -> ",2027-01-05,R" + row) + old));
+    assertSaved(90_010);
+  }
+
+  @Test
+  void aKilledLoadOfEqualRowsIsResumedToTheirNumber() throws IOException {
+    Path file = write("a.csv", "", "a,payer,a,payee,1\n".repeat(200_000));
+    killHalfWay(file);
+    load(file);
+    load(file);
+    assertSaved(200_000);
+  }
+
+  @Test
+  void eachOfManyEqualTransfersFindsItsOwnReference() throws IOException {
+    IntFunction<String> fee = row -> "a,x,a,y,1,2027-01-04,R" + row + "\n";
+    load(write("1.csv", ",day,ref", IntStream.range(0, 20_000).mapToObj(fee).collect(joining())));
+    load(
+        write(
+            "2.csv",
+            ",day,ref",
+            IntStream.range(0, 20_000)
+                .mapToObj(row -> fee.apply(29_999 - row))
+                .collect(joining())));
+    assertSaved(30_000);
+  }
+
+  @Test
+  void aMonthlyOrderIsNewUnderItsOldReferenceAndADailyOneOnceThatIsSaid() throws IOException {
+    for (String day : List.of("2027-01-01", "2027-02-01", "2027-03-01")) {
+      load(write(day + ".csv", ",day,ref", rows(0, 5, row -> "," + day + ",M" + row)));
+    }
+    assertSaved(15);
+    Path next = write("next.csv", ",day,ref", rows(0, 5, row -> ",2027-03-02,M" + row));
+    refuse(next, "");
+    banks.ingest(next, InputOptions.DEFAULT, "", Doubts.NEW);
+    load(write("third.csv", ",day,ref", rows(0, 5, row -> ",2027-03-03,M" + row)));
+    assertSaved(25);
+  }
+
+  @Test
+  void datesWithDayAndMonthExchangedAndCodesWrittenAnewAreInDoubt() throws IOException {
+    load(
+        write(
+            "1.csv",
+            ",day,ref",
+            rows(0, 50, row -> ",0%d/01/2027,R%d".formatted(2 + row % 5, row))));
+    refuse(
+        write(
+            "1.csv",
+            ",day,ref",
+            rows(0, 50, row -> ",01/0%d/2027,R%d".formatted(2 + row % 5, row))),
+        "");
+    load(write("2.csv", ",day,key", rows(50, 100, row -> ",2027-06-01,k" + row)));
+    refuse(write("3.csv", ",day,key", rows(50, 110, row -> ",2027-06-01,k9" + row)), "");
+    assertSaved(100);
+  }
+
+  @Test
+  void aSortCodeIsNoDate() throws IOException {
+    load(write("january.csv", ",branch", rows(0, 40, _ -> ",20-04-12")));
+    refuse(write("february.csv", ",branch", rows(0, 41, _ -> ",20-04-12")), "");
+  }
+
+  @Test
+  void aLoadIdOrdersANewLoadButNamingEveryNightDoublesNoOverlap() throws IOException {
+    IntFunction<String> more = row -> ",2027-01-0%d,R%d".formatted(1 + row / 10, row);
+    Path first = write("1.csv", ",day,ref", rows(0, 20, more));
+    banks.ingest(first, InputOptions.DEFAULT, "one", Doubts.REFUSE);
+    load(first);
+    Path second = write("2.csv", ",day,ref", rows(10, 30, more));
+    refuse(second, "two");
+    banks.ingest(second, InputOptions.DEFAULT, "two", Doubts.SAVED);
+    assertSaved(30);
+    for (int run = 0; run < 2; run++) {
+      banks.ingest(first, InputOptions.DEFAULT, "again", Doubts.REFUSE);
+    }
+    assertSaved(50);
+    assertTrue(banks.notes.getLast().contains("20 rows of "), banks.notes.getLast());
+  }
+
+  @Test
+  void rowsWithNoClueAreEqualByChanceOnlyIfFewAndAtNoEnd() throws IOException {
+    load(write("1.csv", "", rows(0, 1000, _ -> "")));
+    load(
+        write(
+            "2.csv",
+            "",
+            rows(1000, 1500, _ -> "") + rows(500, 503, _ -> "") + rows(1500, 2000, _ -> "")));
+    assertSaved(2003);
+    refuse(
+        write(
+            "3.csv",
+            "",
+            rows(2000, 2500, _ -> "") + rows(999, 1000, _ -> "") + rows(2500, 3000, _ -> "")),
+        "");
+    refuse(
+        write(
+            "3.csv",
+            "",
+            rows(2000, 2500, _ -> "") + rows(600, 611, _ -> "") + rows(2500, 3000, _ -> "")),
+        "");
+  }
+
+  @Test
+  @KnownBug("an undated overlap of under 1% of both files, at no end of either, counts twice")
+  void aTinyOverlapWithNoCluesCountsOnce() throws IOException {
+    load(write("1.csv", "", rows(0, 1000, _ -> "")));
+    try {
+      load(
+          write(
+              "2.csv",
+              "",
+              rows(1000, 1500, _ -> "") + rows(500, 503, _ -> "") + rows(1500, 2000, _ -> "")));
+    } catch (Failure refused) {
+      return;
+    }
+    assertSaved(2000);
+  }
+
+  @Test
+  void aDateHasOneMarkHoweverItIsWritten() {
+    int day = new Dates().mark("2027-03-15");
+    assertEquals(17_240 << 17, day);
+    for (String text :
+        List.of(
+            "15.3.2027",
+            "15/03/27",
+            "3/15/2027",
+            "20270315",
+            "15-Mar-27",
+            "March 15, 2027",
+            "2027/03/15 00:00:00")) {
+      assertEquals(day, new Dates().mark(text), text);
+    }
+    for (String text :
+        List.of(
+            "2027-03-15T13:05:09.25+01:00",
+            "2027-03-15T13:05:09.000+0000",
+            "3/15/2027 1:05:09 PM",
+            "20270315130509")) {
+      assertEquals(day + 47_109, new Dates().mark(text), text);
+    }
+    for (String text : List.of("20-04-12", "20270315-0001", "2027-13-01", "R20270315", "")) {
+      assertEquals(0, new Dates().mark(text), text);
+    }
+  }
+
+  private void killHalfWay(Path file) {
+    AtomicInteger batches = new AtomicInteger();
+    assertThrows(
+        Failure.class,
+        () ->
+            banks.ingest(
+                file,
+                InputOptions.DEFAULT,
+                "",
+                Doubts.REFUSE,
+                _ -> {
+                  if (batches.incrementAndGet() == 2) {
+                    Tasks.await(Duration.ofMinutes(1), () -> banks.ownedRows(0) > 0);
+                    throw new Failure("killed");
+                  }
+                }));
+  }
+
+  private static String rows(int from, int to, IntFunction<String> more) {
+    return IntStream.range(from, to)
+        .mapToObj(row -> "a,payer%d,a,payee,%d.5%s\n".formatted(row % 997, row, more.apply(row)))
+        .collect(joining());
+  }
+
+  private Path write(String name, String moreColumns, String rows) throws IOException {
+    return Files.writeString(folder.resolve(name), PlainLines.HEADER + moreColumns + "\n" + rows);
+  }
+
+  private void load(Path file) {
+    banks.ingest(file, InputOptions.DEFAULT, "", Doubts.REFUSE);
+  }
+
+  private void refuse(Path file, String loadId) {
+    long before = banks.ownedRows(0);
+    Failure refusal =
+        assertThrows(
+            Failure.class, () -> banks.ingest(file, InputOptions.DEFAULT, loadId, Doubts.REFUSE));
+    assertTrue(String.valueOf(refusal.getMessage()).contains(Doubts.WAYS_ON), refusal.getMessage());
+    assertSaved(before);
+  }
+
+  private void assertSaved(long rows) {
+    assertEquals(rows, banks.ownedRows(0));
+  }
+}
