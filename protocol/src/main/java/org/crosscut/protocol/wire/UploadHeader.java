@@ -97,6 +97,7 @@ public record UploadHeader(int vertices, List<Peer> peers, Map<String, Double> e
 
   /** Upwards, so that an error is never understated. With all its digits it would give a weight. */
   private static double roundedUp(double value) {
+    if (!Double.isFinite(value)) return value;
     return BigDecimal.valueOf(value).setScale(2, RoundingMode.CEILING).doubleValue();
   }
 
