@@ -44,6 +44,8 @@ So such an overlap still counts twice (`LoadsTest.aTinyOverlapWithNoCluesCountsO
 
 - Skipping stored rows by their days, as 0.3 did, would save the bank's reading, but trusts the very column that may be wrong.
 - The model found that an older export, run after a newer one with a date moved forward, doubled that row.
+- At first a corrected amount was simply a new row, added beside the old one. Now the rows that a file lacks are counted too. That shows a correction
+  only where the file reaches over all of that load.
 - Refusing a corrected date was safe, but the saved row keeps the old one, so a growing export was then refused every night.
 
 ## Loads never expire

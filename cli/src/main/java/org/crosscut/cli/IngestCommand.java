@@ -60,9 +60,8 @@ final class IngestCommand extends FolderAction {
     }
     try (ClusterClient cluster = client()) {
       TransferInput transfers = TransferInput.open(input, flags.options(), cluster.banks());
-      if (allBanks && transfers.files().getFirst().holder().isPresent()) {
-        throw new Failure(
-            "--all-banks is for a single file, without --bank and under a name that is no bank's.");
+      if (allBanks) {
+        transfers.requireForAllBanks();
       }
       if (!Files.isDirectory(input)) {
         transfers

@@ -66,8 +66,12 @@ final class Comparison {
     for (int each = 0; each < shares.size(); each++) {
       apply(shares.get(each), pairings.get(each));
     }
+    String rewritten = doubts == Doubts.REFUSE ? rewritten() : "";
     if (!inDoubt.isEmpty()) {
-      throw refusal();
+      throw new Failure((refusal() + " " + rewritten).strip());
+    }
+    if (!rewritten.isEmpty()) {
+      throw new Failure(rewritten + " Then, or if they were only dropped, add --as-new.");
     }
     if (doubts != Doubts.NEW) {
       old.refuseIfRestIsSaved();
@@ -161,17 +165,28 @@ final class Comparison {
     });
   }
 
-  private Failure refusal() {
+  /** Says that the file may have saved rows with another amount or account, or is empty. */
+  private String rewritten() {
+    String finding =
+        "%s has nearly all rows of %s, but lacks a few and has others of those days. If amounts or"
+            + " accounts were corrected, send the reversals of the saved rows.";
+    return overlaps.values().stream()
+        .filter(each -> each.rewritten() > 0 && !file.isOrderedBeside(each.earlier.loadId()))
+        .findFirst()
+        .map(each -> finding.formatted(file.path(), each.description))
+        .orElse("");
+  }
+
+  private String refusal() {
     boolean peers =
         file.guessed() && inDoubt.keySet().stream().anyMatch(each -> file.isPeerOf(each.earlier));
-    return new Failure(
-        "%s shares rows with earlier loads, and may or may not repeat them: %s. One is %s. %s%s"
-            .formatted(
-                file.path(),
-                list(inDoubt),
-                example,
-                Doubts.WAYS_ON,
-                peers ? " If it is one bank's own export, name the bank with --bank." : ""));
+    return "%s shares rows with earlier loads, and may or may not repeat them: %s. One is %s. %s%s"
+        .formatted(
+            file.path(),
+            list(inDoubt),
+            example,
+            Doubts.WAYS_ON,
+            peers ? " If it is one bank's own export, name the bank with --bank." : "");
   }
 
   private static String list(Map<Overlap, Long> rows) {

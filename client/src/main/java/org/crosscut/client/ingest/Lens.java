@@ -103,7 +103,7 @@ final class Lens {
       }
     }
     if (first == null) {
-      return undated(code);
+      return undated(code, byReference);
     }
     int mine = row[first.mine];
     int its = saved[first.its];
@@ -130,12 +130,12 @@ final class Lens {
     return near && !first.isNamedAlike() ? Likeness.UNCLEAR : apart;
   }
 
-  private Likeness undated(Answer code) {
+  private Likeness undated(Answer code, boolean byReference) {
     return switch (code) {
       case NONE -> peers ? Likeness.UNCLEAR : Likeness.BARE;
       case EQUAL -> Likeness.SAME_REFERENCE;
       case MIXED -> Likeness.CORRECTED;
-      case OTHER -> Likeness.RENAMED;
+      case OTHER -> byReference ? Likeness.RENAMED : Likeness.RESTAMPED;
     };
   }
 

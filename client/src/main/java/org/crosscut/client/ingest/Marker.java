@@ -47,7 +47,7 @@ final class Marker {
       names("book|buch|boek|post|compta|^trans|^txn|^pay|execut");
   private static final Predicate<String> REFERENCE =
       names(
-          "^ref|ref$|reference|uetr|endtoend|^(transaction|transfer|payment|txn?)(id|no|number)$");
+          "^id$|^ref|ref$|reference|uetr|endtoend|^(transaction|transfer|payment|txn?)(id|no|number)$");
 
   /** Times of day, decimal numbers, and long numbers that a spreadsheet has rounded. */
   private static final Predicate<String> NO_CODE =
@@ -70,7 +70,8 @@ final class Marker {
       int at = field;
       List<String> values =
           sample.stream().map(row -> row[at].strip()).filter(value -> !value.isEmpty()).toList();
-      if (FLEETING.test(name) || (!REFERENCE.test(name) && areRowNumbers(values))) {
+      if (FLEETING.test(name)
+          || ((!REFERENCE.test(name) || name.equals("id")) && areRowNumbers(values))) {
         continue;
       }
       rest.add(field);

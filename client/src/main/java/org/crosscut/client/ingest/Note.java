@@ -16,15 +16,16 @@ import org.crosscut.ledger.Load;
  * What {@code ingest} leaves at a bank with each {@link Load}.
  *
  * <pre>
- * Note   = "file3:" base64url(Source leftOut:varint added:varint)
+ * Note   = "file3:" base64url(Source leftOut:varint firstDate:u32 lastDate:u32)
  * Source = path:string loadId:u64 content:u64 spelling:u64 rows:varint firstRow:u64 lastRow:u64
  *          exporters:u64 guessed:u8 count:varint (kind:u8 name:u32 odd:u8){count}
  * </pre>
  *
  * @param leftOut how many of the file's rows for this bank it had before
- * @param added how many the load has when it is whole
+ * @param firstDate the earliest mark among its own rows, or 0
+ * @param lastDate and the latest
  */
-record Note(Source source, long leftOut, long added) {
+record Note(Source source, long leftOut, int firstDate, int lastDate) {
   /** A load's rows are numbered from here, so that one without any has a range, too. */
   static final long FIRST_ROW = 2;
 
@@ -70,7 +71,7 @@ record Note(Source source, long leftOut, long added) {
     for (Clue clue : source.clues()) {
       out.writeByte(clue.kind().ordinal()).writeInt(clue.name()).writeBoolean(clue.odd());
     }
-    out.writeVarLong(leftOut).writeVarLong(added);
+    out.writeVarLong(leftOut).writeInt(firstDate).writeInt(lastDate);
     return PREFIX + Base64.getUrlEncoder().encodeToString(out.toArray());
   }
 
@@ -87,7 +88,7 @@ record Note(Source source, long leftOut, long added) {
             in.readLong(),
             in.readBoolean(),
             readClues(in));
-    return new Note(source, in.readVarLong(), in.readVarLong());
+    return new Note(source, in.readVarLong(), in.readInt(), in.readInt());
   }
 
   private static List<Clue> readClues(ByteReader in) {

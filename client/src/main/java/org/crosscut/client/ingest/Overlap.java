@@ -45,7 +45,9 @@ final class Overlap {
   private long saved;
   private long leftOut;
   private long restDiffers;
+  private long strangers;
   private boolean atAnEnd;
+  private boolean reachesAll = true;
 
   Overlap(Source file, Source earlier, String description) {
     this.file = file;
@@ -58,8 +60,13 @@ final class Overlap {
     return BY_CHANCE * equal < rows;
   }
 
-  /** Counts in one bank's loads of the earlier file. */
-  synchronized void addBank(long savedRows, long leftOutRows) {
+  /**
+   * Counts in one bank's loads of the earlier file.
+   *
+   * @param reached whether this file reaches from the first of their rows to the last
+   */
+  synchronized void addBank(long savedRows, long leftOutRows, boolean reached) {
+    reachesAll &= reached;
     saved += savedRows;
     leftOut += leftOutRows;
   }
@@ -75,6 +82,18 @@ final class Overlap {
     rowsOfThoseDays[likeness.ordinal()] += rowsOfDay;
     restDiffers += differs ? 1 : 0;
     atAnEnd |= file.endsIn(digest) || earlier.endsIn(digest);
+  }
+
+  /** Counts in rows that equal no saved one, on a day on which others equal the earlier file's. */
+  synchronized void addStrangers(long rows) {
+    strangers += rows;
+  }
+
+  /** How many saved rows the file may have with another amount or account: it lacks just a few. */
+  long rewritten() {
+    long lacking = saved - pairs(Likeness.values());
+    boolean nearlyAll = 4 * lacking <= saved && 2 * pairs(SURE, SAME_DAY, SAME_REFERENCE) > saved;
+    return reachesAll && nearlyAll ? Math.min(lacking, strangers) : 0;
   }
 
   long pairs(Likeness... kinds) {
@@ -106,7 +125,10 @@ final class Overlap {
                       || !isChance(context.bare, context.rows));
       case SWAPPED -> doubtIf(exportedAgain || isMost(likeness));
       case RESTAMPED ->
-          doubtIf(exportedAgain || (transfers(likeness) >= ROWS_THAT_SHOW && isMost(likeness)));
+          doubtIf(
+              exportedAgain
+                  || areCorrections(likeness)
+                  || (transfers(likeness) >= ROWS_THAT_SHOW && isMost(likeness)));
       case REPLACED -> areCorrections(likeness) ? Verdict.SAVED : doubtIf(exportedAgain);
       case RENAMED -> doubtIf(areCorrections(likeness));
       case APART -> Verdict.NEW;

@@ -1,5 +1,7 @@
 package org.crosscut.client.ingest;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -69,7 +71,8 @@ final class Pairing {
           overlaps.apply(source, Note.describe(source.path(), share.name(), loads.getLast()));
       overlap.addBank(
           loads.stream().mapToLong(Note::savedRows).sum(),
-          Note.of(loads.getLast()).orElseThrow().leftOut());
+          Note.of(loads.getLast()).orElseThrow().leftOut(),
+          loads.stream().flatMap(load -> Note.of(load).stream()).allMatch(this::reaches));
       loads.forEach(load -> numbers.put(load.id(), earlier.size()));
       earlier.add(new Earlier(overlap, loads.getLast().position()));
       lenses.add(new Lens(file, share.file().span(), source));
@@ -97,6 +100,33 @@ final class Pairing {
         start = end;
       }
     }
+    countStrangers(rows);
+  }
+
+  /** An undated export that only grows keeps its oldest row at an end. */
+  private boolean reaches(Note note) {
+    Span span = share.file().span();
+    return file.dated() && note.source().dated()
+        ? note.firstDate() == 0
+            || (span.covers(note.firstDate(), false) && span.covers(note.lastDate(), false))
+        : file.firstRow() == note.source().firstRow() || file.lastRow() == note.source().lastRow();
+  }
+
+  private void countStrangers(BitSet rows) {
+    Int2IntMap byDay = new Int2IntOpenHashMap();
+    rows.stream()
+        .filter(row -> pairs[row] == 0)
+        .forEach(row -> byDay.mergeInt(day(share.prints().marks(row)), 1, Integer::sum));
+    daysSeen.forEach(seen -> {
+      int pair = (int) (seen >>> Integer.SIZE) - 1;
+      if (KINDS[pair % KINDS.length].compareTo(Likeness.SAME_REFERENCE) <= 0) {
+        earlier.get(pair / KINDS.length).overlap.addStrangers(byDay.get((int) seen));
+      }
+    });
+  }
+
+  private int day(int[] marks) {
+    return file.dated() ? Dates.day(marks[0]) : 0;
   }
 
   void forEach(Visitor visitor) {
@@ -175,7 +205,7 @@ final class Pairing {
   private void record(long digest, Member row, Member twin) {
     int pair = twin.number * KINDS.length + row.likeness.ordinal() + 1;
     pairs[row.number] = pair;
-    int day = file.dated() ? Dates.day(row.marks[0]) : 0;
+    int day = day(row.marks);
     boolean firstOfDay = daysSeen.add((long) pair << Integer.SIZE | day);
     boolean weak = row.likeness == Likeness.BARE || row.likeness == Likeness.SAME_REFERENCE;
     earlier

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -44,8 +45,17 @@ final class Sender {
     this.share = share;
     this.currency = currency;
     unsaved = share.unsaved();
-    int rows = unsaved.cardinality();
-    note = new Note(share.source(), share.prints().rows() - rows, rows).encode();
+    LongSummaryStatistics dates =
+        unsaved.stream()
+            .filter(_ -> share.source().dated())
+            .mapToLong(row -> Integer.toUnsignedLong(share.prints().marks(row)[0]))
+            .filter(mark -> mark != 0)
+            .summaryStatistics();
+    int first = dates.getCount() == 0 ? 0 : (int) dates.getMin();
+    int last = dates.getCount() == 0 ? 0 : (int) dates.getMax();
+    note =
+        new Note(share.source(), share.prints().rows() - unsaved.cardinality(), first, last)
+            .encode();
   }
 
   Bank bank() {

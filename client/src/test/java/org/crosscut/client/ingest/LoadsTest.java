@@ -116,6 +116,28 @@ class LoadsTest {
   }
 
   @Test
+  void aCorrectedAmountIsRefusedOnceAndNeverAddedBesideTheOldOneUnasked() throws IOException {
+    IntFunction<String> more = row -> ",2027-01-0%d,R%d".formatted(1 + row / 10, row);
+    load(write("a.csv", ",day,ref", rows(0, 20, more)));
+    Path corrected = write("a.csv", ",day,ref", rows(0, 30, more).replace(",13.5,", ",31.5,"));
+    Failure refusal = assertThrows(Failure.class, () -> load(corrected));
+    assertTrue(String.valueOf(refusal.getMessage()).contains("reversals"), refusal.getMessage());
+    assertSaved(20);
+    banks.ingest(corrected, InputOptions.DEFAULT, "", Doubts.NEW);
+    load(write("a.csv", ",day,ref", rows(0, 40, more).replace(",13.5,", ",31.5,")));
+    assertSaved(41);
+  }
+
+  @Test
+  void undatedRowsUnderCodesOfTheExportsOwnAreInDoubtAndUnderNewReferencesNew() throws IOException {
+    load(write("a.csv", ",key", rows(0, 20, row -> ",k" + row)));
+    refuse(write("a.csv", ",key", rows(0, 20, row -> ",k9" + row)), "");
+    load(write("2.csv", ",ref", rows(20, 40, row -> ",k" + row)));
+    load(write("2.csv", ",ref", rows(20, 40, row -> ",k9" + row)));
+    assertSaved(60);
+  }
+
+  @Test
   void aSortCodeIsNoDate() throws IOException {
     load(write("january.csv", ",branch", rows(0, 40, _ -> ",20-04-12")));
     refuse(write("february.csv", ",branch", rows(0, 41, _ -> ",20-04-12")), "");

@@ -164,8 +164,7 @@ class NightsModelTest {
       } catch (Failure refused) {
         tally(true);
         assertHeld(null);
-        assertTrue(
-            String.valueOf(refused.getMessage()).contains(Doubts.WAYS_ON), refused.getMessage());
+        assertTrue(String.valueOf(refused.getMessage()).contains("--as-new"), refused.getMessage());
         if (!leadsToTheTruth(export, Doubts.SAVED) && !leadsToTheTruth(export, Doubts.NEW)) {
           leaveOutByHand(export);
         }
