@@ -2,6 +2,7 @@ package org.crosscut.net.raft;
 
 import static org.crosscut.net.TestNetwork.await;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.crosscut.net.raft.TestSite.Node;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -43,6 +45,22 @@ class LostWritesTest {
       }
       Files.write(segment, intact);
       site.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  @KnownBug("a power cut that garbles the sector being written stops a site's only voter")
+  void theOnlyVoterOutlastsAWriteThatGarblesItsSector() throws IOException {
+    try (TestSite site = TestSite.started(folder, 1)) {
+      Node node = site.nodes.getFirst();
+      site.append(node, 3, 1000);
+      node.stop();
+      Path segment = node.segments().getLast();
+      byte[] bytes = Files.readAllBytes(segment);
+      Arrays.fill(bytes, bytes.length / 512 * 512, bytes.length, (byte) 0);
+      Files.write(segment, bytes);
+      assertDoesNotThrow(node::start);
+      site.assertNothingLost();
     }
   }
 
