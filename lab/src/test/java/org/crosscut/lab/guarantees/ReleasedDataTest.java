@@ -20,6 +20,7 @@ import org.crosscut.client.Reporter;
 import org.crosscut.client.export.Export;
 import org.crosscut.client.http.Request;
 import org.crosscut.client.http.RoundRequest;
+import org.crosscut.client.ingest.Doubts;
 import org.crosscut.client.ingest.Ingest;
 import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.TransferInput;
@@ -29,6 +30,7 @@ import org.crosscut.lab.central.WholeGraph;
 import org.crosscut.lab.verify.Report;
 import org.crosscut.lab.verify.Verifier;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Policy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +46,7 @@ import tools.jackson.databind.JsonNode;
  * nightN/      a load that is still in the graph
  * all/         all loads that are still in the graph
  * keys/KEY     the reply to a batch that was posted under that key
+ * secrets/NODE each voter's bank.secret, from 0.3 on, whose hub keeps watermarks under it
  * </pre>
  */
 class ReleasedDataTest {
@@ -77,15 +80,38 @@ class ReleasedDataTest {
         Scene scene = new Scene(SPEC)) {
       startOn(zip, scene, withWindow("P36500D"));
       assertExportsAsBefore(zip, scene, 3);
-      for (Path key : Scene.files(zip.getPath("keys"))) {
-        Request again = Request.transfers(String.valueOf(key.getFileName()), POSTED);
-        assertEquals(Files.readString(key), scene.client().site("bank0").send(again).text());
-      }
+      assertKeysGetTheirReplies(zip, scene);
       assertIsRefusedWithoutItsKeys(zip, scene, "night2");
       assertSavedBefore(zip, scene, "night2");
       assertSavedBefore(zip, scene, "night3");
       Manifest next = assertNextRoundHoldsAll(zip, scene);
       next.cuts().forEach((bank, cut) -> assertEquals(7, cut.windowStart(), bank));
+    }
+  }
+
+  /** One load and one round are in its checkpoints. Two loads and a round are only in its logs. */
+  @Test
+  void loadsKeysAndWatermarksOfTheThirdReleaseAreAllThere() throws IOException {
+    try (FileSystem zip = archive("0.3.0");
+        Scene scene = new Scene(SPEC)) {
+      startOn(zip, scene, SPEC);
+      assertExportsAsBefore(zip, scene, 2);
+      assertKeysGetTheirReplies(zip, scene);
+      // They have no dates and are at another path now, so only the user can say what they are.
+      for (String load : List.of("night1", "night2", "night3")) {
+        try (Ingest again = Ingest.check(input(zip, load), "", Reporter.SILENT)) {
+          assertThrows(Failure.class, () -> again.send(scene.client()), load);
+          assertEquals(again.rows(), again.send(scene.client(), Doubts.SAVED).savedBefore(), load);
+        }
+      }
+      assertNextRoundHoldsAll(zip, scene);
+    }
+  }
+
+  private static void assertKeysGetTheirReplies(FileSystem zip, Scene scene) throws IOException {
+    for (Path key : Scene.files(zip.getPath("keys"))) {
+      Request again = Request.transfers(String.valueOf(key.getFileName()), POSTED);
+      assertEquals(Files.readString(key), scene.client().site("bank0").send(again).text());
     }
   }
 
@@ -121,6 +147,12 @@ class ReleasedDataTest {
     for (String node : scene.cluster().nodes()) {
       Folders.delete(scene.cluster().data(node));
       unpack(zip.getPath("data", node), scene.cluster().data(node));
+      Path secret = zip.getPath("secrets", node);
+      if (Files.exists(secret)) {
+        Folders.writePrivate(
+            scene.cluster().folder().keys(node).resolve(NodeConfig.SECRET_FILE),
+            Files.readAllBytes(secret));
+      }
     }
     scene.cluster().up(spec.forSmallGraphs(), Reporter.SILENT);
   }
