@@ -29,7 +29,9 @@ slow bank's, whose round must go on. **Test:** `JurorTest.aQuickRestartCostsNoRo
 ## Published, and then refused (O13)
 
 A lost hub called every round that it had forgotten refused. It now waits a moment for all banks. If one serves the round it is
-published, if none does it is refused, and if some bank is silent the hub answers 404 and says that it has no record.
+published, if none does it is refused, and while some bank is silent the hub answers 404 and says that it has no record.
+At first that 404 stayed for good. The fault test, with seed 7 and a hub lost while a bank was stalled, called that a round which never
+ended. The hub now logs the ending when the last bank is heard.
 **Tests:** `RestoredDataTest`, `RestoredSitesTest`.
 
 ## A voter that is behind (N6, N7)

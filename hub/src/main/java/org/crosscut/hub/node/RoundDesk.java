@@ -154,7 +154,8 @@ final class RoundDesk {
 
   private boolean awaitsBanks() {
     return voter.state().current() == null
-        && voter.bulletin().filter(told -> !told.health().unreachable().isEmpty()).isPresent();
+        && (voter.state().awaitsEnding()
+            || voter.bulletin().filter(told -> !told.health().unreachable().isEmpty()).isPresent());
   }
 
   /** Refuses the round, unless it has ended or is committed. Any voter's log takes the entry. */

@@ -109,10 +109,16 @@ final class Banks {
 
   /**
    * What the hub must log if banks know more than it does, because its data was lost. It gives the
-   * other banks a moment, since any of them may be the one that serves the last round.
+   * other banks a moment, since any of them may be the one that serves the last round, and logs
+   * that round's ending later if one stays silent.
    */
   Optional<HubEvent> aheadOf(HubState state, Instant now) {
     List<Report> ahead = newest.values().stream().filter(r -> isAhead(r, state)).toList();
+    Boolean published = state.awaitsEnding() ? published(state.attempt().round()) : null;
+    if (ahead.isEmpty() && published != null) {
+      return Optional.of(
+          new HubEvent.CaughtUp(state.version(), 0, state.attempt(), now, published));
+    }
     long version = ahead.stream().mapToLong(Report::hubVersion).max().orElse(0);
     boolean waited = lastHeardMillis - firstHeardMillis > Timing.UNREACHABLE_MILLIS;
     return ahead.stream()

@@ -125,6 +125,11 @@ public record HubState(
     return attempt.round() - (current == null ? 0 : 1);
   }
 
+  /** Whether it has yet to learn from the banks how its newest round ended. */
+  public boolean awaitsEnding() {
+    return current == null && !ended.isEmpty() && ended.getLast().forgotten();
+  }
+
   /** Whether a round was refused since the last publication. */
   public boolean refusedSincePublication() {
     return !ended.isEmpty() && ended.getLast().round > latestAttempt().round();
@@ -182,11 +187,20 @@ public record HubState(
     AttemptId newest = e.attempt().isAfter(attempt) ? e.attempt() : attempt;
     List<Ended> history =
         newest.round() == attempt.round()
-            ? idle.ended
+            ? idle.endedAs(ending)
             : idle.endedWith(new Ended(newest.round(), e.at(), "unknown", e.at(), ending));
     long beyond = Math.max(version, e.version()) + 1;
     Attempts all = Attempts.together(newest.number());
     return new HubState(beyond, newest, all, null, history, clusterings, publishedBy);
+  }
+
+  /** The rounds that are over, with this reason for the last if that was not known. */
+  private List<Ended> endedAs(@Nullable String refusal) {
+    if (!awaitsEnding()) return ended;
+    Ended last = ended.getLast();
+    Ended known =
+        new Ended(last.round, last.requestedAt, last.requestedBy, last.endedAt, refusal, last.key);
+    return Stream.concat(ended.stream().limit(ended.size() - 1L), Stream.of(known)).toList();
   }
 
   private HubState finished(Current round, HubEvent.Finished e) {

@@ -37,6 +37,12 @@ class RestoredDataTest {
     assertEquals(
         aBankIsOut ? HubState.FORGOTTEN : HubState.BROKEN_OFF,
         world.hub.state.ended().getLast().refusal());
+    world.cutSince[0] = -1;
+    world.time.runFor(3_000);
+    assertEquals(
+        List.of(HubState.BROKEN_OFF),
+        world.hub.state.ended().stream().map(HubState.Ended::refusal).toList());
+    assertPublishes(world, 2);
   }
 
   /** The backup and the loss each fall at any moment of a round, and banks may change leaders. */
