@@ -292,7 +292,8 @@ public final class PairStore implements AutoCloseable {
     }
     for (List<Segment> epoch : candidates) {
       List<Segment> inputs = MergePolicy.choose(epoch);
-      if (!inputs.isEmpty()) {
+      long mostBytes = inputs.stream().mapToLong(Segment::fileBytes).sum();
+      if (!inputs.isEmpty() && scratch.hasRoomFor(mostBytes)) {
         replace(inputs, Segment.write(partition -> mergeRuns(inputs, partition), scratch));
         return true;
       }

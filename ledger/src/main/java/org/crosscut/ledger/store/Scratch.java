@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import org.crosscut.base.files.Disk;
 
 /**
@@ -11,12 +12,26 @@ import org.crosscut.base.files.Disk;
  * counts is the last checkpoint, whose files are links to these, and the log after it.
  */
 public final class Scratch {
+  /** What a voter needs to go on voting. */
+  private static final long RESERVE_BYTES = 64 << 20;
+
   private final Path folder;
+  private final LongSupplier freeBytes;
 
   /** Creates the folder, or empties it. */
   public Scratch(Path folder) throws IOException {
+    this(folder, folder.toFile()::getUsableSpace);
+  }
+
+  Scratch(Path folder, LongSupplier freeBytes) throws IOException {
+    this.freeBytes = freeBytes;
     Disk.deleteTree(folder);
     this.folder = Files.createDirectories(folder);
+  }
+
+  /** Whether a write that can wait would leave the reserve. */
+  boolean hasRoomFor(long bytes) {
+    return freeBytes.getAsLong() - bytes >= RESERVE_BYTES;
   }
 
   /** A name that no other voter and no earlier run has used: equal names mean equal bytes. */

@@ -87,6 +87,11 @@ final class Segment {
     return size;
   }
 
+  /** None until it is saved. */
+  long fileBytes() {
+    return file.toFile().length();
+  }
+
   synchronized IntFunction<byte[]> sort() {
     if (unsorted != null) {
       byte[][] sorted = new byte[PairStore.PARTITIONS][];
