@@ -102,12 +102,14 @@ final class Comparison {
     long rows = shares.stream().mapToLong(share -> share.prints().rows()).sum();
     long shown = rows - shares.stream().mapToLong(Share::unsavedRows).sum();
     long sameDay = overlaps.values().stream().mapToLong(each -> each.pairs(SURE, SAME_DAY)).sum();
+    long paired = overlaps.values().stream().mapToLong(each -> each.pairs(Likeness.values())).sum();
+    boolean isOld = 2 * sameDay > paired && shown + paired == rows;
     long bare = 0;
     Map<Overlap, Long> shownBefore = new HashMap<>();
     for (Overlap each :
         overlaps.values().stream().sorted(Comparator.comparingLong(Overlap::leftOut)).toList()) {
       shownBefore.put(each, shown);
-      Context context = new Context(rows, sameDay, 0, shown);
+      Context context = new Context(rows, sameDay, 0, shown, isOld);
       for (Likeness kind : List.of(SURE, SAME_DAY, SAME_REFERENCE, BARE)) {
         boolean isSaved = each.verdict(kind, context) == Verdict.SAVED;
         shown += isSaved ? each.pairs(kind) : 0;
@@ -115,7 +117,7 @@ final class Comparison {
       }
     }
     for (Overlap each : overlaps.values()) {
-      Context context = new Context(rows, sameDay, bare, shownBefore.getOrDefault(each, 0L));
+      Context context = new Context(rows, sameDay, bare, shownBefore.getOrDefault(each, 0L), isOld);
       Map<Likeness, Verdict> byKind = new EnumMap<>(Likeness.class);
       for (Likeness kind : Likeness.values()) {
         if (each.pairs(kind) > 0) {

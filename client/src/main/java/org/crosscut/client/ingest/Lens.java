@@ -122,7 +122,8 @@ final class Lens {
       return Likeness.SWAPPED;
     }
     boolean near = Span.areNear(Dates.day(mine), Dates.day(its), first.maySwap());
-    boolean missed = span.covers(its, first.maySwap()) || (near && span.endsBefore(its));
+    boolean missed =
+        span.covers(its, first.maySwap()) || (near && (first.maySwap() || span.endsBefore(its)));
     Likeness apart = first.mine == 0 && missed ? Likeness.REPLACED : Likeness.APART;
     if (near && code.someEqual() && !recurs) {
       return Likeness.CORRECTED;

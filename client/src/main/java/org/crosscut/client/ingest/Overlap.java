@@ -33,8 +33,9 @@ final class Overlap {
    * @param sameDay its rows that are {@code SURE} or {@code SAME_DAY}, with mirrors, of any file
    * @param bare its rows with no clue that are equal to saved ones and not shown to be those
    * @param shown its rows that are shown to be saved, by files that had left out fewer than this
+   * @param isOld whether it repeats saved days, and has no row without a pair
    */
-  record Context(long rows, long sameDay, long bare, long shown) {}
+  record Context(long rows, long sameDay, long bare, long shown, boolean isOld) {}
 
   final Source earlier;
   final String description;
@@ -129,7 +130,8 @@ final class Overlap {
               exportedAgain
                   || areCorrections(likeness)
                   || (transfers(likeness) >= ROWS_THAT_SHOW && isMost(likeness)));
-      case REPLACED -> areCorrections(likeness) ? Verdict.SAVED : doubtIf(exportedAgain);
+      case REPLACED ->
+          areCorrections(likeness) ? Verdict.SAVED : doubtIf(exportedAgain || context.isOld);
       case RENAMED -> doubtIf(areCorrections(likeness));
       case APART -> Verdict.NEW;
     };

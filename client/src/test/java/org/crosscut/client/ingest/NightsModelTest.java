@@ -58,6 +58,12 @@ class NightsModelTest {
     }
   }
 
+  @Test
+  void anOlderExportKnowsARowWhoseDateWasMovedSince() {
+    assertAll(
+        () -> tell(Columns.DAY, Reach.GROWING, 12), () -> tell(Columns.TIME, Reach.GROWING, 15));
+  }
+
   private void tell(Columns columns, Reach reach, int seed) throws IOException {
     Path own = Files.createTempDirectory(folder, "story");
     var random = new SplittableRandom(1000L * seed + 10L * columns.ordinal() + reach.ordinal());
