@@ -12,11 +12,12 @@ import org.crosscut.base.codec.ByteWriter;
  * <pre>
  * Batch   = keyDigest:u8{12} bodyDigest:u64 totals:List rows:bytes origin:bytes marks:bytes
  * rows    = (payer:Account payee:Account amount:Decimal)*
- * Account = length:u8 bank:u8 name:u8{length - 1}                     a mirror's payer has no name
+ * Account = length:u8 bank:u8 name:u8{length - 1}    a mirror's payer has a tag for a name
  * </pre>
  *
  * <p>Both digests are from SHA-256. A batch in an entry of version 1 has no origin, and reads as if
- * it were empty. One before version 3 likewise has no {@link Marks}.
+ * it were empty. One before version 3 likewise has no {@link Marks}, and no tags of {@link
+ * Mirrors}.
  *
  * <p>A row is never longer than its line of CSV. Self-transfers and zero amounts are counted in the
  * totals and have no row.

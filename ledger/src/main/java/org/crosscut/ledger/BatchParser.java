@@ -253,8 +253,12 @@ final class BatchParser {
     }
     boolean toSelf = payerBank == payeeBank && payer.is(payee);
     if (!toSelf && amount.signum() != 0) {
-      Batch.writeAccount(
-          rows, payerBank, payer.bytes, payer.from, owned ? payer.to - payer.from : 0);
+      if (owned) {
+        Batch.writeAccount(rows, payerBank, payer.bytes, payer.from, payer.to - payer.from);
+      } else {
+        byte[] tag = Mirrors.tag(payer.bytes, payer.from, payer.to);
+        Batch.writeAccount(rows, payerBank, tag, 0, tag.length);
+      }
       Batch.writeAccount(rows, payeeBank, payee.bytes, payee.from, payee.to - payee.from);
       amount.write(rows, false);
     }

@@ -36,28 +36,27 @@ record OldPairs(List<Integer> alone, List<Integer> among) {
           for (Shards.Total total :
               Shards.paidBy(Shards.encode(shard, pairs.runs(shard)), payers::contains)) {
             found.compare(
-                byPair.getOrDefault(new Pair(total.account(), total.other()), List.of()),
-                total.sum());
+                byPair.getOrDefault(new Pair(total.account(), total.other()), List.of()), total);
           }
         });
     return found;
   }
 
-  private void compare(List<Sought> rows, Ring.Sum saved) {
-    long count = saved.transfers();
+  private void compare(List<Sought> rows, Shards.Total saved) {
+    long count = saved.count();
     BigDecimal sum = BigDecimal.ZERO;
     for (int end = 0; end < rows.size(); end++) {
       int start = (int) Math.max(-1, end - count);
       sum =
           sum.add(rows.get(end).amount)
               .subtract(start < 0 ? BigDecimal.ZERO : rows.get(start).amount);
-      if (end + 1 >= count && sum.compareTo(saved.amount()) == 0) {
+      if (end + 1 >= count && sum.compareTo(saved.sum().amount()) == 0) {
         rows.subList(start + 1, end + 1).forEach(row -> alone.add(row.row));
         return;
       }
     }
     for (Sought row : rows) {
-      if (count > 1 && row.amount.signum() > 0 && saved.amount().compareTo(row.amount) > 0) {
+      if (count > 1 && row.amount.signum() > 0 && saved.sum().amount().compareTo(row.amount) > 0) {
         among.add(row.row);
       }
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.LabelTable.Label;
+import org.crosscut.ledger.store.Sums;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,13 +29,21 @@ import org.jspecify.annotations.Nullable;
 public record Ring(List<Label> members, List<Pair> pairs, List<Flow> flows) {
   static final Ring EMPTY = new Ring(List.of(), List.of(), List.of());
 
-  /** An exact amount, and its payments less their reversals. */
+  /** An exact amount, and how many payments went into it. Reversals do not lower that. */
   public record Sum(BigDecimal amount, long transfers) {
     public static final Sum ZERO = new Sum(BigDecimal.ZERO, 0);
+
+    /** Payments were made, but the ledger has no record of them. No known sum is like it. */
+    public static final Sum UNKNOWN = new Sum(BigDecimal.ZERO, 1);
 
     /** Voters may hold one amount at different scales. */
     public Sum {
       amount = amount.stripTrailingZeros();
+    }
+
+    /** Of a pair with a positive amount, which has had a payment whatever its stored count says. */
+    static Sum of(Sums pair) {
+      return new Sum(pair.amount().toBigDecimal(), Math.max(1, pair.payments()));
     }
 
     public Sum plus(Sum other) {

@@ -17,6 +17,7 @@ final class RowLoader {
   private final Dictionary accounts;
   private final PairStore pairs;
   private final int[] payerBanks = new int[BLOCK_ROWS];
+  private final int[] payers = new int[BLOCK_ROWS];
   private final Decimal[] amounts =
       Stream.generate(Decimal::new).limit(BLOCK_ROWS).toArray(Decimal[]::new);
 
@@ -44,6 +45,8 @@ final class RowLoader {
       payerBanks[rowCount] = rows[ranges[2 * named]];
       if (payerBanks[rowCount] == self) {
         named++;
+      } else {
+        payers[rowCount] = Mirrors.payer(rows, ranges[2 * named] + 1, ranges[2 * named + 1]);
       }
       readAccount(in, named++);
       amounts[rowCount].read(in);
@@ -54,7 +57,7 @@ final class RowLoader {
         Shards.addOwned(pairs, ids[next], ids[next + 1], amounts[row]);
         next += 2;
       } else {
-        Shards.addMirror(pairs, payerBanks[row], ids[next++], amounts[row]);
+        Shards.addMirror(pairs, payerBanks[row], payers[row], ids[next++], amounts[row]);
       }
     }
   }

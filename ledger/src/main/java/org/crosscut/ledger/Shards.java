@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.LongToIntFunction;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.ByteReader;
@@ -30,8 +29,7 @@ import org.crosscut.ledger.store.Sums;
  * </pre>
  *
  * <p>With S shards, an owned pair lies in partition payer % S of the store under the key (payer /
- * S, payee). Mirrors are summed by payee and paying bank alone, in partition S + payee % S under
- * (bank, payee / S), and travel apart, in the same form.
+ * S, payee). {@link Mirrors} lie in partition S + payee % S, and travel apart, in the same form.
  */
 public final class Shards {
   private static final String FORMAT = "crosscut.shard";
@@ -61,23 +59,46 @@ public final class Shards {
     void visit(int payerBank, int payee);
   }
 
-  /** Visits a shard's mirrors that have a positive sum. */
+  /** Visits a shard's payees with each bank whose mirrors to them have a positive sum. */
   public static void decodeMirrors(byte[] bytes, MirrorVisitor visitor) {
     ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
     int shard = in.readVarInt();
-    for (Sums sums = new Sums(Segments.read(in)); sums.next(); ) {
-      if (sums.amount().signum() > 0) {
-        visitor.visit(Run.major(sums.key()), Run.minor(sums.key()) * COUNT + shard);
+    Decimal sum = new Decimal();
+    for (Mirrors mirrors = new Mirrors(Segments.read(in)); mirrors.next(); ) {
+      mirrors.addAll(sum.set(0, 0));
+      if (sum.signum() > 0) {
+        visitor.visit(mirrors.bank(), mirrors.line() * COUNT + shard);
       }
     }
   }
 
-  /** What an account paid to another or, in a mirror, received from a bank. */
-  public record Total(int account, int other, Ring.Sum sum) {}
+  /**
+   * What an account paid to another.
+   *
+   * @param count payments less reversals
+   */
+  public record Total(int account, int other, Ring.Sum sum, long count) {}
+
+  public record Received(int account, int bank, Ring.Sum sum) {}
 
   /** The shard's pairs with a positive sum that some accounts pay, with their exact amounts. */
-  public static List<Total> paidBy(byte[] shard, IntPredicate accounts) {
-    return totals(shard, accounts, Run::major, Run::minor);
+  public static List<Total> paidBy(byte[] bytes, IntPredicate accounts) {
+    ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
+    int shard = in.readVarInt();
+    List<Total> totals = new ArrayList<>();
+    int account = -1;
+    boolean wanted = false;
+    for (Sums sums = new Sums(Segments.read(in)); sums.next(); ) {
+      int next = Run.major(sums.key()) * COUNT + shard;
+      if (next != account) {
+        account = next;
+        wanted = accounts.test(account);
+      }
+      if (wanted && sums.amount().signum() > 0) {
+        totals.add(new Total(account, Run.minor(sums.key()), Ring.Sum.of(sums), sums.count()));
+      }
+    }
+    return totals;
   }
 
   /** Reads a shard through, so that the pairs that a few accounts pay are then found at once. */
@@ -96,27 +117,19 @@ public final class Shards {
     };
   }
 
-  /** As {@link #paidBy}, the shard's mirrors to some accounts. */
-  public static List<Total> mirroredTo(byte[] mirrors, IntPredicate accounts) {
-    return totals(mirrors, accounts, Run::minor, Run::major);
-  }
-
-  private static List<Total> totals(
-      byte[] bytes, IntPredicate accounts, LongToIntFunction line, LongToIntFunction other) {
+  /** What some accounts received from each bank, by the shard's mirrors. */
+  public static List<Received> mirroredTo(byte[] bytes, IntPredicate accounts) {
     ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
     int shard = in.readVarInt();
-    List<Total> totals = new ArrayList<>();
-    int account = -1;
-    boolean wanted = false;
-    for (Sums sums = new Sums(Segments.read(in)); sums.next(); ) {
-      int next = line.applyAsInt(sums.key()) * COUNT + shard;
-      if (next != account) {
-        account = next;
-        wanted = accounts.test(account);
-      }
-      if (wanted && sums.amount().signum() > 0) {
-        Ring.Sum sum = new Ring.Sum(sums.amount().toBigDecimal(), sums.count());
-        totals.add(new Total(account, other.applyAsInt(sums.key()), sum));
+    List<Received> totals = new ArrayList<>();
+    Decimal skipped = new Decimal();
+    for (Mirrors mirrors = new Mirrors(Segments.read(in)); mirrors.next(); ) {
+      int payee = mirrors.line() * COUNT + shard;
+      if (accounts.test(payee)) {
+        Ring.Sum sum = mirrors.received();
+        if (sum.amount().signum() > 0) totals.add(new Received(payee, mirrors.bank(), sum));
+      } else {
+        mirrors.addAll(skipped.set(0, 0));
       }
     }
     return totals;
@@ -161,9 +174,10 @@ public final class Shards {
       int major = Run.major(place.key());
       int minor = Run.minor(place.key());
       if (place.partition() >= COUNT) {
-        int payee = minor * COUNT + place.partition() - COUNT;
+        int payee = Mirrors.line(place.key()) * COUNT + place.partition() - COUNT;
         payee = twins.getOrDefault(payee, payee);
-        return new Rekeying.Place(COUNT + payee % COUNT, Run.key(major, payee / COUNT));
+        return new Rekeying.Place(
+            COUNT + payee % COUNT, Mirrors.withLine(place.key(), payee / COUNT));
       }
       int payer = major * COUNT + place.partition();
       payer = twins.getOrDefault(payer, payer);
@@ -178,7 +192,7 @@ public final class Shards {
     pairs.add(payer % COUNT, Run.key(payer / COUNT, payee), amount);
   }
 
-  static void addMirror(PairStore pairs, int payerBank, int payee, Decimal amount) {
-    pairs.add(COUNT + payee % COUNT, Run.key(payerBank, payee / COUNT), amount);
+  static void addMirror(PairStore pairs, int payerBank, int payer, int payee, Decimal amount) {
+    pairs.add(COUNT + payee % COUNT, Mirrors.key(payerBank, payee / COUNT, payer), amount);
   }
 }

@@ -129,6 +129,7 @@ class CaseTest {
       browser.awaitHeading("Find an account");
 
       roundByCount();
+      assertTheFileSaysWhatIsMissing();
       page.goBack();
       browser.awaitHeading("Ring candidates");
       assertThat(browser.notices()).containsText("This is clustering 2. Clustering 3 is newer.");
@@ -148,6 +149,15 @@ class CaseTest {
         assertThat(page.locator("main")).not().containsText("money");
       }
     }
+  }
+
+  /** Clustering 1 is deleted, and with it the knowledge that dan joined and cat left. */
+  private void assertTheFileSaysWhatIsMissing() {
+    Consortium.await("clustering 1 is gone", () -> north.get("/v1/clusterings/1").status() == 404);
+    String file = north.get("/v1/clusterings/2/candidates/R1-1/members.csv").text();
+    assertEquals(
+        List.of("member_or_joined", "member_or_joined", "member_or_joined", "left_unknown"),
+        file.lines().skip(1).map(line -> line.split(",", -1)[2]).toList());
   }
 
   private void roundByCount() {

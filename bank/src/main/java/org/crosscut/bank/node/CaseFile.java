@@ -4,9 +4,11 @@ import static java.math.BigDecimal.ZERO;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.crosscut.ledger.LabelTable.Label;
 import org.crosscut.ledger.Ring;
@@ -26,22 +28,25 @@ record CaseFile(
     Set<Integer> otherBanks,
     Ring ring,
     @Nullable Set<String> earlier) {
-  /** A side with no account stands for all accounts at that bank. */
+  /** A side with no account stands for all accounts at that bank. Null sums are unknown. */
   record Payment(
       String fromBank,
       @Nullable String fromAccount,
       String toBank,
       @Nullable String toAccount,
-      BigDecimal amount,
-      long transfers) {}
+      @Nullable BigDecimal amount,
+      @Nullable Long transfers) {}
 
-  /** "Here" is the other members at this bank, and "abroad" is the candidate's other banks. */
+  /**
+   * "Here" is the other members at this bank, and "abroad" is the candidate's other banks. What a
+   * member received from there is null if mirrors are missing.
+   */
   record Totals(
       String account,
       BigDecimal paidHere,
       BigDecimal receivedHere,
       BigDecimal paidAbroad,
-      BigDecimal receivedAbroad) {
+      @Nullable BigDecimal receivedAbroad) {
     private Totals plus(
         BigDecimal toHere, BigDecimal fromHere, BigDecimal toAbroad, BigDecimal fromAbroad) {
       return new Totals(
@@ -49,7 +54,11 @@ record CaseFile(
           paidHere.add(toHere),
           receivedHere.add(fromHere),
           paidAbroad.add(toAbroad),
-          receivedAbroad.add(fromAbroad));
+          receivedAbroad == null ? null : receivedAbroad.add(fromAbroad));
+    }
+
+    private Totals withUnknownIncome() {
+      return new Totals(account, paidHere, receivedHere, paidAbroad, null);
     }
   }
 
@@ -70,7 +79,7 @@ record CaseFile(
         : earlier.stream().filter(id -> !now.contains(id)).sorted().toList();
   }
 
-  /** The largest first. */
+  /** The largest first, and the unknown last. */
   List<Payment> payments() {
     List<String> accounts = accounts();
     List<Payment> all = new ArrayList<>();
@@ -84,8 +93,10 @@ record CaseFile(
         all.add(payment(banks.get(flow.bank()), null, bank, account, flow.received()));
       }
     }
-    all.removeIf(payment -> payment.amount.signum() == 0);
-    all.sort((a, b) -> b.amount.compareTo(a.amount));
+    all.removeIf(payment -> payment.amount != null && payment.amount.signum() == 0);
+    all.sort(
+        Comparator.comparing((Payment payment) -> Objects.requireNonNullElse(payment.amount, ZERO))
+            .reversed());
     return all;
   }
 
@@ -96,7 +107,10 @@ record CaseFile(
       @Nullable String to,
       @Nullable Sum sum) {
     Sum known = sum == null ? Sum.ZERO : sum;
-    return new Payment(fromBank, from, toBank, to, known.amount(), known.transfers());
+    // Releases before 0.4 took each refund off the count.
+    return known.equals(Sum.UNKNOWN)
+        ? new Payment(fromBank, from, toBank, to, null, null)
+        : new Payment(fromBank, from, toBank, to, known.amount(), Math.max(1, known.transfers()));
   }
 
   /** In the order of the accounts. */
@@ -104,6 +118,10 @@ record CaseFile(
     Map<String, Totals> totals = new LinkedHashMap<>();
     accounts().forEach(id -> totals.put(id, new Totals(id, ZERO, ZERO, ZERO, ZERO)));
     for (Payment payment : payments()) {
+      if (payment.amount == null) {
+        totals.computeIfPresent(payment.toAccount, (_, so) -> so.withUnknownIncome());
+        continue;
+      }
       boolean isHere = payment.fromBank.equals(payment.toBank);
       BigDecimal here = isHere ? payment.amount : ZERO;
       BigDecimal abroad = isHere ? ZERO : payment.amount;

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,8 +42,18 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
       @Nullable List<String> joined,
       @Nullable List<String> left) {}
 
-  /** The candidate that a request names. Its id is empty if it has none. */
-  private record Asked(Picked picked, int rank, String id, boolean hasAmounts, CaseFile file) {}
+  /** The candidate that a request names. Releases before 0.3 kept no trail. */
+  private record Asked(
+      Picked picked, int rank, @Nullable Trail trail, boolean hasAmounts, CaseFile file) {
+    String id() {
+      return trail == null ? "" : trail.id();
+    }
+
+    /** Whether some accounts moved, and the clustering that would say which is gone. */
+    boolean cannotName(ToIntFunction<Trail> moved) {
+      return trail != null && moved.applyAsInt(trail) > 0 && file.earlier() == null;
+    }
+  }
 
   void add(Api api) {
     String one = CandidateRoutes.PATH;
@@ -66,12 +77,11 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
             .collect(Collectors.toSet());
     Optional<Trail> trail = outcome.trail(rank);
     Set<String> earlier = trail.flatMap(t -> earlierMembers(outcome, t)).orElse(null);
-    String id = trail.map(Trail::id).orElse("");
     return tables.read(
         LabelTables.nameIn(picked.clustering()),
         table -> {
           CaseFile file = new CaseFile(bank, banks, others, table.ring(candidate.group()), earlier);
-          return new Asked(picked, rank, id, table.hasAmounts(), file);
+          return new Asked(picked, rank, trail.orElse(null), table.hasAmounts(), file);
         });
   }
 
@@ -122,20 +132,23 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
     Asked asked = asked(request);
     List<String> joined = Objects.requireNonNullElse(asked.file.joined(), List.of());
     List<String> left = Objects.requireNonNullElse(asked.file.left(), List.of());
-    Function<BigDecimal, String> money = amount -> asked.hasAmounts ? amount.toPlainString() : "";
+    String stayed = asked.cannotName(Trail::joined) ? "member_or_joined" : "member";
+    Function<@Nullable BigDecimal, String> money = amount -> asked.hasAmounts ? cell(amount) : "";
     Stream<List<String>> members =
         asked.file.totals().stream()
             .map(member ->
                 List.of(
                     bank,
                     cell(member.account()),
-                    joined.contains(member.account()) ? "joined" : "member",
+                    joined.contains(member.account()) ? "joined" : stayed,
                     money.apply(member.paidHere()),
                     money.apply(member.receivedHere()),
                     money.apply(member.paidAbroad()),
                     money.apply(member.receivedAbroad())));
     Stream<List<String>> former =
-        left.stream().map(id -> List.of(bank, cell(id), "left", "", "", "", ""));
+        asked.cannotName(Trail::left)
+            ? Stream.of(List.of(bank, "", "left_unknown", "", "", "", ""))
+            : left.stream().map(id -> List.of(bank, cell(id), "left", "", "", "", ""));
     send(
         request,
         asked,
@@ -159,8 +172,12 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
                     cell(payment.fromAccount()),
                     payment.toBank(),
                     cell(payment.toAccount()),
-                    payment.amount().toPlainString(),
-                    Long.toString(payment.transfers()))));
+                    cell(payment.amount()),
+                    Objects.toString(payment.transfers(), ""))));
+  }
+
+  private static String cell(@Nullable BigDecimal amount) {
+    return amount == null ? "" : amount.toPlainString();
   }
 
   private static String cell(@Nullable String account) {
@@ -170,7 +187,7 @@ record MemberRoutes(String bank, ServedClusterings servedClusterings, LabelTable
   /** Every row says where it is from, since a case's files outlive the clustering. */
   private static void send(Context request, Asked asked, String header, Stream<List<String>> rows) {
     List<String> source =
-        List.of(Long.toString(asked.picked.id()), Integer.toString(asked.rank), asked.id);
+        List.of(Long.toString(asked.picked.id()), Integer.toString(asked.rank), asked.id());
     csv(
         request,
         header + ",clustering,candidate,ring",

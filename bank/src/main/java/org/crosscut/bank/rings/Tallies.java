@@ -3,13 +3,14 @@ package org.crosscut.bank.rings;
 import static org.crosscut.protocol.wire.TallySums.FIELDS;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
 import org.crosscut.protocol.wire.TallySums;
 
-/** Disjoint sets of a share's vertices. Only their rows are read. All methods are collective. */
+/** Disjoint sets of a share's vertices. All methods are collective. */
 public final class Tallies {
   private static final int NONE = -1;
 
@@ -49,13 +50,16 @@ public final class Tallies {
   public byte[] sum(int tallies) {
     double[] sums = new double[FIELDS * tallies];
     double[] edges = new double[sums.length];
+    double[] degrees = share.degrees();
     for (int place = 0; place < vertex.length; place++) {
       int v = vertex[place] - share.first();
       if (v >= 0 && v < share.owned()) {
         addRow(place, v, sums, edges);
+        degrees[v] = 0;
       }
     }
-    return TallySums.encode(Collectives.sum(team, sums), Collectives.sum(team, edges));
+    double outside = Collectives.sum(team, new double[] {Arrays.stream(degrees).sum()})[0];
+    return TallySums.encode(Collectives.sum(team, sums), Collectives.sum(team, edges), outside);
   }
 
   private void addRow(int place, int v, double[] sums, double[] edges) {

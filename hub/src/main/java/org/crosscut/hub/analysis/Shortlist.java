@@ -1,11 +1,15 @@
 package org.crosscut.hub.analysis;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.base.Indices;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Partition;
@@ -13,6 +17,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Candidate.FoundAs;
 import org.crosscut.protocol.outcome.ClusterTable;
+import org.crosscut.protocol.wire.RingOverlaps;
 import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.Watchlist;
 import org.crosscut.spectral.rings.Group;
@@ -45,57 +50,57 @@ public record Shortlist(List<Group> groups, Partition banks) {
   }
 
   /**
-   * The groups that keep at least half of their money on raw edges too, best first.
+   * The groups that qualify on raw edges too, whichever way the banks rounded, best first.
    *
-   * @param sums all banks' {@link TallySums} added up, by group
    * @param accountsOf each member's number of accounts
-   * @param clusterOf each member's final label
+   * @param labelled all banks' counts of members by group and published label
    */
   public List<Candidate> rank(
-      double[] sums,
+      TallySums sums,
       IntUnaryOperator accountsOf,
-      IntUnaryOperator clusterOf,
+      List<RingOverlaps.Cell> labelled,
       int k,
       ClusterTable clusters) {
+    List<Int2IntSortedMap> byCluster =
+        Stream.<Int2IntSortedMap>generate(Int2IntAVLTreeMap::new).limit(groups.size()).toList();
+    labelled.forEach(
+        cell -> byCluster.get(cell.group()).mergeInt(cell.other(), cell.accounts(), Integer::sum));
     return IntStream.range(0, groups.size())
-        .mapToObj(number -> candidate(number, sums, accountsOf, clusterOf, k, clusters))
-        .filter(candidate -> 2 * candidate.cut() <= candidate.volume())
+        .filter(n ->
+            Group.qualifies(
+                sums.leastInside(n), sums.mostCut(n), sums.acrossBanks(n), groups.get(n).links()))
+        .mapToObj(number -> candidate(number, sums, accountsOf, byCluster.get(number), k, clusters))
         .sorted(Comparator.<Candidate>comparingDouble(Candidate::score).reversed())
         .toList();
   }
 
   private Candidate candidate(
       int number,
-      double[] sums,
+      TallySums sums,
       IntUnaryOperator accountsOf,
-      IntUnaryOperator clusterOf,
+      Int2IntSortedMap byCluster,
       int k,
       ClusterTable clusters) {
     Group group = groups.get(number);
     long[] byBank = new long[banks.ranks()];
-    Int2IntOpenHashMap byCluster = new Int2IntOpenHashMap();
-    int main = -1;
     for (int member : group.members()) {
-      int accounts = accountsOf.applyAsInt(member);
-      byBank[banks.owner(member)] += accounts;
-      int cluster = clusterOf.applyAsInt(member);
-      byCluster.addTo(cluster, accounts);
-      main = byCluster.get(cluster) > byCluster.get(main) ? cluster : main;
+      byBank[banks.owner(member)] += accountsOf.applyAsInt(member);
     }
+    int main =
+        Collections.max(
+                byCluster.int2IntEntrySet(), Comparator.comparingInt(Int2IntMap.Entry::getIntValue))
+            .getIntKey();
     int shared = byCluster.get(main);
     long union = Arrays.stream(byBank).sum() + clusters.get(main).accounts() - shared;
     FoundAs whole = main < k ? FoundAs.CLUSTER : FoundAs.ISLAND;
 
-    double across = sums[TallySums.FIELDS * number + TallySums.ACROSS_BANKS];
-    double inside = across + sums[TallySums.FIELDS * number + TallySums.WITHIN_BANK];
-    double cut = sums[TallySums.FIELDS * number + TallySums.CUT];
     return new Candidate(
         number,
         Arrays.stream(byBank).boxed().toList(),
-        2 * inside + cut,
-        cut,
-        clusters.conductance(2 * inside + cut, cut),
-        across / inside,
+        sums.volume(number),
+        sums.cut(number),
+        sums.smallerSide(number),
+        sums.acrossBanks(number) / sums.inside(number),
         group.links(),
         main,
         shared >= SAME_SET * union ? whole : FoundAs.HIDDEN);

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Says which earlier ring candidate each of tonight's continues, from the banks' counts alone. Two
  * may be the same ring if they share half of the smaller one's accounts. The pairs that share most
- * go first, so the larger part of a ring that splits keeps its id.
+ * go first, so the larger part of a ring that splits keeps its id. A pair that is passed over is a
+ * merge or a split, and is noted as one.
  *
  * <p>Only <em>witnesses</em> count: the banks that have the earlier round's labels. Any other is
  * taken to have kept as many members as it could.
@@ -40,7 +41,7 @@ public final class Succession {
       witnesses.set(bank);
       for (RingOverlaps.Cell cell : byBank.get(bank).cells()) {
         Integer place = placeNow.get(cell.group());
-        Integer before = placeBefore.get(cell.earlierGroup());
+        Integer before = placeBefore.get(cell.other());
         if (place != null && before != null) {
           shared.merge(new Match(place, before), cell.accounts(), Integer::sum);
         }
@@ -76,21 +77,37 @@ public final class Succession {
                 Map.Entry::getKey,
                 Comparator.comparingInt(Match::now).thenComparingInt(Match::before));
     BitSet continued = new BitSet();
+    List<Match> passedOver = new ArrayList<>();
     for (Map.Entry<Match, Integer> entry : shared.entrySet().stream().sorted(bestFirst).toList()) {
       Match match = entry.getKey();
       Candidate is = now.get(match.now);
       Candidate was = earlier.candidates().get(match.before);
-      boolean free = !continued.get(match.before) && trails.get(match.now).earlierRank() == 0;
-      if (free && 2 * entry.getValue() >= Math.min(witnessed(is), witnessed(was))) {
+      if (2 * entry.getValue() < Math.min(witnessed(is), witnessed(was))) continue;
+      if (continued.get(match.before) || trails.get(match.now).earlierRank() > 0) {
+        passedOver.add(match);
+      } else {
         continued.set(match.before);
         int kept = entry.getValue() + unwitnessed(is, was);
-        int rank = match.before + 1;
-        Trail trail =
-            earlier.trail(rank).orElse(Trail.begin(new Trail.Night(earlier.round(), null), rank));
         trails.set(
-            match.now, trail.next(rank, (int) is.accounts() - kept, (int) was.accounts() - kept));
+            match.now,
+            trailBefore(match)
+                .next(match.before + 1, (int) is.accounts() - kept, (int) was.accounts() - kept));
       }
     }
+    for (Match match : passedOver) {
+      Trail trail = trails.get(match.now);
+      if (!continued.get(match.before)) {
+        continued.set(match.before);
+        trails.set(match.now, trail.absorbing(trailBefore(match)));
+      } else if (trail.earlierRank() == 0 && trail.splitFrom() == null) {
+        trails.set(match.now, trail.splittingFrom(trailBefore(match)));
+      }
+    }
+  }
+
+  private Trail trailBefore(Match match) {
+    int rank = match.before + 1;
+    return earlier.trail(rank).orElse(Trail.begin(new Trail.Night(earlier.round(), null), rank));
   }
 
   private int witnessed(Candidate candidate) {

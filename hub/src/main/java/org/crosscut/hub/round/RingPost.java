@@ -20,6 +20,7 @@ import org.crosscut.hub.round.GhostVertices.Stretch;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.ClusterTable;
+import org.crosscut.protocol.wire.RingOverlaps;
 import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.protocol.wire.Watchlist;
@@ -146,19 +147,16 @@ final class RingPost {
 
   /** As rank 0, waits for the banks' sums and ranks the candidates. */
   List<Candidate> receive(Courier courier, int[] labelsOfMembers, int k, ClusterTable clusters) {
-    int fields = TallySums.FIELDS;
-    double[] sums = new double[fields * shortlist.groups().size()];
+    TallySums sums = new TallySums(shortlist.groups().size());
+    List<RingOverlaps.Cell> labelled = new ArrayList<>();
     for (int bank = 0; bank < layout.banks(); bank++) {
-      int[] groups = groupOfTally.get(bank);
-      double[] part = TallySums.decode(courier.receive(bank, TallySums.TOPIC), groups.length);
-      for (int i = 0; i < part.length; i++) {
-        sums[fields * groups[i / fields] + i % fields] += part[i];
-      }
+      labelled.addAll(RingOverlaps.decode(courier.receive(bank, RingOverlaps.TOPIC)).clusters());
+      sums.add(courier.receive(bank, TallySums.TOPIC), groupOfTally.get(bank));
     }
     return shortlist.rank(
         sums,
         member -> accountsOfMembers[Arrays.binarySearch(members, member)],
-        member -> labelsOfMembers[Arrays.binarySearch(members, member)],
+        labelled,
         k,
         clusters);
   }

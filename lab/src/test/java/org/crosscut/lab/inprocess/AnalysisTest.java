@@ -132,8 +132,9 @@ class AnalysisTest {
 
     Watchlist outsiders = Watchlist.decode(body(links, 2, Watchlist.TOPIC), 9);
     assertEquals(List.of(0, 1), List.of(outsiders.groups().length, outsiders.tallies()));
-    double onePair = TallySums.decode(body(links, 2, TallySums.TOPIC), 1)[TallySums.CUT];
-    assertEquals(WeightCode.round(10), onePair, 1e-3);
+    TallySums onePair = new TallySums(1);
+    onePair.add(body(links, 2, TallySums.TOPIC), new int[] {0});
+    assertEquals(WeightCode.round(10), onePair.cut(0), 1e-3);
   }
 
   /** Its collector pays nobody, so its bank's share lacks it. */

@@ -54,7 +54,7 @@ final class Memtable {
       } else {
         amount.set(sorted[at + 1], scale);
       }
-      run.add(sorted[at] & KEY_MASK, amount, amount.signum());
+      run.add(sorted[at] & KEY_MASK, amount, Run.tallyOfRow(amount.signum()));
     }
     return run.finish();
   }

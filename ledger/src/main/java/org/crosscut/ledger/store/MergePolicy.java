@@ -68,7 +68,7 @@ final class MergePolicy {
       Sums sums = new Sums(Segment.runs(segments, step * SAMPLE_STRIDE % PairStore.PARTITIONS));
       stored += sums.sizeBound();
       while (sums.next()) {
-        distinct += sums.count() != 0 || sums.amount().signum() != 0 ? 1 : 0;
+        distinct += sums.tally() != 0 || sums.amount().signum() != 0 ? 1 : 0;
       }
     }
     boolean repetitive = stored > TOLERATED_REPETITION * distinct;

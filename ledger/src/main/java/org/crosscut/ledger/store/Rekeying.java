@@ -35,9 +35,9 @@ public final class Rekeying {
       Place to = rule.of(from);
       if (!from.equals(to)) {
         BigDecimal amount = sums.amount().toBigDecimal();
-        byPartition.get(partition).add(new Change(from.key, amount.negate(), -sums.count()));
+        byPartition.get(partition).add(new Change(from.key, amount.negate(), -sums.tally()));
         if (to != null) {
-          byPartition.get(to.partition).add(new Change(to.key, amount, sums.count()));
+          byPartition.get(to.partition).add(new Change(to.key, amount, sums.tally()));
         }
         size++;
       }

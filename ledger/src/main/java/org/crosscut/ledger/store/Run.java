@@ -10,18 +10,34 @@ import org.crosscut.base.codec.Packed;
  *
  * <pre>
  * Run = size:varint Sum{size}
- * Sum = keyGap:varint amount:Decimal [count:zigzag]    the count follows if the Decimal's flag is set
+ * Sum = keyGap:varint amount:Decimal [tally:zigzag]    the tally follows if the Decimal's flag is set
  * </pre>
  *
- * <p>The count is the number of positive rows less the number of negative ones. Where it is left
- * out it is the amount's sign, as it is for a single row.
+ * <p>The tally is the number of positive rows less the number of negative ones, plus 2^36 for each
+ * negative one, so that tallies add up. Releases before 0.4 added no such term. Where it is left
+ * out it is the amount's sign.
  */
 public final class Run {
   private static final int MINOR_BITS = 31;
   static final int MAJOR_BITS = 23;
   static final int KEY_BITS = MAJOR_BITS + MINOR_BITS;
 
+  private static final int NET_BITS = 36;
+
   private Run() {}
+
+  static long tallyOfRow(int sign) {
+    return sign < 0 ? (1L << NET_BITS) - 1 : sign;
+  }
+
+  /** Positive rows less negative ones. */
+  static long net(long tally) {
+    return tally << (Long.SIZE - NET_BITS) >> (Long.SIZE - NET_BITS);
+  }
+
+  static long positives(long tally) {
+    return net(tally) + ((tally - net(tally)) >> NET_BITS);
+  }
 
   /** Keys sort by {@code major}, which is below 2^23, and then by {@code minor}. */
   public static long key(int major, int minor) {

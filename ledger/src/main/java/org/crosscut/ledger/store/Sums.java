@@ -84,6 +84,16 @@ public final class Sums {
 
   /** Positive rows less negative ones. */
   public long count() {
+    return Run.net(count);
+  }
+
+  /** Positive rows, less the negative ones that a release before 0.4 stored. */
+  public long payments() {
+    return Run.positives(count);
+  }
+
+  /** As a {@link Run} stores it. */
+  long tally() {
     return count;
   }
 

@@ -13,11 +13,14 @@ import org.crosscut.protocol.wire.SymbolWriter;
  *
  * <pre>
  * Candidate = group accounts{banks} volume:amount cut:amount crossBankShare:thousandths
- *             links:tenths cluster foundAs
+ *             links:tenths cluster foundAs rest:amount        0 unless it is below the volume
  * </pre>
+ *
+ * <p>Outcomes before version 4 have no rest.
  *
  * @param group its number in the banks' label tables, which are written before the ranks are known
  * @param accountsByBank one count for each member, in the round's order of banks
+ * @param smallerSide the lesser of its volume and that of all other accounts
  * @param crossBankShare of the money between its accounts, the part that goes from bank to bank
  * @param links how many equal pairs would spread that money as evenly, from the sparsifier
  * @param cluster the cluster or island that holds most of its accounts
@@ -27,7 +30,7 @@ public record Candidate(
     List<Long> accountsByBank,
     double volume,
     double cut,
-    double conductance,
+    double smallerSide,
     double crossBankShare,
     double links,
     int cluster,
@@ -44,6 +47,9 @@ public record Candidate(
   private static final int LINKS = SHARE + 1;
   private static final int CLUSTER = LINKS + 1;
   private static final int FOUND_AS = CLUSTER + 1;
+
+  /** After the trails', since stored outcomes fix the contexts between. */
+  private static final int REST = Trail.CONTEXTS;
 
   /** The first context that this class leaves to others. */
   static final int CONTEXTS = FOUND_AS + 1;
@@ -62,8 +68,13 @@ public record Candidate(
   public Candidate {
     volume = ClusterTable.SCALE.round(volume);
     cut = ClusterTable.SCALE.round(cut);
+    smallerSide = ClusterTable.SCALE.round(smallerSide) < volume ? smallerSide : volume;
     crossBankShare = Math.round(crossBankShare * SHARE_STEPS) / SHARE_STEPS;
     links = Math.round(links * LINK_STEPS) / LINK_STEPS;
+  }
+
+  public double conductance() {
+    return cut == 0 ? 0 : cut / Math.max(cut, smallerSide);
   }
 
   /** The money between its accounts. */
@@ -119,23 +130,23 @@ public record Candidate(
     out.put(LINKS, (int) Math.round(links * LINK_STEPS));
     out.put(CLUSTER, cluster);
     out.put(FOUND_AS, foundAs.ordinal());
+    ClusterTable.SCALE.put(out, REST, smallerSide < volume ? smallerSide : 0);
   }
 
-  static Candidate read(SymbolReader in, ClusterTable clusters) {
+  static Candidate read(SymbolReader in, ClusterTable clusters, boolean hasRest) {
     int group = in.get(GROUP);
     Long[] accounts = new Long[clusters.banks()];
     Arrays.setAll(accounts, _ -> (long) in.get(ACCOUNTS));
     double volume = ClusterTable.SCALE.get(in, VOLUME);
     double cut = ClusterTable.SCALE.get(in, CUT);
+    double share = 1 - in.get(SHARE) / SHARE_STEPS;
+    double links = in.get(LINKS) / LINK_STEPS;
+    int cluster = in.getBelow(CLUSTER, clusters.size());
+    FoundAs foundAs = FoundAs.values()[in.getBelow(FOUND_AS, FoundAs.values().length)];
+    double rest =
+        hasRest ? ClusterTable.SCALE.get(in, REST) : Math.max(cut, clusters.volume() - volume);
+    double smallerSide = rest == 0 ? volume : Math.min(volume, rest);
     return new Candidate(
-        group,
-        List.of(accounts),
-        volume,
-        cut,
-        clusters.conductance(volume, cut),
-        1 - in.get(SHARE) / SHARE_STEPS,
-        in.get(LINKS) / LINK_STEPS,
-        in.getBelow(CLUSTER, clusters.size()),
-        FoundAs.values()[in.getBelow(FOUND_AS, FoundAs.values().length)]);
+        group, List.of(accounts), volume, cut, smallerSide, share, links, cluster, foundAs);
   }
 }

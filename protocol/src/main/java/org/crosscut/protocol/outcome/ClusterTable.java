@@ -118,10 +118,9 @@ public final class ClusterTable extends AbstractList<Cluster> {
     return Arrays.stream(accounts).asLongStream().sum();
   }
 
-  /** The conductance of any other set of accounts in the same graph. */
-  public double conductance(double setVolume, double setCut) {
-    double rest = (size() == 0 ? 0 : volume[largest]) + volumeOfOthers - setVolume;
-    return setCut == 0 ? 0 : setCut / Math.max(setCut, Math.min(setVolume, rest));
+  /** Of all clusters and islands. */
+  double volume() {
+    return (size() == 0 ? 0 : volume[largest]) + volumeOfOthers;
   }
 
   int banks() {

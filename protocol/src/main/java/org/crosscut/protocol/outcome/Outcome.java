@@ -12,12 +12,12 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * What a round found, apart from the labels. Every site stores the same bytes.
  *
  * <pre>
- * Outcome = Envelope("outcome", 3, Symbols(round k {@link ClusterTable Table}
+ * Outcome = Envelope("outcome", 4, Symbols(round k {@link ClusterTable Table}
  *                                          count {@link Candidate}{count} {@link Lineage} {@link Trail Trails}))
  * round   = high low                               the bits from 31 up, and those below
  * </pre>
  *
- * <p>Version 2 has no trails.
+ * <p>Version 2 has no trails. Version 3 has no candidate's rest, and no trail's kin.
  *
  * @param clusters the k clusters and then the islands, so that a row's place is its id
  * @param candidates the best first, so that a candidate's rank is its place plus one
@@ -32,7 +32,7 @@ public record Outcome(
     List<Trail> trails) {
   public static final String TOPIC = "outcome";
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int VERSION_WITHOUT_TRAILS = 2;
   private static final int LOW_BITS = Integer.SIZE - 1;
 
@@ -68,10 +68,13 @@ public record Outcome(
     ClusterTable clusters = ClusterTable.read(in);
     List<Candidate> candidates = new ArrayList<>();
     for (int left = in.getCount(0); left > 0; left--) {
-      candidates.add(Candidate.read(in, clusters));
+      candidates.add(Candidate.read(in, clusters, version == VERSION));
     }
     Lineage lineage = Lineage.read(in, clusters.size());
-    List<Trail> trails = version == VERSION ? Trail.read(in, candidates.size()) : List.of();
+    List<Trail> trails =
+        version > VERSION_WITHOUT_TRAILS
+            ? Trail.read(in, candidates.size(), version == VERSION)
+            : List.of();
     in.expectEnd();
     return new Outcome(round, k, clusters, List.copyOf(candidates), lineage, trails);
   }

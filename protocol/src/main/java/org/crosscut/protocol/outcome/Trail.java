@@ -12,20 +12,44 @@ import org.jspecify.annotations.Nullable;
  * ever used twice.
  *
  * <pre>
- * Trails = count Night{count} (night firstRank earlierRank joined left){candidates}
+ * Trails = count Night{count} (night firstRank earlierRank joined left Ids Ids){candidates}
+ * Ids    = count (round rank){count}               absorbed, then splitFrom
  * Night  = round epochSecond:round                 0 if the time is unknown
  * </pre>
  *
  * @param earlierRank in the round that the {@link Lineage} names, or 0 if it is new
  * @param joined the accounts at all banks that it did not have then
  * @param left those that it had then and has no more
+ * @param absorbed the ids of the rings that have merged into it, in this round or before
+ * @param splitFrom if it is new, the earlier ring that it came from, and whose id went to another
  */
-public record Trail(Night first, int firstRank, int earlierRank, int joined, int left) {
+public record Trail(
+    Night first,
+    int firstRank,
+    int earlierRank,
+    int joined,
+    int left,
+    List<Id> absorbed,
+    @Nullable Id splitFrom) {
   private static final int NIGHTS = Lineage.CONTEXTS;
   private static final int NIGHT = NIGHTS + 1;
   private static final int FIRST_RANK = NIGHT + 1;
   private static final int EARLIER_RANK = FIRST_RANK + 1;
   private static final int MOVED = EARLIER_RANK + 1;
+  private static final int KIN = MOVED + 1;
+  private static final int KIN_ID = KIN + 1;
+
+  /** The first context that this class leaves to others. */
+  static final int CONTEXTS = KIN_ID + 1;
+
+  /** Where a ring was first listed. */
+  public record Id(long round, int rank) {
+    /** The letter keeps a spreadsheet from reading it as a date. */
+    @Override
+    public String toString() {
+      return "R" + round + "-" + rank;
+    }
+  }
 
   /** A round, and when it was asked for. Releases before 0.3 did not note the time. */
   public record Night(long round, @Nullable Instant at) {}
@@ -39,17 +63,37 @@ public record Trail(Night first, int firstRank, int earlierRank, int joined, int
 
   /** Of a candidate that continues no earlier one. */
   public static Trail begin(Night night, int rank) {
-    return new Trail(night, rank, 0, 0, 0);
+    return new Trail(night, rank, 0, 0, 0, List.of(), null);
   }
 
   /** The same ring, a round later. */
   public Trail next(int rankHere, int joinedSince, int leftSince) {
-    return new Trail(first, firstRank, rankHere, joinedSince, leftSince);
+    return new Trail(first, firstRank, rankHere, joinedSince, leftSince, absorbed, null);
   }
 
-  /** The letter keeps a spreadsheet from reading it as a date. */
+  /** The same, as the heir of another ring and of all that had merged into that. */
+  public Trail absorbing(Trail ended) {
+    List<Id> all = new ArrayList<>(absorbed);
+    all.add(ended.ownId());
+    all.addAll(ended.absorbed);
+    return new Trail(first, firstRank, earlierRank, joined, left, List.copyOf(all), splitFrom);
+  }
+
+  public Trail splittingFrom(Trail origin) {
+    return new Trail(first, firstRank, earlierRank, joined, left, absorbed, origin.ownId());
+  }
+
+  private Id ownId() {
+    return new Id(first.round, firstRank);
+  }
+
   public String id() {
-    return "R" + first.round + "-" + firstRank;
+    return ownId().toString();
+  }
+
+  /** Whether the id is its own, or that of a ring that merged into it. */
+  public boolean answersTo(String id) {
+    return id().equals(id) || absorbed.stream().map(Id::toString).anyMatch(id::equals);
   }
 
   public Change change() {
@@ -71,10 +115,28 @@ public record Trail(Night first, int firstRank, int earlierRank, int joined, int
       out.put(EARLIER_RANK, trail.earlierRank);
       out.put(MOVED, trail.joined);
       out.put(MOVED, trail.left);
+      writeIds(trail.absorbed, out);
+      writeIds(trail.splitFrom == null ? List.of() : List.of(trail.splitFrom), out);
     }
   }
 
-  static List<Trail> read(SymbolReader in, int candidates) {
+  private static void writeIds(List<Id> ids, SymbolWriter out) {
+    out.put(KIN, ids.size());
+    for (Id id : ids) {
+      Outcome.putRound(out, KIN_ID, id.round);
+      out.put(KIN_ID, id.rank);
+    }
+  }
+
+  private static List<Id> readIds(SymbolReader in) {
+    List<Id> ids = new ArrayList<>();
+    for (int left = in.getCount(KIN); left > 0; left--) {
+      ids.add(new Id(Outcome.getRound(in, KIN_ID), in.get(KIN_ID)));
+    }
+    return List.copyOf(ids);
+  }
+
+  static List<Trail> read(SymbolReader in, int candidates, boolean hasKin) {
     List<Night> nights = new ArrayList<>();
     for (int left = in.getCount(NIGHTS); left > 0; left--) {
       long round = Outcome.getRound(in, NIGHTS);
@@ -89,7 +151,9 @@ public record Trail(Night first, int firstRank, int earlierRank, int joined, int
               rank + in.getSigned(FIRST_RANK),
               in.get(EARLIER_RANK),
               in.get(MOVED),
-              in.get(MOVED)));
+              in.get(MOVED),
+              hasKin ? readIds(in) : List.of(),
+              hasKin ? readIds(in).stream().findFirst().orElse(null) : null));
     }
     return List.copyOf(trails);
   }

@@ -1,13 +1,13 @@
 package org.crosscut.protocol.wire;
 
-import java.util.Arrays;
 import org.crosscut.base.codec.WeightCode;
 
 /**
- * A bank's answer to a {@link Watchlist}: three sums of its raw edges for each tally.
+ * A bank's answer to a {@link Watchlist}: three sums of its raw edges for each tally, and the
+ * volume outside them. An instance adds up the answers, by group.
  *
  * <pre>
- * Sums = Envelope("tally-sums", 1, Symbols((withinBank acrossBanks cut){tallies}))
+ * Sums = Envelope("tally-sums", 2, Symbols((withinBank acrossBanks cut){tallies} outside))
  * </pre>
  *
  * <p>Each is an amount on {@link LogScale#SUMS}.
@@ -26,26 +26,96 @@ public final class TallySums {
 
   public static final int FIELDS = 3;
 
-  private TallySums() {}
+  private static final int VERSION = 2;
+
+  /** Of a sum of several edges. */
+  private static final double ERROR = StrictMath.pow(2, 0.5 / LogScale.SUMS.stepsAnOctave()) - 1;
+
+  private final double[] sums;
+
+  /** By how much rounding may have moved each of {@link #sums}. */
+  private final double[] errors;
+
+  private double volumeOutside;
+
+  /** All banks' sums for so many groups, at zero. */
+  public TallySums(int groups) {
+    this.sums = new double[FIELDS * groups];
+    this.errors = new double[sums.length];
+  }
 
   /**
    * Both arrays have {@link #FIELDS} numbers for each tally. A sum of one edge is that edge's
    * weight, so it is rounded as coarsely as the sparsifier's weights are.
+   *
+   * @param outside the volume that the bank's edges give to vertices in no tally
    */
-  public static byte[] encode(double[] sums, double[] edgesSummed) {
+  public static byte[] encode(double[] sums, double[] edgesSummed, double outside) {
     SymbolWriter out = new SymbolWriter();
     for (int i = 0; i < sums.length; i++) {
       double sum = edgesSummed[i] == 1 ? WeightCode.round((float) sums[i]) : sums[i];
       LogScale.SUMS.put(out, 2 * (i % FIELDS), sum);
     }
-    return out.seal(TOPIC, 1);
+    LogScale.SUMS.put(out, 2 * FIELDS, outside);
+    return out.seal(TOPIC, VERSION);
   }
 
-  public static double[] decode(byte[] bytes, int tallies) {
-    SymbolReader in = SymbolReader.open(TOPIC, 1, bytes);
-    double[] sums = new double[FIELDS * tallies];
-    Arrays.setAll(sums, i -> LogScale.SUMS.get(in, 2 * (i % FIELDS)));
+  /** Adds one bank's answer. */
+  public void add(byte[] bytes, int[] groupOfTally) {
+    SymbolReader in = SymbolReader.open(TOPIC, VERSION, bytes);
+    for (int group : groupOfTally) {
+      for (int field = 0; field < FIELDS; field++) {
+        double sum = LogScale.SUMS.get(in, 2 * field);
+        sums[FIELDS * group + field] += sum;
+        errors[FIELDS * group + field] += sum * (mayBeOneEdge(sum) ? WeightCode.MAX_ERROR : ERROR);
+      }
+    }
+    volumeOutside += LogScale.SUMS.get(in, 2 * FIELDS);
     in.expectEnd();
-    return sums;
+  }
+
+  private static boolean mayBeOneEdge(double sum) {
+    return (float) sum > 0 && LogScale.SUMS.round(WeightCode.round((float) sum)) == sum;
+  }
+
+  public double acrossBanks(int group) {
+    return sums[FIELDS * group + ACROSS_BANKS];
+  }
+
+  public double inside(int group) {
+    return acrossBanks(group) + sums[FIELDS * group + WITHIN_BANK];
+  }
+
+  public double cut(int group) {
+    return sums[FIELDS * group + CUT];
+  }
+
+  public double volume(int group) {
+    return 2 * inside(group) + cut(group);
+  }
+
+  /** The least that {@link #inside} can have been before the banks rounded it. */
+  public double leastInside(int group) {
+    return inside(group)
+        - errors[FIELDS * group + ACROSS_BANKS]
+        - errors[FIELDS * group + WITHIN_BANK];
+  }
+
+  /** The most that {@link #cut} can have been. */
+  public double mostCut(int group) {
+    return cut(group) + errors[FIELDS * group + CUT];
+  }
+
+  /**
+   * The lesser of the group's volume and all other vertices'. That is summed apart: the total less
+   * a group that holds nearly all of it would be rounding noise.
+   */
+  public double smallerSide(int group) {
+    double own = volume(group);
+    double rest = volumeOutside;
+    for (int other = 0; other < sums.length / FIELDS && rest < own; other++) {
+      rest += other == group ? 0 : volume(other);
+    }
+    return Math.min(own, rest);
   }
 }

@@ -65,7 +65,9 @@ public final class CandidateRoutes {
       String change,
       @Nullable Integer earlierRank,
       int joined,
-      int left) {
+      int left,
+      @Nullable List<String> absorbed,
+      @Nullable String splitFrom) {
     static Past of(Trail trail) {
       return new Past(
           trail.id(),
@@ -74,7 +76,11 @@ public final class CandidateRoutes {
           CandidateRoutes.change(trail),
           trail.change() == Trail.Change.NEW ? null : trail.earlierRank(),
           trail.joined(),
-          trail.left());
+          trail.left(),
+          trail.absorbed().isEmpty()
+              ? null
+              : trail.absorbed().stream().map(Trail.Id::toString).toList(),
+          Objects.toString(trail.splitFrom(), null));
     }
   }
 
@@ -95,7 +101,10 @@ public final class CandidateRoutes {
     api.get(PATH, Api.ANALYSIS, this::one);
   }
 
-  /** The rank of the candidate that the request's path names, by its rank or by its id. */
+  /**
+   * The rank of the candidate that the request's path names, by its rank or by an id that it
+   * answers to.
+   */
   public static int rank(Context request, Outcome outcome) {
     String text = request.pathParam("rank").toUpperCase(Locale.ROOT);
     int count = outcome.candidates().size();
@@ -112,7 +121,7 @@ public final class CandidateRoutes {
 
   private static int rankOfId(String id, Outcome outcome) {
     return IntStream.rangeClosed(1, outcome.trails().size())
-        .filter(rank -> outcome.trails().get(rank - 1).id().equals(id))
+        .filter(rank -> outcome.trails().get(rank - 1).answersTo(id))
         .findFirst()
         .orElseThrow(
             () -> new ApiError(404, "clustering " + outcome.round() + " does not list " + id));

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.crosscut.bsp.Partition;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.spectral.components.DisjointSets;
@@ -21,6 +22,9 @@ final class Dendrogram {
 
   /** A component up to this size is taken whole, its light members included. */
   private static final int WHOLE_COMPONENT_ACCOUNTS = 32;
+
+  /** Sets grow to this many times a candidate's size, to show which do not end within it. */
+  private static final int OVERGROWTH = 2;
 
   private static final int NONE = -1;
 
@@ -45,11 +49,11 @@ final class Dendrogram {
   private final double[] joinSquares;
   private int nodes;
 
-  private Dendrogram(HeavyEdges heavy, Partition banks) {
+  private Dendrogram(HeavyEdges heavy, Partition banks, int mostAccounts) {
     this.heavy = heavy;
     this.nodes = heavy.ids().length;
     int most = nodes + Math.min(nodes, heavy.edges().size());
-    this.mostAccounts = Group.mostAccounts(banks);
+    this.mostAccounts = mostAccounts;
     this.sets = new DisjointSets(nodes);
     this.bank = Arrays.stream(heavy.ids()).map(banks::owner).toArray();
     this.nodeOfRoot = new int[nodes];
@@ -67,12 +71,12 @@ final class Dendrogram {
   }
 
   /** The chosen groups, by their lowest member. {@code banks} gives each global id's bank. */
-  static List<Group> groups(HeavyEdges heavy, Partition banks) {
-    Dendrogram tree = new Dendrogram(heavy, banks);
+  static List<Group> groups(HeavyEdges heavy, Partition banks, int mostAccounts) {
+    Dendrogram tree = new Dendrogram(heavy, banks, mostAccounts);
     for (int edge : heavy.heaviestFirst()) {
       tree.add(edge);
     }
-    return tree.collect(tree.choose());
+    return tree.collect(tree.chooseWithoutSlices());
   }
 
   private void add(int edge) {
@@ -83,7 +87,7 @@ final class Dendrogram {
     int node = nodeOfRoot[sets.find(u)];
     int other = nodeOfRoot[sets.find(v)];
     if (node != other) {
-      if (size[node] + size[other] > mostAccounts
+      if (size[node] + size[other] > OVERGROWTH * mostAccounts
           || (standsAlone(node, weight) && standsAlone(other, weight))) {
         return;
       }
@@ -137,12 +141,23 @@ final class Dendrogram {
     return inside[node] * kept * kept * Math.sqrt(evenness);
   }
 
+  /**
+   * Where the best set is too large for a candidate, its large parts are only slices of it, which
+   * end wherever the limit happens to lie. Its small parts may still be rings.
+   */
+  private int[] chooseWithoutSlices() {
+    int[] best = choose(_ -> true);
+    int small = Math.min(WHOLE_COMPONENT_ACCOUNTS, mostAccounts);
+    IntPredicate inOversized = node -> best[node] != NONE && size[best[node]] > mostAccounts;
+    return choose(node -> size[node] <= (inOversized.test(node) ? small : mostAccounts));
+  }
+
   /** For each node, the chosen node at or above it, or {@link #NONE}. */
-  private int[] choose() {
+  private int[] choose(IntPredicate allowed) {
     int[] chosen = new int[nodes];
     double[] best = new double[nodes];
     for (int node = 0; node < nodes; node++) {
-      double own = isGroup(node) ? worth(node) : 0;
+      double own = allowed.test(node) && isGroup(node) ? worth(node) : 0;
       chosen[node] = own > best[node] || (own > 0 && isSmallComponent(node)) ? node : NONE;
       if (parent[node] != NONE) {
         best[parent[node]] += Math.max(own, best[node]);

@@ -1,7 +1,5 @@
 package org.crosscut.spectral.rings;
 
-import org.crosscut.bsp.Partition;
-
 /**
  * A ring candidate as the sparsifier shows it, and the rules for being one.
  *
@@ -38,21 +36,27 @@ public record Group(
   }
 
   /** Most of a graph is no ring in it, however small the graph. */
-  static int mostAccounts(Partition banks) {
-    return Math.min(MOST_ACCOUNTS, banks.total() / 2);
+  static int mostAccounts(long accountsInGraph) {
+    return (int) Math.min(MOST_ACCOUNTS, accountsInGraph / 2);
   }
 
-  static boolean allowsSize(int accounts, Partition banks) {
-    return accounts >= FEWEST_ACCOUNTS && accounts <= mostAccounts(banks);
+  /** Whether it would qualify even if the sparsifier showed only half of its cut. */
+  boolean isSure() {
+    return qualifies(inside, 2 * (volume - 2 * inside), acrossBanks, links());
   }
 
   static boolean isComponent(double volume, double inside) {
     return volume - 2 * inside <= NO_LEAK * volume;
   }
 
-  /** Whether a set with these sums spans banks and keeps enough of its money. */
+  /** {@link #qualifies}, from the sums that a search keeps. */
   static boolean isTight(double volume, double inside, double acrossBanks, double squares) {
-    double mostLeak = Math.clamp(LEAK_A_LINK * (inside * inside / squares - 1), NO_LEAK, MOST_LEAK);
-    return acrossBanks > 0 && volume - 2 * inside <= mostLeak * volume;
+    return qualifies(inside, volume - 2 * inside, acrossBanks, inside * inside / squares);
+  }
+
+  /** The rule for a candidate: whether a set spans banks and keeps enough of its money. */
+  public static boolean qualifies(double inside, double cut, double acrossBanks, double links) {
+    double mostLeak = Math.clamp(LEAK_A_LINK * (links - 1), NO_LEAK, MOST_LEAK);
+    return acrossBanks > 0 && cut <= mostLeak * (2 * inside + cut);
   }
 }

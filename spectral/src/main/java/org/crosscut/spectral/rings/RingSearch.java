@@ -39,8 +39,10 @@ public record RingSearch(Partition banks, int most, ToDoubleFunction<Group> scor
     long budget = Math.max(FEWEST_EDGES, all / VERTICES_AN_EDGE);
     HeavyEdges heavy =
         HeavyEdges.gatherLinked(Ungrouped.of(graph, accounts), graph.degrees(), budget, _ -> true);
-    List<Group> whole = new SmallClusters(graph, accounts, banks, label, limit).best(most, score);
-    return combine(Dendrogram.groups(heavy, banks), whole)
+    int mostAccounts = Group.mostAccounts(all);
+    List<Group> whole =
+        new SmallClusters(graph, accounts, banks, label, limit, mostAccounts).best(most, score);
+    return combine(Dendrogram.groups(heavy, banks, mostAccounts), whole)
         .sorted(Comparator.comparingDouble(score).reversed())
         .limit(most)
         .toList();
@@ -48,7 +50,7 @@ public record RingSearch(Partition banks, int most, ToDoubleFunction<Group> scor
 
   /**
    * A small cluster may be two rings, or one with bystanders, so it gives way to the linked groups
-   * that it meets, unless they miss most of its money.
+   * that it meets, if those that improve on it hold half of its money.
    */
   private static Stream<Group> combine(List<Group> linked, List<Group> clusters) {
     Int2IntOpenHashMap linkedOf = new Int2IntOpenHashMap();
@@ -66,8 +68,13 @@ public record RingSearch(Partition banks, int most, ToDoubleFunction<Group> scor
               .map(linkedOf::get)
               .distinct()
               .toArray();
-      if (2 * Arrays.stream(met).mapToDouble(i -> linked.get(i).inside()).sum()
-          < cluster.inside()) {
+      double better =
+          Arrays.stream(met)
+              .mapToObj(linked::get)
+              .filter(group -> improves(group, cluster))
+              .mapToDouble(Group::inside)
+              .sum();
+      if (2 * better < cluster.inside()) {
         Arrays.stream(met).forEach(replaced::set);
         kept.add(cluster);
       }
@@ -75,5 +82,14 @@ public record RingSearch(Partition banks, int most, ToDoubleFunction<Group> scor
     return Stream.concat(
         IntStream.range(0, linked.size()).filter(i -> !replaced.get(i)).mapToObj(linked::get),
         kept.stream());
+  }
+
+  /**
+   * A linked group is picked for its edges in the sample, so raw edges may show it to be leakier.
+   * One that only just qualifies would then be dropped, and the cluster lost with it.
+   */
+  private static boolean improves(Group linked, Group cluster) {
+    return linked.kept() >= cluster.kept()
+        || (linked.isSure() && linked.inside() < cluster.inside());
   }
 }

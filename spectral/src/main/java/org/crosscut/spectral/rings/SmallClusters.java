@@ -41,7 +41,8 @@ final class SmallClusters {
   private final double[] sums;
 
   /** Collective. {@code label} is by slot, and below {@code limit}. */
-  SmallClusters(Graph graph, int[] accounts, Partition banks, int[] label, int limit) {
+  SmallClusters(
+      Graph graph, int[] accounts, Partition banks, int[] label, int limit, int mostAccounts) {
     this.graph = graph;
     this.banks = banks;
     this.label = label;
@@ -56,7 +57,7 @@ final class SmallClusters {
             graph.team(), Parallel.sums(graph.owned(), Math.max(GRAIN, limit), limit, count));
     BitSet isSmall = new BitSet();
     IntStream.range(0, limit)
-        .filter(id -> Group.allowsSize((int) size[id], banks))
+        .filter(id -> size[id] >= Group.FEWEST_ACCOUNTS && size[id] <= mostAccounts)
         .forEach(isSmall::set);
     this.small = isSmall.stream().toArray();
     this.vertices = Indices.where(graph.owned(), v -> isSmall.get(label[v]));

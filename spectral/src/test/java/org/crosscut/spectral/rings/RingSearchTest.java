@@ -85,6 +85,22 @@ class RingSearchTest {
     assertFound(List.of(List.of(1, 2, 601), List.of(3, 4, 603)));
   }
 
+  /**
+   * Its heavy cycle keeps 51% here, so raw edges could as well show 49%, and it would be dropped.
+   */
+  @Test
+  void aClusterDoesNotGiveWayToAPartThatOnlyJustQualifies() {
+    path(1000, 1, 601, 2, 602, 3, 603, 1);
+    List<Integer> cycle = List.of(1, 2, 3, 601, 602, 603);
+    for (int spoke = 0; spoke < 60; spoke++) {
+      path(190, cycle.get(spoke % 6), 100 + spoke);
+    }
+    label = v -> cycle.contains(v) || (v >= 100 && v < 160) ? 1 : 0;
+    assertFound(
+        List.of(
+            IntStream.range(0, VERTICES).filter(v -> label.applyAsInt(v) == 1).boxed().toList()));
+  }
+
   private void path(float weight, int... vertices) {
     for (int i = 1; i < vertices.length; i++) {
       edges.add(vertices[i - 1], vertices[i], weight);

@@ -25,6 +25,7 @@ import org.crosscut.ledger.Ring.Flow;
 import org.crosscut.ledger.Ring.Pair;
 import org.crosscut.ledger.Ring.Sum;
 import org.crosscut.ledger.Shards;
+import org.crosscut.ledger.Shards.Received;
 import org.crosscut.ledger.Shards.Total;
 import org.crosscut.ledger.Snapshot;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,13 @@ final class RingEvidence implements AutoCloseable {
 
   private record Shard(int number, Function<int[], List<Total>> paidBy, byte[] mirrors) {}
 
-  private record Found(List<Total> owned, List<Total> mirrored) {}
+  private record Found(List<Total> owned, List<Received> mirrored) {}
+
+  /** A bank that pays the member in this row, as that bank said in the round. */
+  record Payer(int row, int bank) {}
+
+  /** One rank's part of each list. Members are numbered by row. */
+  record Members(List<Member> accounts, List<Payer> payers) {}
 
   /** Starts to fetch. */
   RingEvidence(Team team, int bank, Weighting weights, Voters voters) {
@@ -71,7 +78,8 @@ final class RingEvidence implements AutoCloseable {
    * Starts to search. The result waits for that, and has at rank 0 all ranks' members with their
    * payments. Both are collective.
    */
-  Supplier<Rings> of(List<Member> members) {
+  Supplier<Rings> of(Members own) {
+    List<Member> members = own.accounts;
     Int2IntMap memberOfAccount = numbers(members);
     Aside<Evidence> begun = new Aside<>("ring-evidence", () -> search(memberOfAccount));
     search = begun;
@@ -80,7 +88,26 @@ final class RingEvidence implements AutoCloseable {
             Gathering.atFirstRank(team, members, RingEvidence::write, RingEvidence::read),
             Gathering.atFirstRank(
                 team, begun.await().pairs, Pair::write, in -> Pair.read(in, true)),
-            Gathering.atFirstRank(team, begun.await().flows, Flow::write, Flow::read));
+            flows(begun.await().flows, own.payers));
+  }
+
+  /** At rank 0, all ranks' flows. What a bank pays with no mirror here is unknown. Collective. */
+  private List<Flow> flows(List<Flow> found, List<Payer> payers) {
+    Map<Long, Flow> flows = new TreeMap<>();
+    Gathering.atFirstRank(team, found, Flow::write, Flow::read).forEach(flow -> add(flows, flow));
+    List<Flow> unknown =
+        payers.stream().map(p -> new Flow(p.row, p.bank, Sum.ZERO, Sum.UNKNOWN)).toList();
+    for (Flow flow : Gathering.atFirstRank(team, unknown, Flow::write, Flow::read)) {
+      Flow known = flows.get(key(flow));
+      if (known == null || known.received().equals(Sum.ZERO)) {
+        add(flows, flow);
+      }
+    }
+    return List.copyOf(flows.values());
+  }
+
+  private static long key(Flow flow) {
+    return (long) flow.member() << Integer.SIZE | flow.bank();
   }
 
   private Evidence search(Int2IntMap memberOfAccount) {
@@ -107,14 +134,14 @@ final class RingEvidence implements AutoCloseable {
       if (holders[i] != bank) {
         add(flows, new Flow(member, holders[i], sum, Sum.ZERO));
       } else if (memberOfAccount.containsKey(total.other())) {
-        float weight = weights.of(sum.amount().doubleValue(), sum.transfers());
+        float weight = weights.of(sum.amount().doubleValue(), total.count());
         pairs.add(new Pair(member, memberOfAccount.get(total.other()), weight, sum));
       }
     }
-    for (Total total : found.stream().flatMap(shard -> shard.mirrored.stream()).toList()) {
+    for (Received total : found.stream().flatMap(shard -> shard.mirrored.stream()).toList()) {
       add(
           flows,
-          new Flow(memberOfAccount.get(total.account()), total.other(), Sum.ZERO, total.sum()));
+          new Flow(memberOfAccount.get(total.account()), total.bank(), Sum.ZERO, total.sum()));
     }
     return new Evidence(pairs, List.copyOf(flows.values()));
   }
@@ -134,7 +161,7 @@ final class RingEvidence implements AutoCloseable {
 
   private static void add(Map<Long, Flow> flows, Flow flow) {
     flows.merge(
-        (long) flow.member() << Integer.SIZE | flow.bank(),
+        key(flow),
         flow,
         (a, b) ->
             new Flow(

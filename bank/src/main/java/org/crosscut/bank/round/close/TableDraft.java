@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.bank.round.names.NameShuffle;
 import org.crosscut.bank.round.names.OwnNames;
+import org.crosscut.bank.round.names.Pieces;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Indices;
@@ -41,6 +42,7 @@ public final class TableDraft implements AutoCloseable {
   private final Remote atRows;
   private final List<Aside<List<String>>> storing = new ArrayList<>();
   private List<LabelIndex.Member> members = List.of();
+  private Int2IntMap candidates = new Int2IntOpenHashMap();
 
   /** By row, for those of the parts' accounts that the earlier table had in a ring candidate. */
   private final Int2IntMap earlierCandidates = new Int2IntOpenHashMap();
@@ -90,6 +92,7 @@ public final class TableDraft implements AutoCloseable {
   /** Starts to store the labels, which are by seat. Collective. */
   void label(int[] labels, Int2IntMap candidateOfRow) {
     int[] cluster = atRows.fetch(labels);
+    candidates = candidateOfRow;
     members =
         Arrays.stream(Indices.where(rows.length, i -> candidateOfRow.containsKey(rows[i])))
             .mapToObj(i -> {
@@ -129,19 +132,34 @@ public final class TableDraft implements AutoCloseable {
     return Gathering.fileNames(map.team(), own);
   }
 
-  /** The accounts of this rank's parts that are in ring candidates, numbered by row. */
-  List<LabelIndex.Member> members() {
-    return members;
+  /** This rank's part of the ring candidates' members. Collective. */
+  RingEvidence.Members members() {
+    int[] bySeat = map.seats().table(-1);
+    Arrays.setAll(bySeat, seat -> map.seats().first() + seat);
+    int[] rowAsPaid = map.toPaid(bySeat);
+    List<RingEvidence.Payer> payers = new ArrayList<>();
+    for (Pieces.Piece piece : map.paid().ofPeers()) {
+      Arrays.stream(rowAsPaid, piece.from(), piece.to())
+          .filter(candidates::containsKey)
+          .forEach(row -> payers.add(new RingEvidence.Payer(row, piece.peer())));
+    }
+    return new RingEvidence.Members(members, payers);
   }
 
-  /** At rank 0, how tonight's ring candidates overlap with the earlier table's. Collective. */
+  /**
+   * At rank 0, how tonight's ring candidates overlap with the earlier table's, and with tonight's
+   * clusters. Collective.
+   */
   RingOverlaps ringOverlaps(long since) {
     int[] pairs =
         members.stream()
             .filter(member -> earlierCandidates.containsKey(member.number()))
             .flatMapToInt(m -> IntStream.of(m.candidate(), earlierCandidates.get(m.number())))
             .toArray();
-    return RingOverlaps.count(since, Collectives.gather(map.team(), pairs));
+    int[] labelled =
+        members.stream().flatMapToInt(m -> IntStream.of(m.candidate(), m.cluster())).toArray();
+    return RingOverlaps.count(
+        since, Collectives.gather(map.team(), pairs), Collectives.gather(map.team(), labelled));
   }
 
   @Override

@@ -129,6 +129,8 @@ function reason(view, candidate, kept) {
     candidate.since !== undefined && candidate.change && tag(candidate.change),
     el('p', {}, candidate.reason),
     candidate.id && el('p', {}, past(candidate, kept)),
+    candidate.split_from && el('p', {}, `It split off from ${candidate.split_from}.`),
+    candidate.absorbed && el('p', {}, `Merged into it: ${candidate.absorbed.join(', ')}.`),
     candidate.found_as === 'hidden'
       ? note('It is hidden inside ', place, ', so the labels alone would not show it.')
       : note('It is all, or nearly all, of ', place, '.'),

@@ -11,6 +11,9 @@ import { table } from './table.js';
 
 const AMOUNTS = ['amount', 'paid_here', 'received_here', 'paid_abroad', 'received_abroad'];
 
+/** Money received from another bank is unknown if this bank was sent no copy of the transfers. */
+const ifKnown = (value, format) => (value === undefined ? 'unknown' : format(value));
+
 export async function evidence(view, candidate) {
   if (!view.atBank) {
     return card(
@@ -85,7 +88,7 @@ function weightsAsPayments(view, pairs) {
 
 function members(view, candidate, part, download) {
   const joined = new Set(part.joined);
-  const money = (title, field) => ({ title, numeric: true, cell: (row) => exact(row[field]) });
+  const money = (title, field) => ({ title, numeric: true, cell: (row) => ifKnown(row[field], exact) });
   const account = {
     title: 'Account',
     cell: (row) => [accountId(row.account), joined.has(row.account) && [' ', tag('joined')]],
@@ -130,7 +133,8 @@ function drawing(view, accounts, payments) {
     return nodes.get(key);
   };
   accounts.forEach((account) => node(view.site, account));
-  const arrows = payments.map((payment) => ({
+  const known = payments.filter((payment) => payment.amount !== undefined);
+  const arrows = known.map((payment) => ({
     from: node(payment.from_bank, payment.from_account),
     to: node(payment.to_bank, payment.to_account),
     weight: Number(payment.amount),
@@ -143,8 +147,8 @@ function paymentTable(view, payments, areWeights) {
   const sizes = areWeights
     ? [{ title: 'Weight', numeric: true, cell: (row) => weight(row.amount) }]
     : [
-        { title: 'Amount', numeric: true, cell: (row) => exact(row.amount) },
-        { title: 'Transfers', numeric: true, cell: (row) => count(row.transfers) },
+        { title: 'Amount', numeric: true, cell: (row) => ifKnown(row.amount, exact) },
+        { title: 'Transfers', numeric: true, cell: (row) => ifKnown(row.transfers, count) },
       ];
   return table(
     [

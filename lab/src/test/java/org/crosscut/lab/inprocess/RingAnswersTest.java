@@ -1,0 +1,242 @@
+package org.crosscut.lab.inprocess;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.crosscut.base.Method;
+import org.crosscut.base.Progress;
+import org.crosscut.base.Weighting;
+import org.crosscut.ledger.LabelTable;
+import org.crosscut.ledger.LabelTable.Label;
+import org.crosscut.ledger.LocalLedger;
+import org.crosscut.ledger.Ring;
+import org.crosscut.ledger.Ring.Sum;
+import org.crosscut.node.inprocess.InProcessRound;
+import org.crosscut.node.inprocess.InProcessRound.Result;
+import org.crosscut.node.inprocess.Switchboard;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.outcome.Candidate;
+import org.crosscut.protocol.outcome.Outcome;
+import org.crosscut.protocol.outcome.Trail;
+import org.crosscut.testing.KnownBug;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What rounds say of rings, against graphs whose answers are known. Account n is at bank n % 3. */
+@Timeout(300)
+class RingAnswersTest {
+  private static final List<String> BANKS = List.of("a", "b", "c");
+
+  /** The first account beyond the towns. It is at the first bank. */
+  private static final int RING = 30_000;
+
+  private final List<LocalLedger> ledgers = new ArrayList<>();
+  private final Random random = new Random(1);
+  private boolean mirrors = true;
+  private @Nullable Result last;
+  private List<LabelTable> tables = List.of();
+  private long rounds;
+
+  @BeforeEach
+  void open(@TempDir Path folder) {
+    BANKS.forEach(
+        bank -> ledgers.add(new LocalLedger(folder.resolve(bank), BANKS, ledgers.size())));
+  }
+
+  @AfterEach
+  void close() {
+    ledgers.forEach(LocalLedger::close);
+  }
+
+  @Test
+  void aReversalOffsetsOnlyItsOwnPairAndARefundIsNoLostPayment() {
+    ringBesideTowns();
+    pay(RING + 99, RING + 1, -9000);
+    pay(RING, RING + 1, 500);
+    IntStream.range(0, 3).forEach(_ -> pay(RING, RING + 1, -10));
+    round(3, 1);
+    Sum sum = new Sum(BigDecimal.valueOf(9470), 2);
+    assertEquals(sum, flow(RING, 1).paid());
+    assertEquals(sum, flow(RING + 1, 0).received());
+  }
+
+  @Test
+  void incomeWithoutMirrorsIsUnknownButNoIncomeIsZero() {
+    mirrors = false;
+    ringBesideTowns();
+    round(3, 1);
+    assertEquals(Sum.UNKNOWN, flow(RING + 1, 0).received());
+    assertEquals(Sum.ZERO, flow(RING + 1, 2).received());
+  }
+
+  @Test
+  void aRingWithNearlyAllVolumeIsMeasuredAgainstTheRest() {
+    double volumeOfTowns = 2 * towns(2, 100, 10, 0.05, 0.5);
+    cycle(RING, 6, 2e9);
+    IntStream.range(0, 6).forEach(n -> pay(RING + n, n, 50));
+    double expected = 300 / (volumeOfTowns + 300);
+    assertEquals(expected, round(1, 1).candidates().getFirst().conductance(), 0.02 * expected);
+  }
+
+  @Test
+  void trianglesThatKeepJustTooLittleAreNotListed() {
+    towns(5, 400, 20, 0.05, 0.5);
+    for (int ring = 0; ring < 200; ring++) {
+      double amount = random.nextInt(300, 2000);
+      double keep = ring < 180 ? 0.685 : 0.85;
+      cycle(RING + 3 * ring, 3, amount);
+      for (int link = 0; link < 30; link++) {
+        pay(RING + 3 * ring + link % 3, random.nextInt(2000), 2 * amount * (1 / keep - 1) / 10);
+      }
+    }
+    Outcome outcome = round(5, 1);
+    List<Integer> listed =
+        IntStream.range(0, 200)
+            .filter(ring ->
+                outcome
+                    .rankOf(label(RING + 3 * ring).candidate())
+                    .filter(rank -> outcome.candidates().get(rank - 1).accounts() == 3)
+                    .isPresent())
+            .boxed()
+            .toList();
+    assertEquals(IntStream.range(180, 200).boxed().toList(), listed);
+  }
+
+  @Test
+  void townsAreNotCutIntoSlicesOfTheLargestSize() {
+    towns(20, 200, 10, 0.03, 0.5);
+    List<Long> sizes = round(20, 1).candidates().stream().map(Candidate::accounts).toList();
+    assertEquals(Collections.nCopies(20, 200L), sizes);
+  }
+
+  @Test
+  void withGroupsTheLargestSizeCountsAccounts() {
+    towns(5, 200, 10, 0, 0.1);
+    assertEquals(5, round(5, 8).candidates().size());
+  }
+
+  @Test
+  void withGroupsACandidateLiesInThePublishedClusters() {
+    towns(200, 15, 4, 0.2, 0);
+    Outcome outcome = round(30, 2);
+    assertFalse(outcome.candidates().isEmpty());
+    for (Candidate candidate : outcome.candidates()) {
+      Map<Integer, Long> byCluster =
+          tables.stream()
+              .flatMap(table -> table.ring(candidate.group()).members().stream())
+              .collect(Collectors.groupingBy(Label::cluster, Collectors.counting()));
+      long shared = Collections.max(byCluster.values());
+      assertEquals(shared, byCluster.get(candidate.cluster()));
+      long union =
+          candidate.accounts() + outcome.clusters().get(candidate.cluster()).accounts() - shared;
+      assertEquals(shared < 0.8 * union, candidate.foundAs() == Candidate.FoundAs.HIDDEN);
+    }
+  }
+
+  @Test
+  void aMergedIdLeadsToItsHeirAndAPartNamesItsOrigin() {
+    ringBesideTowns();
+    cycle(RING + 30, 9, 9000);
+    cycle(RING + 60, 8, 9000);
+    cycle(RING + 90, 4, 9000);
+    pay(RING + 60, RING + 90, 9000);
+    Outcome first = round(3, 1);
+    String small = trail(first, RING).id();
+    String whole = trail(first, RING + 90).id();
+
+    IntStream.range(0, 6).forEach(n -> pay(RING + n, RING + 30 + n, 9000));
+    pay(RING + 60, RING + 90, -9000);
+    Outcome second = round(3, 1);
+    assertEquals(whole, trail(second, RING + 60).id());
+    assertEquals(whole, String.valueOf(trail(second, RING + 90).splitFrom()));
+    assertEquals("[" + small + "]", trail(second, RING).absorbed().toString());
+    assertTrue(trail(round(3, 1), RING).answersTo(small));
+  }
+
+  @Test
+  @KnownBug("weak candidates are new or changed in a round that follows no new transfer")
+  void withNoNewTransfersNoCandidateIsNewOrChanged() {
+    towns(2, 2000, 10, 0.05, 1.5);
+    round(2, 1);
+    assertEquals(
+        List.of(Trail.Change.STEADY),
+        round(2, 1).trails().stream().map(Trail::change).distinct().toList());
+  }
+
+  private void ringBesideTowns() {
+    towns(3, 100, 10, 0.05, 0.5);
+    cycle(RING, 6, 9000);
+    pay(RING, 0, 20);
+  }
+
+  /** Returns the money paid. */
+  private double towns(int count, int size, int transfers, double mixing, double spread) {
+    double total = 0;
+    for (int row = 0; row < count * size * transfers; row++) {
+      int payer = row / transfers;
+      int payee =
+          random.nextDouble() < mixing
+              ? random.nextInt(count * size)
+              : payer / size * size + random.nextInt(size);
+      double amount = Math.ceil(50 * Math.exp(spread * random.nextGaussian()));
+      pay(payer, payee, amount);
+      total += payer == payee ? 0 : amount;
+    }
+    return total;
+  }
+
+  private void cycle(int first, int size, double amount) {
+    IntStream.range(0, size).forEach(n -> pay(first + n, first + (n + 1) % size, amount));
+  }
+
+  private void pay(int payer, int payee, double amount) {
+    String cents = BigDecimal.valueOf(Math.round(100 * amount), 2).toPlainString();
+    for (LocalLedger ledger : mirrors ? ledgers : List.of(ledgers.get(payer % 3))) {
+      ledger.add(BANKS.get(payer % 3), "n" + payer, BANKS.get(payee % 3), "n" + payee, cents);
+    }
+  }
+
+  private Outcome round(int k, int groupSize) {
+    RoundSpec spec =
+        new RoundSpec(
+            ++rounds, k, 0.5, 1, Method.MULTILEVEL, groupSize, BANKS, false, Weighting.AMOUNT);
+    InProcessRound round =
+        new InProcessRound(
+            spec, ledgers.stream().map(LocalLedger::cut).toList(), _ -> Progress.NONE);
+    last =
+        (last == null ? round : round.after(last)).attempt(new Switchboard(), site -> 1 + site % 2);
+    tables = last.banks().stream().map(bank -> LabelTable.of(bank.labelTable())).toList();
+    return Outcome.decode(last.hub().outcome());
+  }
+
+  private Label label(int account) {
+    return tables.get(account % 3).find("n" + account).orElseThrow();
+  }
+
+  private Trail trail(Outcome outcome, int account) {
+    return outcome.rankOf(label(account).candidate()).flatMap(outcome::trail).orElseThrow();
+  }
+
+  private Ring.Flow flow(int account, int bank) {
+    Ring ring = tables.get(account % 3).ring(label(account).candidate());
+    int member = ring.members().indexOf(label(account));
+    return ring.flows().stream()
+        .filter(f -> f.member() == member && f.bank() == bank)
+        .findFirst()
+        .orElseThrow();
+  }
+}
