@@ -86,16 +86,20 @@ class RingSearchTest {
   }
 
   /**
-   * Its heavy cycle keeps 51% here, so raw edges could as well show 49%, and it would be dropped.
+   * Its heavy cycle keeps 60% here, so raw edges might show under half, and it would be dropped.
    */
   @Test
   void aClusterDoesNotGiveWayToAPartThatOnlyJustQualifies() {
     path(1000, 1, 601, 2, 602, 3, 603, 1);
     List<Integer> cycle = List.of(1, 2, 3, 601, 602, 603);
-    for (int spoke = 0; spoke < 60; spoke++) {
-      path(190, cycle.get(spoke % 6), 100 + spoke);
+    for (int spoke = 0; spoke < 130; spoke++) {
+      path(31, cycle.get(spoke % 6), 100 + spoke);
+      path(35, 100 + spoke, 250 + spoke);
     }
-    label = v -> cycle.contains(v) || (v >= 100 && v < 160) ? 1 : 0;
+    for (int outsider = 0; outsider < 380; outsider++) {
+      path(10, cycle.get(outsider % 6), 610 + outsider);
+    }
+    label = v -> cycle.contains(v) || (v >= 100 && v < 230) ? 1 : 0;
     assertFound(
         List.of(
             IntStream.range(0, VERTICES).filter(v -> label.applyAsInt(v) == 1).boxed().toList()));
