@@ -23,11 +23,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The short run: each kind of fault once, but for the slowest, on 13 real nodes. */
+/** The short run: each kind of fault once, on real nodes. */
 class FaultRunTest {
   private static final long SEED = 1;
 
-  /** Left to {@code crosscut faults}. Those of disks and workers have tests of their own too. */
+  /** These take long, or need porters, so they have a run of their own. */
   private static final EnumSet<Fault.Kind> SLOW =
       EnumSet.of(
           Fault.Kind.STALL_IN,
@@ -44,14 +44,24 @@ class FaultRunTest {
           Fault.Kind.PAUSE_PORTER);
 
   @Test
-  void everyPromiseHoldsThroughEveryKindOfFault(
+  void everyPromiseHoldsThroughTheQuickFaults(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
+    assertPromisesHold(folder, EnumSet.complementOf(SLOW), false, List.of("north"));
+  }
+
+  @Test
+  void everyPromiseHoldsThroughAllOtherFaults(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
+    assertPromisesHold(folder, SLOW, true, List.of("north", "hub"));
+  }
+
+  private static void assertPromisesHold(
+      Path folder, Set<Fault.Kind> kinds, boolean large, List<String> staffed) throws IOException {
     Plan plan = new Plan(SEED, List.of("north", "south"), 2000, 6, 1000, 1);
-    Set<Fault.Kind> kinds = EnumSet.complementOf(SLOW);
     History history;
     try (Testbed bed = Testbed.at(folder, "-XX:TieredStopAtLevel=1")) {
-      bed.cluster().up(Testbed.spec(plan.banks(), 0, false), Reporter.SILENT);
-      bed.staff(List.of("north"), Reporter.SILENT);
+      bed.cluster().up(Testbed.spec(plan.banks(), 0, large), Reporter.SILENT);
+      bed.staff(staffed, Reporter.SILENT);
       Schedule schedule = Schedule.draw(SEED, kinds.size(), kinds, bed.sites(), bed.staffed());
       history = new FaultRun(plan, folder, Reporter.SILENT).record(bed, schedule::run);
     }
@@ -60,6 +70,8 @@ class FaultRunTest {
     assertEquals(Set.of(), findings.broken().keySet(), report);
     assertTrue(
         Stream.of(Promise.values()).allMatch(promise -> findings.tested(promise) > 0), report);
-    assertEquals(kinds, history.faults().stream().map(Fault::kind).collect(Collectors.toSet()));
+    // A disk that has failed is mended with its node stopped, which is logged as a kill.
+    Set<Fault.Kind> struck = history.faults().stream().map(Fault::kind).collect(Collectors.toSet());
+    assertTrue(struck.containsAll(kinds), struck.toString());
   }
 }
