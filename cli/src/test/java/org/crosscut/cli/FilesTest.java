@@ -257,6 +257,9 @@ class FilesTest {
     succeed("ingest", cluster, write("march/orders.csv", "", rent));
     Path april = write("april/orders.csv", "", rent);
     refuse("march/orders.csv, which east saved at 2", "ingest", cluster, april);
+    refuse("--load-id", "ingest", cluster, april);
+    Path resaved = write("march/copy.csv", "", rent + ".00");
+    assertContains(succeed("ingest", cluster, resaved), "already saved");
     assertContains(succeed("ingest", cluster, april, "--resume"), "already saved");
     refuse("--as-new", "ingest", cluster, write("more.csv", "", rent, "east,u1,west,u3,2"));
     assertAdded(1);

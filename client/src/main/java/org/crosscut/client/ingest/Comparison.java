@@ -180,14 +180,18 @@ final class Comparison {
   }
 
   private String refusal() {
+    boolean allInDoubtOrNew =
+        file.loadId() == Source.NO_LOAD_ID
+            && shares.stream().allMatch(share -> share.unsavedRows() == share.prints().rows());
     boolean peers =
         file.guessed() && inDoubt.keySet().stream().anyMatch(each -> file.isPeerOf(each.earlier));
-    return "%s shares rows with earlier loads, and may or may not repeat them: %s. One is %s. %s%s"
+    return "%s shares rows with earlier loads, and may or may not repeat them: %s. One is %s. %s%s%s"
         .formatted(
             file.path(),
             list(inDoubt),
             example,
             Doubts.WAYS_ON,
+            allInDoubtOrNew ? " A --load-id also saves the whole file as new." : "",
             peers ? " If it is one bank's own export, name the bank with --bank." : "");
   }
 

@@ -43,11 +43,13 @@ final class Lens {
   private final Span span;
   private final boolean sameJob;
   private final boolean peers;
+  private final boolean resaved;
 
   Lens(Source file, Span span, Source earlier) {
     this.span = span;
     sameJob = file.isSameJob(earlier);
     peers = file.isPeerOf(earlier);
+    resaved = file.isResaved(earlier);
     for (int mine = 0; mine < file.clues().size(); mine++) {
       for (int its = 0; its < earlier.clues().size(); its++) {
         Pair pair = new Pair(mine, its, file.clues().get(mine), earlier.clues().get(its));
@@ -133,7 +135,7 @@ final class Lens {
 
   private Likeness undated(Answer code, boolean byReference) {
     return switch (code) {
-      case NONE -> peers ? Likeness.UNCLEAR : Likeness.BARE;
+      case NONE -> peers && !resaved ? Likeness.UNCLEAR : Likeness.BARE;
       case EQUAL -> Likeness.SAME_REFERENCE;
       case MIXED -> Likeness.CORRECTED;
       case OTHER -> byReference ? Likeness.RENAMED : Likeness.RESTAMPED;
