@@ -47,6 +47,7 @@ final class Overlap {
   private long leftOut;
   private long restDiffers;
   private long strangers;
+  private long surplus;
   private boolean atAnEnd;
   private boolean reachesAll = true;
 
@@ -85,6 +86,11 @@ final class Overlap {
     atAnEnd |= file.endsIn(digest) || earlier.endsIn(digest);
   }
 
+  /** Counts in a saved row whose transfer the file has, but less often than it was saved. */
+  synchronized void addSurplus() {
+    surplus++;
+  }
+
   /** Counts in rows that equal no saved one, on a day on which others equal the earlier file's. */
   synchronized void addStrangers(long rows) {
     strangers += rows;
@@ -92,7 +98,7 @@ final class Overlap {
 
   /** How many saved rows the file may have with another amount or account: it lacks just a few. */
   long rewritten() {
-    long lacking = saved - pairs(Likeness.values());
+    long lacking = saved - pairs(Likeness.values()) - surplus;
     boolean nearlyAll = 4 * lacking <= saved && 2 * pairs(SURE, SAME_DAY, SAME_REFERENCE) > saved;
     return reachesAll && nearlyAll ? Math.min(lacking, strangers) : 0;
   }

@@ -200,6 +200,11 @@ final class Pairing {
       group.pairWith(own, (row, twin) -> record(digest, row, twin));
     }
     group.pairWith(saved, (row, twin) -> record(digest, row, twin));
+    for (Member twin : saved) {
+      if (!twin.isPaired()) {
+        earlier.get(twin.number).overlap.addSurplus();
+      }
+    }
   }
 
   private void record(long digest, Member row, Member twin) {
