@@ -57,7 +57,20 @@ and the heap is counted by its length.
 
 `NightsModelTest`, `LoadsTest`, `OldLoadsTest`, `MarksTest` and `FilesTest`.
 
+With `-Dseeds=10` the model ran 2,544 steps, each right or refused with advice that worked; CI runs two seeds. Twenty seeds had found two more
+rows with a moved date, whose stories are now a test. Every export in it has a daily order, and half have a new path each night. Shares refused:
+
+| Further columns | Growing | Rolling | Nightly | With a boundary row |
+|---|--:|--:|--:|--:|
+| Day and reference | 0.8% | 0.7% | 0% | 0.8% |
+| Day and time | 2.5% | 11.5% | 0% | 0% |
+| Day | 2.5% | 18.4% | 0% | 70% |
+| Reference | 55% | 61% | 0% | 64% |
+| None | 49% | 81% | 76% | 86% |
+
 ## Cost
 
 A row takes 12 to 32 more bytes of disk at each voter, and 8 to 28 more through the log. Each `ingest` has its banks read those once, and fetches the equal
 rows. The client needs 8 bytes of heap a row. A bank with loads of 0.3 has each file read twice. Loads to one bank take turns.
+
+On four cores that other tests were using, 6 million rows with a time and a reference loaded in 59 s, and the same file grown by 500,000 in 77 s. Nothing larger was run.

@@ -49,6 +49,7 @@ final class Overlap {
   private long strangers;
   private long surplus;
   private boolean atAnEnd;
+  private boolean hasLaterTwin;
   private boolean reachesAll = true;
 
   Overlap(Source file, Source earlier, String description) {
@@ -84,6 +85,11 @@ final class Overlap {
     rowsOfThoseDays[likeness.ordinal()] += rowsOfDay;
     restDiffers += differs ? 1 : 0;
     atAnEnd |= file.endsIn(digest) || earlier.endsIn(digest);
+  }
+
+  /** Says that a saved row is paired with an earlier one, and so is not that order's last time. */
+  synchronized void addLaterTwin() {
+    hasLaterTwin = true;
   }
 
   /** Counts in a saved row whose transfer the file has, but less often than it was saved. */
@@ -137,7 +143,9 @@ final class Overlap {
                   || areCorrections(likeness)
                   || (transfers(likeness) >= ROWS_THAT_SHOW && isMost(likeness)));
       case REPLACED ->
-          areCorrections(likeness) ? Verdict.SAVED : doubtIf(exportedAgain || context.isOld);
+          areCorrections(likeness)
+              ? Verdict.SAVED
+              : doubtIf(exportedAgain || (context.isOld && hasLaterTwin));
       case RENAMED -> doubtIf(areCorrections(likeness));
       case APART -> Verdict.NEW;
     };

@@ -211,6 +211,9 @@ final class Pairing {
     int pair = twin.number * KINDS.length + row.likeness.ordinal() + 1;
     pairs[row.number] = pair;
     int day = day(row.marks);
+    if (row.likeness == Likeness.REPLACED && day < Dates.day(twin.marks[0])) {
+      earlier.get(twin.number).overlap.addLaterTwin();
+    }
     boolean firstOfDay = daysSeen.add((long) pair << Integer.SIZE | day);
     boolean weak = row.likeness == Likeness.BARE || row.likeness == Likeness.SAME_REFERENCE;
     earlier
