@@ -90,7 +90,6 @@ public final class HubRound {
             ? () -> history.overlaps(fromEachBank(courier, GroupNumbers.OVERLAPS_TOPIC))
             : () -> history.overlaps(accounts, label);
     Lineage lineage = history.lineage(overlaps, limit, previous);
-    int[] ringLabels = rings.ofMembers(label);
     if (team.rank() > 0) {
       return Optional.empty();
     }
@@ -100,7 +99,7 @@ public final class HubRound {
     ClusterTable checked =
         spec.hasGroups() ? receiveSums(courier, GroupNumbers.SUMS_TOPIC, limit) : table;
     Promises.checkClusters(spec, sizes.total(), checked, kept);
-    List<Candidate> candidates = rings.receive(courier, ringLabels, k, table);
+    List<Candidate> candidates = rings.receive(courier, k, table);
     List<Trail> trails =
         Succession.of(
             new Trail.Night(spec.round(), requestedAt),

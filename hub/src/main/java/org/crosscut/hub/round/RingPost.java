@@ -138,7 +138,7 @@ final class RingPost {
   }
 
   /** At rank 0, the members' entries in a table by slot. Collective. */
-  int[] ofMembers(int[] table) {
+  private int[] ofMembers(int[] table) {
     Graph graph = merged.graph();
     int[] owned = membersIn(graph.first(), graph.first() + graph.owned());
     return Collectives.gather(
@@ -146,7 +146,7 @@ final class RingPost {
   }
 
   /** As rank 0, waits for the banks' sums and ranks the candidates. */
-  List<Candidate> receive(Courier courier, int[] labelsOfMembers, int k, ClusterTable clusters) {
+  List<Candidate> receive(Courier courier, int k, ClusterTable clusters) {
     TallySums sums = new TallySums(shortlist.groups().size());
     List<RingOverlaps.Cell> labelled = new ArrayList<>();
     for (int bank = 0; bank < layout.banks(); bank++) {
