@@ -1,13 +1,13 @@
 package org.crosscut.spectral;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
+import org.crosscut.base.Indices;
 import org.crosscut.base.Method;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
-import org.crosscut.bsp.Partition;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Tables;
 import org.crosscut.spectral.components.Islands;
 import org.crosscut.spectral.eigen.SpectralClustering;
 import org.crosscut.spectral.multilevel.Multilevel;
@@ -33,6 +33,12 @@ public final class Solver {
    */
   public static Solution solve(
       Graph graph, int[] accounts, int k, Method method, long seed, Progress progress) {
+    return solve(
+        graph, islands(graph, accounts, k, progress), accounts, k, method, seed, false, progress);
+  }
+
+  /** Refuses an empty graph. Collective. */
+  public static Islands islands(Graph graph, int[] accounts, int k, Progress progress) {
     if (k < 1) {
       throw new IllegalArgumentException("k must be at least 1, got " + k);
     }
@@ -40,10 +46,14 @@ public final class Solver {
       throw new Refusal("there is nothing to cluster: no pair of accounts has a positive weight");
     }
     progress.stage("components");
-    return solve(graph, Islands.split(graph, accounts, k), accounts, k, method, seed, progress);
+    return Islands.split(graph, accounts, k);
   }
 
-  /** The same, for a graph whose islands are known. */
+  /**
+   * Solves a graph whose islands are known.
+   *
+   * @param sampled whether it is a sample of the graph on which the clusters are judged
+   */
   public static Solution solve(
       Graph graph,
       Islands islands,
@@ -51,9 +61,10 @@ public final class Solver {
       int k,
       Method method,
       long seed,
+      boolean sampled,
       Progress progress) {
     if (islands.clusteredVertices() < k) {
-      throw new Refusal(whyTooFew(graph.partition().total(), islands, k));
+      throw new Refusal(whyTooFew(graph, accounts, islands, k));
     }
     int[] island = islands.number();
     Solution solution;
@@ -61,10 +72,12 @@ public final class Solver {
       solution = new Solution(new int[graph.slots()], islands.count());
     } else if (method == Method.TEXTBOOK) {
       progress.stage("eigenvectors");
-      solution = new Solution(textbook(graph, island, k, seed), islands.count());
+      solution =
+          new Solution(
+              islands.apart(graph, rest -> SpectralClustering.textbook(rest, k, seed)),
+              islands.count());
     } else {
-      Multilevel found = Multilevel.cluster(graph, accounts, island, k, seed, progress);
-      solution = new Solution(found.label(), islands.count(), found.weak(), found.sketched());
+      solution = Multilevel.cluster(graph, accounts, islands, k, seed, sampled, progress);
     }
     int[] label = solution.label();
     Parallel.forRange(
@@ -78,35 +91,20 @@ public final class Solver {
     return solution;
   }
 
-  private static String whyTooFew(int vertices, Islands islands, int k) {
+  /** Collective. */
+  private static String whyTooFew(Graph graph, int[] accounts, Islands islands, int k) {
+    int[] clustered = Indices.where(graph.owned(), v -> islands.number()[v] < 0);
+    long left = Collectives.sum(graph.team(), Indices.sum(Tables.select(accounts, clustered)));
+    long vertices = Collectives.sum(graph.team(), Indices.sum(accounts));
+    if (left >= k) {
+      return "the %s accounts to cluster lie in %s groups, fewer than k = %s; use smaller groups"
+          .formatted(left, islands.clusteredVertices(), k);
+    }
     if (islands.count() == 0) {
       return "k = " + k + " is more than the graph's " + vertices + " vertices";
     }
     return ("k = %s is more than the %s vertices left to cluster; the other %s lie in %s islands"
             + " (components with fewer than n / (10 k) accounts, or not among the k largest)")
-        .formatted(
-            k,
-            islands.clusteredVertices(),
-            vertices - islands.clusteredVertices(),
-            islands.count());
-  }
-
-  /** Each island would add an eigenvalue of zero, so the eigensolver gets a graph without them. */
-  private static int[] textbook(Graph graph, int[] island, int k, long seed) {
-    int[] kept = IntStream.range(0, graph.owned()).filter(v -> island[v] < 0).toArray();
-    Partition partition = Partition.ofCounts(graph.team(), kept.length);
-    int[] newId = new int[graph.slots()];
-    Arrays.fill(newId, -1);
-    for (int i = 0; i < kept.length; i++) {
-      newId[kept[i]] = partition.first(graph.team().rank()) + i;
-    }
-    graph.refresh(newId);
-    int[] found = SpectralClustering.textbook(graph.contract(newId, partition), k, seed);
-    int[] label = new int[graph.slots()];
-    for (int i = 0; i < kept.length; i++) {
-      label[kept[i]] = found[i];
-    }
-    graph.refresh(label);
-    return label;
+        .formatted(k, left, vertices - left, islands.count());
   }
 }

@@ -80,14 +80,26 @@ final class History {
   }
 
   /**
-   * Right at rank 0 only. Without the hub's outcome of the earlier round, accounts that have left
-   * the graph go unnoticed.
+   * What the final clusters are published as.
+   *
+   * @param ids by label
+   * @param lineage by id; right at rank 0 only
    */
-  Lineage lineage(Supplier<Overlaps> overlaps, int ids, @Nullable Outcome previous) {
+  @SuppressWarnings("ArrayRecordComponent")
+  record Names(int[] ids, Lineage lineage) {}
+
+  /**
+   * Names the clusters by the overlaps of the labels that the banks have refined. Without the hub's
+   * outcome of the earlier round, accounts that have left the graph go unnoticed.
+   */
+  Names name(Supplier<Overlaps> refined, int k, int limit, @Nullable Outcome previous) {
     if (since == Lineage.NO_ROUND) {
-      return Lineage.none(ids);
+      return new Names(IntStream.range(0, limit).toArray(), Lineage.none(limit));
     }
-    return Descent.of(since, overlaps.get(), ids, id -> earlierSize(previous, id));
+    Overlaps overlaps = refined.get();
+    int[] ids = LastingIds.ids(graph.team(), overlaps, k, limit);
+    return new Names(
+        ids, Descent.of(since, overlaps.renamed(ids), limit, id -> earlierSize(previous, id)));
   }
 
   Overlaps overlaps(int[] accounts, int[] label) {

@@ -12,6 +12,7 @@ import org.crosscut.base.Progress;
 import org.crosscut.bsp.LastingTeam;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
+import org.crosscut.graph.Tables;
 import org.crosscut.hub.analysis.Succession;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.Manifest;
@@ -81,15 +82,18 @@ public final class HubRound {
     progress.stage("refine at banks");
     RingPost rings = new RingPost(merged, accounts, solution.label(), limit);
     rings.send(courier);
-    int[] label = post.receiveChanges(courier, k);
-    // Refined labels split groups, so their cuts are checked under the hub's own.
-    ClusterTotals kept =
-        ClusterTotals.measure(graph, accounts, spec.hasGroups() ? solution.label() : label, k);
+    int[] refined = post.receiveChanges(courier, k);
     Supplier<Overlaps> overlaps =
         spec.hasGroups()
             ? () -> history.overlaps(fromEachBank(courier, GroupNumbers.OVERLAPS_TOPIC))
-            : () -> history.overlaps(accounts, label);
-    Lineage lineage = history.lineage(overlaps, limit, previous);
+            : () -> history.overlaps(accounts, refined);
+    History.Names names = history.name(overlaps, k, limit, previous);
+    post.sendIds(courier, names.ids());
+    int[] label = Tables.select(names.ids(), refined);
+    Lineage lineage = names.lineage();
+    // Refined labels split groups, so their cuts are checked under the hub's own.
+    ClusterTotals kept =
+        ClusterTotals.measure(graph, accounts, spec.hasGroups() ? solution.label() : label, k);
     if (team.rank() > 0) {
       return Optional.empty();
     }

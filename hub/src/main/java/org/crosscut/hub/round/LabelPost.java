@@ -17,6 +17,7 @@ import org.crosscut.hub.round.GhostVertices.Stretch;
 import org.crosscut.hub.round.Tiling.Strip;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.wire.Assignment;
+import org.crosscut.protocol.wire.ClusterIds;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.GhostLabels;
 import org.crosscut.protocol.wire.LabelChanges;
@@ -56,6 +57,11 @@ final class LabelPost {
     sendPages(courier, Holds.measure(merged.graph(), label, k, merged.paid()));
     byte[] totals = ClusterTotals.measure(merged.graph(), accounts, label, k).encode();
     tellBanks(courier, Assignment.TOTALS_TOPIC, () -> Assignment.encodeTotals(totals));
+  }
+
+  /** The ids are by label. */
+  void sendIds(Courier courier, int[] ids) {
+    tellBanks(courier, ClusterIds.TOPIC, () -> ClusterIds.encode(ids));
   }
 
   private void tellBanks(Courier courier, String topic, Supplier<byte[]> message) {

@@ -8,6 +8,7 @@ import org.crosscut.base.Progress;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.bsp.Kept;
 import org.crosscut.bsp.Team;
+import org.crosscut.graph.Graph;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.RosterPage;
@@ -114,10 +115,10 @@ final class Solving {
   }
 
   private Solution cluster(Merged merged, int[] accounts, Progress progress) {
-    Islands islands = merged.islands();
-    return islands == null
-        ? Solver.solve(merged.graph(), accounts, spec.k(), spec.method(), spec.seed(), progress)
-        : Solver.solve(
-            merged.graph(), islands, accounts, spec.k(), spec.method(), spec.seed(), progress);
+    Graph graph = merged.graph();
+    Islands known = merged.islands();
+    Islands islands = known == null ? Solver.islands(graph, accounts, spec.k(), progress) : known;
+    return Solver.solve(
+        graph, islands, accounts, spec.k(), spec.method(), spec.seed(), true, progress);
   }
 }

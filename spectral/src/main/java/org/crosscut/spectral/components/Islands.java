@@ -1,6 +1,7 @@
 package org.crosscut.spectral.components;
 
 import java.util.Arrays;
+import java.util.function.Function;
 import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
@@ -63,6 +64,27 @@ public record Islands(int[] number, int count, long clusteredVertices, int clust
         Arrays.stream(rest.vertices()).filter(v -> number[v] == CLUSTERED).count()
             + (giantNumber == CLUSTERED ? graph.owned() - rest.vertices().length : 0);
     return new Islands(number, count, Collectives.sum(team, ownClustered), clustered.length);
+  }
+
+  /**
+   * Clusters the graph without its islands, each of which would add an eigenvalue of zero. Returns
+   * labels by slot, with -1 on islands. Collective.
+   */
+  public int[] apart(Graph graph, Function<Graph, int[]> clustering) {
+    int[] kept = Indices.where(graph.owned(), v -> number[v] < 0);
+    Partition partition = Partition.ofCounts(graph.team(), kept.length);
+    int[] label = new int[graph.slots()];
+    Arrays.fill(label, -1);
+    for (int i = 0; i < kept.length; i++) {
+      label[kept[i]] = partition.first(graph.team().rank()) + i;
+    }
+    graph.refresh(label);
+    int[] found = clustering.apply(graph.contract(label, partition));
+    for (int i = 0; i < kept.length; i++) {
+      label[kept[i]] = found[i];
+    }
+    graph.refresh(label);
+    return label;
   }
 
   /** The roots of the clustered components, ascending. At most 10 k are big enough to be sent. */

@@ -37,6 +37,9 @@ public final class SpectralClustering {
    */
   private static final int RANDOM_STARTS = 6;
 
+  private static final int CHEAP_WIDTH = 160;
+  private static final int CHEAP_ENTRIES = 1 << 20;
+
   private SpectralClustering() {}
 
   /** Refuses if {@link #textbook} cannot hold its vectors in {@code memoryBytes}. */
@@ -101,13 +104,20 @@ public final class SpectralClustering {
     return best;
   }
 
+  /** Whether k eigenvectors take no more than some tens of megabytes, and seconds. */
+  public static boolean isCheap(long vertices, int k) {
+    int width = Eigensolver.blockWidth(vertices, k);
+    return width <= CHEAP_WIDTH && vertices * width <= CHEAP_ENTRIES;
+  }
+
   /**
    * Regularized spectral clustering (Qin and Rohe, 2013): the roots of the weights, their mean
    * degree added to every vertex's, and k-means on unit rows. Neither one large payment nor a
    * dangling set can take its eigenvectors, which makes it a reference for the default method.
+   * Collective.
    *
-   * @param graph held whole by one rank, with at least k vertices
-   * @return a label for each vertex
+   * @param graph with at least k vertices
+   * @return a label for each owned vertex
    */
   public static int[] regularized(Graph graph, int k, long seed) {
     float[] roots = new float[graph.entries()];
@@ -116,14 +126,15 @@ public final class SpectralClustering {
       roots[entry] = (float) Math.sqrt(graph.weight()[entry]);
       volume += roots[entry];
     }
+    Team team = graph.team();
+    double meanDegree = Collectives.sum(team, volume) / graph.partition().total();
     Matrix points =
-        Eigensolver.bottom(graph.withWeights(roots), volume / graph.owned(), k, TOLERANCE / 5, seed)
+        Eigensolver.bottom(graph.withWeights(roots), meanDegree, k, TOLERANCE / 5, seed)
             .vectors()
             .unitRows();
     double[] ones = new double[graph.owned()];
     Arrays.fill(ones, 1);
-    return KMeans.cluster(
-        Team.SOLO, points, ones, GreedySeeds.choose(Team.SOLO, points, ones, k, seed));
+    return KMeans.cluster(team, points, ones, GreedySeeds.choose(team, points, ones, k, seed));
   }
 
   /**

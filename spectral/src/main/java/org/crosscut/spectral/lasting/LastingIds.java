@@ -1,5 +1,7 @@
 package org.crosscut.spectral.lasting;
 
+import static org.crosscut.spectral.tuning.Tuning.TUNING;
+
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosscut.base.Indices;
@@ -8,13 +10,13 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.Solution;
-import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.refine.Refinement;
+import org.crosscut.spectral.refine.Standing;
 
 /**
- * Turns a fresh solution into one that differs from the last round's only where it must. In both
- * methods {@code earlier} is by owned vertex: a label, {@link Overlaps#NEW} or {@link
- * Overlaps#UNKNOWN}. Both are collective.
+ * Turns a fresh solution into one that differs from the last round's only where it must. {@code
+ * earlier} is by owned vertex: a label, {@link Overlaps#NEW} or {@link Overlaps#UNKNOWN}. All
+ * methods are collective.
  */
 public final class LastingIds {
   /** A fresh solution that moves no more than this share of the accounts is taken as it is. */
@@ -46,20 +48,25 @@ public final class LastingIds {
 
   /** The same partition, with each cluster and island named after its forerunner. */
   public static Solution match(Graph graph, int[] accounts, Solution fresh, int[] earlier, int k) {
-    Team team = graph.team();
-    Overlaps overlaps = Overlaps.count(team, accounts, fresh.label(), earlier);
-    int limit = team.rank() == 0 ? k + fresh.islands() : 0;
-    int[] id = Collectives.broadcast(team, Matching.ids(overlaps, k, limit));
+    Overlaps overlaps = Overlaps.count(graph.team(), accounts, fresh.label(), earlier);
+    int[] id = ids(graph.team(), overlaps, k, k + fresh.islands());
     int[] label = new int[graph.slots()];
     Arrays.parallelSetAll(label, slot -> id[fresh.label()[slot]]);
     return fresh.relabelled(label);
   }
 
+  /** By label below {@code limit}, its id according to rank 0's overlaps. */
+  public static int[] ids(Team team, Overlaps overlaps, int k, int limit) {
+    return Collectives.broadcast(
+        team, team.rank() == 0 ? Matching.ids(overlaps, k, limit) : new int[0]);
+  }
+
   /**
    * A graph without crisp clusters has many partitions that are about as good, and each round would
    * pick another. So if the matched solution moves many accounts, this gives the earlier partition,
-   * refined on today's graph, provided that it is nearly as good. Islands are always today's, and
-   * so is every cluster that is far tighter than those in which its accounts were.
+   * refined on today's graph, provided that its cuts and grain are nearly as good and it passes the
+   * bar that the fresh one had to. Islands are always today's, and so is every cluster that is far
+   * tighter than those in which its accounts were.
    */
   public static Solution steady(
       Graph graph, int[] accounts, Solution matched, int[] earlier, int k, long seed) {
@@ -82,23 +89,25 @@ public final class LastingIds {
     graph.refreshChanged(
         old,
         mark -> IntStream.of(Indices.where(graph.owned(), v -> old[v] != fresh[v])).forEach(mark));
-    double[] today = conductances(graph, accounts, fresh, k);
-    boolean[] tight = newlyTight(graph, accounts, fresh, today, old);
+    Standing today = Standing.measure(graph, accounts, fresh, k);
+    boolean[] tight = newlyTight(graph, accounts, fresh, today.conductance(), old);
     // The earlier holders of a tight cluster's id make way by taking today's labels too.
     Arrays.parallelSetAll(
         old, v -> fresh[v] < k && (tight[fresh[v]] || tight[old[v]]) ? fresh[v] : old[v]);
     int[] refined = Refinement.refine(graph, accounts, old, k, SWEEPS, seed);
-    double[] kept = conductances(graph, accounts, refined, k);
-    Arrays.sort(kept);
-    Arrays.sort(today);
-    return isNearlyAsGood(kept, today) ? matched.relabelled(refined) : matched;
+    Standing kept = Standing.measure(graph, accounts, refined, k);
+    boolean passes =
+        isNearlyAsGood(kept.ranks(), today.ranks())
+            && kept.grain() >= TUNING.keptGrain() * today.grain()
+            && matched.bar().admits(kept, today);
+    return passes ? matched.relabelled(refined) : matched;
   }
 
   /** By fresh cluster, whether its mean account's earlier cluster has a far higher conductance. */
   private static boolean[] newlyTight(
       Graph graph, int[] accounts, int[] fresh, double[] today, int[] old) {
     int k = today.length;
-    double[] before = conductances(graph, accounts, old, k);
+    double[] before = Standing.measure(graph, accounts, old, k).conductance();
     double[] own = new double[2 * k];
     for (int v = 0; v < graph.owned(); v++) {
       if (fresh[v] < k) {
@@ -114,19 +123,6 @@ public final class LastingIds {
       tight[c] = sums[k + c] > sums[c] * (factor * today[c] + RANK_SLACK);
     }
     return tight;
-  }
-
-  /** By cluster; infinite for one without accounts. */
-  private static double[] conductances(Graph graph, int[] accounts, int[] label, int k) {
-    ClusterTotals totals = ClusterTotals.measure(graph, accounts, label, k);
-    double all = IntStream.range(0, k).mapToDouble(totals::volume).sum();
-    return IntStream.range(0, k)
-        .mapToDouble(c -> {
-          double smaller = Math.min(totals.volume(c), all - totals.volume(c));
-          double ratio = totals.cut(c) == 0 ? 0 : totals.cut(c) / Math.max(totals.cut(c), smaller);
-          return totals.accounts(c) > 0 ? ratio : Double.POSITIVE_INFINITY;
-        })
-        .toArray();
   }
 
   /** The ranks catch what a mean would hide, such as one cluster that has dissolved. */

@@ -78,6 +78,11 @@ public record Overlaps(int[] now, int[] before, int[] accounts) {
     return (long) now << 32 | Integer.toUnsignedLong(before);
   }
 
+  /** The same table, with the new clusters under these ids, which are by label. */
+  public Overlaps renamed(int[] ids) {
+    return new Overlaps(Arrays.stream(now).map(label -> ids[label]).toArray(), before, accounts);
+  }
+
   public int size() {
     return accounts.length;
   }

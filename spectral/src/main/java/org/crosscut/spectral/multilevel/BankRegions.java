@@ -18,11 +18,14 @@ public final class BankRegions {
   private static final double MOST_SEED_SHARE = 0.5;
   private static final int MOST_ADOPTING_TURNS = 8;
 
+  /** Of a region's weight, what its groups may be expected to hold inside. */
+  private static final double MOST_HIDDEN_SHARE = 0.25;
+
   private BankRegions() {}
 
   /**
-   * Each slot's region. One has fewer than {@code least} of the bank's own accounts only if no
-   * larger region is near. Collective.
+   * Each slot's region, or -1 if groups would hide too much of it. One has fewer than {@code least}
+   * of the bank's own accounts only if no larger region is near. Collective.
    *
    * @param isOwn by slot, whether it is the bank's own account and not a ghost
    * @param k the round's, as a share may touch every cluster
@@ -43,7 +46,44 @@ public final class BankRegions {
     long components = Vertices.sum(share, v -> root[v] == share.globalId(v) ? 1 : 0);
     regions.merge(UnaryOperator.identity(), ones, Math.toIntExact(components));
     regions.purify();
-    return withoutSmall(votes, label, regions.count(), isOwn, least, seed);
+    int[] region = withoutSmall(votes, label, regions.count(), isOwn, least, seed);
+    return withoutTight(share, region, regions.count(), isOwn, least);
+  }
+
+  /**
+   * The hub sees no weight inside a group. A small, tight region would hide so much there that it
+   * looked loose, and would be lost as a cluster and as a candidate. A chain is no such region: the
+   * hub knows it by its shape.
+   */
+  private static int[] withoutTight(
+      Graph share, int[] region, int count, IntPredicate isOwn, int least) {
+    double[][] own = new double[4][count];
+    for (int v = 0; v < share.owned(); v++) {
+      if (isOwn.test(v)) {
+        own[0][region[v]]++;
+        for (int e = share.start()[v]; e < share.start()[v + 1]; e++) {
+          int other = share.target()[e];
+          own[1][region[v]] += share.weight()[e];
+          if (region[other] == region[v] && isOwn.test(other)) {
+            own[2][region[v]] += share.weight()[e];
+            own[3][region[v]]++;
+          }
+        }
+      }
+    }
+    double[] accounts = Collectives.sum(share.team(), own[0]);
+    double[] volume = Collectives.sum(share.team(), own[1]);
+    double[] inside = Collectives.sum(share.team(), own[2]);
+    double[] entriesInside = Collectives.sum(share.team(), own[3]);
+    int[] kept =
+        Vertices.map(
+            count,
+            r -> {
+              double hidden = inside[r] / Math.max(1, Math.floor(accounts[r] / least));
+              boolean isWeb = entriesInside[r] > 2 * accounts[r];
+              return isWeb && hidden > MOST_HIDDEN_SHARE * volume[r] ? -1 : r;
+            });
+    return Vertices.relabel(region, kept);
   }
 
   /**

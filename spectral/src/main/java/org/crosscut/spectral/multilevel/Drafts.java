@@ -1,5 +1,7 @@
 package org.crosscut.spectral.multilevel;
 
+import static org.crosscut.spectral.search.Goal.Cut.PIECES;
+import static org.crosscut.spectral.search.Goal.Cut.WHOLE;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
@@ -29,23 +31,53 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
   /** From the communities that tiles show, and regions that grow around random seeds. */
   Draft fromSeeds(long seed) {
     progress.stage("regions");
-    return byEigenvectors(Regions::growWithHeadStart, seed);
+    return aggregated(Regions::growWithHeadStart, seed)
+        .search(goal(k, WHOLE), this::byEigenvectors);
   }
 
-  /** From the cells of a spectral sketch. */
-  Draft fromSketch(long seed) {
+  /**
+   * From the cells of a spectral sketch. The second search starts with each aggregate alone, so it
+   * does not share what misleads the eigenvectors.
+   */
+  List<Draft> fromSketch(long seed) {
     progress.stage("sketch");
     int cells = TUNING.cellsACluster() * k;
-    return byEigenvectors(
-        regions ->
-            regions.growFrom(
-                free -> Cells.of(graph, Sketch.of(votes.graph(), free, k, seed), cells, seed)),
-        seed);
+    Level level =
+        aggregated(
+            regions ->
+                regions.growFrom(
+                    free -> Cells.of(graph, Sketch.of(votes.graph(), free, k, seed), cells, seed)),
+            seed);
+    return List.of(
+        level.search(goal(k, WHOLE), this::byEigenvectors),
+        level.search(goal(k, WHOLE), nodes -> Vertices.map(nodes.count(), node -> node)));
+  }
+
+  Drafts with(Core other) {
+    return new Drafts(graph, votes, accounts, other, k, progress);
+  }
+
+  /** The rings' accounts are then like any others. */
+  Drafts withoutRings() {
+    int[] label =
+        Vertices.map(graph.slots(), v -> core.label()[v] < 0 ? core.label()[v] : Regions.FREE);
+    return with(Core.of(graph, core.trees(), label, 0));
+  }
+
+  /** By label below k, its accounts, each with its owned vertex's weight. */
+  double[] sizes(int[] label, IntToDoubleFunction weight) {
+    double[] own = new double[k];
+    for (int v = 0; v < graph.owned(); v++) {
+      if (label[v] >= 0) {
+        own[label[v]] += accounts[v] * weight.applyAsDouble(v);
+      }
+    }
+    return Collectives.sum(graph.team(), own);
   }
 
   /** Cuts the communities into new aggregates, and searches on from where the draft was. */
-  Draft recut(Draft draft, long seed) {
-    return recut(draft.community(), core, goal(k, false), seed);
+  Draft recut(Draft draft, Goal.Cut cut, long seed) {
+    return recut(draft.community(), core, goal(k, cut), seed);
   }
 
   /** Cuts the chosen communities into so many pieces in all. Other vertices get no label. */
@@ -55,7 +87,7 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
         Vertices.map(
             community.length,
             v -> community[v] >= 0 && chosen[community[v]] ? Regions.FREE : Regions.OUT);
-    return recut(community, Core.of(graph, core.trees(), label, 0), goal(pieces, true), seed);
+    return recut(community, Core.of(graph, core.trees(), label, 0), goal(pieces, PIECES), seed);
   }
 
   /** The same communities with straighter borders. Rings and processors stay where they are. */
@@ -76,11 +108,11 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     return TUNING.spareNodes() + Math.max(0, core.rings() - k);
   }
 
-  private Goal goal(int clusters, boolean pieces) {
-    return new Goal(clusters, votes.noiseRetention(), pieces);
+  private Goal goal(int clusters, Goal.Cut cut) {
+    return new Goal(clusters, votes.noiseRetention(), cut);
   }
 
-  private Draft byEigenvectors(Consumer<Regions> growth, long seed) {
+  private Level aggregated(Consumer<Regions> growth, long seed) {
     int[] label = core.label().clone();
     Regions regions = new Regions(votes.graph(), label, core.rings(), core.free(), k, seed);
     growth.accept(regions);
@@ -91,13 +123,12 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     // A chain is too quiet to be voted out of a region, and would follow it to any cluster.
     regions.separate(v -> votes.inChain()[v]);
     progress.stage("eigenvectors");
-    return search(
-        label,
-        regions,
-        goal(k, false),
-        nodes ->
-            SpectralClustering.coarse(
-                nodes.graph(), nodes.cuts(), nodes.volume(), Math.min(k, nodes.count())));
+    return level(label, regions);
+  }
+
+  private int[] byEigenvectors(Aggregates nodes) {
+    return SpectralClustering.coarse(
+        nodes.graph(), nodes.cuts(), nodes.volume(), Math.min(k, nodes.count()));
   }
 
   private Draft recut(int[] community, Core part, Goal goal, long seed) {
@@ -115,11 +146,10 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
       }
     }
     long[] first = Collectives.reduce(graph.team(), own, Math::max);
-    return search(label, regions, goal, _ -> Vertices.map(first.length, v -> (int) first[v]));
+    return level(label, regions).search(goal, _ -> Vertices.map(first.length, v -> (int) first[v]));
   }
 
-  private Draft search(int[] label, Regions regions, Goal goal, Function<Aggregates, int[]> first) {
-    Team team = graph.team();
+  private Level level(int[] label, Regions regions) {
     int[] node = core.trees().inherit(label);
     IntToDoubleFunction size = v -> accounts[v] * votes.weightOfAccounts(v);
     List<Aggregates> layers =
@@ -129,16 +159,20 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
                 Aggregates.weighting(graph, v -> accounts[v])),
             node,
             regions.count());
-    Aggregates byVotes = layers.getFirst();
-    Aggregates byMoney = layers.getLast();
-    Search.Found found =
-        team.rank() > 0
-            ? Search.Found.ELSEWHERE
-            : Search.run(
-                byVotes.layer(), byMoney.layer(), regions.closed(), first.apply(byVotes), goal);
-    int[] ofNode = Collectives.broadcast(team, found.label());
-    return new Draft(
-        Vertices.relabel(label, ofNode),
-        Verdict.of(Collectives.broadcast(team, found.verdict().fields())));
+    return new Level(graph.team(), label, regions.closed(), layers.getFirst(), layers.getLast());
+  }
+
+  /** Aggregates, which rank 0 holds, and the one of each slot. The first few are rings. */
+  private record Level(Team team, int[] node, int rings, Aggregates byVotes, Aggregates byMoney) {
+    Draft search(Goal goal, Function<Aggregates, int[]> first) {
+      Search.Found found =
+          team.rank() > 0
+              ? Search.Found.ELSEWHERE
+              : Search.run(byVotes.layer(), byMoney.layer(), rings, first.apply(byVotes), goal);
+      int[] ofNode = Collectives.broadcast(team, found.label());
+      return new Draft(
+          Vertices.relabel(node, ofNode),
+          Verdict.of(Collectives.broadcast(team, found.verdict().fields())));
+    }
   }
 }

@@ -2,86 +2,164 @@ package org.crosscut.spectral.multilevel;
 
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
+import java.util.Arrays;
+import java.util.OptionalDouble;
+import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
 import org.crosscut.graph.Graph;
+import org.crosscut.spectral.Solution;
+import org.crosscut.spectral.components.Islands;
+import org.crosscut.spectral.eigen.SpectralClustering;
+import org.crosscut.spectral.refine.Bar;
 import org.crosscut.spectral.refine.Refinement;
+import org.crosscut.spectral.refine.Standing;
+import org.crosscut.spectral.search.Goal;
 
 /**
  * Spectral clustering by Rayleigh-Ritz in the space of vectors that are constant on aggregates of
- * accounts. The package's description lists the steps.
- *
- * @param label by slot: exactly k non-empty clusters, and -1 on islands
- * @param weak the clusters that keep no more of their votes than one cut from noise would
- * @param sketched whether the first draft was so weak that a second was made from a sketch
+ * accounts. The package's description lists the steps. All methods are collective.
  */
-@SuppressWarnings("ArrayRecordComponent")
-public record Multilevel(int[] label, int weak, boolean sketched) {
+public final class Multilevel {
   private static final int REFINING_SWEEPS = 4;
 
+  private final Graph graph;
+  private final int[] accounts;
+  private final Islands islands;
+  private final int k;
+  private final long seed;
+  private final float[] degree;
+  private final Drafts plain;
+
+  /** So many labels may be in doubt. */
+  private final double tolerated;
+
+  private Multilevel(
+      Graph graph, int[] accounts, Islands islands, int k, long seed, Progress progress) {
+    this.graph = graph;
+    this.accounts = accounts;
+    this.islands = islands;
+    this.k = k;
+    this.seed = seed;
+    this.tolerated = TUNING.doubtfulShare() * k;
+    double[] ownDegree = graph.degrees();
+    this.degree = Votes.sharedDegrees(graph, ownDegree);
+    Core core = core(ownDegree);
+    this.plain =
+        new Drafts(graph, Votes.of(graph, degree, accounts, k), accounts, core, k, progress);
+  }
+
   /**
-   * Collective.
+   * Exactly k non-empty clusters, with the label -1 on islands.
    *
    * @param accounts by owned vertex
-   * @param island by slot, negative for the vertices to cluster: at least k, in at most k
-   *     components
+   * @param islands leave at least k vertices, in at most k components
+   * @param sampled whether the graph is a sample of the one on which the clusters are judged
    */
-  public static Multilevel cluster(
-      Graph graph, int[] accounts, int[] island, int k, long seed, Progress progress) {
+  public static Solution cluster(
+      Graph graph,
+      int[] accounts,
+      Islands islands,
+      int k,
+      long seed,
+      boolean sampled,
+      Progress progress) {
     progress.stage("trees and rings");
-    double[] ownDegree = graph.degrees();
-    float[] degree = Votes.sharedDegrees(graph, ownDegree);
-    Core core = core(graph, accounts, ownDegree, island, k);
-    Drafts drafts =
-        new Drafts(graph, Votes.of(graph, degree, accounts, k), accounts, core, k, progress);
-    Draft draft = drafts.fromSeeds(seed);
-    double tolerated = TUNING.doubtfulShare() * k;
+    return new Multilevel(graph, accounts, islands, k, seed, progress).cluster(sampled);
+  }
+
+  private Solution cluster(boolean sampled) {
+    Draft seeded = plain.fromSeeds(seed);
+    Finished first = clarified(seeded);
     // Communities that the votes fused may only look weak once a recut has parted them.
-    boolean sketched = false;
-    for (boolean clarified = false; ; clarified = true) {
-      if (!sketched && draft.verdict().suspect() > tolerated) {
-        sketched = true;
-        Draft second = drafts.fromSketch(seed);
-        draft = second.verdict().worth() > draft.verdict().worth() ? second : draft;
-      } else if (clarified) {
-        break;
-      }
-      if (draft.verdict().unclear() > tolerated) {
-        core = HeavyGroups.withPaths(graph, accounts, degree, drafts.votes(), core, k);
-        drafts = new Drafts(graph, drafts.votes(), accounts, core, k, progress);
-        draft = clarified(drafts, draft, tolerated, seed);
-      }
+    boolean suspect =
+        Math.max(seeded.verdict().suspect(), first.draft().verdict().suspect()) > tolerated;
+    // Chains cut next to nothing, so a draft that fused all else for their sake has no weak spot.
+    boolean sketched = suspect || chainClusters(first, TUNING.mostInRing()) > tolerated;
+    if (!sketched && !mayBeCoarse(first)) {
+      return new Solution(first.label(), islands.count(), first.weak(), false, Bar.NONE);
     }
-    checkGroups(graph, accounts, draft.verdict().weak(), k);
-    progress.stage("refine");
-    int[] label = new SpareLabels(graph, accounts, degree, core, drafts, k).filled(draft, seed);
-    ChainHalves.labelInPlace(graph, drafts.votes().inChain(), label);
-    return new Multilevel(
-        refined(graph, accounts, core, label, k, seed), draft.verdict().weak(), sketched);
+    Contest contest = new Contest();
+    contest.enter(first);
+    if (sketched) {
+      plain.fromSketch(seed).forEach(draft -> contest.enter(clarified(draft)));
+    }
+    Finished leader = contest.leader();
+    checkGroups(leader.weak());
+    Drafts drafts = leader.drafts();
+    Finished close = finished(drafts, drafts.recut(leader.draft(), Goal.Cut.CLOSE, ~seed));
+    contest.enter(close);
+    // Where chains hold most labels, pieces would break the textbook's bound to mend the grain.
+    if (2 * chainClusters(leader, 0) <= k) {
+      boolean[] all = new boolean[k];
+      Arrays.fill(all, true);
+      Drafts ringless = drafts.withoutRings();
+      contest.enterAsReserve(finished(ringless, ringless.pieces(close.draft(), all, k, seed)));
+    }
+    Contest.Winner winner = contest.decide(this::regularizedGrain, sampled);
+    Finished best = winner.finished();
+    return new Solution(best.label(), islands.count(), best.weak(), sketched, winner.bar());
+  }
+
+  /** The clusters that are mostly accounts in chains, and more than so many. */
+  private long chainClusters(Finished draft, int least) {
+    double[] all = plain.sizes(draft.label(), _ -> 1);
+    double[] chained = plain.sizes(draft.label(), v -> plain.votes().inChain()[v] ? 1 : 0);
+    return IntStream.range(0, k).filter(c -> chained[c] > least && 2 * chained[c] > all[c]).count();
+  }
+
+  /** Whether labels were left over, or their sizes tell far less than k even ones would. */
+  private boolean mayBeCoarse(Finished first) {
+    double[] size = plain.sizes(first.label(), _ -> 1);
+    double all = Arrays.stream(size).sum();
+    double entropy = Arrays.stream(size).map(s -> s / all * StrictMath.log(all / s)).sum();
+    return k - first.draft().communities() > tolerated
+        || entropy < TUNING.evenShare() * StrictMath.log(k);
+  }
+
+  private OptionalDouble regularizedGrain() {
+    if (!SpectralClustering.isCheap(islands.clusteredVertices(), k)) {
+      return OptionalDouble.empty();
+    }
+    int[] label = islands.apart(graph, rest -> SpectralClustering.regularized(rest, k, seed));
+    return OptionalDouble.of(Standing.measure(graph, accounts, label, k).grain());
   }
 
   /**
    * Recuts while that gains and more labels are in doubt than tolerated, and then smooths, unless
    * those labels are only spare.
    */
-  private static Draft clarified(Drafts drafts, Draft first, double tolerated, long seed) {
+  private Finished clarified(Draft first) {
+    if (first.verdict().unclear() <= tolerated) {
+      return finished(plain, first);
+    }
+    Drafts drafts =
+        plain.with(HeavyGroups.withPaths(graph, accounts, degree, plain.votes(), plain.core(), k));
     Draft draft = first;
     for (int cut = 0; cut < TUNING.mostRecuts(); cut++) {
-      draft = drafts.recut(draft, Hashing.mix(seed, cut));
-      if (draft.verdict().unclear() <= tolerated) {
-        return draft;
-      }
-      if (draft.verdict().gain() < TUNING.leastRecutGain()) {
+      draft = drafts.recut(draft, Goal.Cut.WHOLE, Hashing.mix(seed, cut));
+      if (draft.verdict().unclear() <= tolerated
+          || draft.verdict().gain() < TUNING.leastRecutGain()) {
         break;
       }
     }
-    int spare = drafts.k() - draft.communities();
-    return draft.verdict().unclear() - spare > tolerated ? drafts.smoothed(draft, seed) : draft;
+    int spare = k - draft.communities();
+    return finished(
+        drafts,
+        draft.verdict().unclear() - spare > tolerated ? drafts.smoothed(draft, seed) : draft);
+  }
+
+  private Finished finished(Drafts drafts, Draft draft) {
+    drafts.progress().stage("refine");
+    int[] label =
+        new SpareLabels(graph, accounts, degree, drafts.core(), drafts, k).filled(draft, seed);
+    ChainHalves.labelInPlace(graph, drafts.votes().inChain(), label);
+    return new Finished(drafts, draft, refined(drafts.core(), label));
   }
 
   /** Banks that see too little of the communities make mixed groups, and cannot tell. */
-  private static void checkGroups(Graph graph, int[] accounts, int weak, int k) {
+  private void checkGroups(int weak) {
     if (weak > Math.max(1, TUNING.mostWeakWithGroups() * k)
         && Vertices.sum(graph, v -> accounts[v]) > graph.partition().total()) {
       throw new Refusal(
@@ -91,7 +169,8 @@ public record Multilevel(int[] label, int weak, boolean sketched) {
     }
   }
 
-  private static Core core(Graph graph, int[] accounts, double[] degree, int[] island, int k) {
+  private Core core(double[] ownDegree) {
+    int[] island = islands.number();
     long all = Vertices.sum(graph, v -> island[v] < 0 ? accounts[v] : 0);
     DanglingTrees trees = DanglingTrees.peel(graph, accounts, all / k / 2);
     int owned = graph.owned();
@@ -99,13 +178,12 @@ public record Multilevel(int[] label, int weak, boolean sketched) {
         Vertices.map(
             graph.slots(),
             v -> v < owned && island[v] < 0 && !trees.isPeeled(v) ? Regions.FREE : Regions.OUT);
-    int rings = HeavyGroups.labelInPlace(graph, accounts, degree, label, k);
+    int rings = HeavyGroups.labelInPlace(graph, accounts, ownDegree, label, k);
     return Core.of(graph, trees, label, rings);
   }
 
   /** Rings are hidden meanwhile: a sampled graph would pad them with chance neighbours. */
-  private static int[] refined(
-      Graph graph, int[] accounts, Core core, int[] label, int k, long seed) {
+  private int[] refined(Core core, int[] label) {
     int[] ring =
         core.trees().inherit(Vertices.map(label.length, v -> Math.max(-1, core.label()[v])));
     int[] open = Vertices.map(label.length, v -> ring[v] >= 0 ? -1 : label[v]);

@@ -20,6 +20,8 @@
  *   <li>{@code SpareLabels} gives the labels that no community needs to pieces, by a {@code
  *       PiecePlan}, or to {@code TightPairs}. {@code ChainHalves} then cuts chains in the middle.
  *   <li>{@link org.crosscut.spectral.refine.Refinement} moves single vertices.
+ *   <li>Where the first {@code Finished} draft is in doubt, a {@code Contest} holds it against
+ *       rivals.
  * </ol>
  *
  * <p>{@code Contraction}, {@code Borders} and {@code NodeRow} sum a graph into aggregates at rank

@@ -5,6 +5,19 @@ package org.crosscut.spectral.search;
  *
  * @param k the most clusters
  * @param noiseRetention what the best halves of a random graph with such votes would keep
- * @param pieces whether it must cut through communities; size then counts far more than retention
  */
-public record Goal(int k, double noiseRetention, boolean pieces) {}
+public record Goal(int k, double noiseRetention, Cut cut) {
+  /** How readily a cluster is halved. */
+  public enum Cut {
+    /** If the halves keep 79% of its retention, which those of a true community never do. */
+    WHOLE,
+    /** At 63%, which parts close communities, and now and then a true one. */
+    CLOSE,
+    /** It must cut through communities, so size counts far more than retention. */
+    PIECES
+  }
+
+  boolean pieces() {
+    return cut == Cut.PIECES;
+  }
+}

@@ -60,14 +60,30 @@ final class Objective {
   }
 
   double worth(Body body) {
-    boolean scrap = body.accounts() < fewestAccounts;
+    boolean scrap = isScrap(body);
     if (scrap && !body.ring()) {
       return -usual;
     }
     double retention = retention(body);
-    double bySize = scrap ? 0 : Math.sqrt(fadedSize(body)) * power(retention) - chance;
+    double bySize = scrap ? 0 : bySize(body, retention) - chance;
     double junk = Math.max(0, 1 - retention / JUNK_RETENTION);
     return Math.max(byTightness(body, retention) * clear, bySize) - junk * usual;
+  }
+
+  boolean isScrap(Body body) {
+    return body.accounts() < fewestAccounts;
+  }
+
+  boolean isWeak(Body body) {
+    return votesRetention(body) < goal.noiseRetention();
+  }
+
+  double bySize(Body body) {
+    return bySize(body, retention(body));
+  }
+
+  private double bySize(Body body, double retention) {
+    return Math.sqrt(fadedSize(body)) * power(retention);
   }
 
   /** In usual clusters. It fades for a set that loses more of its money than those do. */
@@ -100,7 +116,11 @@ final class Objective {
 
   private double power(double retention) {
     double root = Math.sqrt(retention);
-    return goal.pieces() ? Math.sqrt(root) : retention * root;
+    return switch (goal.cut()) {
+      case WHOLE -> retention * root;
+      case CLOSE -> root * Math.sqrt(root);
+      case PIECES -> Math.sqrt(root);
+    };
   }
 
   /** What noise could explain counts less, so that a sample's chance cuts do not gain. */

@@ -85,12 +85,17 @@ public final class Search {
   }
 
   /**
-   * Improves on a first label for each node.
+   * Improves on a first label for each node. More than k labels are merged first.
    *
    * @param rings this many first nodes are rings
    */
   public static Found run(Layer votes, Layer money, int rings, int[] first, Goal goal) {
-    return new Search(Nodes.of(votes, money, rings), first, goal).run();
+    Nodes nodes = Nodes.of(votes, money, rings);
+    Search search = new Search(nodes, first, goal);
+    // The objective takes its scale from the start, which must be like the clusters sought.
+    return search.start.clusters.length > goal.k()
+        ? new Search(nodes, search.mergedToK(search.start).label, goal).run()
+        : search.run();
   }
 
   private Found run() {
@@ -119,7 +124,7 @@ public final class Search {
       if (!body.ring()) {
         int closest = links.heaviest();
         double share = closest < 0 ? 0 : links.votes(closest) / body.votesCut();
-        boolean isWeak = objective.votesRetention(body) < goal.noiseRetention();
+        boolean isWeak = objective.isWeak(body);
         boolean blurs = share > TUNING.blurredShare();
         weak += isWeak ? 1 : 0;
         unclear += isWeak || blurs ? 1 : 0;

@@ -58,6 +58,17 @@ package org.crosscut.spectral.tuning;
  * @param grainSlack pieces are cut until the grain is within this share of the best
  * @param pairFloor pairs with less than this share of the median community's conductance come last
  * @param loosePair from this conductance on, spare labels go to pieces instead
+ * @param evenShare a draft may be too coarse if the entropy of its sizes is under this share of log
+ *     k
+ * @param leastRivalGain the first draft stays unless another has this share more merit
+ * @param goodShare a good draft has this share of the leader's merit
+ * @param trueShare and one that stands for the true communities has this share
+ * @param keptGrain the share of their grain that the winner must have, and a kept partition of its
+ * @param keptRegularizedGrain the same of a regularized run's
+ * @param regularizedOfFinest that run's grain as a share of the finest draft's, where it would cost
+ *     too much
+ * @param grainDoubt on a sample, a draft with this share of the wanted grain may have it all
+ * @param overLowest the hub keeps each rank within this factor of the lowest among good drafts
  */
 public record Tuning(
     float dampedShare,
@@ -108,7 +119,16 @@ public record Tuning(
     double pieceRetention,
     double grainSlack,
     double pairFloor,
-    double loosePair) {
+    double loosePair,
+    double evenShare,
+    double leastRivalGain,
+    double goodShare,
+    double trueShare,
+    double keptGrain,
+    double keptRegularizedGrain,
+    double regularizedOfFinest,
+    double grainDoubt,
+    double overLowest) {
   public static final Tuning TUNING =
       new Tuning(
           /* dampedShare= */ 0.25f,
@@ -159,5 +179,14 @@ public record Tuning(
           /* pieceRetention= */ 0.35,
           /* grainSlack= */ 0.08,
           /* pairFloor= */ 0.33,
-          /* loosePair= */ 0.6);
+          /* loosePair= */ 0.6,
+          /* evenShare= */ 0.85,
+          /* leastRivalGain= */ 0.03,
+          /* goodShare= */ 0.75,
+          /* trueShare= */ 0.9,
+          /* keptGrain= */ 0.97,
+          /* keptRegularizedGrain= */ 0.93,
+          /* regularizedOfFinest= */ 0.86,
+          /* grainDoubt= */ 0.95,
+          /* overLowest= */ 1.5);
 }

@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A bank's round from its upload on: earlier labels, refinement, rings, sums and the result. */
 public record Closing(BuiltShare built, OwnNames names, Post post, HubLink hub) {
   /**
-   * The bank's own labels are final a trip before its sums can be, as those need the peers'
-   * changes. So the rings are scored, and the labels are stored, during that trip. Collective.
+   * The labels are stored while the hub checks the sums. Collective.
    *
    * @return present at rank 0
    */

@@ -12,6 +12,7 @@ import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
 import org.crosscut.protocol.wire.Assignment;
+import org.crosscut.protocol.wire.ClusterIds;
 import org.crosscut.protocol.wire.ClusterSums;
 import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.spectral.refine.ClusterTotals;
@@ -30,10 +31,13 @@ final class Refining {
   /** By slot. */
   private final int[] refined;
 
-  /** By seat: final for the rows. */
+  /** By seat: final for the rows, but for their ids. */
   private final int[] labels;
 
-  /** Refines the hub's labels, and tells the other sites. Collective. */
+  /** By label, the id under which it is published. */
+  private final int[] ids;
+
+  /** Refines the hub's labels, tells the other sites, and waits for the ids. Collective. */
   Refining(Share share, Post post, HubLink hub, HubLink.Labels assigned) {
     this.post = post;
     this.map = post.map();
@@ -51,6 +55,7 @@ final class Refining {
     labels = new int[movesBySeat.length];
     Arrays.setAll(labels, s -> movesBySeat[s] == UNMOVED ? assigned.labels()[s] : movesBySeat[s]);
     hub.sendChanges(assigned, labels, () -> sums(assigned.labels(), label));
+    ids = ClusterIds.decode(post.hearHub(ClusterIds.TOPIC), limit);
   }
 
   private void tellPeers(int[] movesAsPaid) {
@@ -65,8 +70,9 @@ final class Refining {
         });
   }
 
+  /** By seat, the published ids: final for the rows. */
   int[] labels() {
-    return labels;
+    return Tables.select(ids, labels);
   }
 
   /** Waits for the ghosts that their own banks moved. Collective. */
@@ -85,7 +91,7 @@ final class Refining {
     int[] moved = Indices.where(moves.length, v -> moves[v] != UNMOVED);
     Arrays.stream(moved).forEach(v -> refined[v] = moves[v]);
     graph.refreshChanged(refined, mark -> Arrays.stream(moved).forEach(mark));
-    ClusterSums sums = sums(labels, refined);
+    ClusterSums sums = sums(labels(), Tables.select(ids, refined));
     post.tellHub(ClusterSums.TOPIC, () -> sums.encode(limit));
   }
 

@@ -78,7 +78,7 @@ public final class Grouping implements HubLink {
     return groupSeat;
   }
 
-  /** One account speaks for each group. That is enough to match ids; the overlaps are exact. */
+  /** One account speaks for each group. Ids and lineage come from the exact overlaps. */
   @Override
   public void sendEarlierLabels(long round, int[] labels) {
     earlier = round == Lineage.NO_ROUND ? accounts.table(0) : labels;

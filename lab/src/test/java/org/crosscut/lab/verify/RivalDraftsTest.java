@@ -1,0 +1,250 @@
+package org.crosscut.lab.verify;
+
+import static org.crosscut.lab.generate.Dataset.UNPLANTED;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.crosscut.base.Method;
+import org.crosscut.base.Progress;
+import org.crosscut.base.Refusal;
+import org.crosscut.lab.central.Central;
+import org.crosscut.lab.generate.Amounts;
+import org.crosscut.lab.generate.Dataset;
+import org.crosscut.lab.generate.Flow;
+import org.crosscut.lab.generate.Towns;
+import org.crosscut.node.inprocess.InProcessRound;
+import org.crosscut.node.inprocess.InProcessRound.Result;
+import org.crosscut.node.inprocess.Switchboard;
+import org.crosscut.testing.KnownBug;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Graphs with several kinds of good partition, first nights and later ones. */
+class RivalDraftsTest {
+  @TempDir Path folder;
+
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, 5);
+  }
+
+  /** In each, one run fused the towns for the chains' sake. */
+  @ParameterizedTest
+  @CsvSource({
+    "2, 400, 8, 0.4, 0, 5, 300, 3, 50636",
+    "8, 100, 8, 0.4, 2, 3, 300, 1, 50783",
+    "3, 100, 3, 0.3, 0, 5, 300, 0, 527",
+    "6, 300, 3, 0.4, 0.5, 5, 300, 1, 1197"
+  })
+  void chainsBesideMixedTownsPartNoTwoRuns(
+      int towns,
+      int size,
+      int payments,
+      double leaving,
+      double spread,
+      int chains,
+      int longest,
+      double chainSpread,
+      int seed) {
+    Dataset base = new Towns(towns, size, payments, leaving, spread).build(seed);
+    try (Rounds rounds = new Rounds(Towns.withChains(base, chains, longest, chainSpread), folder)) {
+      Result result = run(round(rounds, seed, towns, 1), 1 + seed / 10 % 3);
+      rounds.compare(result, towns, Method.MULTILEVEL, seed).assertWithinTwice(towns);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void closeTownsStayApart(int seed) {
+    Dataset couples =
+        withOnly(
+            new Towns(8, 400, 10, 0, 0).build(seed),
+            new Flow(
+                32_000,
+                (index, random, sink) -> {
+                  int payer = (int) (index / 10);
+                  double draw = random.nextDouble();
+                  int town =
+                      draw < 0.15 ? payer / 400 ^ 1 : draw < 0.2 ? random.nextInt(8) : payer / 400;
+                  double amount = Amounts.logNormal(1, Double.POSITIVE_INFINITY).draw(random);
+                  sink.transfer(payer, 400 * town + random.nextInt(400), amount);
+                }));
+    try (Rounds rounds = new Rounds(couples, folder)) {
+      assertGrain(rounds, run(round(rounds, seed, 8, 1), 2), 8);
+    }
+  }
+
+  /** The first night has four regions and sixteen rings, and the second twenty towns. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aPartitionThatHasBecomeTooCoarseIsNotKept(int seed) {
+    Dataset towns = new Towns(20, 200, 20, 0.03, 1).build(seed);
+    List<Flow> flows = new ArrayList<>(new Towns(4, 1000, 6, 0.02, 1).build(seed).flows());
+    flows.add(
+        new Flow(
+            96,
+            (index, _, sink) -> {
+              int first = 200 * (int) (index / 6);
+              sink.transfer(first + (int) (index % 6), first + (int) ((index + 1) % 6), 50_000);
+            }));
+    Result first;
+    try (Rounds rounds =
+        new Rounds(withOnly(towns, flows.toArray(Flow[]::new)), folder.resolve("1"))) {
+      first = run(round(rounds, 1, 20, 1), 1);
+    }
+    flows.addAll(towns.flows());
+    try (Rounds rounds =
+        new Rounds(withOnly(towns, flows.toArray(Flow[]::new)), folder.resolve("2"))) {
+      assertGrain(rounds, run(round(rounds, 2, 20, 1).after(first), 2), 20);
+    }
+  }
+
+  @Test
+  void withGroupsAnIdGoesToTheClusterThatHasMostOfItsAccounts() {
+    Result earlier = null;
+    int[] before = new int[0];
+    for (int night = 1; night <= 10; night++) {
+      Dataset data = new Towns(100, 31, 3 + night, 0.2, 1.5).build(night);
+      try (Rounds rounds = new Rounds(data, folder.resolve("night" + night))) {
+        InProcessRound round = round(rounds, night, 50, 2);
+        earlier = run(earlier == null ? round : round.after(earlier), 1);
+        int[] now = rounds.labels(earlier);
+        assertClearHeirsHaveTheIds(before, now, 50);
+        before = now;
+      }
+    }
+  }
+
+  /** Ten towns with a home bank, and twenty webs of twelve accounts at each of two banks. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void withGroupsSmallTightWebsAreStillClusters(int seed) {
+    byte[] bank = new byte[10_480];
+    IntStream.range(0, bank.length)
+        .forEach(a -> bank[a] = (byte) (a < 10_000 ? a / 1000 % 3 : (a - 10_000) / 12 % 2));
+    List<Flow> flows = new ArrayList<>(new Towns(10, 1000, 10, 0.1, 0.5).build(seed).flows());
+    flows.add(
+        new Flow(
+            480,
+            (index, random, sink) -> {
+              int payer = 10_000 + (int) index;
+              int half = payer - (int) index % 12;
+              double amount = Amounts.logNormal(0, Double.POSITIVE_INFINITY).draw(random);
+              for (int step = 1; step <= 8; step++) {
+                sink.transfer(payer, half + ((int) index + step) % 12, amount);
+              }
+              for (int link = 0; link < 2; link++) {
+                sink.transfer(
+                    payer, 10_000 + 12 * ((int) index / 12 ^ 1) + random.nextInt(12), amount);
+                sink.transfer(payer, random.nextInt(10_000), amount);
+              }
+            }));
+    Dataset data = new Dataset(3, bank, _ -> UNPLANTED, Map.of(), flows, seed);
+    try (Rounds rounds = new Rounds(data, folder)) {
+      Result result = run(round(rounds, seed, 30, 8), 1);
+      rounds.compare(result, 30, Method.MULTILEVEL, seed).assertWithinTwice(30);
+    }
+  }
+
+  @Test
+  @KnownBug("with groups, sparse communities that have no home bank come out mixed")
+  void withGroupsSparseTownsAreFoundOrTheRoundIsRefused() {
+    for (int seed : seeds().toArray()) {
+      Dataset data = new Towns(2, 5000, 4, 0.2, 0.5).build(seed);
+      try (Rounds rounds = new Rounds(data, folder.resolve("seed" + seed))) {
+        assertGrain(rounds, run(round(rounds, seed, 2, 8), 1), 2);
+      } catch (Refusal refused) {
+        assertTrue(String.valueOf(refused.getMessage()).contains("group"));
+      }
+    }
+  }
+
+  @Test
+  @KnownBug("with k too high, a round and central may spend their spare labels differently")
+  void spareLabelsKeepTheBoundAgainstCentral() {
+    try (Rounds rounds = new Rounds(new Towns(3, 500, 8, 0.02, 2).build(765), folder)) {
+      rounds
+          .compare(run(round(rounds, 765, 9, 1), 2), 9, Method.MULTILEVEL, 765)
+          .assertWithinTwice(9);
+    }
+  }
+
+  @Test
+  @KnownBug("with long chains and k too high, the textbook run has far lower conductances")
+  void longChainsKeepTheTextbooksBound() {
+    assertEveryBound(Towns.withChains(new Towns(10, 200, 8, 0.1, 0).build(1), 5, 800, 0), 20, 1);
+  }
+
+  private void assertEveryBound(Dataset data, int k, int seed) {
+    try (Rounds rounds = new Rounds(data, folder)) {
+      Rounds.Labelled ours = rounds.labelled(run(round(rounds, seed, k, 1), 1 + seed / 10 % 3));
+      Quality quality =
+          new Quality(
+              ours.graph(),
+              k,
+              Central.cluster(ours.graph(), k, Method.MULTILEVEL, seed, Progress.NONE));
+      quality.addIndependentRuns(Method.MULTILEVEL, ours.planted());
+      Report report = new Report(_ -> {});
+      quality.check(ours.label(), report);
+      assertEquals(List.of(), report.failures());
+    }
+  }
+
+  /** Of two clusters that are each other's largest overlap, the later has the earlier's id. */
+  private static void assertClearHeirsHaveTheIds(int[] before, int[] now, int k) {
+    int[][] shared = new int[k][k];
+    for (int account = 0; account < before.length; account++) {
+      if (Math.min(now[account], before[account]) >= 0
+          && Math.max(now[account], before[account]) < k) {
+        shared[now[account]][before[account]]++;
+      }
+    }
+    for (int heir = 0; heir < k; heir++) {
+      for (int old = 0; old < k; old++) {
+        int rival = 0;
+        for (int other = 0; other < k; other++) {
+          rival =
+              Math.max(
+                  rival,
+                  Math.max(
+                      other == old ? 0 : shared[heir][other],
+                      other == heir ? 0 : shared[other][old]));
+        }
+        assertTrue(heir == old || shared[heir][old] <= rival, heir + " should be " + old);
+      }
+    }
+  }
+
+  private static void assertGrain(Rounds rounds, Result result, int k) {
+    Rounds.Labelled ours = rounds.labelled(result);
+    Quality quality = new Quality(ours.graph(), k, ours.label());
+    double ratio = quality.grain(ours.label()) / quality.grain(ours.planted());
+    assertTrue(ratio >= 0.95, "the grain is " + ratio + " times the towns'");
+  }
+
+  private static Dataset withOnly(Dataset accounts, Flow... flows) {
+    return new Dataset(
+        accounts.banks(),
+        accounts.bankOf(),
+        accounts.clusterOf(),
+        Map.of(),
+        List.of(flows),
+        accounts.seed());
+  }
+
+  private static InProcessRound round(Rounds rounds, long number, int k, int groupSize) {
+    return rounds.round(rounds.load(false), number, k, Method.MULTILEVEL, groupSize);
+  }
+
+  /** All these graphs have three banks. */
+  private static Result run(InProcessRound round, int hubRanks) {
+    return round.attempt(new Switchboard(), site -> site == 3 ? hubRanks : 1);
+  }
+}
