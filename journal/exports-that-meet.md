@@ -10,4 +10,6 @@
 
 **What lost.** A lock file that stays: programs list the folder. So it is deleted, and a waiter checks that the file it locked is still the one there.
 
+The first version removed every name that began with `.export-`, a user's own too, as a tester of these fixes found. The draft now has one fixed name.
+
 **Cost.** The files are now synced before they get their names. **Test.** `InterruptedCommandsTest`.

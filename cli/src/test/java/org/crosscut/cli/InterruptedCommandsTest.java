@@ -48,8 +48,9 @@ class InterruptedCommandsTest {
   void anExportWaitsForAnotherAndRemovesWhatAKilledOneLeft() throws Exception {
     Path out = temporary.scratch("busy");
     Files.writeString(
-        Files.createDirectories(out.resolve(".export-1")).resolve("labels.csv"), "ids");
-    Path lock = out.resolve(".export.lock");
+        Files.createDirectories(out.resolve(".crosscut-export")).resolve("labels.csv"), "ids");
+    Files.writeString(out.resolve(".export-1"), "the user's own");
+    Path lock = out.resolve(".crosscut-export.lock");
     Process second;
     try (FileChannel first =
             FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -61,7 +62,13 @@ class InterruptedCommandsTest {
     }
     assertEquals(0, second.waitFor());
     assertEquals(
-        List.of("candidates.csv", "clustering.json", "clusters.csv", "labels.csv", "members.csv"),
+        List.of(
+            ".export-1",
+            "candidates.csv",
+            "clustering.json",
+            "clusters.csv",
+            "labels.csv",
+            "members.csv"),
         Disk.list(out).stream().map(file -> file.getFileName().toString()).toList());
   }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class Outlet extends OutputStream {
   private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long LAST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MOST_WAITING_BYTES = 1 << 20;
 
   private final PrintStream target;
@@ -42,10 +43,18 @@ final class Outlet extends OutputStream {
     waiting.write(bytes, offset, length);
     takenBytes += length;
     notifyAll();
-    if (behind) return;
-    long deadline = System.nanoTime() + PATIENCE_NANOS;
+    if (!behind) awaitDelivery(PATIENCE_NANOS);
+  }
+
+  /** For a process that is about to end, and whose last words say why. */
+  void drain() {
+    awaitDelivery(LAST_PATIENCE_NANOS);
+  }
+
+  private synchronized void awaitDelivery(long patienceNanos) {
+    long deadline = System.nanoTime() + patienceNanos;
     try {
-      for (long left = PATIENCE_NANOS;
+      for (long left = patienceNanos;
           left > 0 && deliveredBytes < takenBytes;
           left = deadline - System.nanoTime()) {
         TimeUnit.NANOSECONDS.timedWait(this, left);

@@ -53,7 +53,9 @@ public final class ProcessMain {
 
   /** At a bank's voter this never returns, but throws if the others have another secret. */
   private static Node startNode(Path configFile) throws IOException, InterruptedException {
-    System.setErr(new PrintStream(new Outlet(System.err), true, System.err.charset()));
+    Outlet messages = new Outlet(System.err);
+    System.setErr(new PrintStream(messages, true, System.err.charset()));
+    Runtime.getRuntime().addShutdownHook(new Thread(messages::drain, "last-words"));
     NodeConfig config = NodeConfig.read(configFile);
     boolean hub = config.site().equals(NodeConfig.HUB);
     BankSecret secret = hub || !config.self().voter() ? null : BankSecret.read(config);

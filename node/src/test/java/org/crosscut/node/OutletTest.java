@@ -5,16 +5,34 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.nio.channels.Channels;
 import java.nio.channels.Pipe;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class OutletTest {
   private static final int LINES = 400_000;
+
+  @Test
+  void lastWordsArriveThoughWritesAreSlow() {
+    ByteArrayOutputStream slow =
+        new ByteArrayOutputStream() {
+          @Override
+          public void flush() {
+            LockSupport.parkNanos(300_000_000);
+          }
+        };
+    Outlet outlet = new Outlet(new PrintStream(slow, false, UTF_8));
+    outlet.write('a');
+    outlet.write('b');
+    outlet.drain();
+    assertEquals("ab", slow.toString(UTF_8));
+  }
 
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

@@ -15,11 +15,11 @@ import org.crosscut.base.files.Disk;
 
 /**
  * The hidden folder in which an export's files are gathered. Exports into one folder take turns, so
- * any other draft there is what a killed one has left.
+ * a draft that is already there is what a killed one has left.
  */
 final class Draft implements AutoCloseable {
-  private static final String PREFIX = ".export-";
-  private static final String LOCK = ".export.lock";
+  private static final String FOLDER = ".crosscut-export";
+  private static final String LOCK = FOLDER + ".lock";
 
   private final Path out;
   private final FileChannel lock;
@@ -27,12 +27,11 @@ final class Draft implements AutoCloseable {
 
   Draft(Path out) throws IOException {
     this.out = Files.createDirectories(out);
+    folder = out.resolve(FOLDER);
     lock = awaitTurn(out.resolve(LOCK));
     try {
-      for (Path left : Disk.list(out.toRealPath())) {
-        if (left.getFileName().toString().startsWith(PREFIX)) Disk.deleteTree(left);
-      }
-      folder = Files.createTempDirectory(out, PREFIX);
+      Disk.deleteTree(folder);
+      Disk.keepPrivate(Files.createDirectory(folder));
     } catch (IOException e) {
       lock.close();
       throw e;
