@@ -9,4 +9,6 @@ over 30 days, and gets 429 beyond it.
 
 **What lost.** A trail for each token: its holder could still flush its own lines. A quota alone: any that ordinary use fits into flushes 256 MiB in days.
 
-**Cost.** The log can pass 256 MiB, by at most 2 GiB a token between restarts. **Test.** `AuditTrailTest`.
+A tester of these fixes found that refused calls for an admin's routes passed the quota. Only an admin's own calls do now; that has no test, since the quota is 1 GiB.
+
+**Cost.** The log can pass 256 MiB, by up to 2 GiB a token between restarts, and more for an admin's. **Test.** `AuditTrailTest`.

@@ -5,6 +5,7 @@ import io.javalin.http.Context;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.crosscut.site.audit.AuditEntry;
@@ -82,8 +83,9 @@ public final class Auditor {
   /** Turns away a call that would be recorded, if its caller has had its share of the log. */
   void admit(Call call) {
     Action action = call.route.audited();
+    boolean mayMakeIt = !Collections.disjoint(call.caller().roles(), call.route.roles());
     if (action != null
-        && !ANSWERED_UNRECORDED.contains(action)
+        && !(mayMakeIt && ANSWERED_UNRECORDED.contains(action))
         && quotas.isSpent(call.caller().name())) {
       throw new ApiError(
           OVER_QUOTA,
