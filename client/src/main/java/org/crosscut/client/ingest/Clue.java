@@ -16,7 +16,7 @@ record Clue(Kind kind, int name, boolean odd) {
     REFERENCE,
     /** Differs from row to row, but may be of the export's own making. */
     CODE,
-    /** All other columns of a file without dates, as one. */
+    /** All other columns, as one. */
     REST
   }
 

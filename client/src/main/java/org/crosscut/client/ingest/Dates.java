@@ -86,9 +86,13 @@ final class Dates {
   /** The day with its day and month exchanged, if there is one. */
   static int swapped(int day) {
     LocalDate date = LocalDate.ofEpochDay(FIRST_DAY + day);
-    return date.getDayOfMonth() > MONTHS.size()
+    return isAfterTheTwelfth(day)
         ? day
         : dayOf(date.getYear(), date.getDayOfMonth(), date.getMonthValue());
+  }
+
+  static boolean isAfterTheTwelfth(int day) {
+    return LocalDate.ofEpochDay(FIRST_DAY + day).getDayOfMonth() > MONTHS.size();
   }
 
   private static int second(int mark) {

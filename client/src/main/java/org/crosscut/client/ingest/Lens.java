@@ -123,12 +123,17 @@ final class Lens {
     if (first.maySwap() && Dates.swapped(Dates.day(mine)) == Dates.day(its)) {
       return Likeness.SWAPPED;
     }
-    boolean near = Span.areNear(Dates.day(mine), Dates.day(its), first.maySwap());
+    boolean asRead = Span.areNear(Dates.day(mine), Dates.day(its));
+    boolean swapped = Span.areNear(Dates.swapped(Dates.day(mine)), Dates.swapped(Dates.day(its)));
+    boolean monthFirst = first.clue.odd() && first.other.odd() && span.showsOrder();
+    boolean near = monthFirst ? swapped : asRead || (first.maySwap() && swapped);
+    boolean nearOnlyOneWay = first.maySwap() && !monthFirst && asRead != swapped;
     boolean missed =
         span.covers(its, first.maySwap()) || (near && (first.maySwap() || span.endsBefore(its)));
     Likeness apart = first.mine == 0 && missed ? Likeness.REPLACED : Likeness.APART;
     if (near && code.someEqual() && !recurs) {
-      return Likeness.CORRECTED;
+      // 05/03 and 05/04 are a day or a month apart, so only a missing row shows a correction.
+      return nearOnlyOneWay && !span.covers(its, true) ? Likeness.SWAPPED : Likeness.CORRECTED;
     }
     return near && !first.isNamedAlike() ? Likeness.UNCLEAR : apart;
   }

@@ -17,7 +17,7 @@ enum Likeness {
   BARE,
   /** The clues disagree, or are not the same columns in both files. */
   UNCLEAR,
-  /** The same day if day and month are exchanged. */
+  /** The same day, or one close by, if day and month are exchanged. */
   SWAPPED,
   /** The same day, told apart only by what an export may have written anew. */
   RESTAMPED,

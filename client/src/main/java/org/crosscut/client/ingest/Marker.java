@@ -40,7 +40,8 @@ final class Marker {
   private static final Predicate<String> OF_THE_PARTIES =
       names(
           "birth|^dob|open|since|expir|mandate|signed|iban|sort|^bic|bic$|swift|phone|zip|postcode|name$"
-              + "|(account|customer|creditor|debtor|merchant)(no|nr|number|id)?$");
+              + "|(account|customer|creditor|debtor|merchant)(no|nr|number|id)?$"
+              + "|^pay(ee|er)(?!.*ref)");
 
   private static final Predicate<String> SUMS = names("balance|saldo|amount|fee");
   private static final Predicate<String> BOOKING =
@@ -94,7 +95,10 @@ final class Marker {
     codes.stream().limit(MOST_OF_A_KIND).forEach(columns::add);
     columns.forEach(column -> rest.remove((Integer) column.field));
     rest.sort(Comparator.comparing(names::get));
-    if (dates.isEmpty() && !rest.isEmpty()) {
+    if (!dates.isEmpty()) {
+      rest.removeIf(field -> OF_THE_EXPORT.test(names.get(field)));
+    }
+    if (!rest.isEmpty() && columns.size() < 2 * MOST_OF_A_KIND) {
       int name = rest.stream().map(names::get).toList().hashCode();
       columns.add(new Column(new Clue(Kind.REST, name, false), -1, new Dates()));
     }
@@ -152,7 +156,7 @@ final class Marker {
       hasDigit |= Character.isDigit(next);
       punctuated |= next == '.' || next == ',' || next == ':' || next == '+';
       boolean padding = code.isEmpty() && next == '0';
-      if (!padding && next != '=' && next != '"' && !Character.isWhitespace(next)) {
+      if (!padding && "=\"-".indexOf(next) < 0 && !Character.isWhitespace(next)) {
         code.append(next);
       }
     }

@@ -126,7 +126,9 @@ final class Overlap {
     boolean exportedAgain = isExportedAgain(context);
     return switch (likeness) {
       case SURE -> Verdict.SAVED;
-      case SAME_DAY, CORRECTED -> savedIf(exportedAgain);
+      // A column that was not understood, such as a time of day, may tell them all apart.
+      case SAME_DAY -> savedIf(exportedAgain && restAgrees());
+      case CORRECTED -> savedIf(exportedAgain);
       case SAME_REFERENCE -> savedIf(exportedAgain || isKeptInPlace() || isContained(context));
       case UNCLEAR -> Verdict.IN_DOUBT;
       case BARE ->
@@ -138,15 +140,12 @@ final class Overlap {
                       || !isChance(context.bare, context.rows));
       case SWAPPED -> doubtIf(exportedAgain || isMost(likeness));
       case RESTAMPED ->
-          doubtIf(
-              exportedAgain
-                  || areCorrections(likeness)
-                  || (transfers(likeness) >= ROWS_THAT_SHOW && isMost(likeness)));
+          doubtIf(exportedAgain || areCorrections(likeness) || isWrittenAnew(likeness));
       case REPLACED ->
           areCorrections(likeness)
               ? Verdict.SAVED
               : doubtIf(exportedAgain || (context.isOld && hasLaterTwin));
-      case RENAMED -> doubtIf(areCorrections(likeness));
+      case RENAMED -> doubtIf(areCorrections(likeness) || areAllReferencesNew());
       case APART -> Verdict.NEW;
     };
   }
@@ -176,12 +175,24 @@ final class Overlap {
         && 4 * pairs(kind) <= saved;
   }
 
+  private boolean isWrittenAnew(Likeness kind) {
+    return transfers(kind) >= ROWS_THAT_SHOW && isMost(kind);
+  }
+
+  /** A few that are kept may be so by chance, as numbers are that begin again. */
+  private boolean areAllReferencesNew() {
+    return file.dated()
+        && earlier.dated()
+        && isWrittenAnew(Likeness.RENAMED)
+        && 4 * pairs(SURE) < pairs(Likeness.RENAMED);
+  }
+
   private boolean isKeptInPlace() {
     return file.isAt(earlier.path()) && 2 * pairs(SAME_REFERENCE) >= saved && restAgrees();
   }
 
   private boolean restAgrees() {
-    return 2 * restDiffers <= pairs(SAME_REFERENCE, BARE);
+    return 2 * restDiffers <= pairs(SAME_DAY, SAME_REFERENCE, BARE);
   }
 
   /** Whether such pairs are half of what was saved, or half of the file's rows of their days. */

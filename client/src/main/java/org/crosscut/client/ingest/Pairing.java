@@ -215,7 +215,8 @@ final class Pairing {
       earlier.get(twin.number).overlap.addLaterTwin();
     }
     boolean firstOfDay = daysSeen.add((long) pair << Integer.SIZE | day);
-    boolean weak = row.likeness == Likeness.BARE || row.likeness == Likeness.SAME_REFERENCE;
+    boolean weak =
+        List.of(Likeness.SAME_DAY, Likeness.SAME_REFERENCE, Likeness.BARE).contains(row.likeness);
     earlier
         .get(twin.number)
         .overlap

@@ -13,10 +13,15 @@ final class Span {
   private long first = Long.MAX_VALUE;
   private long last;
   private boolean hasBlanks;
+  private boolean showsOrder;
 
-  static boolean areNear(int day, int other, boolean maySwap) {
-    return Math.abs(day - other) <= NEAR_DAYS
-        || (maySwap && Math.abs(Dates.swapped(day) - Dates.swapped(other)) <= NEAR_DAYS);
+  static boolean areNear(int day, int other) {
+    return Math.abs(day - other) <= NEAR_DAYS;
+  }
+
+  /** Whether some day is after the 12th, and so shows which of day and month comes first. */
+  boolean showsOrder() {
+    return showsOrder;
   }
 
   void add(int mark) {
@@ -28,6 +33,7 @@ final class Span {
     last = Math.max(last, Integer.toUnsignedLong(mark));
     int day = Dates.day(mark);
     if (days.add(day)) {
+      showsOrder |= Dates.isAfterTheTwelfth(day);
       close.add(Dates.swapped(day));
       for (int shift = -NEAR_DAYS; shift <= NEAR_DAYS; shift++) {
         close.add(day + shift);

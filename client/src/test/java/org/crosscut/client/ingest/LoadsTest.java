@@ -1,6 +1,7 @@
 package org.crosscut.client.ingest;
 
 import static java.util.stream.Collectors.joining;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -225,6 +226,46 @@ class LoadsTest {
     for (String text : List.of("20-04-12", "20270315-0001", "2027-13-01", "R20270315", "")) {
       assertEquals(0, new Dates().mark(text), text);
     }
+  }
+
+  @Test
+  void aPayeesDateDoesNotHideThatOfTheBooking() throws IOException {
+    for (String day : List.of("2027-01-25", "2027-02-25")) {
+      load(
+          write(
+              day + ".csv", ",date,payee_registered", rows(0, 50, _ -> "," + day + ",2019-03-01")));
+    }
+    assertSaved(100);
+  }
+
+  @Test
+  void rowsThatAColumnOfUnknownMeaningTellsApartAreNotTakenForSaved() throws IOException {
+    load(write("1.csv", ",date,time", rows(0, 50, _ -> ",2027-01-25,09:00:00")));
+    refuse(write("2.csv", ",date,time", rows(0, 50, _ -> ",2027-01-25,15:00:00")), "");
+  }
+
+  @Test
+  void nextMonthsOrderIsNotTakenForTheNextDays() throws IOException {
+    String shared = rows(10, 100, row -> ",03/25/2027,R" + row);
+    load(write("1.csv", ",date,ref", rows(0, 10, row -> ",03/05/2027,SO" + row) + shared));
+    load(write("2.csv", ",date,ref", shared + rows(0, 10, row -> ",04/05/2027,SO" + row)));
+    assertSaved(110);
+  }
+
+  @Test
+  void aDayWhoseRowsAreAllNumberedAnewIsInDoubt() throws IOException {
+    load(write("1.csv", ",date,transaction_no", rows(20, 200, row -> ",2027-01-25," + (row - 19))));
+    refuse(
+        write("2.csv", ",date,transaction_no", rows(0, 200, row -> ",2027-01-25," + (row + 1))),
+        "");
+  }
+
+  @Test
+  @KnownBug("standing orders are refused if the only date is named like one of the export")
+  void standingOrdersLoadUnderAStatementsDate() throws IOException {
+    load(write("1.csv", ",statement_date", rows(0, 100, _ -> ",2027-01-25")));
+    Path next = write("2.csv", ",statement_date", rows(90, 200, _ -> ",2027-02-25"));
+    assertDoesNotThrow(() -> load(next));
   }
 
   private void killHalfWay(Path file) {
