@@ -125,6 +125,9 @@ final class Invariants {
     }
   }
 
+  /** Whether some manifest states fewer bytes than had crossed. */
+  boolean understated;
+
   /** The count lacks only messages whose two ends were both lost, and even those fit the bound. */
   private void countedAtCommit(Manifest manifest) {
     long decidedMillis =
@@ -136,6 +139,8 @@ final class Invariants {
             .filter(each -> !each.forgotten.containsAll(List.of(each.from, each.to)))
             .count();
     assertTrue(manifest.bytes().total() >= told * Simulation.DATA_BYTES, "NoByteIsMissed");
+    long sent = all.stream().filter(each -> each.atMillis < decidedMillis).count();
+    understated |= manifest.bytes().total() < sent * Simulation.DATA_BYTES;
     assertTrue(
         (long) all.size() * Simulation.DATA_BYTES <= manifest.bytes().bound(),
         "TrueBytesWithinBound");
