@@ -16,3 +16,67 @@ when they were written. The [manual](../README.md#documentation) describes it as
 | Operating | [A site on its own](operating.md), [the audit log](audit-log.md) |
 | Testing | [Hard graphs](hard-graphs.md), [the fault test](fault-test.md), [its hangs](fault-test-hangs.md), [its porters](fault-test-porters.md) |
 | Speed | [The baseline](baseline.md), [one machine](speed.md), [the stand-in in 0.3.0](stand-in.md), [separate machines](scale.md), [full size](full-size.md), [two minutes](two-minutes.md), [latency](latency.md), [the JVM](node-jvm.md), [the compiler](compiler.md), [figures of 0.2.0](earlier-figures.md) |
+
+## Bugs
+
+Each page has who found a bug, how it showed, its cause, the fix and its cost, and the test.
+
+- [A bank with an accent failed where no locale is set (A8)](accents-without-a-locale.md)
+- [A batch waited 15 s for the log](wait-for-the-log.md)
+- [A candidate's conductance, `cluster` and `found_as` are wrong (Q8, Q4)](candidate-figures-are-wrong.md)
+- [A directive is dated by the bank's own clock (N9)](a-directive-is-dated-by-the-bank.md)
+- [A feed's note broke every later `ingest` (R6)](odd-note-breaks-ingest.md)
+- [A flood of look-ups flushed the audit log (K24)](flood-flushes-the-audit-log.md)
+- [A killed `up` left a node that `down` missed (O22)](killed-up-leaves-a-node.md)
+- [A leader gives way for a broken route (N4)](a-leader-gives-way-for-a-route.md)
+- [A leader hung while saying that it gives way](leader-cannot-say-that-it-resigns.md)
+- [A merge ignored the free space](merge-ignores-free-space.md)
+- [A merged ring's id leads nowhere, and rings change with no transfer (U2, U10)](ring-ids-lead-nowhere.md)
+- [A missed first night, and clocks that change at midnight (O14)](the-first-night.md)
+- [A part of a download passed for the whole (A2, A3)](part-passes-for-the-whole.md)
+- [A replay stored no key, and fixed the currency (S3, F17)](replays-change-nothing.md)
+- [A restore founded a new log, and a foreign folder erased a site](restore-founds-a-new-log.md)
+- [A restored bank has lost data until it proves otherwise (K2, O2)](a-restored-bank-is-in-doubt.md)
+- [A retired node kept its session](retired-node-keeps-its-session.md)
+- [A reversal hides what a member received from someone else (Q3)](reversal-hides-receipts.md)
+- [A round has one ending, told the same everywhere (K14, K13, O13, N6, N7, and a repeated request)](one-ending.md)
+- [A slow follower ran out of heap, or filled its leader's disk](slow-followers.md)
+- [A typo in the tokens file stopped a site (R5)](typo-in-the-tokens-file.md)
+- [A voter misjudged its disk, or stopped watching it](passing-disk-faults.md)
+- [A voter that reloaded its disk voted without what it had acknowledged](reload-skips-the-survey.md)
+- [A voter that restored slowly never caught up](slow-restore-never-catches-up.md)
+- [A wrong clock or a mirror changed what a window held](wrong-clocks-and-windows.md)
+- [An outdated partition was kept night after night (Q1)](coarse-partition-kept.md)
+- [Candidates that break their rule, and clusters lost to them (Q10, Q13, Q12, Q14)](candidates-break-their-rule.md)
+- [Credits read as payments, and signed debits as reversals](credits-and-signs.md)
+- [Currencies that were added, or were none](currencies-that-were-added.md)
+- [Damage passed for a torn write at a site's only voter](damage-passes-for-a-torn-write.md)
+- [Damaged stored files are mended, reported or done without (S6, S10, R10, R8, S8)](damaged-stored-files.md)
+- [Data was open to all users (R7)](data-open-to-all-users.md)
+- [Defaults that changed a file's meaning](one-file-read-three-ways.md)
+- [Exports that met, or needed more than they use](exports-that-meet.md)
+- [Files counted twice (F1, F2, F3, F4, F13, F14, F15, F20, F21, O3, O4, O19, K11)](each-transfer-counts-once.md)
+- [Following `renew` brought back an old secret (O20)](renew-brings-back-a-secret.md)
+- [Large pages killed a voter, and slow downloads stopped it (D1, D2)](downloads-stop-a-voter.md)
+- [One account was two](one-account-was-two.md)
+- [One draft is unstable (K5, K6, K7, K9)](one-draft-is-unstable.md)
+- [Operators' commands that were killed](killed-operator-commands.md)
+- [Refunds lower a pair's count of transfers (U1)](refunds-lower-the-count.md)
+- [Rows with two readings](rows-with-two-readings.md)
+- [Sites that list the banks differently (O6)](sites-that-disagree.md)
+- [Slow disks elected nobody](slow-disks-elect-nobody.md)
+- [Stored files are kept by reference (S1, N1, S2)](stored-files-are-kept-by-reference.md)
+- [The columns of `candidates.csv` moved (D3)](candidate-columns-move.md)
+- [The console lost its place, hid filters and rounded amounts (U3, U5, U6, U7, U8, U11)](console-loses-its-place.md)
+- [The hub judged groups where the promises speak of accounts (Q6, Q9, Q15, K8)](groups-hide-accounts.md)
+- [The hub's `--audit` made banks keep their pseudonyms (O9)](hub-decides-the-audit.md)
+- [The measured error gave away an amount (R1)](measured-error-gives-an-amount.md)
+- [The new comparison of files misread its clues](clues-that-were-misread.md)
+- [Two ways past the token (R9, A9)](tokens-not-checked.md)
+- [Unknown evidence is written as if known (U9, U4)](unknown-evidence-looks-known.md)
+- [Voters with different secrets published a round](voters-with-different-secrets.md)
+- [With one of three voters down, restarting a second stops the site](second-restart-stops-the-site.md)
+- [`export` waited 30 minutes for a paused voter (F22)](export-waits-for-a-paused-voter.md)
+- [`overrule` and `replace` acted on the wrong folder, or refused](overrule-and-replace.md)
+- [`reconcile` crashed during an upgrade](reconcile-during-an-upgrade.md)
+- [`verify` compared the wrong things](verify-compares-the-wrong-things.md)
