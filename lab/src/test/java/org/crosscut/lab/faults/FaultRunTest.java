@@ -70,8 +70,12 @@ class FaultRunTest {
     assertEquals(Set.of(), findings.broken().keySet(), report);
     assertTrue(
         Stream.of(Promise.values()).allMatch(promise -> findings.tested(promise) > 0), report);
-    // A disk that has failed is mended with its node stopped, which is logged as a kill.
     Set<Fault.Kind> struck = history.faults().stream().map(Fault::kind).collect(Collectors.toSet());
-    assertTrue(struck.containsAll(kinds), struck.toString());
+    if (kinds.contains(Fault.Kind.FAILING_DISK)) {
+      // Such a disk is mended with its node stopped, which is logged as a kill.
+      struck.removeAll(
+          Set.of(Fault.Kind.KILL_LEADER, Fault.Kind.KILL_FOLLOWER, Fault.Kind.KILL_SITE));
+    }
+    assertEquals(kinds, struck);
   }
 }

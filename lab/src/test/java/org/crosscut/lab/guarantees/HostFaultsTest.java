@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import org.crosscut.base.Weighting;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Reply;
@@ -145,7 +146,11 @@ class HostFaultsTest {
     } finally {
       all.forEach(node -> hosts.setClock(node, Duration.ZERO));
     }
-    assertTrue(transfers(ahead) > transfers(before));
+    LongAdder added = new LongAdder();
+    for (int chunk = 0; chunk < PAYMENTS.chunks(); chunk++) {
+      PAYMENTS.transfers(chunk, (_, _, _) -> added.increment());
+    }
+    assertEquals(transfers(before) + added.sum(), transfers(ahead));
     assertEquals(transfers(ahead), transfers(scene.round()));
   }
 
