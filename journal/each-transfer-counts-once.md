@@ -36,9 +36,11 @@ An equal row on the same day is an overlap or a second payment. An equal referen
 `Overlap` looks at the neighbours: an export that repeats one row repeats most of that load or day. Those shares (a half; a quarter
 for corrections) and the four days are judgments, and were not fitted to real exports. Where they fail, the file is refused.
 
-One case is a guess. Rows with no date and no reference that equal saved ones are taken as new, with a note, if they are under 1% of both files
-and at no end of either. Refusing them all was considered: nearly every large second file in the five plain columns has such a row by chance.
-So such an overlap still counts twice (`LoadsTest.aTinyOverlapWithNoCluesCountsOnce`). Undated standing orders above 1% now need `--as-new`.
+One case is a guess. Rows with no date and no reference that equal saved ones are taken as new, with a note, if they are at no end of either file and
+chance explains them. Refusing them all was considered: nearly every large second file in the five plain columns has such a row by chance.
+At first any share under 1% passed for chance, which let 60 re-sorted rows among 20,000 count twice. Now the file's own repeats give the rate
+(`Chance`), and a file with none may share nine rows with one of its size. Below that, an overlap and a few repeated payments are the same
+bytes, so such an overlap still counts twice (`LoadsTest.aTinyOverlapWithNoCluesCountsOnce`). Undated standing orders now need `--as-new`.
 
 ## Wrong guesses
 

@@ -30,6 +30,7 @@ final class Comparison {
   private final Source file;
   private final List<Share> shares;
   private final Doubts doubts;
+  private final Chance chance;
   private final Map<Source, Overlap> overlaps = new LinkedHashMap<>();
   private final Map<Overlap, Map<Likeness, Verdict>> verdicts = new HashMap<>();
 
@@ -44,6 +45,7 @@ final class Comparison {
     this.file = file;
     this.shares = shares;
     this.doubts = doubts;
+    chance = new Chance(shares.stream().map(Share::prints).toList());
   }
 
   /**
@@ -94,7 +96,7 @@ final class Comparison {
   }
 
   private Overlap overlap(Source earlier, String description) {
-    return overlaps.computeIfAbsent(earlier, _ -> new Overlap(file, earlier, description));
+    return overlaps.computeIfAbsent(earlier, _ -> new Overlap(file, chance, earlier, description));
   }
 
   /** A file that had left rows out is in this one only if as many others are. */

@@ -180,7 +180,7 @@ final class OldLoads {
             .sum();
     boolean suspect =
         daysCompare(share, note)
-            ? !Overlap.isChance(rows, note.own().count())
+            ? !Chance.isRare(rows, note.own().count())
             : file.isAt(note.path())
                 && share.holdings().loads().stream()
                     .flatMap(load -> Note.of(load).stream())
@@ -195,6 +195,7 @@ final class OldLoads {
   private void search(Share share, List<OldNote> notes, BitSet asked) {
     long until = notes.stream().mapToLong(note -> note.load().position()).max().orElseThrow();
     Map<String, Integer> found = new HashMap<>();
+    Chance chance = new Chance(List.of(share.prints()));
     IntSet equal = new IntOpenHashSet();
     Search search =
         new Search(
@@ -210,9 +211,9 @@ final class OldLoads {
                   equal.add(row.number());
                   if (daysCompare(share, note)
                       || isAtAnEnd(share, note, row)
-                      || !Overlap.isChance(
+                      || !chance.explains(
                           found.merge(note.load().id(), 1, Integer::sum), note.bankRows())
-                      || !Overlap.isChance(equal.size(), share.prints().rows())) {
+                      || !Chance.isRare(equal.size(), share.prints().rows())) {
                     throw sharesRows(share, note, row.number());
                   }
                 }

@@ -17,9 +17,6 @@ final class Overlap {
   /** Fewer equal rows may be payments made twice. */
   private static final int ROWS_THAT_SHOW = 3;
 
-  /** Rows with no clue may be equal by chance if they are under one in so many. */
-  private static final int BY_CHANCE = 100;
-
   enum Verdict {
     SAVED,
     IN_DOUBT,
@@ -40,6 +37,7 @@ final class Overlap {
   final Source earlier;
   final String description;
   private final Source file;
+  private final Chance chance;
   private final long[] pairs = new long[Likeness.values().length];
   private final long[] transfers = new long[Likeness.values().length];
   private final long[] rowsOfThoseDays = new long[Likeness.values().length];
@@ -52,15 +50,11 @@ final class Overlap {
   private boolean hasLaterTwin;
   private boolean reachesAll = true;
 
-  Overlap(Source file, Source earlier, String description) {
+  Overlap(Source file, Chance chance, Source earlier, String description) {
     this.file = file;
+    this.chance = chance;
     this.earlier = earlier;
     this.description = description;
-  }
-
-  /** Whether so many of so many rows with no clue, none at an end of a file, are a coincidence. */
-  static boolean isChance(long equal, long rows) {
-    return BY_CHANCE * equal < rows;
   }
 
   /**
@@ -136,8 +130,8 @@ final class Overlap {
               ? Verdict.SAVED
               : doubtIf(
                   atAnEnd
-                      || !isChance(pairs(BARE), saved)
-                      || !isChance(context.bare, context.rows));
+                      || !Chance.isRare(context.bare, context.rows)
+                      || (pairs(BARE) > 0 && !chance.explains(pairs(BARE), saved)));
       case SWAPPED -> doubtIf(exportedAgain || isMost(likeness));
       case RESTAMPED ->
           doubtIf(exportedAgain || areCorrections(likeness) || isWrittenAnew(likeness));

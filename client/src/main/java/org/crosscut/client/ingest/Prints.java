@@ -2,6 +2,7 @@ package org.crosscut.client.ingest;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteWriter;
 
 /**
@@ -62,6 +64,13 @@ final class Prints implements AutoCloseable {
 
   int rowsOn(int day) {
     return rowsByDay.get(day);
+  }
+
+  /** How many rows have the transfer of an earlier one. It sorts all digests. */
+  int repeats() {
+    long[] digests = IntStream.range(0, rows).mapToLong(this::digest).toArray();
+    LongArrays.radixSort(digests);
+    return (int) IntStream.range(1, rows).filter(at -> digests[at] == digests[at - 1]).count();
   }
 
   /** Those whose payer is at the bank. */

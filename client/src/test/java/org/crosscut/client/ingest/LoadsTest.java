@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -185,7 +186,40 @@ class LoadsTest {
   }
 
   @Test
-  @KnownBug("an undated overlap of under 1% of both files, at no end of either, counts twice")
+  void aResortedOverlapIsNoChanceUnlessTheFilesOwnRowsRepeatAsOften() throws IOException {
+    load(write("1.csv", "", rows(0, 20_000, _ -> "")));
+    String met = rows(20_000, 30_000, _ -> "") + rows(500, 560, _ -> "");
+    refuse(write("2.csv", "", met + rows(30_000, 40_000, _ -> "")), "");
+    load(write("2.csv", "", met + rows(29_970, 30_000, _ -> "") + rows(30_000, 40_000, _ -> "")));
+    assertSaved(40_090);
+  }
+
+  @Test
+  void nightsOfRandomPaymentsLoadThoughSomeAreEqual() throws IOException {
+    Random random = new Random(1);
+    for (int night = 0; night < 5; night++) {
+      String payments =
+          random
+              .ints(20_000, 0, 20_000_000)
+              .mapToObj(row -> rows(row, row + 1, _ -> ""))
+              .collect(joining());
+      load(write(night + ".csv", "", payments));
+    }
+    assertSaved(100_000);
+    assertTrue(banks.notes.getLast().contains("payments that recur"), banks.notes.getLast());
+  }
+
+  @Test
+  @KnownBug("a row that a later file has alone with a corrected amount is added beside the old one")
+  void aRowSentAgainWithAnotherAmountCountsOnce() throws IOException {
+    load(write("1.csv", ",day,ref", rows(0, 20, row -> ",2027-01-04,R" + row)));
+    String corrected = rows(13, 14, row -> ",2027-01-04,R" + row).replace(",13.5,", ",31.5,");
+    Path next = write("2.csv", ",day,ref", corrected + rows(20, 40, row -> ",2027-01-05,R" + row));
+    assertThrows(Failure.class, () -> load(next));
+  }
+
+  @Test
+  @KnownBug("an undated overlap of a few rows, at no end of either file, counts twice")
   void aTinyOverlapWithNoCluesCountsOnce() throws IOException {
     load(write("1.csv", "", rows(0, 1000, _ -> "")));
     try {
