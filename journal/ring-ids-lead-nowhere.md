@@ -5,7 +5,14 @@
 **Merges and splits (U2).** `Succession` forgot every match but the best. A ring now carries the ids that merged into it and
 answers to them, and a new part names its origin. Test: `RingAnswersTest.aMergedIdLeadsToItsHeirAndAPartNamesItsOrigin`.
 
-**No transfer (U10) is open.** Each round samples under new pseudonyms, and weak candidates' members follow the sample: 205 of 338
-were new or changed. No fix was built. Proposing last night's groups again would have banks link their members' pseudonyms for the
-hub. Repeating the list when no snapshot has changed would need no such link, but one new transfer would bring all the noise back.
-Test: `RingAnswersTest.withNoNewTransfersNoCandidateIsNewOrChanged`, marked as a known bug.
+**No transfer (U10).** Each round samples under new pseudonyms, and weak candidates' members follow the sample: 205 of 338
+were new or changed. Now a bank whose transfers and settings are as last time says which rows were in which group. If all do, the hub proposes
+those groups instead of searching, and the banks score them as ever.
+
+- Letting last night's groups compete every night was not built. The hub has only the noisy sample to choose by, so a margin for the incumbent would hide a
+  real new member of a large ring, and each night's new sample would still add weak groups. So one new transfer brings the noise back.
+- A group that just qualified could drop out on the repeat, because `links` is published in tenths. Both rounds now judge by the published figure.
+- With groups of accounts, a member may come to share a vertex with an outsider. The hub then searches anew.
+
+It costs a message from each bank, and in a repeat about three bytes a member. The hub can then link a ring's members at a bank, as a set, to the
+night before. Test: `RingAnswersTest.withNoNewTransfersNoCandidateIsNewOrChanged…`.

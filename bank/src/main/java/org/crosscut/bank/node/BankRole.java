@@ -26,10 +26,12 @@ import org.crosscut.ledger.Stamp;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.protocol.RoundInput;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.AttemptId;
 import org.crosscut.protocol.control.BankEvent;
 import org.crosscut.protocol.control.BankState;
+import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.Participant;
 import org.crosscut.site.NodeConfig;
@@ -239,7 +241,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
               .latest()
               .flatMap(c ->
                   voter.recall(
-                      c.files().labels(), name -> new Brief.Earlier(name, roundOf(voter, name))))
+                      c.files().labels(),
+                      name -> new Brief.Earlier(name, roundOf(voter, name), repeats(spec, c))))
               .orElse(null);
       Brief brief = Brief.of(spec, ledger.snapshot(spec.round()), secret, earlier, blocks(voter));
       briefed =
@@ -248,6 +251,20 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     }
     briefed = new Briefed(state.attempt(), briefed.brief);
     return briefed.brief;
+  }
+
+  private boolean repeats(RoundSpec spec, Clustering earlier) {
+    return RoundInput.of(spec, cut(spec)).equals(RoundInput.of(earlier.manifest(), config.site()));
+  }
+
+  private Manifest.Cut cut(RoundSpec spec) {
+    Snapshot snapshot = ledger.snapshot(spec.round());
+    Long windowStart =
+        config.policy().window() == null && snapshot.windowStart() == 0
+            ? null
+            : snapshot.windowStart();
+    return new Manifest.Cut(
+        snapshot.position(), snapshot.transfers(), snapshot.amount(), windowStart);
   }
 
   /** The last clustering's, unless this voter lacks any of them. */
@@ -269,16 +286,11 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   public Participant.Result conclude(
       Voter<BankState, BankEvent, Participant.Result> voter, RoundSpec spec, List<byte[]> results) {
     BankResult result = BankResult.decode(results.getFirst());
-    Snapshot snapshot = ledger.snapshot(spec.round());
-    Long windowStart =
-        config.policy().window() == null && snapshot.windowStart() == 0
-            ? null
-            : snapshot.windowStart();
     List<String> parts =
         Stream.concat(result.labelParts().stream(), result.auditParts().stream()).toList();
     byte[] audit = spec.audit() ? AuditPseudonyms.encodeIndex(result.auditParts()) : null;
     return new Participant.Result(
-        new Manifest.Cut(snapshot.position(), snapshot.transfers(), snapshot.amount(), windowStart),
+        cut(spec),
         voter.store(null, result.labelIndex(), parts, audit).withBlocks(result.blocks()));
   }
 }

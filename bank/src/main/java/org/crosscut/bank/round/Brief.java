@@ -24,8 +24,12 @@ public record Brief(
     @Nullable Earlier earlier,
     List<String> blocks,
     boolean isLarge) {
-  /** A stored label table, and the round that made it. */
-  public record Earlier(String table, long round) {}
+  /**
+   * A stored label table, and the round that made it.
+   *
+   * @param isRepeated whether this round has that one's {@link org.crosscut.protocol.RoundInput}
+   */
+  public record Earlier(String table, long round, boolean isRepeated) {}
 
   public static Brief of(
       RoundSpec spec,

@@ -3,10 +3,15 @@ package org.crosscut.hub.analysis;
 import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSets;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,6 +22,7 @@ import org.crosscut.graph.Graph;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Candidate.FoundAs;
 import org.crosscut.protocol.outcome.ClusterTable;
+import org.crosscut.protocol.wire.EarlierRings;
 import org.crosscut.protocol.wire.RingOverlaps;
 import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.Watchlist;
@@ -28,7 +34,7 @@ import org.crosscut.spectral.rings.RingSearch;
  *
  * @param banks the ranges of global ids that the banks hold
  */
-public record Shortlist(List<Group> groups, Partition banks) {
+public record Shortlist(List<Proposal> groups, Partition banks) {
   /** Each candidate costs a few hundred bytes, so their number follows the graph's size. */
   private static final int VERTICES_A_CANDIDATE = 2000;
 
@@ -36,6 +42,10 @@ public record Shortlist(List<Group> groups, Partition banks) {
 
   /** A candidate counts as its cluster if they share this much of their union. */
   private static final double SAME_SET = 0.8;
+
+  /** {@code members} are global ids. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Proposal(int[] members, double links) {}
 
   /**
    * The best groups by the score that the sparsifier gives them; none except at rank 0. Collective.
@@ -46,7 +56,42 @@ public record Shortlist(List<Group> groups, Partition banks) {
     RingSearch search =
         new RingSearch(
             banks, places, g -> Math.max(0, Candidate.score(g.acrossBanks(), g.links(), g.kept())));
-    return new Shortlist(search.find(graph, accounts, label, limit), banks);
+    return new Shortlist(
+        search.find(graph, accounts, label, limit).stream()
+            .map(group -> new Proposal(group.members(), Candidate.roundLinks(group.links())))
+            .toList(),
+        banks);
+  }
+
+  /** An earlier round's candidates, in their order, by the rows that their members have now. */
+  public static Shortlist again(
+      List<Candidate> earlier, List<EarlierRings> byBank, Partition banks) {
+    Map<Integer, IntSortedSet> members = new HashMap<>();
+    for (int bank = 0; bank < byBank.size(); bank++) {
+      int[] told = byBank.get(bank).members();
+      for (int i = 0; i < told.length; i += 2) {
+        members
+            .computeIfAbsent(told[i + 1], _ -> new IntAVLTreeSet())
+            .add(banks.first(bank) + told[i]);
+      }
+    }
+    return new Shortlist(
+        earlier.stream()
+            .map(was ->
+                new Proposal(
+                    members.getOrDefault(was.group(), IntSortedSets.EMPTY_SET).toIntArray(),
+                    was.links()))
+            .toList(),
+        banks);
+  }
+
+  /** A group's accounts at each bank. {@code accountsOf} counts a member's. */
+  public List<Long> accountsByBank(int number, IntUnaryOperator accountsOf) {
+    long[] byBank = new long[banks.ranks()];
+    for (int member : groups.get(number).members()) {
+      byBank[banks.owner(member)] += accountsOf.applyAsInt(member);
+    }
+    return Arrays.stream(byBank).boxed().toList();
   }
 
   /**
@@ -81,27 +126,24 @@ public record Shortlist(List<Group> groups, Partition banks) {
       Int2IntSortedMap byCluster,
       int k,
       ClusterTable clusters) {
-    Group group = groups.get(number);
-    long[] byBank = new long[banks.ranks()];
-    for (int member : group.members()) {
-      byBank[banks.owner(member)] += accountsOf.applyAsInt(member);
-    }
+    List<Long> byBank = accountsByBank(number, accountsOf);
     int main =
         Collections.max(
                 byCluster.int2IntEntrySet(), Comparator.comparingInt(Int2IntMap.Entry::getIntValue))
             .getIntKey();
     int shared = byCluster.get(main);
-    long union = Arrays.stream(byBank).sum() + clusters.get(main).accounts() - shared;
+    long union =
+        byBank.stream().mapToLong(Long::longValue).sum() + clusters.get(main).accounts() - shared;
     FoundAs whole = main < k ? FoundAs.CLUSTER : FoundAs.ISLAND;
 
     return new Candidate(
         number,
-        Arrays.stream(byBank).boxed().toList(),
+        byBank,
         sums.volume(number),
         sums.cut(number),
         sums.smallerSide(number),
         sums.acrossBanks(number) / sums.inside(number),
-        group.links(),
+        groups.get(number).links(),
         main,
         shared >= SAME_SET * union ? whole : FoundAs.HIDDEN);
   }

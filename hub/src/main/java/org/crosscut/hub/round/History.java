@@ -16,6 +16,7 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.wire.EarlierLabels;
+import org.crosscut.protocol.wire.EarlierRings;
 import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.spectral.Solution;
 import org.crosscut.spectral.lasting.LastingIds;
@@ -65,6 +66,24 @@ final class History {
           System.arraycopy(strip.of(read), 0, labels, merged.firstSlot(strip), strip.rows());
         });
     return labels;
+  }
+
+  /**
+   * Each bank's word on the earlier round's rings, if this round repeats that one at all of them.
+   * Otherwise none. Not collective.
+   */
+  List<EarlierRings> repeatedRings(Courier courier, int banks, @Nullable Outcome previous) {
+    if (previous == null
+        || previous.round() != since
+        || previous.candidates().isEmpty()
+        || witnesses.length < banks) {
+      return List.of();
+    }
+    List<EarlierRings> told =
+        IntStream.range(0, banks)
+            .mapToObj(bank -> EarlierRings.decode(courier.receive(bank, EarlierRings.TOPIC)))
+            .toList();
+    return told.stream().allMatch(EarlierRings::isRepeated) ? told : List.of();
   }
 
   /** The solution to publish in place of a fresh one. */

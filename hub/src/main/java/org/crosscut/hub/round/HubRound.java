@@ -23,6 +23,7 @@ import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.protocol.wire.ClusterSums;
+import org.crosscut.protocol.wire.EarlierRings;
 import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.protocol.wire.RingOverlaps;
 import org.crosscut.protocol.wire.Upload;
@@ -80,7 +81,11 @@ public final class HubRound {
     LabelPost post = new LabelPost(merged, solution.label(), limit);
     post.send(courier, accounts, k);
     progress.stage("refine at banks");
-    RingPost rings = new RingPost(merged, accounts, solution.label(), limit);
+    List<EarlierRings> told =
+        team.rank() == 0 ? history.repeatedRings(courier, spec.hub(), previous) : List.of();
+    RingPost rings =
+        RingPost.again(merged, accounts, previous, told)
+            .orElseGet(() -> RingPost.search(merged, accounts, solution.label(), limit));
     rings.send(courier);
     int[] refined = post.receiveChanges(courier, k);
     Supplier<Overlaps> overlaps =

@@ -28,13 +28,14 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
-import org.crosscut.testing.KnownBug;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What rounds say of rings, against graphs whose answers are known. Account n is at bank n % 3. */
 @Timeout(300)
@@ -167,14 +168,20 @@ class RingAnswersTest {
     assertTrue(trail(round(3, 1), RING).answersTo(small));
   }
 
-  @Test
-  @KnownBug("weak candidates are new or changed in a round that follows no new transfer")
-  void withNoNewTransfersNoCandidateIsNewOrChanged() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void withNoNewTransfersNoCandidateIsNewOrChangedAndANewRingIsStillFound(int groupSize) {
     towns(2, 2000, 10, 0.05, 1.5);
-    round(2, 1);
-    assertEquals(
-        List.of(Trail.Change.STEADY),
-        round(2, 1).trails().stream().map(Trail::change).distinct().toList());
+    List<String> ids = round(2, groupSize).trails().stream().map(Trail::id).toList();
+    assertTrue(ids.size() > 10, ids.toString());
+    for (int night = 0; night < 2; night++) {
+      List<Trail> again = round(2, groupSize).trails();
+      assertEquals(ids, again.stream().map(Trail::id).toList());
+      assertEquals(
+          List.of(Trail.Change.STEADY), again.stream().map(Trail::change).distinct().toList());
+    }
+    cycle(RING, 6, 90_000);
+    assertEquals(Trail.Change.NEW, trail(round(2, groupSize), RING).change());
   }
 
   private void ringBesideTowns() {

@@ -29,6 +29,8 @@ import org.crosscut.hub.round.HubRound;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.Manifest;
+import org.crosscut.protocol.RoundInput;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ public final class InProcessRound {
   private IntFunction<@Nullable LabelTable> previousLabels = _ -> null;
   private IntFunction<List<byte[]>> previousBlocks = _ -> List.of();
 
+  private IntFunction<@Nullable RoundInput> previousInput = _ -> null;
   private boolean isLarge;
 
   private record Node(int site, int rank) {}
@@ -60,7 +63,8 @@ public final class InProcessRound {
    *
    * @param labelTable the files, as {@link LabelTable#of} takes them
    */
-  public record BankFiles(List<byte[]> labelTable, List<byte[]> blocks, List<byte[]> auditParts) {
+  public record BankFiles(
+      List<byte[]> labelTable, List<byte[]> blocks, List<byte[]> auditParts, RoundInput input) {
     /** As an audited bank serves them. */
     public byte[] pseudonymsCsv() {
       ByteArrayOutputStream csv = new ByteArrayOutputStream();
@@ -91,6 +95,7 @@ public final class InProcessRound {
   /** Gives every site what it stored in an earlier round. */
   public InProcessRound after(Result earlier) {
     previousBlocks = bank -> earlier.banks.get(bank).blocks();
+    previousInput = bank -> earlier.banks.get(bank).input();
     return after(
         Outcome.decode(earlier.hub.outcome()),
         bank -> LabelTable.of(earlier.banks.get(bank).labelTable()));
@@ -170,23 +175,29 @@ public final class InProcessRound {
     byte[] secret = spec.banks().get(bank).getBytes(UTF_8);
     LabelTable earlier = previousLabels.apply(bank);
     LocalVoters voters = new LocalVoters(snapshot, earlier, stored);
+    RoundInput input =
+        RoundInput.of(
+            spec,
+            new Manifest.Cut(0, snapshot.transfers(), snapshot.amount(), snapshot.windowStart()));
+    boolean isRepeated = input.equals(previousInput.apply(bank));
     Brief brief =
         Brief.of(
             spec,
             snapshot,
             secret,
-            earlier == null ? null : new Brief.Earlier("", earlier.round()),
+            earlier == null ? null : new Brief.Earlier("", earlier.round(), isRepeated),
             previousBlocks.apply(bank).stream().map(file -> voters.store(0, file)).toList());
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
     node.run(team, courier, brief.calledLarge(isLarge), voters, stages, Long.MAX_VALUE)
-        .ifPresent(result -> results.put(bank, files(result)));
+        .ifPresent(result -> results.put(bank, files(result, input)));
   }
 
-  private BankFiles files(BankResult result) {
+  private BankFiles files(BankResult result, RoundInput input) {
     Stream<byte[]> parts = result.labelParts().stream().map(stored::get);
     return new BankFiles(
         Stream.concat(Stream.of(result.labelIndex()), parts).toList(),
         result.blocks().stream().map(stored::get).toList(),
-        result.auditParts().stream().map(stored::get).toList());
+        result.auditParts().stream().map(stored::get).toList(),
+        input);
   }
 }

@@ -70,7 +70,12 @@ public record Candidate(
     cut = ClusterTable.SCALE.round(cut);
     smallerSide = ClusterTable.SCALE.round(smallerSide) < volume ? smallerSide : volume;
     crossBankShare = Math.round(crossBankShare * SHARE_STEPS) / SHARE_STEPS;
-    links = Math.round(links * LINK_STEPS) / LINK_STEPS;
+    links = roundLinks(links);
+  }
+
+  /** As they are published. */
+  public static double roundLinks(double links) {
+    return Math.round(links * LINK_STEPS) / LINK_STEPS;
   }
 
   public double conductance() {

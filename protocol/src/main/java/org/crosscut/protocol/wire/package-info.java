@@ -7,7 +7,8 @@
  *   <li>{@link org.crosscut.protocol.wire.Upload}, with its {@link
  *       org.crosscut.protocol.wire.RosterPage}s and {@link org.crosscut.protocol.wire.EdgePage}s,
  *       in {@link org.crosscut.protocol.wire.EdgeLayers}: bank to hub.
- *   <li>{@link org.crosscut.protocol.wire.EarlierLabels}: bank to hub.
+ *   <li>{@link org.crosscut.protocol.wire.EarlierLabels} and {@link
+ *       org.crosscut.protocol.wire.EarlierRings}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.Assignment} and {@link
  *       org.crosscut.protocol.wire.GhostLabels}: hub to bank; the latter may go bank to bank.
  *   <li>{@link org.crosscut.protocol.wire.Watchlist}: hub to bank.

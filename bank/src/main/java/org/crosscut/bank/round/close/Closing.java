@@ -17,6 +17,7 @@ import org.crosscut.bsp.Team;
 import org.crosscut.ledger.LabelIndex;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Lineage;
+import org.crosscut.protocol.wire.EarlierRings;
 import org.crosscut.protocol.wire.RingOverlaps;
 import org.crosscut.protocol.wire.Watchlist;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,11 @@ public record Closing(BuiltShare built, OwnNames names, Post post, HubLink hub) 
       long since = earlier == null ? Lineage.NO_ROUND : earlier.round();
       hub.sendEarlierLabels(
           since, earlier == null ? map.seats().table(-1) : table.labelsIn(earlier.table()));
+      if (earlier != null) {
+        EarlierRings told =
+            earlier.isRepeated() ? table.earlierRings(hub.sentAs()) : EarlierRings.UNTOLD;
+        post.tellHub(EarlierRings.TOPIC, told::encode);
+      }
       List<String> audit = spec.audit() ? storePseudonyms(voters) : List.of();
       LabelIndex.Rings rings = refine(table, since, voters, progress);
       List<String> files = table.awaitFiles();

@@ -23,6 +23,7 @@ import org.crosscut.ledger.LabelIndex;
 import org.crosscut.ledger.LabelPart;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Names;
+import org.crosscut.protocol.wire.EarlierRings;
 import org.crosscut.protocol.wire.RingOverlaps;
 
 /**
@@ -87,6 +88,23 @@ public final class TableDraft implements AutoCloseable {
     int[] bySeat = map.seats().table(-1);
     atRows.combineInto(bySeat, Tables.join(labels), Math::max);
     return bySeat;
+  }
+
+  /**
+   * At rank 0, the groups in the table that {@link #labelsIn} has read. {@code sentAs} is by seat.
+   * Collective.
+   */
+  EarlierRings earlierRings(int[] sentAs) {
+    int[] group = map.seats().table(-1);
+    atRows.combineInto(
+        group,
+        Arrays.stream(rows).map(row -> earlierCandidates.getOrDefault(row, -1)).toArray(),
+        Math::max);
+    int[] own =
+        Arrays.stream(Indices.where(group.length, seat -> group[seat] >= 0))
+            .flatMap(seat -> IntStream.of(sentAs[seat], group[seat]))
+            .toArray();
+    return new EarlierRings(true, Collectives.gather(map.team(), own));
   }
 
   /** Starts to store the labels, which are by seat. Collective. */
