@@ -8,4 +8,7 @@ reply is first written to an unnamed file and sent with its length. `export` als
 
 **Cost.** `export` reads the labels once more. Over HTTP/1.0 the first byte comes late, and takes disk meanwhile.
 
-**Tests.** `WireTest`, `DownloadsTest`.
+A tester of the fix found three faults in it. That file could take the log's last room, and now stops short of it with a 503. `HEAD` stated a length of 0.
+And a look-up that a lagging voter relays waited for a turn among the downloads; small replies now need none.
+
+**Tests.** `WireTest`, `DownloadsTest`, `DownloadSpoolTest`.

@@ -8,3 +8,5 @@ roles or a whole hash makes the file unfit. A change is noticed by time, size an
 **What failed.** The first version took a file that holds `null` for a good one with no tokens. The test found it.
 
 **Cost.** A token that an unfit file leaves out works until the file is mended. **Test.** `WireTest`.
+
+A tester of this fix then found that a misspelled `expires_at` was ignored, so that token never expired. Unknown fields now make the file unfit too (`WireTest`).

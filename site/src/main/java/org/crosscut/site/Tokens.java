@@ -18,6 +18,7 @@ import org.crosscut.base.files.Disk;
 import org.crosscut.protocol.Json;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -29,9 +30,16 @@ public record Tokens(int version, List<Grant> grants) {
   public static final String FILE = "tokens.json";
   private static final int VERSION = 1;
 
-  /** People edit the file. The manual writes roles in small letters too. */
+  /**
+   * People edit the file. The manual writes roles in small letters too, and a misspelled expiry
+   * must not mean never.
+   */
   private static final JsonMapper READER =
-      Json.MAPPER.rebuild().enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS).build();
+      Json.MAPPER
+          .rebuild()
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .build();
 
   /** What a token allows. Any token may read status and metrics. */
   public enum Role {

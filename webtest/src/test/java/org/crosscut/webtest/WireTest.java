@@ -41,6 +41,7 @@ class WireTest {
             Wire.request("HEAD " + LATEST + "/labels HTTP/1.1", bearer, CLOSE));
     assertEquals(List.of("401", "404", "200"), statuses(replies));
     assertFalse(replies.contains("bank,account"));
+    assertFalse(replies.contains("Content-Length: 0"), replies);
   }
 
   @Test
@@ -78,6 +79,7 @@ class WireTest {
               good.replace("\"grants\" : [", grant.formatted(hash, "analyst")),
               good.replace("\"grants\" : [", grant.formatted("ann's", "ANALYSIS")),
               good.replace("grants", "grant"),
+              good.replace("\"roles\"", "\"expires\": \"2020-01-01T00:00:00Z\", \"roles\""),
               good.substring(0, 99),
               "null",
               "")) {

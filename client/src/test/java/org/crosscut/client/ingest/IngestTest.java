@@ -135,6 +135,7 @@ class IngestTest {
             1, -8773409897867758544L, 4137038727472838336L, 9002358929064724123L),
         filled(NIGHT, filling -> filling.asRelease03(List.of()).sums()));
     assertEquals(-8773409897867758544L, source(NIGHT).firstRow());
+    assertEquals(79450300893043818L, source(NIGHT).content());
   }
 
   private Source source(String text) throws IOException {

@@ -28,6 +28,7 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
+import org.crosscut.testing.KnownBug;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -146,6 +147,17 @@ class RingAnswersTest {
           candidate.accounts() + outcome.clusters().get(candidate.cluster()).accounts() - shared;
       assertEquals(shared < 0.8 * union, candidate.foundAs() == Candidate.FoundAs.HIDDEN);
     }
+  }
+
+  @Test
+  @KnownBug("income from abroad is too low if only some of it was mirrored")
+  void incomeThatIsPartlyMirroredIsWholeOrUnknown() {
+    ringBesideTowns();
+    mirrors = false;
+    pay(RING, RING + 1, 500);
+    round(3, 1);
+    Sum received = flow(RING + 1, 0).received();
+    assertTrue(received.equals(Sum.UNKNOWN) || received.equals(flow(RING, 1).paid()));
   }
 
   @Test

@@ -1,17 +1,9 @@
 package org.crosscut.site.http;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,15 +38,18 @@ final class Downloads {
   }
 
   void send(Call.Download download, Context request) {
-    if (request.method().equals(HandlerType.HEAD)) return;
     try {
-      if (request.protocol().equals("HTTP/1.0")) {
+      if (request.method().equals(HandlerType.HEAD)) {
+        // Otherwise the server would state a length of 0.
+        request.res().flushBuffer();
+      } else if (request.protocol().equals("HTTP/1.0")) {
         sendWithLength(download, request);
       } else {
         // Unasked, the server would end a reply to "Connection: close" by closing, as a crash does.
         download.writeTo(request.header("Transfer-Encoding", "chunked").outputStream());
       }
     } catch (IOException | RuntimeException | Error e) {
+      if (e instanceof ApiError refusal && !request.res().isCommitted()) throw refusal;
       LOG.warn("{} broke off: {}", Call.of(request).route.path(), e.toString());
       Jetty.abort(request.status(Problem.UNEXPECTED), e);
     }
@@ -62,11 +57,10 @@ final class Downloads {
 
   /** HTTP/1.0, which many proxies speak, has no chunks. */
   private void sendWithLength(Call.Download download, Context request) throws IOException {
-    Path name = spoolFolder.resolve("download-" + UUID.randomUUID());
-    try (FileChannel spool = FileChannel.open(name, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE)) {
-      download.writeTo(Channels.newOutputStream(spool));
-      request.res().setContentLengthLong(spool.size());
-      Channels.newInputStream(spool.position(0)).transferTo(request.outputStream());
+    try (DownloadSpool spool =
+        new DownloadSpool(spoolFolder, spoolFolder.toFile()::getUsableSpace)) {
+      request.res().setContentLengthLong(spool.fill(download));
+      spool.sendTo(request.outputStream());
     }
   }
 }

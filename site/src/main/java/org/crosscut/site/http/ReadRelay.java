@@ -35,6 +35,10 @@ final class ReadRelay {
           ServedClusterings.CLUSTERING_HEADER,
           ServedClusterings.STALE_HEADER,
           ServedClusterings.BEHIND_HEADER);
+
+  /** A reply of this size, such as a look-up's, needs no turn among the {@link Downloads}. */
+  private static final int SMALL_BYTES = 1 << 16;
+
   private static final int CONNECT_MILLIS = 1000;
   private static final int SILENCE_MILLIS = 5000;
 
@@ -129,6 +133,13 @@ final class ReadRelay {
     Call call = Call.of(request);
     long clustering = asked.getHeaderFieldLong(ServedClusterings.CLUSTERING_HEADER, 0);
     if (clustering > 0) call.aboutRound(clustering);
+    long length = asked.getContentLengthLong();
+    if (length >= 0 && length <= SMALL_BYTES) {
+      try (body) {
+        request.result(body.readAllBytes());
+      }
+      return;
+    }
     call.download =
         out -> {
           try (body) {
