@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -23,7 +24,13 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.crosscut.bank.align.CapturedNames;
 import org.crosscut.base.codec.ByteReader;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Reporter;
 import org.crosscut.client.http.Request;
+import org.crosscut.client.http.RoundRequest;
+import org.crosscut.client.ingest.Ingest;
+import org.crosscut.client.input.InputOptions;
+import org.crosscut.client.input.TransferInput;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.lab.generate.Dataset;
 import org.crosscut.net.gateway.Capture;
@@ -32,8 +39,12 @@ import org.crosscut.protocol.control.Signal;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-/** Raw edges stay home: plants ids and amounts, runs two rounds, and looks for them elsewhere. */
+/**
+ * Raw edges stay home: plants ids, amounts and times in every column and header, has batches and a
+ * round refused, runs two rounds, and looks for them elsewhere.
+ */
 class PrivacyTest {
   private static final String MARK = "PLANTED";
   private static final String PAYER = MARK + "-payer-at-0";
@@ -48,6 +59,9 @@ class PrivacyTest {
           .map(BigDecimal::new)
           .toList();
 
+  private static final String TIME = "2019-03-17T04:31:59";
+  private static final String HEADER = "from_bank,from_account,to_bank,to_account,amount";
+
   private static final Set<String> BETWEEN_BANKS =
       Set.of("greeting", "offer", "request", "sketch", "names", "ghost-classes", "label-changes");
   private static final Set<String> TO_THE_HUB =
@@ -57,6 +71,7 @@ class PrivacyTest {
           "upload-part",
           "earlier-labels",
           "earlier-page",
+          "earlier-rings",
           "label-changes",
           "cluster-sums",
           "tally-sums",
@@ -65,11 +80,12 @@ class PrivacyTest {
 
   private static Scene scene;
   private static final List<String> hubReplies = new ArrayList<>();
+  private static final List<String> hubPages = new ArrayList<>();
   private static final List<BigDecimal> exactAmounts = new ArrayList<>(AMOUNTS);
   private static final List<List<String>> pseudonyms = new ArrayList<>();
 
   @BeforeAll
-  static void plantAndRun() {
+  static void plantAndRun(@TempDir Path folder) throws IOException {
     scene = new Scene(ClusterSpec.of(Scene.BANKS, 1).withAudit(true).withCapture());
     Dataset dataset = Scene.payments(3000, Scene.BANKS.size());
     scene.ingest(dataset, 0);
@@ -88,6 +104,8 @@ class PrivacyTest {
         "bank0,%s,bank1,%s,%s".formatted(PAYER, FOREIGN_PAYEE, AMOUNTS.get(1)),
         "bank0,%s,bank0,%s-too,%s".formatted(ISLAND, ISLAND, AMOUNTS.get(3)));
     exactAmounts.add(AMOUNTS.get(3).multiply(BigDecimal.TWO));
+    plantInALoad(folder);
+    plantInRefusedCalls();
     for (int round = 0; round < 2; round++) {
       long id = scene.round().id();
       exactAmounts.add(scene.client().manifest("bank0", id).cutOf("bank0").amount());
@@ -96,7 +114,48 @@ class PrivacyTest {
       }
       pseudonyms.add(read("bank0", id, "/audit/pseudonyms").lines().toList());
     }
+    for (String page : List.of("/v1/status", "/v1/rounds", "/v1/audit", "/metrics")) {
+      hubPages.add(scene.client().hub().send(Request.get(page)).orFail().text());
+    }
     scene.cluster().down();
+  }
+
+  private static void plantInALoad(Path folder) throws IOException {
+    Path file =
+        Files.writeString(
+            Files.createDirectory(folder.resolve(MARK)).resolve("bank0.csv"),
+            "%s,booked,%s\nbank0,%s,bank1,%s,0,%s,%2$s-7\n"
+                .formatted(HEADER, MARK, PAYER, FOREIGN_PAYEE, TIME));
+    TransferInput input = TransferInput.open(file, InputOptions.DEFAULT, Scene.BANKS);
+    try (Ingest ingest = Ingest.check(input, MARK, Reporter.SILENT)) {
+      assertEquals(1, ingest.send(scene.client()).owned());
+    }
+  }
+
+  private static void plantInRefusedCalls() {
+    String planted = MARK + " " + AMOUNTS.getFirst() + " " + TIME;
+    String row = "bank0,%s,bank1,%s,%s".formatted(PAYER, FOREIGN_PAYEE, AMOUNTS.get(1));
+    List<Request> calls = new ArrayList<>();
+    Stream.of(
+            planted + "\n" + row,
+            HEADER + "\n" + row.replace("bank0", planted),
+            HEADER + "\n" + row.replace("bank1", planted),
+            HEADER + "\n" + row.replace(PAYER, planted.repeat(4)),
+            HEADER + "\n" + row.replace(FOREIGN_PAYEE, '"' + planted),
+            HEADER + "\n" + row + planted,
+            HEADER + "\n" + row + "," + planted,
+            HEADER + ",ccy\n" + row + "," + planted)
+        .forEach(csv -> calls.add(Request.transfers(MARK, csv.getBytes(UTF_8))));
+    Request sound = Request.transfers(MARK, (HEADER + "\n" + row).getBytes(UTF_8));
+    Stream.of("Currency", "Load", "Marks")
+        .forEach(name -> calls.add(sound.withHeader(name, planted)));
+    calls.add(sound.withHeader("Idempotency-Key", MARK + "-key"));
+    calls.add(Request.get("/v1/clusterings/latest/accounts/" + MARK));
+    for (Request call : calls) {
+      int status = scene.client().site("bank0").send(call).status();
+      assertEquals(4, status / 100, call.toString());
+    }
+    assertThrows(Failure.class, () -> scene.client().round(RoundRequest.of(5000), Reporter.SILENT));
   }
 
   @AfterAll
@@ -107,11 +166,8 @@ class PrivacyTest {
   @Test
   void theHubsLinksDisksAndLogsHoldNoPlantedIdOrExactAmount() throws IOException {
     assertFalse(capture("hub").isEmpty());
-    assertEquals(
-        List.of(),
-        find(
-            "hub",
-            Stream.concat(spellings(MARK), exactAmounts.stream().flatMap(PrivacyTest::spellings))));
+    assertEquals(List.of(), find("hub", allPlanted()));
+    hubPages.forEach(page -> assertFalse(allPlanted().anyMatch(page::contains), page));
     for (Capture.Entry entry : capture("hub")) {
       assertTrue(
           isControl(entry) || entry.sent() || TO_THE_HUB.contains(format(entry)), entry.topic());
@@ -150,10 +206,7 @@ class PrivacyTest {
           assertTrue(BETWEEN_BANKS.contains(format(entry)), entry.topic());
         }
         String bytes = new String(entry.body(), ISO_8859_1);
-        assertFalse(
-            Stream.concat(spellings(MARK), exactAmounts.stream().flatMap(PrivacyTest::spellings))
-                .anyMatch(bytes::contains),
-            entry.topic());
+        assertFalse(allPlanted().anyMatch(bytes::contains), entry.topic());
       }
     }
   }
@@ -177,12 +230,14 @@ class PrivacyTest {
         List.of(),
         find(
             "bank1",
-            Stream.of(PAYER, INNER_PAYEE, MIRRORED_PAYEE, ISLAND).flatMap(PrivacyTest::spellings)));
+            Stream.of(PAYER, INNER_PAYEE, MIRRORED_PAYEE, ISLAND, MARK + " ", TIME)
+                .flatMap(PrivacyTest::spellings)));
     assertEquals(
         List.of(),
         find(
             "bank2",
-            Stream.of(INNER_PAYEE, FOREIGN_PAYEE, ISLAND).flatMap(PrivacyTest::spellings)));
+            Stream.of(INNER_PAYEE, FOREIGN_PAYEE, ISLAND, MARK + " ", TIME)
+                .flatMap(PrivacyTest::spellings)));
   }
 
   @Test
@@ -198,8 +253,12 @@ class PrivacyTest {
   }
 
   private static void send(String bank, String... rows) {
-    String csv = "from_bank,from_account,to_bank,to_account,amount\n" + String.join("\n", rows);
-    scene.client().site(bank).send(Request.transfers("planted", csv.getBytes(UTF_8))).orFail();
+    String csv = HEADER + "\n" + String.join("\n", rows);
+    scene
+        .client()
+        .site(bank)
+        .send(Request.transfers(bank.equals("bank0") ? MARK + "-key" : "key", csv.getBytes(UTF_8)))
+        .orFail();
   }
 
   private static String read(String site, long id, String page) {
@@ -236,6 +295,12 @@ class PrivacyTest {
       }
     }
     return holders;
+  }
+
+  private static Stream<String> allPlanted() {
+    return Stream.concat(
+        Stream.of(MARK, TIME).flatMap(PrivacyTest::spellings),
+        exactAmounts.stream().flatMap(PrivacyTest::spellings));
   }
 
   /** Needles have one character for each byte. */

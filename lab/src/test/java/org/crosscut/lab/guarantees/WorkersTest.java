@@ -29,8 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Rounds on workers that do not vote, which join two banks and the hub while these run. In each
  * round a worker at every site is killed, paused or parted from another, as it begins some stage.
- *
- * <p>Each stage meets one kind of fault, or all three with {@code -Dcrosscut.allFaults=true}.
+ * Each stage meets all three.
  */
 class WorkersTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -76,8 +75,7 @@ class WorkersTest {
   }
 
   static Stream<List<Integer>> turns() {
-    int shifts = Boolean.getBoolean("crosscut.allFaults") ? Fault.values().length : 1;
-    return IntStream.range(0, shifts * STAGES.size())
+    return IntStream.range(0, Fault.values().length * STAGES.size())
         .mapToObj(turn -> List.of(turn % STAGES.size(), turn / STAGES.size()));
   }
 

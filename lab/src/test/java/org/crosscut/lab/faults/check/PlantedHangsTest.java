@@ -25,7 +25,6 @@ import org.crosscut.lab.faults.history.Workload;
 import org.crosscut.lab.faults.nemesis.Testbed;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -47,7 +46,6 @@ class PlantedHangsTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "crosscut.allFaults", matches = "true")
   void aRankThatHangsInARealClusterIsCaught(@TempDir Path real) throws IOException {
     History history;
     try (Testbed bed = Testbed.at(real)) {
