@@ -58,6 +58,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Files counted twice (F1, F2, F3, F4, F13, F14, F15, F20, F21, O3, O4, O19, K11)](each-transfer-counts-once.md)
 - [Following `renew` brought back an old secret (O20)](renew-brings-back-a-secret.md)
 - [Large pages killed a voter, and slow downloads stopped it (D1, D2)](downloads-stop-a-voter.md)
+- [Nodes ignored their leader (N10, O7, O8)](orders-ignored.md)
 - [One account was two](one-account-was-two.md)
 - [One draft is unstable (K5, K6, K7, K9)](one-draft-is-unstable.md)
 - [Operators' commands that were killed](killed-operator-commands.md)

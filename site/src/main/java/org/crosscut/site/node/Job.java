@@ -71,13 +71,19 @@ final class Job<R> {
     return work;
   }
 
-  void start(long term, RoundSpec spec, Crew crew, long accounts) {
-    Background.start("attempt-" + attempt, () -> settle(compute(term, spec, crew, accounts)));
+  /** {@code tenure} is a name that no other has had. */
+  void start(String tenure, RoundSpec spec, Crew crew, long accounts) {
+    try {
+      Background.start("attempt-" + attempt, () -> settle(compute(tenure, spec, crew, accounts)));
+    } catch (OutOfMemoryError e) {
+      LOG.error("attempt {} could not start", attempt, e);
+      settle(new Work.Lost<>("the leader could not start a thread"));
+    }
   }
 
-  private Work<R> compute(long term, RoundSpec spec, Crew crew, long accounts) {
+  private Work<R> compute(String tenure, RoundSpec spec, Crew crew, long accounts) {
     try {
-      List<byte[]> results = runTeam(term + "/" + attempt, spec, crew, accounts);
+      List<byte[]> results = runTeam(tenure + "/" + attempt, spec, crew, accounts);
       return new Work.Done<>(voter.conclude(spec, results));
     } catch (Refusal e) {
       return new Work.Refused<>(String.valueOf(e.getMessage()));

@@ -56,10 +56,12 @@ final class Members {
         .forEach(CompletableFuture::join);
   }
 
-  /** Takes the leader's list of workers in place of what was known. */
+  /** Takes the leader's list of workers and, at a worker, its word on where the voters are. */
   synchronized void adopt(List<Member> leaders) {
     joined.clear();
-    leaders.stream().filter(this::mayJoin).forEach(worker -> joined.put(worker.name(), worker));
+    leaders.stream()
+        .filter(node -> mayJoin(node) || mayMove(node))
+        .forEach(node -> joined.put(node.name(), node));
     rebuild();
   }
 
@@ -85,6 +87,12 @@ final class Members {
     return !node.voter()
         && !node.name().equals(config.name())
         && config.voters().stream().noneMatch(voter -> voter.name().equals(node.name()));
+  }
+
+  private boolean mayMove(Member node) {
+    return !config.self().voter()
+        && node.voter()
+        && config.voters().stream().anyMatch(voter -> voter.name().equals(node.name()));
   }
 
   private void rebuild() {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a leader wants of a node's {@link Worker}, as JSON. It repeats them, so none can be missed.
  *
+ * @param tenure differs each time that a node begins to lead
  * @param term the leader's
  * @param serial grows within a term, so that a call that was held up changes nothing
  * @param over the newest round that has ended, whose work need not be kept
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param plan the team that is to run, if any
  */
 record Orders(
+    long tenure,
     long term,
     long serial,
     long over,
@@ -59,7 +61,7 @@ record Orders(
   /**
    * The reply.
    *
-   * @param process differs each time that the node starts
+   * @param process differs each time that the node starts, or forgets all its orders
    * @param roomBytes the heap that it can give to ranks
    * @param cores that a rank could use
    * @param prepared whether it has been chosen before, by any leader, and so is ready to compute

@@ -1,5 +1,6 @@
 package org.crosscut.site.node;
 
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -45,6 +47,9 @@ final class Roll {
   /** A worker that joined, and has been silent for this long, is taken to have left. */
   private static final long LEFT_MILLIS = 10 * 60_000;
 
+  /** The process's, because a leader that stalls can have several tenures in one term. */
+  private static final AtomicLong SERIAL = new AtomicLong();
+
   private static final class Mate {
     final Pulse pulse = new Pulse();
     Member member;
@@ -65,6 +70,7 @@ final class Roll {
 
   private record Told(long over, boolean chosen, List<Member> members, @Nullable Plan plan) {}
 
+  private final long tenure = new SecureRandom().nextLong();
   private final Node node;
   private final Runnable wake;
   private final Map<String, Mate> mates = new LinkedHashMap<>();
@@ -77,7 +83,6 @@ final class Roll {
   private List<String> lastTeam = List.of();
   private Distrust distrust = new Distrust();
   private long distrustRound;
-  private long serial;
   private long tickedMillis = Node.monotonicMillis();
   private long awakeMillis;
 
@@ -121,8 +126,9 @@ final class Roll {
             mate,
             wanted,
             new Orders(
+                tenure,
                 term,
-                ++serial,
+                SERIAL.incrementAndGet(),
                 over,
                 down,
                 wanted.chosen,

@@ -113,7 +113,8 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
     }
     AttemptCourier courier = voter.gateway().open(attempt, since);
     job = new Job<>(voter, attempt, since, courier);
-    job.start(term, spec.auditedOnlyIf(voter.node().config().audit()), crew, accounts);
+    String name = term + "-" + Long.toHexString(id);
+    job.start(name, spec.auditedOnlyIf(voter.node().config().audit()), crew, accounts);
   }
 
   @Override

@@ -9,10 +9,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Unavailable;
 import org.crosscut.net.mesh.Seat;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.node.Allegiance.Verdict;
 import org.crosscut.site.node.Orders.Plan;
 import org.crosscut.site.team.Shortfall;
 import org.crosscut.site.team.Slowness;
@@ -24,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Worker {
   private static final Duration UPKEEP = Duration.ofMillis(500);
-
-  /** A leader that knows of this node calls several times as often. */
-  private static final long FORGOTTEN_MILLIS = 3000;
 
   /** What comes first at a node that also votes. */
   interface Duties {
@@ -40,14 +39,14 @@ public final class Worker {
 
   private final Node node;
   private final Function<RoundSpec, Computation> begin;
-  private final long process = new SecureRandom().nextLong();
+  private final Allegiance allegiance = new Allegiance();
   private final Slowness slowness = new Slowness();
   private final Map<Seat, RankRun> runs = new HashMap<>();
   private final Map<Integer, Computation> byRank = new HashMap<>();
   private final List<RankRun> stopping = new ArrayList<>();
   private volatile @Nullable Duties duties;
   private @Nullable Orders orders;
-  private long ordersMillis;
+  private long process = new SecureRandom().nextLong();
   private List<Member> members = List.of();
   private String team = "";
   private long round;
@@ -78,14 +77,13 @@ public final class Worker {
   }
 
   private synchronized Orders.Answer obey(String leader, Orders heard) {
-    Orders last = orders;
-    if (last == null
-        || heard.term() > last.term()
-        || (heard.term() == last.term() && heard.serial() > last.serial())) {
-      orders = heard;
-      ordersMillis = Node.monotonicMillis();
-      follow(leader, heard);
-    }
+    Verdict verdict =
+        allegiance.hear(heard.tenure(), heard.term(), heard.serial(), Node.monotonicMillis());
+    // An answer would tell the caller that its orders were carried out.
+    if (verdict == Verdict.IGNORE) throw new Unavailable("this node has had later orders");
+    if (verdict == Verdict.START_ANEW) startAnew();
+    orders = heard;
+    follow(leader, heard);
     boolean voter = node.config().self().voter();
     Optional<Duties> own = Optional.ofNullable(duties);
     return new Orders.Answer(
@@ -104,6 +102,19 @@ public final class Worker {
             .filter(run -> run.getValue().sound())
             .map(Map.Entry::getKey)
             .toList());
+  }
+
+  /** To any leader this looks like a restart, so that none counts on what it has said before. */
+  private void startAnew() {
+    leaveTeam("another leader has taken over");
+    byRank.clear();
+    if (node.inRound()) node.leaveRound();
+    process = new SecureRandom().nextLong();
+    team = "";
+    round = 0;
+    endedRound = 0;
+    ranks = 0;
+    since = 0;
   }
 
   private long roomBytes() {
@@ -215,7 +226,7 @@ public final class Worker {
 
   private void greetIfForgotten() {
     synchronized (this) {
-      if (orders != null && Node.monotonicMillis() - ordersMillis < FORGOTTEN_MILLIS) return;
+      if (!allegiance.forgotten(Node.monotonicMillis())) return;
     }
     node.directory().greet();
   }
