@@ -20,6 +20,7 @@ import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.ClusterFile;
+import org.crosscut.client.http.SiteClient;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
 import tools.jackson.databind.node.ObjectNode;
@@ -114,13 +115,14 @@ public final class Export {
               .formatted(String.join(", ", cluster.ownBanks())));
     }
     reporter.progress("Exporting clustering " + id);
-    ObjectNode manifest = manifest(reporter);
+    SiteClient overview = cluster.overview(id);
+    ObjectNode manifest = manifest(overview, reporter);
     Files.writeString(draft.resolve(MANIFEST), Json.pretty(manifest));
     if (extras.contains(Extra.AUDIT)) {
       NamedSparsifier.write(cluster, id, draft, reporter);
     }
-    PagedTable clusters = PagedTable.clusters(cluster.overview(), id);
-    PagedTable candidates = PagedTable.candidates(cluster.overview(), id);
+    PagedTable clusters = PagedTable.clusters(overview, id);
+    PagedTable candidates = PagedTable.candidates(overview, id);
     clusters.write(csv(CLUSTERS));
     candidates.write(csv(CANDIDATES));
     for (String table : ACCOUNT_TABLES) {
@@ -139,8 +141,8 @@ public final class Export {
   }
 
   /** The manifest, with each bank's exact cut and the link process's count. */
-  private ObjectNode manifest(Reporter reporter) {
-    Manifest hub = cluster.finishedManifest(id);
+  private ObjectNode manifest(SiteClient overview, Reporter reporter) {
+    Manifest hub = cluster.finishedManifest(overview.site(), id);
     ObjectNode manifest = Json.MAPPER.valueToTree(hub);
     List<String> banks = cluster.ownBanks();
     List<Manifest> own = Tasks.map(banks, bank -> cluster.manifest(bank, id));

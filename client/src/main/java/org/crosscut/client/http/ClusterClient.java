@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
@@ -62,11 +63,22 @@ public final class ClusterClient implements AutoCloseable {
     return banks().stream().filter(this::hasToken).toList();
   }
 
-  /** Where to read what every site serves: the hub or, without its token or its reply, a bank. */
-  public SiteClient overview() {
-    return ownBanks().isEmpty() || (hasToken(NodeConfig.HUB) && hub().isReady())
-        ? hub()
-        : site(ownBanks().getFirst());
+  /**
+   * Where to read what every site serves of a clustering: the hub, or else a bank. The hub may have
+   * no token here, give no reply, or have lost the clustering with its data.
+   */
+  public SiteClient overview(long id) {
+    boolean atHub =
+        ownBanks().isEmpty() || (hubIsReady() && hub().send(clustering(id)).status() != NOT_FOUND);
+    return atHub ? hub() : site(ownBanks().getFirst());
+  }
+
+  private boolean hubIsReady() {
+    return hasToken(NodeConfig.HUB) && hub().isReady();
+  }
+
+  private static Request clustering(Object id) {
+    return Request.get("/v1/clusterings/" + id);
   }
 
   public SiteClient site(String name) {
@@ -132,7 +144,7 @@ public final class ClusterClient implements AutoCloseable {
       JsonNode round = hub().send(Request.get("/v1/rounds/" + id)).orFail().json();
       switch (round.path("state").asString()) {
         case "published" -> {
-          return finishedManifest(id);
+          return finishedManifest(NodeConfig.HUB, id);
         }
         case "refused" ->
             throw new Failure("round " + id + " was refused: " + round.path("reason").asString());
@@ -145,23 +157,36 @@ public final class ClusterClient implements AutoCloseable {
 
   /** The id of the newest clustering that is committed. */
   public long latestId() {
-    Reply reply = overview().send(Request.get("/v1/clusterings/latest"));
-    if (reply.status() == NOT_FOUND) {
-      throw new Failure("no clustering has been published yet. Run 'crosscut round' first.");
-    }
-    return reply.orFail().as(Manifest.class).id();
+    boolean asksHub = ownBanks().isEmpty() || hubIsReady();
+    Optional<Manifest> first = latestAt(asksHub ? hub() : site(ownBanks().getFirst()));
+    // A hub that has lost data has none, or an older one, which it marks stale.
+    Stream<SiteClient> others =
+        asksHub && first.map(Manifest::stale).orElse(true)
+            ? ownBanks().stream().map(this::site).filter(SiteClient::isReady).limit(1)
+            : Stream.empty();
+    return Stream.concat(first.stream(), others.flatMap(bank -> latestAt(bank).stream()))
+        .mapToLong(Manifest::id)
+        .max()
+        .orElseThrow(
+            () -> new Failure("no clustering has been published yet. Run 'crosscut round' first."));
+  }
+
+  private static Optional<Manifest> latestAt(SiteClient site) {
+    Reply reply = site.send(clustering("latest"));
+    return reply.status() == NOT_FOUND
+        ? Optional.empty()
+        : Optional.of(reply.orFail().as(Manifest.class));
   }
 
   /** The manifest, after a short wait for the figures that are added after the commit. */
-  public Manifest finishedManifest(long id) {
-    String site = overview().site();
+  public Manifest finishedManifest(String site, long id) {
     Tasks.await(FIGURES_PATIENCE, () -> manifest(site, id).finishedAt() != null);
     return manifest(site, id);
   }
 
   /** A site's manifest of a committed clustering, waiting for the site to hear of the commit. */
   public Manifest manifest(String site, long id) {
-    Request request = Request.get("/v1/clusterings/" + id);
+    Request request = clustering(id);
     Reply reply = site(site).send(request);
     if (reply.status() == NOT_FOUND) {
       Tasks.await(FIGURES_PATIENCE, () -> site(site).send(request).status() != NOT_FOUND);
