@@ -14,16 +14,36 @@ last second, if the hub was lost too, if `bank.secret` had changed, or if they c
 - A watermark that cannot be read counts as lacked. The folder keeps the keys of earlier secrets, so a change of secret alone is none.
 - Watermarks go on while a loss awaits the operator, and name that loss. Without the name, a second restore of the same old backup
   would have passed for whole.
-- One proof clears a copy. A bank's only voter that stops in good order leaves a watermark marked as its run's last. A copy from an
-  earlier run that goes through it has lost nothing. The run that was copied proves nothing, since the bank may have been started
-  again and never reached the hub.
+- Nothing clears a copy but a majority of other folders. A voter that has caught up beside such a majority is vouched for, with or without the hub.
+- A bank's only voter raises its folder's age every second, on the disk, and its watermarks carry that age. It stands still from a start until
+  it has been compared with the hub's. So a disk that is rolled back in place shows, even if every transfer that it lacks came while the hub was away.
 
-**What cannot be fixed.** If a snapshot of the whole disk is rolled back, every bit that the voter can read is as it was. If no
-watermark left after the snapshot, the hub's are too. No program can tell that from a restart. Only an acknowledgment that waited for
-the hub could, and ingest must go on without the hub. So the runbook has every restore end in an overrule, which is logged. The same
-holds for batches in a run that never reached the hub, after a clean stop with no batch since the backup.
+## What a tester of restores then found
 
-**Tests.** `RestoredDataTest` (two), `OriginTest`, `RestoredSitesTest`.
+| It showed as | Cause | Wrong guess |
+|---|---|---|
+| 500 transfers, saved while the hub was away, were missing after a restore, unnoticed | A copy was cleared by the last watermark of a later run that had stopped in good order | That such a sign-off proves anything. Yet another run may have followed, unheard. It is deleted |
+| The same after a rollback in place, from a snapshot that was older than the hub's last watermark | The watermark held only the last batch, which the snapshot had | That the hub's bits were "as they were" whenever no batch had reached it |
+| Three voters that moved to new disks in turn, with the hub away or not yet upgraded, got `lost_data` | Only a leader that had heard from the hub vouched for a folder | My first script moved the leader last, and passed |
+
+An entry in the log each second would have given every site an age. It was dropped, since an idle log is what triggers a checkpoint. Several voters
+show each other an old disk, and a rollback of most of them at once is a loss of most disks, which only the watermark's batch can show.
+
+## What cannot be fixed
+
+Take two histories of a bank's only voter. In both, a snapshot is taken of its disk, and no watermark reaches the hub after that.
+
+1. The voter is killed at once, and started again.
+2. The voter acknowledges a batch, is killed, and is started on the snapshot.
+
+Its disk and the hub's then hold the same bytes in both, and no promise may depend on a mirror. So it acts alike in both. To stop rounds in the first
+would make every restart wait for an operator. To rule out the second, an acknowledgment would have to wait for the hub, and ingest must go on without
+it. So the runbook has every restore end in an overrule, which is logged. `RestoredDataTest` has this case as a known bug.
+
+**A restored hub** brings back old watermarks. They prove less, but a bank replaces them within a second, and no doubt of a copy depends on them.
+A bank that was itself restored since the hub's backup, and changes its leader just then, is asked for `accept-loss` once more.
+
+**Tests.** `RestoredDataTest` (two), `OriginTest`, `RestoredSitesTest`, `LostDisksTest`.
 
 **Cost.** A bank whose only folder, or most of whose folders at once, are copied to new disks needs `accept-loss` although nothing is
-lost. So does every overrule.
+lost. So does every overrule. A bank's only voter writes and syncs a small file every second.

@@ -29,6 +29,7 @@ import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.LocalCluster.Lifetime;
 import org.crosscut.cluster.TemporaryCluster;
 import org.crosscut.protocol.Manifest;
+import org.crosscut.site.http.NodeStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -72,6 +73,38 @@ class LostDisksTest {
       feed(cluster, 3, 9);
       awaitSuccess("accept-loss", dir, BANK);
       assertPublishes(cluster, 9);
+    }
+  }
+
+  @Test
+  void votersThatMoveToNewDisksInTurnWhileTheHubIsAwayLoseNothing() throws IOException {
+    try (TemporaryCluster temporary = new TemporaryCluster(JVM)) {
+      LocalCluster cluster = temporary.cluster();
+      cluster.up(spec(new Size(3, 0)), Reporter.SILENT);
+      feed(cluster, 0, 2);
+      assertPublishes(cluster, 2);
+      cluster.kill("hub-1");
+      // The leader goes first, since it alone has heard from the hub.
+      String leader = cluster.client().site(BANK).findLeader().orElse("north-1");
+      for (String voter : Stream.of(leader, "north-1", "north-2", "north-3").distinct().toList()) {
+        cluster.stop(voter);
+        Path moved = copy(cluster.data(voter), scratch.resolve(voter));
+        Folders.delete(cluster.data(voter));
+        copy(moved, cluster.data(voter));
+        cluster.start(voter, Reporter.SILENT);
+        assertTrue(
+            Tasks.await(
+                PATIENCE,
+                () ->
+                    cluster
+                        .client()
+                        .site(BANK)
+                        .status(voter)
+                        .filter(NodeStatus::ready)
+                        .isPresent()));
+      }
+      cluster.start("hub-1", Reporter.SILENT);
+      assertPublishes(cluster, 2);
     }
   }
 

@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -31,9 +32,12 @@ import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.TemporaryCluster;
 import org.crosscut.lab.generate.DatasetFiles;
 import org.crosscut.lab.generate.Payments;
+import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The runbook's steps for a hub that has lost everything, and for a bank restored from a backup.
@@ -58,6 +62,7 @@ class RestoredSitesTest {
       cluster.kill("hub-1");
       Folders.delete(cluster.data("hub-1"));
       succeed("start", dir, "hub-1");
+      succeed("export", dir, "--out", scratch.resolve("from the banks"));
       awaitSuccess("round", dir, "--k", K);
       assertEquals(2, cluster.client().latestId());
       Reply first = cluster.client().hub().send(Request.get("/v1/rounds/1"));
@@ -91,6 +96,69 @@ class RestoredSitesTest {
       succeed("link", dir, "bank1", "--heal");
       succeed("round", dir, "--k", K);
       awaitSuccess("status", dir, "--check");
+    }
+  }
+
+  /** The hub last heard of the bank when it was idle, and stopped in good order. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBankThatGoesBackAfterSavingWhileTheHubWasAwayIsNoticed(boolean inPlace) throws IOException {
+    try (TemporaryCluster temporary = new TemporaryCluster("-XX:TieredStopAtLevel=1")) {
+      LocalCluster cluster = temporary.cluster();
+      cluster.up(ClusterSpec.of(List.of("bank1"), 1).forSmallGraphs(), Reporter.SILENT);
+      Path data = cluster.data("bank1-1");
+      Path backup = scratch.resolve("backup");
+      post(cluster, "kept", "bank1,p,bank1,q,5\nbank1,q,bank1,r,5\nbank1,r,bank1,s,5");
+      cluster.stop("bank1-1");
+      copy(data, backup);
+      // Like a snapshot of the disk, a link keeps the file's inode and its time of birth.
+      Path origin = data.resolveSibling("origin");
+      Files.createLink(origin, data.resolve("origin"));
+      cluster.start("bank1-1", Reporter.SILENT);
+      awaitWitness(cluster.data("hub-1").resolve("watermarks"));
+      cluster.stop("bank1-1");
+      cluster.stop("hub-1");
+
+      cluster.start("bank1-1", Reporter.SILENT);
+      post(cluster, "unwitnessed", "bank1,p,bank1,t,5");
+      cluster.kill("bank1-1");
+      Folders.delete(data);
+      copy(backup, data);
+      if (inPlace) Files.move(origin, data.resolve("origin"), StandardCopyOption.REPLACE_EXISTING);
+      cluster.start("bank1-1", Reporter.SILENT);
+      cluster.start("hub-1", Reporter.SILENT);
+
+      Path dir = cluster.folder().path();
+      awaitRefusal("its data is a copy", "status", dir, "--check");
+      succeed("accept-loss", dir, "bank1");
+      cluster.kill("bank1-1");
+      cluster.start("bank1-1", Reporter.SILENT);
+      awaitSuccess("round", dir, "--k", 2);
+    }
+  }
+
+  @Test
+  void exportTakesTheBanksClusteringIfARestoredHubHasAnOlderOne() throws IOException {
+    try (TemporaryCluster temporary = new TemporaryCluster("-XX:TieredStopAtLevel=1")) {
+      LocalCluster cluster = temporary.cluster();
+      cluster.up(ClusterSpec.of(List.of("bank1"), 1).forSmallGraphs(), Reporter.SILENT);
+      Path dir = cluster.folder().path();
+      post(cluster, "kept", "bank1,p,bank1,q,5\nbank1,q,bank1,r,5\nbank1,r,bank1,s,5");
+      succeed("round", dir, "--k", 2);
+      cluster.stop("hub-1");
+      copy(cluster.data("hub-1"), scratch.resolve("backup"));
+      cluster.start("hub-1", Reporter.SILENT);
+      awaitSuccess("round", dir, "--k", 2);
+      long newest = cluster.client().latestId();
+      cluster.kill("hub-1");
+      Folders.delete(cluster.data("hub-1"));
+      copy(scratch.resolve("backup"), cluster.data("hub-1"));
+      cluster.start("hub-1", Reporter.SILENT);
+
+      Path out = scratch.resolve("out");
+      succeed("export", dir, "--out", out);
+      byte[] manifest = Files.readAllBytes(out.resolve("clustering.json"));
+      assertEquals(newest, Json.read(manifest, Manifest.class).id());
     }
   }
 

@@ -1,5 +1,6 @@
 package org.crosscut.bank.node;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -10,7 +11,6 @@ import org.crosscut.ledger.Watermark;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.control.BankEvent;
 import org.crosscut.protocol.control.BankState;
-import org.crosscut.protocol.control.Signal;
 import org.crosscut.protocol.control.Witness;
 import org.crosscut.site.node.Node;
 import org.crosscut.site.node.Tenure;
@@ -19,16 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out, for each tenure, whether the bank's log has all that it ever acknowledged. A log that
- * was overruled or goes on from a copied folder counts as lacking something, and so does one whose
- * watermark at the hub it cannot read.
+ * was overruled or goes on from a copied or rolled-back folder counts as lacking something, and so
+ * does one whose watermark at the hub it cannot read.
  */
 final class LedgerMarks {
+  private static final Duration GROW_EVERY = Duration.ofSeconds(1);
+
   private final Ledger ledger;
   private final Origin origin;
   private final WatermarkSeal seal;
   private final CompletableFuture<Site> site = new CompletableFuture<>();
   private volatile @Nullable Inquiry newest;
-  private volatile boolean ended;
 
   private record Site(Voter<BankState, ?, ?> voter, Origins origins) {}
 
@@ -38,14 +39,15 @@ final class LedgerMarks {
     this.seal = new WatermarkSeal(origin.keys());
   }
 
-  /** Call it before the node serves clients, so that it has stopped serving them when this ends. */
   void start(Voter<BankState, ?, ?> voter) {
     Node node = voter.node();
     Origins origins = new Origins(node, origin, voter.log(), () -> settled(voter).isPresent());
     origins.start();
     site.complete(new Site(voter, origins));
-    if (isAlone(voter)) {
-      node.<AutoCloseable>own(() -> signOff(voter));
+    // Several voters show each other an old disk. One alone has only the hub for that, and must
+    // not outgrow the hub's watermark before it has compared itself with it.
+    if (node.config().voters().size() == 1) {
+      node.repeat("origin-age", GROW_EVERY, () -> settled(voter).ifPresent(_ -> origin.grow()));
     }
   }
 
@@ -64,22 +66,11 @@ final class LedgerMarks {
         .filter(inquiry -> inquiry.settled && voter.tenure().equals(Optional.of(inquiry.tenure)));
   }
 
-  /**
-   * A bank's only voter that stops in good order leaves a watermark that is known to be its last.
-   */
-  private void signOff(Voter<BankState, ?, ?> voter) {
-    ended = true;
-    int hub = voter.node().config().banks().size();
-    settled(voter)
-        .ifPresent(last -> last.tenure.signal(hub, new Signal.Mark(last.seal(last.openLoss))));
-  }
-
   /** One tenure's. Only the decider's thread asks it questions. */
   private final class Inquiry implements Witness.Marks {
     private final Tenure<?, ?, ?> tenure;
     private @Nullable CompletableFuture<Boolean> held;
     private @Nullable CompletableFuture<BankEvent.Doubted> doubted;
-    private volatile long openLoss;
     private volatile boolean settled;
 
     Inquiry(Tenure<?, ?, ?> tenure) {
@@ -88,10 +79,8 @@ final class LedgerMarks {
 
     @Override
     public String seal(long loss) {
-      openLoss = loss;
       settled = true;
-      long endedRun = ended ? origin.run() : 0;
-      return seal.seal(new Mark(ledger.watermark(), loss, origin.standing().vouched(), endedRun));
+      return seal.seal(new Mark(ledger.watermark(), loss, origin.age()));
     }
 
     @Override
@@ -136,28 +125,11 @@ final class LedgerMarks {
     return ledger.holds(mark);
   }
 
-  /**
-   * A copy is cleared by the last watermark of a later run, with which it is then compared. That of
-   * the run that it was copied from says nothing of the next, which may not have reached the hub.
-   */
+  /** No watermark clears a copy: the bank may have gone on saving where the hub could not hear. */
   private BankEvent.Doubted doubtDespite(String sealed) {
-    Optional<Mark> mark = seal.open(sealed);
-    long endedRun = mark.map(Mark::endedRun).orElse(0L);
-    Voter<?, ?, ?> voter = site.join().voter;
-    // The only voter's folder was vouched for, and this is not: it is empty, or an old release's.
-    boolean replaced =
-        isAlone(voter) && mark.filter(Mark::vouched).isPresent() && !origin.standing().vouched();
-    Optional<Origin.Copy> copy =
-        site.join()
-            .origins
-            .unvouchedCopy()
-            .or(() -> Optional.of(new Origin.Copy(sealed, Long.MAX_VALUE)).filter(_ -> replaced));
+    boolean rolledBack = seal.open(sealed).filter(mark -> mark.age() > origin.age()).isPresent();
     return new BankEvent.Doubted(
-        voter.log().lastOverrule().orElse(null),
-        copy.filter(found -> endedRun <= found.ofRun()).map(Origin.Copy::id).orElse(null));
-  }
-
-  private static boolean isAlone(Voter<?, ?, ?> voter) {
-    return voter.node().config().voters().size() == 1;
+        site.join().voter.log().lastOverrule().orElse(null),
+        site.join().origins.unvouchedCopy().orElse(rolledBack ? sealed : null));
   }
 }

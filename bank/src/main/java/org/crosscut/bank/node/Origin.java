@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Whether a voter's data folder is the very one that it last ran on, or a copy such as a backup.
  * Each start makes the file {@code origin} anew and writes into it that file's own inode and time
- * of birth, which no copy of it has. A rolled-back snapshot of the whole disk does have them.
+ * of birth, which no copy of it has. A rolled-back snapshot of the whole disk does have them, and
+ * shows only by its {@linkplain #age age}.
  *
  * <pre>
  * Origin = Envelope("crosscut.origin", 1, Saved as JSON)
@@ -31,42 +32,46 @@ final class Origin {
   private static final String FORMAT = "crosscut.origin";
 
   /**
-   * @param id is drawn when the copy is noticed
-   * @param ofRun the last run that it was copied from
-   */
-  record Copy(String id, long ofRun) {}
-
-  /**
    * A folder that is neither is new, or from an earlier release.
    *
    * @param vouched whether it has caught up with a log that is whole, or knows that it is not
+   * @param copy is drawn when the folder is found to be one
    */
-  record Standing(boolean vouched, @Nullable Copy copy) {}
+  record Standing(boolean vouched, @Nullable String copy) {}
 
   /**
-   * @param run counts the starts
    * @param keys those of the watermarks, under each {@code bank.secret} so far; the newest is last
    */
-  private record Saved(String place, long run, Standing standing, List<String> keys) {}
+  private record Saved(String place, long age, Standing standing, List<String> keys) {}
 
   private final Path file;
-  private final long run;
   private final List<String> keys;
   private volatile Standing standing;
+  private volatile long age;
+  private boolean failing;
 
   Origin(Path file, String key) {
     this.file = file;
     Saved before = read(file);
-    run = before.run + 1;
+    age = before.age;
     keys =
         Stream.concat(before.keys.stream().filter(old -> !old.equals(key)), Stream.of(key))
             .toList();
     standing = before.standing;
-    save();
+    save(age);
   }
 
-  long run() {
-    return run;
+  /**
+   * A number that only {@link #grow} raises, and that is on the disk. A folder whose age is below
+   * one that it has told has been rolled back, or replaced.
+   */
+  long age() {
+    return age;
+  }
+
+  /** The clock only keeps the ages of a history that was given up below those of the next. */
+  synchronized void grow() {
+    save(Math.max(age + 1, System.currentTimeMillis()));
   }
 
   List<String> keys() {
@@ -77,9 +82,9 @@ final class Origin {
     return standing;
   }
 
-  void vouch() {
+  synchronized void vouch() {
     standing = new Standing(true, null);
-    save();
+    save(age);
   }
 
   private static Saved read(Path file) {
@@ -87,37 +92,38 @@ final class Origin {
       Saved saved = Json.read(Envelope.open(FORMAT, 1, Files.readAllBytes(file)), Saved.class);
       if (saved.place.equals(placeOf(file))) return saved;
       LOG.info("this data folder is a copy");
-      Copy earlier = saved.standing.copy;
-      return new Saved(
-          "", saved.run, copyOf(earlier == null ? saved.run : Long.MAX_VALUE), saved.keys);
+      return new Saved("", saved.age, newCopy(), saved.keys);
     } catch (NoSuchFileException e) {
       return new Saved("", 0, new Standing(false, null), List.of());
     } catch (IOException | FormatException e) {
       LOG.warn(
           "taking this data folder for a copy, since {} is unreadable: {}", file, e.toString());
-      return new Saved("", 0, copyOf(Long.MAX_VALUE), List.of());
+      return new Saved("", 0, newCopy(), List.of());
     }
   }
 
-  private static Standing copyOf(long run) {
-    return new Standing(false, new Copy(UUID.randomUUID().toString(), run));
+  private static Standing newCopy() {
+    return new Standing(false, UUID.randomUUID().toString());
   }
 
   /** A voter with a full disk must still start. The file that stays errs towards doubt. */
-  private void save() {
+  private void save(long newAge) {
     Path draft = Disk.draftOf(file);
     try {
       Disk.createFolder(Disk.parent(file));
       Files.deleteIfExists(draft);
       Files.createFile(draft);
       FileTime made = Files.getLastModifiedTime(draft);
-      byte[] saved = Json.write(new Saved(placeOf(draft), run, standing, keys));
+      byte[] saved = Json.write(new Saved(placeOf(draft), newAge, standing, keys));
       Files.write(draft, Envelope.seal(FORMAT, 1, saved));
       // A system that keeps no time of birth gives this one in its place.
       Files.setLastModifiedTime(draft, made);
       Disk.publish(draft, file);
+      age = newAge;
+      failing = false;
     } catch (IOException e) {
-      LOG.warn("cannot save {}: {}", file, e.toString());
+      if (!failing) LOG.warn("cannot save {}: {}", file, e.toString());
+      failing = true;
     }
   }
 

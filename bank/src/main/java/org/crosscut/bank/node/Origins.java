@@ -9,7 +9,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.protocol.Json;
-import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.node.Node;
 
 /**
@@ -19,7 +18,10 @@ import org.crosscut.site.node.Node;
  */
 final class Origins {
   private static final String METHOD = "bank.origin";
-  private static final Duration LOOK = Duration.ofMillis(500);
+
+  /** Short, since the next voter may be moved as soon as this one is ready. */
+  private static final Duration LOOK = Duration.ofMillis(50);
+
   private static final Duration CALL_LIMIT = Duration.ofSeconds(2);
 
   /** {@code vouches} is whether the voter leads, and has logged whatever doubt there was. */
@@ -43,26 +45,39 @@ final class Origins {
   }
 
   /** A copy that the log may have gone on from. It waits for voters, though not for long. */
-  Optional<Origin.Copy> unvouchedCopy() {
-    List<Origin.Standing> heard = new CopyOnWriteArrayList<>();
-    CompletableFuture<Boolean> harmless = new CompletableFuture<>();
-    List<Member> voters = node.config().voters();
+  Optional<String> unvouchedCopy() {
+    List<Answer> heard = poll();
+    return isMostlyVouched(heard) ? Optional.empty() : anyCopy(heard);
+  }
+
+  /** The answers of all voters that give one, or the first of which a majority are vouched for. */
+  private List<Answer> poll() {
+    List<Answer> heard = new CopyOnWriteArrayList<>();
+    CompletableFuture<Boolean> enough = new CompletableFuture<>();
     CompletableFuture<?>[] calls =
-        voters.stream()
+        node.config().voters().stream()
             .map(voter ->
                 ask(voter.name())
                     .thenAccept(answer -> {
-                      heard.add(answer.standing);
-                      if (heard.stream().filter(Origin.Standing::vouched).count()
-                          > voters.size() / 2) {
-                        harmless.complete(true);
-                      }
+                      heard.add(answer);
+                      if (isMostlyVouched(heard)) enough.complete(true);
                     }))
             .toArray(CompletableFuture[]::new);
-    var _ = CompletableFuture.allOf(calls).whenComplete((_, _) -> harmless.complete(false));
-    return harmless.join()
-        ? Optional.empty()
-        : heard.stream().map(Origin.Standing::copy).filter(Objects::nonNull).findFirst();
+    var _ = CompletableFuture.allOf(calls).whenComplete((_, _) -> enough.complete(true));
+    enough.join();
+    return List.copyOf(heard);
+  }
+
+  private boolean isMostlyVouched(List<Answer> heard) {
+    return heard.stream().filter(answer -> answer.standing.vouched()).count()
+        > node.config().voters().size() / 2;
+  }
+
+  private static Optional<String> anyCopy(List<Answer> heard) {
+    return heard.stream()
+        .map(answer -> answer.standing.copy())
+        .filter(Objects::nonNull)
+        .findFirst();
   }
 
   private Answer answer() {
@@ -77,11 +92,11 @@ final class Origins {
             .thenApply(reply -> Json.read(reply, Answer.class));
   }
 
+  /** Only a doubt needs the hub, since a leader logs none before it has heard from there. */
   private void look() {
-    if (!own.standing().vouched() && log.caughtUp()) {
-      log.leader()
-          .filter(leader -> ask(leader).handle((said, _) -> said != null && said.vouches).join())
-          .ifPresent(_ -> own.vouch());
-    }
+    if (own.standing().vouched() || !log.caughtUp()) return;
+    List<Answer> heard = poll();
+    boolean noCopies = heard.size() == node.config().voters().size() && anyCopy(heard).isEmpty();
+    if (noCopies || isMostlyVouched(heard) || heard.stream().anyMatch(Answer::vouches)) own.vouch();
   }
 }

@@ -21,7 +21,7 @@ import org.crosscut.ledger.Watermark;
  *
  * <pre>
  * Sealed = base64(nonce:u8{12} AES-GCM(Mark))    the key is SHA-256(purpose 0x00 bank.secret)
- * Mark   = Watermark openLoss:u64 vouched:u8 endedRun:u64    release 0.3 has only the first
+ * Mark   = Watermark openLoss:u64 age:u64    release 0.3 has only the first
  * </pre>
  */
 final class WatermarkSeal {
@@ -30,10 +30,9 @@ final class WatermarkSeal {
 
   /**
    * @param openLoss names the loss that awaited an operator, or is 0
-   * @param vouched whether the folder that it comes from was vouched for
-   * @param endedRun the {@link Origin}'s run that acknowledged nothing after this, or 0
+   * @param age that of the only voter's {@link Origin}, or 0
    */
-  record Mark(Watermark watermark, long openLoss, boolean vouched, long endedRun) {}
+  record Mark(Watermark watermark, long openLoss, long age) {}
 
   private final SecureRandom random = new SecureRandom();
   private final List<String> keys;
@@ -49,11 +48,7 @@ final class WatermarkSeal {
 
   String seal(Mark mark) {
     ByteWriter plain =
-        mark.watermark
-            .write(new ByteWriter())
-            .writeLong(mark.openLoss)
-            .writeBoolean(mark.vouched)
-            .writeLong(mark.endedRun);
+        mark.watermark.write(new ByteWriter()).writeLong(mark.openLoss).writeLong(mark.age);
     byte[] nonce = new byte[NONCE_BYTES];
     random.nextBytes(nonce);
     try {
@@ -78,8 +73,8 @@ final class WatermarkSeal {
       Watermark watermark = Watermark.read(in);
       return Optional.of(
           in.remaining() == 0
-              ? new Mark(watermark, 0, false, 0)
-              : new Mark(watermark, in.readLong(), in.readBoolean(), in.readLong()));
+              ? new Mark(watermark, 0, 0)
+              : new Mark(watermark, in.readLong(), in.readLong()));
     } catch (GeneralSecurityException | IllegalArgumentException notOurs) {
       return Optional.empty();
     }

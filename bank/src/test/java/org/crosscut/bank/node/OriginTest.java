@@ -3,6 +3,7 @@ package org.crosscut.bank.node;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,6 +52,15 @@ class OriginTest {
     start("data");
     Files.write(file("data"), backup);
     assertNotNull(start("data").standing().copy());
+  }
+
+  @Test
+  void onlyGrowingChangesAFoldersAge() {
+    Origin first = start("data");
+    assertEquals(0, first.age());
+    first.grow();
+    assertTrue(first.age() > 0);
+    assertEquals(first.age(), start("data").age());
   }
 
   @Test
