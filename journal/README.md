@@ -74,6 +74,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [The hub's `--audit` made banks keep their pseudonyms (O9)](hub-decides-the-audit.md)
 - [The measured error gave away an amount (R1)](measured-error-gives-an-amount.md)
 - [The new comparison of files misread its clues](clues-that-were-misread.md)
+- [New transfers were left out as saved](new-rows-left-out.md)
 - [Two ways past the token (R9, A9)](tokens-not-checked.md)
 - [Unknown evidence is written as if known (U9, U4)](unknown-evidence-looks-known.md)
 - [Voters with different secrets published a round](voters-with-different-secrets.md)

@@ -106,12 +106,18 @@ final class Comparison {
     long sameDay = overlaps.values().stream().mapToLong(each -> each.pairs(SURE, SAME_DAY)).sum();
     long paired = overlaps.values().stream().mapToLong(each -> each.pairs(Likeness.values())).sum();
     boolean isOld = 2 * sameDay > paired && shown + paired == rows;
+    boolean mayGrow =
+        doubts != Doubts.NEW
+            && overlaps.values().stream()
+                .filter(each -> file.isAt(each.earlier.path()))
+                .limit(1)
+                .allMatch(Overlap::hasAll);
     long bare = 0;
     Map<Overlap, Long> shownBefore = new HashMap<>();
     for (Overlap each :
         overlaps.values().stream().sorted(Comparator.comparingLong(Overlap::leftOut)).toList()) {
       shownBefore.put(each, shown);
-      Context context = new Context(rows, sameDay, 0, shown, isOld);
+      Context context = new Context(rows, sameDay, 0, shown, isOld, paired, mayGrow);
       for (Likeness kind : List.of(SURE, SAME_DAY, SAME_REFERENCE, BARE)) {
         boolean isSaved = each.verdict(kind, context) == Verdict.SAVED;
         shown += isSaved ? each.pairs(kind) : 0;
@@ -119,7 +125,9 @@ final class Comparison {
       }
     }
     for (Overlap each : overlaps.values()) {
-      Context context = new Context(rows, sameDay, bare, shownBefore.getOrDefault(each, 0L), isOld);
+      Context context =
+          new Context(
+              rows, sameDay, bare, shownBefore.getOrDefault(each, 0L), isOld, paired, mayGrow);
       Map<Likeness, Verdict> byKind = new EnumMap<>(Likeness.class);
       for (Likeness kind : Likeness.values()) {
         if (each.pairs(kind) > 0) {
@@ -172,7 +180,7 @@ final class Comparison {
   /** Says that the file may have saved rows with another amount or account, or is empty. */
   private String rewritten() {
     String finding =
-        "%s has nearly all rows of %s, but lacks a few and has others of those days. If amounts or"
+        "%s has rows of %s, but lacks some and has others of those days. If amounts or"
             + " accounts were corrected, send the reversals of the saved rows.";
     return overlaps.values().stream()
         .filter(each -> each.rewritten() > 0 && !file.isOrderedBeside(each.earlier.loadId()))

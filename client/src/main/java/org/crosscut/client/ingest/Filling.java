@@ -3,6 +3,8 @@ package org.crosscut.client.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -55,6 +57,7 @@ final class Filling implements AutoCloseable {
   private final Digests texts = new Digests();
   private final Map<Integer, Prints> prints = new HashMap<>();
   private final Span span = new Span();
+  private final LongSet reversed = new LongOpenHashSet();
 
   /** The first rows wait here until their columns can be judged. */
   private final List<Read> sample = new ArrayList<>();
@@ -138,6 +141,9 @@ final class Filling implements AutoCloseable {
                 banks.get(transfer.toBank()),
                 transfer.toAccount(),
                 transfer.unconverted())));
+    if (transfer.unconverted().startsWith("-")) {
+      reversed.add(digest.of(transfer.canonical(), transfer.unconverted().substring(1)));
+    }
     count(
         transfer.fromBank(),
         transfer.toBank(),
@@ -274,6 +280,11 @@ final class Filling implements AutoCloseable {
     } finally {
       own.forEach(Spool::close);
     }
+  }
+
+  /** Whether a file with further columns has the reversal of such a transfer. */
+  boolean reverses(long transfer) {
+    return reversed.contains(transfer);
   }
 
   long owned() {

@@ -128,10 +128,15 @@ final class Lens {
     boolean monthFirst = first.clue.odd() && first.other.odd() && span.showsOrder();
     boolean near = monthFirst ? swapped : asRead || (first.maySwap() && swapped);
     boolean nearOnlyOneWay = first.maySwap() && !monthFirst && asRead != swapped;
-    boolean missed =
-        span.covers(its, first.maySwap()) || (near && (first.maySwap() || span.endsBefore(its)));
+    boolean rolledOut =
+        span.beginsAfter(its, monthFirst)
+            && (monthFirst || !first.maySwap() || span.beginsAfter(its, true));
+    boolean missed = span.covers(its, first.maySwap()) || (near && !rolledOut);
     Likeness apart = first.mine == 0 && missed ? Likeness.REPLACED : Likeness.APART;
     if (near && code.someEqual() && !recurs) {
+      if (rolledOut) {
+        return Likeness.UNCLEAR;
+      }
       // 05/03 and 05/04 are a day or a month apart, so only a missing row shows a correction.
       return nearOnlyOneWay && !span.covers(its, true) ? Likeness.SWAPPED : Likeness.CORRECTED;
     }
@@ -157,7 +162,9 @@ final class Lens {
       case NONE ->
           retimed
               ? Likeness.RESTAMPED
-              : mine == its && Dates.hasTime(mine) ? Likeness.SURE : Likeness.SAME_DAY;
+              : mine == its && Dates.hasTime(mine) && span.timesTell()
+                  ? Likeness.SURE
+                  : Likeness.SAME_DAY;
     };
   }
 }

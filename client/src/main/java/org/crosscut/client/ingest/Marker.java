@@ -46,6 +46,11 @@ final class Marker {
   private static final Predicate<String> SUMS = names("balance|saldo|amount|fee");
   private static final Predicate<String> BOOKING =
       names("book|buch|boek|post|compta|^trans|^txn|^pay|execut");
+
+  /** The dates of an order, which each of its payments may repeat. */
+  private static final Predicate<String> OF_THE_ORDER =
+      names("creat|start|first|regist|orig|setup");
+
   private static final Predicate<String> REFERENCE =
       names(
           "^id$|^ref|ref$|reference|uetr|endtoend|^(transaction|transfer|payment|txn?)(id|no|number)$");
@@ -65,6 +70,7 @@ final class Marker {
   Marker(List<String> header, List<String[]> sample) {
     List<String> names = header.stream().map(Row::simplify).toList();
     List<Column> dates = new ArrayList<>();
+    List<Column> statements = new ArrayList<>();
     List<Column> codes = new ArrayList<>();
     for (int field = 0; field < names.size(); field++) {
       String name = names.get(field);
@@ -76,20 +82,29 @@ final class Marker {
         continue;
       }
       rest.add(field);
+      if (name.contains("statement") && areDates(values)) {
+        statements.add(date(name, field));
+      }
       if (OF_THE_EXPORT.test(name) || OF_THE_PARTIES.test(name) || SUMS.test(name)) {
         continue;
       }
       if ((!REFERENCE.test(name) || name.contains("date")) && areDates(values)) {
-        dates.add(new Column(new Clue(Kind.DATE, name.hashCode(), false), field, new Dates()));
+        dates.add(date(name, field));
       } else if (areCodes(values, REFERENCE.test(name))) {
         Kind kind = REFERENCE.test(name) ? Kind.REFERENCE : Kind.CODE;
         boolean letters = values.stream().anyMatch(value -> hasLetter(code(value)));
         codes.add(new Column(new Clue(kind, name.hashCode(), letters), field, new Dates()));
       }
     }
-    if (dates.stream().anyMatch(date -> BOOKING.test(names.get(date.field)))) {
-      dates.removeIf(date -> !BOOKING.test(names.get(date.field)));
+    Predicate<Column> ofTheOrder = date -> OF_THE_ORDER.test(names.get(date.field));
+    Predicate<Column> ofBooking =
+        ofTheOrder.negate().and(date -> BOOKING.test(names.get(date.field)));
+    if (dates.stream().anyMatch(ofBooking)) {
+      dates.removeIf(ofBooking.negate());
+    } else if (!dates.isEmpty() && dates.stream().allMatch(ofTheOrder)) {
+      dates.addAll(statements);
     }
+    dates.sort(Comparator.comparing(ofTheOrder::test));
     codes.sort(Comparator.comparing(code -> code.clue.kind()));
     dates.stream().limit(MOST_OF_A_KIND).forEach(columns::add);
     codes.stream().limit(MOST_OF_A_KIND).forEach(columns::add);
@@ -102,6 +117,10 @@ final class Marker {
       int name = rest.stream().map(names::get).toList().hashCode();
       columns.add(new Column(new Clue(Kind.REST, name, false), -1, new Dates()));
     }
+  }
+
+  private static Column date(String name, int field) {
+    return new Column(new Clue(Kind.DATE, name.hashCode(), false), field, new Dates());
   }
 
   /** Dates come first. They are final once all rows are marked. */

@@ -17,6 +17,9 @@ final class Overlap {
   /** Fewer equal rows may be payments made twice. */
   private static final int ROWS_THAT_SHOW = 3;
 
+  /** Payments that recur are commonly under one row in so many. */
+  private static final int FEW = 10;
+
   enum Verdict {
     SAVED,
     IN_DOUBT,
@@ -31,8 +34,17 @@ final class Overlap {
    * @param bare its rows with no clue that are equal to saved ones and not shown to be those
    * @param shown its rows that are shown to be saved, by files that had left out fewer than this
    * @param isOld whether it repeats saved days, and has no row without a pair
+   * @param paired its rows that have a pair, of any file
+   * @param mayGrow false if the user calls rows new, or it lacks rows of the last load at its path
    */
-  record Context(long rows, long sameDay, long bare, long shown, boolean isOld) {}
+  record Context(
+      long rows,
+      long sameDay,
+      long bare,
+      long shown,
+      boolean isOld,
+      long paired,
+      boolean mayGrow) {}
 
   final Source earlier;
   final String description;
@@ -41,9 +53,9 @@ final class Overlap {
   private final long[] pairs = new long[Likeness.values().length];
   private final long[] transfers = new long[Likeness.values().length];
   private final long[] rowsOfThoseDays = new long[Likeness.values().length];
+  private final long[] differing = new long[Likeness.values().length];
   private long saved;
   private long leftOut;
-  private long restDiffers;
   private long strangers;
   private long surplus;
   private boolean atAnEnd;
@@ -77,7 +89,7 @@ final class Overlap {
     pairs[likeness.ordinal()]++;
     transfers[likeness.ordinal()] += isCopy ? 0 : 1;
     rowsOfThoseDays[likeness.ordinal()] += rowsOfDay;
-    restDiffers += differs ? 1 : 0;
+    differing[likeness.ordinal()] += differs ? 1 : 0;
     atAnEnd |= file.endsIn(digest) || earlier.endsIn(digest);
   }
 
@@ -96,11 +108,19 @@ final class Overlap {
     strangers += rows;
   }
 
-  /** How many saved rows the file may have with another amount or account: it lacks just a few. */
+  /**
+   * How many saved rows the file may have with another amount or account, since it has others
+   * again.
+   */
   long rewritten() {
     long lacking = saved - pairs(Likeness.values()) - surplus;
-    boolean nearlyAll = 4 * lacking <= saved && 2 * pairs(SURE, SAME_DAY, SAME_REFERENCE) > saved;
-    return reachesAll && nearlyAll ? Math.min(lacking, strangers) : 0;
+    long kept = pairs(SURE, SAME_DAY, SAME_REFERENCE);
+    boolean nearlyAll = 4 * lacking <= saved && 2 * kept > saved;
+    boolean allReplaced =
+        strangers >= lacking
+            && FEW * kept >= saved
+            && transfers(SURE) + transfers(SAME_DAY) + transfers(SAME_REFERENCE) >= ROWS_THAT_SHOW;
+    return reachesAll && (nearlyAll || allReplaced) ? Math.min(lacking, strangers) : 0;
   }
 
   long pairs(Likeness... kinds) {
@@ -119,7 +139,7 @@ final class Overlap {
   Verdict verdict(Likeness likeness, Context context) {
     boolean exportedAgain = isExportedAgain(context);
     return switch (likeness) {
-      case SURE -> Verdict.SAVED;
+      case SURE -> savedIf(exportedAgain || restAgrees(SURE) || file.isSameJob(earlier));
       // A column that was not understood, such as a time of day, may tell them all apart.
       case SAME_DAY -> savedIf(exportedAgain && restAgrees());
       case CORRECTED -> savedIf(exportedAgain);
@@ -138,18 +158,31 @@ final class Overlap {
       case REPLACED ->
           areCorrections(likeness)
               ? Verdict.SAVED
-              : doubtIf(exportedAgain || (context.isOld && hasLaterTwin));
+              : doubtIf(
+                  exportedAgain
+                      || isWrittenAnew(Likeness.RESTAMPED)
+                      || (context.isOld && hasLaterTwin));
       case RENAMED -> doubtIf(areCorrections(likeness) || areAllReferencesNew());
       case APART -> Verdict.NEW;
     };
   }
 
-  /** Whether an undated file has all the rows of the earlier one, in its place or as its copy. */
+  /**
+   * Whether an undated file has all the rows of the earlier one, in its place or as its copy. A few
+   * may be payments that recur after a quiet day, unless the file has plainly grown from them.
+   */
   boolean isContained(Context context) {
-    return pairs(SURE, SAME_DAY, SAME_REFERENCE, BARE) == saved
+    return hasAll()
+        && (FEW * context.paired >= context.rows
+            || (reachesAll && context.mayGrow)
+            || pairs(BARE) == 0)
         && context.shown >= leftOut
         && restAgrees()
         && (file.isAt(earlier.path()) || file.isResaved(earlier));
+  }
+
+  boolean hasAll() {
+    return pairs(SURE, SAME_DAY, SAME_REFERENCE, BARE) == saved;
   }
 
   /** By dates. A lone row shows it only if it is all that was saved, and the file goes on. */
@@ -186,7 +219,12 @@ final class Overlap {
   }
 
   private boolean restAgrees() {
-    return 2 * restDiffers <= pairs(SAME_DAY, SAME_REFERENCE, BARE);
+    return restAgrees(SAME_DAY, SAME_REFERENCE, BARE);
+  }
+
+  private boolean restAgrees(Likeness... kinds) {
+    return 2 * Arrays.stream(kinds).mapToLong(kind -> differing[kind.ordinal()]).sum()
+        <= pairs(kinds);
   }
 
   /** Whether such pairs are half of what was saved, or half of the file's rows of their days. */

@@ -215,8 +215,9 @@ final class Pairing {
       earlier.get(twin.number).overlap.addLaterTwin();
     }
     boolean firstOfDay = daysSeen.add((long) pair << Integer.SIZE | day);
-    boolean weak =
-        List.of(Likeness.SAME_DAY, Likeness.SAME_REFERENCE, Likeness.BARE).contains(row.likeness);
+    // A payment that is reversed may have been booked again, just as it was.
+    boolean differs =
+        lenses.get(twin.number).restDiffers(row.marks, twin.marks) || share.file().reverses(digest);
     earlier
         .get(twin.number)
         .overlap
@@ -224,7 +225,7 @@ final class Pairing {
             row.likeness,
             digest,
             share.file().isForAllBanks() && !owned.get(row.number),
-            weak && lenses.get(twin.number).restDiffers(row.marks, twin.marks),
+            differs,
             firstOfDay ? share.prints().rowsOn(day) : 0);
   }
 }

@@ -12,6 +12,9 @@ final class Span {
   private final IntSet close = new IntOpenHashSet();
   private long first = Long.MAX_VALUE;
   private long last;
+  private int firstSwapped = Integer.MAX_VALUE;
+  private final IntSet sampledMarks = new IntOpenHashSet();
+  private int sampled;
   private boolean hasBlanks;
   private boolean showsOrder;
 
@@ -31,8 +34,13 @@ final class Span {
     }
     first = Math.min(first, Integer.toUnsignedLong(mark));
     last = Math.max(last, Integer.toUnsignedLong(mark));
+    if (sampled < Marker.SAMPLE_ROWS) {
+      sampled++;
+      sampledMarks.add(mark);
+    }
     int day = Dates.day(mark);
     if (days.add(day)) {
+      firstSwapped = Math.min(firstSwapped, Dates.swapped(day));
       showsOrder |= Dates.isAfterTheTwelfth(day);
       close.add(Dates.swapped(day));
       for (int shift = -NEAR_DAYS; shift <= NEAR_DAYS; shift++) {
@@ -48,9 +56,16 @@ final class Span {
     return first <= time && time <= last && (!maySwap || days.contains(Dates.day(mark)));
   }
 
-  /** Whether the date is after all of the file's, so that the file may be the older export. */
-  boolean endsBefore(int mark) {
-    return Integer.toUnsignedLong(mark) > last;
+  /** Whether the date is before all of the file's, so that its row may have rolled out. */
+  boolean beginsAfter(int mark, boolean monthFirst) {
+    return monthFirst
+        ? Dates.swapped(Dates.day(mark)) < firstSwapped
+        : Integer.toUnsignedLong(mark) < first;
+  }
+
+  /** False if many rows share a time, as they do that of their batch, or a midnight elsewhere. */
+  boolean timesTell() {
+    return 2 * sampledMarks.size() > sampled;
   }
 
   /** False only if a row of that date is {@link Likeness#APART} from all of the file's. */

@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.function.IntConsumer;
 import org.crosscut.client.Reporter;
+import org.crosscut.client.Tasks;
 import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.TransferInput;
 import org.crosscut.ledger.Holdings;
@@ -24,6 +26,7 @@ import org.crosscut.ledger.Marks;
 import org.crosscut.ledger.Sightings;
 import org.crosscut.ledger.Terms;
 import org.crosscut.ledger.Twins;
+import org.jspecify.annotations.Nullable;
 
 /** Real ledgers of the banks "a" and "b", with no log and no network. */
 final class LocalBanks implements AutoCloseable {
@@ -70,7 +73,7 @@ final class LocalBanks implements AutoCloseable {
   }
 
   /** As a feed, or an earlier release, would. */
-  void post(int bank, String key, String csv, Load.Part part) {
+  void post(int bank, String key, String csv, Load.@Nullable Part part) {
     banks.get(bank).submit(key, csv.getBytes(UTF_8), new Terms("", true, part), new byte[0]);
   }
 
@@ -155,7 +158,12 @@ final class LocalBanks implements AutoCloseable {
     @Override
     public boolean save(String key, byte[] csv, String currency, Load.Part part, Marks marks) {
       beforeSave.accept(bank.index);
-      return bank.submit(key, csv, new Terms(currency, true, part), marks.encode());
+      // A run that fails interrupts its threads, and that must not reach into the bank.
+      var saving =
+          new FutureTask<>(
+              () -> bank.submit(key, csv, new Terms(currency, true, part), marks.encode()));
+      CompletableFuture.runAsync(saving, Thread::startVirtualThread).join();
+      return Tasks.result(saving);
     }
 
     @Override
