@@ -12,7 +12,8 @@ those groups instead of searching, and the banks score them as ever.
 - Letting last night's groups compete every night was not built. The hub has only the noisy sample to choose by, so a margin for the incumbent would hide a
   real new member of a large ring, and each night's new sample would still add weak groups. So one new transfer brings the noise back.
 - A group that just qualified could drop out on the repeat, because `links` is published in tenths. Both rounds now judge by the published figure.
-- With groups of accounts, a member may come to share a vertex with an outsider. The hub then searches anew.
+- With groups of accounts, a member could come to share a vertex with an outsider. The hub at first searched anew, and a tester of nightly results saw that in three
+  repeats of four. Banks now read their last table before they form groups, and keep those members alone.
 
 It costs a message from each bank, and in a repeat about three bytes a member. The hub can then link a ring's members at a bank, as a set, to the
 night before. Test: `RingAnswersTest.withNoNewTransfersNoCandidateIsNewOrChanged…`.

@@ -70,10 +70,18 @@ public final class BankRound {
     if (spec.hasGroups()) {
       progress.stage("resistances");
       OwnNames names = opening.aligned(built).names();
-      progress.stage("sample");
-      return new Closing(built, names, post.get(), Grouping.upload(share, post.get()));
+      return new Closing(
+          built,
+          names,
+          post.get(),
+          isApart -> {
+            progress.stage("sample");
+            return Grouping.upload(share, post.get(), isApart);
+          });
     }
     new Sparsifying(share, post, progress).upload(spec, bank, brief.isLarge());
-    return new Closing(built, opening.aligned(built).names(), post.get(), new HubPost(post.get()));
+    progress.stage("label table");
+    return new Closing(
+        built, opening.aligned(built).names(), post.get(), _ -> new HubPost(post.get()));
   }
 }

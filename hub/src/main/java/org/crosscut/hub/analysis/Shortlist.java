@@ -86,7 +86,7 @@ public record Shortlist(List<Proposal> groups, Partition banks) {
   }
 
   /** A group's accounts at each bank. {@code accountsOf} counts a member's. */
-  public List<Long> accountsByBank(int number, IntUnaryOperator accountsOf) {
+  private List<Long> accountsByBank(int number, IntUnaryOperator accountsOf) {
     long[] byBank = new long[banks.ranks()];
     for (int member : groups.get(number).members()) {
       byBank[banks.owner(member)] += accountsOf.applyAsInt(member);

@@ -9,10 +9,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.LastingTeam;
+import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
+import org.crosscut.hub.analysis.Shortlist;
 import org.crosscut.hub.analysis.Succession;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.Manifest;
@@ -83,9 +86,14 @@ public final class HubRound {
     progress.stage("refine at banks");
     List<EarlierRings> told =
         team.rank() == 0 ? history.repeatedRings(courier, spec.hub(), previous) : List.of();
-    RingPost rings =
-        RingPost.again(merged, accounts, previous, told)
-            .orElseGet(() -> RingPost.search(merged, accounts, solution.label(), limit));
+    Partition banks = merged.tiling().banks();
+    // A search of another sample of the same graph would list other groups, by chance.
+    Shortlist shortlist =
+        Collectives.sum(team, told.size()) > 0
+            ? Shortlist.again(
+                told.isEmpty() || previous == null ? List.of() : previous.candidates(), told, banks)
+            : Shortlist.of(graph, accounts, banks, solution.label(), limit);
+    RingPost rings = new RingPost(merged, accounts, shortlist);
     rings.send(courier);
     int[] refined = post.receiveChanges(courier, k);
     Supplier<Overlaps> overlaps =

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
@@ -21,13 +20,10 @@ import org.crosscut.hub.round.GhostVertices.Stretch;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.ClusterTable;
-import org.crosscut.protocol.outcome.Outcome;
-import org.crosscut.protocol.wire.EarlierRings;
 import org.crosscut.protocol.wire.RingOverlaps;
 import org.crosscut.protocol.wire.TallySums;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.protocol.wire.Watchlist;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Searches for ring candidates, and has the banks score them. The search runs while the banks
@@ -50,39 +46,8 @@ final class RingPost {
   /** By bank, the group that each of its tallies stands for. */
   private final List<int[]> groupOfTally = new ArrayList<>();
 
-  /** Collective. {@code label} is by slot, and {@code limit} counts clusters and islands. */
-  static RingPost search(Merged merged, int[] accounts, int[] label, int limit) {
-    Partition banks = merged.tiling().banks();
-    return new RingPost(
-        merged, accounts, Shortlist.of(merged.graph(), accounts, banks, label, limit));
-  }
-
-  /**
-   * Proposes the earlier candidates, if the banks have told rank 0 their rows: a search of another
-   * sample of the same graph would list others by chance. It is empty as well if a member has come
-   * to share a vertex with an outsider. Collective.
-   */
-  static Optional<RingPost> again(
-      Merged merged, int[] accounts, @Nullable Outcome previous, List<EarlierRings> told) {
-    Team team = merged.graph().team();
-    if (Collectives.sum(team, told.size()) == 0) {
-      return Optional.empty();
-    }
-    List<Candidate> earlier =
-        told.isEmpty() || previous == null ? List.of() : previous.candidates();
-    RingPost post =
-        new RingPost(merged, accounts, Shortlist.again(earlier, told, merged.tiling().banks()));
-    long altered =
-        IntStream.range(0, earlier.size())
-            .filter(n ->
-                !post.shortlist
-                    .accountsByBank(n, post::accountsOf)
-                    .equals(earlier.get(n).accountsByBank()))
-            .count();
-    return Collectives.sum(team, altered) == 0 ? Optional.of(post) : Optional.empty();
-  }
-
-  private RingPost(Merged merged, int[] accounts, Shortlist shortlist) {
+  /** Collective. */
+  RingPost(Merged merged, int[] accounts, Shortlist shortlist) {
     this.merged = merged;
     this.layout = merged.layout();
     this.team = merged.graph().team();
@@ -178,10 +143,6 @@ final class RingPost {
         team, Arrays.stream(owned).map(id -> table[id - graph.first()]).toArray());
   }
 
-  private int accountsOf(int member) {
-    return accountsOfMembers[Arrays.binarySearch(members, member)];
-  }
-
   /** As rank 0, waits for the banks' sums and ranks the candidates. */
   List<Candidate> receive(Courier courier, int k, ClusterTable clusters) {
     TallySums sums = new TallySums(shortlist.groups().size());
@@ -190,6 +151,11 @@ final class RingPost {
       labelled.addAll(RingOverlaps.decode(courier.receive(bank, RingOverlaps.TOPIC)).clusters());
       sums.add(courier.receive(bank, TallySums.TOPIC), groupOfTally.get(bank));
     }
-    return shortlist.rank(sums, this::accountsOf, labelled, k, clusters);
+    return shortlist.rank(
+        sums,
+        member -> accountsOfMembers[Arrays.binarySearch(members, member)],
+        labelled,
+        k,
+        clusters);
   }
 }

@@ -196,6 +196,25 @@ class RingAnswersTest {
     assertEquals(Trail.Change.NEW, trail(round(2, groupSize), RING).change());
   }
 
+  @Test
+  void withGroupsARingThatIsASmallClusterStaysWhenTheRoundIsRepeated() {
+    towns(3, 1000, 10, 0.05, 0.5);
+    for (int row = 0; row < 3000; row++) {
+      int web = RING + row % 10 * 30;
+      pay(web + random.nextInt(30), web + random.nextInt(30), 20);
+    }
+    IntStream.range(0, 10).forEach(web -> pay(RING + 30 * web, web, 20));
+    round(13, 4);
+    towns(3, 1000, 1, 0.05, 1.5);
+    List<String> ids = round(13, 4).trails().stream().map(Trail::id).toList();
+    assertTrue(ids.size() >= 5, ids.toString());
+    for (int night = 0; night < 3; night++) {
+      List<Trail> again = round(13, 4).trails();
+      assertEquals(ids, again.stream().map(Trail::id).toList());
+      assertTrue(again.stream().allMatch(trail -> trail.change() == Trail.Change.STEADY));
+    }
+  }
+
   private void ringBesideTowns() {
     towns(3, 100, 10, 0.05, 0.5);
     cycle(RING, 6, 9000);

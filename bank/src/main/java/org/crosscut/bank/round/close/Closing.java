@@ -1,8 +1,12 @@
 package org.crosscut.bank.round.close;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.Brief;
 import org.crosscut.bank.round.Voters;
@@ -12,7 +16,9 @@ import org.crosscut.bank.round.names.OwnNames;
 import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.HubLink;
 import org.crosscut.bank.round.upload.Post;
+import org.crosscut.base.Indices;
 import org.crosscut.base.Progress;
+import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.ledger.LabelIndex;
 import org.crosscut.protocol.RoundSpec;
@@ -22,8 +28,13 @@ import org.crosscut.protocol.wire.RingOverlaps;
 import org.crosscut.protocol.wire.Watchlist;
 import org.jspecify.annotations.Nullable;
 
-/** A bank's round from its upload on: earlier labels, refinement, rings, sums and the result. */
-public record Closing(BuiltShare built, OwnNames names, Post post, HubLink hub) {
+/**
+ * A bank's round from its upload on: earlier labels, refinement, rings, sums and the result.
+ *
+ * @param link ends the upload. It is given the seats that the hub must know singly.
+ */
+public record Closing(
+    BuiltShare built, OwnNames names, Post post, Function<IntPredicate, HubLink> link) {
   /**
    * The labels are stored while the hub checks the sums. Collective.
    *
@@ -33,18 +44,19 @@ public record Closing(BuiltShare built, OwnNames names, Post post, HubLink hub) 
       Brief.@Nullable Earlier earlier, Voters voters, Progress progress) {
     RoundSpec spec = post.spec();
     RowMap map = post.map();
-    progress.stage("label table");
     try (TableDraft table = new TableDraft(map, names, voters)) {
       long since = earlier == null ? Lineage.NO_ROUND : earlier.round();
-      hub.sendEarlierLabels(
-          since, earlier == null ? map.seats().table(-1) : table.labelsIn(earlier.table()));
+      int[] labels = earlier == null ? map.seats().table(-1) : table.labelsIn(earlier.table());
+      boolean isRepeated = earlier != null && earlier.isRepeated();
+      int[] ring = isRepeated ? table.earlierRings() : new int[0];
+      HubLink hub = link.apply(seat -> isRepeated && ring[seat] >= 0);
+      hub.sendEarlierLabels(since, labels);
       if (earlier != null) {
-        EarlierRings told =
-            earlier.isRepeated() ? table.earlierRings(hub.sentAs()) : EarlierRings.UNTOLD;
+        EarlierRings told = isRepeated ? asSent(ring, hub.sentAs()) : EarlierRings.UNTOLD;
         post.tellHub(EarlierRings.TOPIC, told::encode);
       }
-      List<String> audit = spec.audit() ? storePseudonyms(voters) : List.of();
-      LabelIndex.Rings rings = refine(table, since, voters, progress);
+      List<String> audit = spec.audit() ? storePseudonyms(voters, hub) : List.of();
+      LabelIndex.Rings rings = refine(hub, table, since, voters, progress);
       List<String> files = table.awaitFiles();
       if (map.team().rank() > 0) {
         return Optional.empty();
@@ -54,15 +66,25 @@ public record Closing(BuiltShare built, OwnNames names, Post post, HubLink hub) 
     }
   }
 
+  /** At rank 0, all ranks' members. Both arrays are by seat. */
+  private EarlierRings asSent(int[] ring, int[] sentAs) {
+    int[] own =
+        Arrays.stream(Indices.where(ring.length, seat -> ring[seat] >= 0))
+            .flatMap(seat -> IntStream.of(sentAs[seat], ring[seat]))
+            .toArray();
+    return new EarlierRings(true, Collectives.gather(post.map().team(), own));
+  }
+
   /** At rank 0, returns all ranks' files. */
-  private List<String> storePseudonyms(Voters voters) {
+  private List<String> storePseudonyms(Voters voters, HubLink hub) {
     Team team = post.map().team();
     byte[] part = AuditPseudonyms.encodePart(post.map(), names, hub.sentAs());
     return Gathering.fileNames(team, List.of(voters.store(team.rank(), part)));
   }
 
   /** From the hub's labels to the last sums. At rank 0, returns the bank's part of the rings. */
-  private LabelIndex.Rings refine(TableDraft table, long since, Voters voters, Progress progress) {
+  private LabelIndex.Rings refine(
+      HubLink hub, TableDraft table, long since, Voters voters, Progress progress) {
     RowMap map = post.map();
     progress.stage("solve at hub");
     try (RingEvidence evidence =

@@ -23,7 +23,6 @@ import org.crosscut.ledger.LabelIndex;
 import org.crosscut.ledger.LabelPart;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Names;
-import org.crosscut.protocol.wire.EarlierRings;
 import org.crosscut.protocol.wire.RingOverlaps;
 
 /**
@@ -90,21 +89,14 @@ public final class TableDraft implements AutoCloseable {
     return bySeat;
   }
 
-  /**
-   * At rank 0, the groups in the table that {@link #labelsIn} has read. {@code sentAs} is by seat.
-   * Collective.
-   */
-  EarlierRings earlierRings(int[] sentAs) {
+  /** By seat, each row's ring in the table that {@link #labelsIn} has read, or -1. Collective. */
+  int[] earlierRings() {
     int[] group = map.seats().table(-1);
     atRows.combineInto(
         group,
         Arrays.stream(rows).map(row -> earlierCandidates.getOrDefault(row, -1)).toArray(),
         Math::max);
-    int[] own =
-        Arrays.stream(Indices.where(group.length, seat -> group[seat] >= 0))
-            .flatMap(seat -> IntStream.of(sentAs[seat], group[seat]))
-            .toArray();
-    return new EarlierRings(true, Collectives.gather(map.team(), own));
+    return group;
   }
 
   /** Starts to store the labels, which are by seat. Collective. */

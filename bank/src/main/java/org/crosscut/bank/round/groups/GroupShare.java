@@ -2,6 +2,7 @@ package org.crosscut.bank.round.groups;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.build.Runs;
 import org.crosscut.bank.round.build.Share;
@@ -32,11 +33,14 @@ record GroupShare(Share share, RowMap map, int[] groupSeat) {
   /** The groups that peers pay, and as paid, the place of each account's group among them. */
   private record Paid(RowOrder order, int[] places) {}
 
-  /** Groups the accounts, and agrees the lists of ghost groups with the peers. Collective. */
-  static GroupShare of(Share accounts, Post post) {
+  /**
+   * Groups the accounts, and agrees the lists of ghost groups with the peers. {@code isApart} names
+   * seats that must stay alone. Collective.
+   */
+  static GroupShare of(Share accounts, Post post, IntPredicate isApart) {
     RowMap map = post.map();
     Team team = map.team();
-    Groups groups = Groups.cut(team, regionOfRow(accounts, post), post.spec().groupSize());
+    Groups groups = Groups.cut(team, regionOfRow(accounts, post, isApart), post.spec().groupSize());
     int[] groupSeat = Arrays.copyOf(groups.ofRow(), map.seats().holders().count(team.rank()));
     Paid paid = paid(groups, post, map.toPaid(groupSeat));
     post.sendToPeers(
@@ -64,7 +68,7 @@ record GroupShare(Share share, RowMap map, int[] groupSeat) {
   }
 
   /** For this rank's rows: the region, or -1 for an account that stays alone. */
-  private static int[] regionOfRow(Share share, Post post) {
+  private static int[] regionOfRow(Share share, Post post, IntPredicate isApart) {
     RoundSpec spec = post.spec();
     int[] isHeavyEnd = HeavyEnds.agree(HeavyEnds.find(share, spec), post);
     int[] bySlot =
@@ -72,7 +76,7 @@ record GroupShare(Share share, RowMap map, int[] groupSeat) {
             share.graph(), share::isOwn, spec.groupSize(), spec.k(), Hashing.mix(spec.seed(), -1));
     int[] region = post.map().fromVertices(bySlot, post.map().seats().table(-1));
     return IntStream.range(0, post.map().seats().heldRows())
-        .map(row -> isHeavyEnd[row] == 0 ? region[row] : -1)
+        .map(row -> isHeavyEnd[row] == 0 && !isApart.test(row) ? region[row] : -1)
         .toArray();
   }
 

@@ -3,6 +3,7 @@ package org.crosscut.bank.round.groups;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -56,9 +57,12 @@ public final class Grouping implements HubLink {
     }
   }
 
-  /** Groups the share's accounts, and uploads a sample of the groups' graph. Collective. */
-  public static Grouping upload(Share share, Post post) {
-    GroupShare grouped = GroupShare.of(share, post);
+  /**
+   * Groups the share's accounts, and uploads a sample of the groups' graph. {@code isApart} names
+   * seats that must stay alone. Collective.
+   */
+  public static Grouping upload(Share share, Post post, IntPredicate isApart) {
+    GroupShare grouped = GroupShare.of(share, post, isApart);
     Grouping grouping = new Grouping(post, grouped);
     new Sparsifying(grouped.share(), () -> grouping.post, Progress.NONE)
         .upload(post.spec(), post.bank());
