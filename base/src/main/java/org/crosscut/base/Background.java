@@ -60,7 +60,7 @@ public final class Background {
 
   /** Starts a daemon thread in the background. */
   public static Thread start(String name, Runnable task) {
-    Thread thread = unstarted(name, task);
+    Thread thread = unstarted(name, Room.passOn(task));
     thread.start();
     return thread;
   }

@@ -88,7 +88,7 @@ public final class Parallel {
     Loop loop = new Loop(tasks, task);
     int threads = ALONE.get() == null ? THREADS : 1;
     for (int helper = Math.min(threads, tasks) - 1; helper > 0; helper--) {
-      POOL.execute(loop);
+      POOL.execute(Room.passOn(loop));
     }
     loop.run();
     loop.finish();
@@ -145,7 +145,7 @@ public final class Parallel {
     private final Thread caller = Thread.currentThread();
     private final AtomicInteger next = new AtomicInteger();
     private final CountDownLatch unfinished;
-    private final IntConsumer task;
+    private IntConsumer task;
     private volatile @Nullable Throwable failure;
 
     Loop(int tasks, IntConsumer task) {
@@ -183,6 +183,8 @@ public final class Parallel {
           failure = new Aborted("interrupted", e);
         }
       }
+      // A helper that is late must not keep the caller's arrays alive.
+      task = _ -> {};
       if (interrupted) {
         caller.interrupt();
       }

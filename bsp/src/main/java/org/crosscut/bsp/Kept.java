@@ -3,6 +3,7 @@ package org.crosscut.bsp;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.Room;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,11 +12,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Each computation gets a tag of its own. The result is used again only if every rank holds its
  * own part under one tag and the inputs are the same, so parts of two computations never meet.
  */
-public final class Kept<T> {
-  private @Nullable Part<T> part;
+public final class Kept<T> implements Room.Cache {
+  private volatile @Nullable Part<T> part;
   private long tagsDrawn;
 
   private record Part<T>(T value, long tag, int rank, int size, @Nullable Object inputs) {}
+
+  public Kept() {
+    Room.lend(this);
+  }
 
   /**
    * The kept result, or else a new one. Collective.
@@ -24,24 +29,29 @@ public final class Kept<T> {
    *     them passes null
    */
   public T get(Team team, @Nullable Object inputs, Supplier<T> compute) {
-    long held = heldTag(team, inputs);
+    Part<T> found = part;
+    long held = heldTag(found, team, inputs);
     long drawn = team.rank() == 0 ? Hashing.mix(team.id(), ++tagsDrawn) | 1 : Long.MIN_VALUE;
     // The greatest tag held, the complement of the least, and rank 0's new one.
     long[] tags = Collectives.reduce(team, new long[] {held, ~held, drawn}, Math::max);
     boolean whole = held != 0 && tags[0] == ~tags[1];
-    if (!whole || part == null) {
-      part = null; // Frees the old result's memory before the new one needs it.
-      part = new Part<>(compute.get(), tags[2], team.rank(), team.size(), inputs);
+    if (!whole || found == null) {
+      // Frees the old result's memory before the new one needs it.
+      part = null;
+      found = null;
+      found = new Part<>(compute.get(), tags[2], team.rank(), team.size(), inputs);
+      part = found;
     }
-    return part.value;
+    return found.value;
   }
 
   /** Lets the result go. */
+  @Override
   public void drop() {
     part = null;
   }
 
-  private long heldTag(Team team, @Nullable Object inputs) {
+  private static long heldTag(@Nullable Part<?> part, Team team, @Nullable Object inputs) {
     return part != null
             && part.rank == team.rank()
             && part.size == team.size()

@@ -4,6 +4,8 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import org.crosscut.base.NoRoom;
+import org.crosscut.base.Room;
 import org.crosscut.node.inprocess.Rehearsal;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.node.Heap;
@@ -75,9 +77,12 @@ public final class Preparation {
       do {
         Thread.sleep(poll);
       } while (node.inRound() || !due.getAsBoolean());
-      new Rehearsal(hub, node.sharesRounds()).run(node.path("rehearsal"));
+      Room.bounded(() -> {
+        new Rehearsal(hub, node.sharesRounds()).run(node.path("rehearsal"));
+        return true;
+      });
       LOG.info("rehearsed a round");
-    } catch (InterruptedException | RuntimeException e) {
+    } catch (InterruptedException | RuntimeException | NoRoom e) {
       if (e instanceof InterruptedException || Thread.interrupted()) {
         LOG.info("a real round came before the rehearsal had ended");
       } else {

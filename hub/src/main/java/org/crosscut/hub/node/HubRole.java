@@ -164,8 +164,7 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
       byte[] outcome = brief.readBytes();
       Outcome previous = outcome.length == 0 ? null : Outcome.decode(outcome);
       return round
-          .run(
-              rank.team(), rank.courier(), previous, requestedAt, rank.roomBytes(), rank.progress())
+          .run(rank.team(), rank.courier(), previous, requestedAt, rank.progress())
           .map(HubResult::encode)
           .orElse(new byte[0]);
     };

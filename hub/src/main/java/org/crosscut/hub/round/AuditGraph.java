@@ -58,7 +58,7 @@ public final class AuditGraph {
     Layout layout =
         Layout.of(uploads.stream().map(Upload::header).toList(), b -> uploads.get(b).rosterPages());
     Tiling tiling = new Tiling(layout.rows(), 1);
-    Decoded decoded = new Decoded(Team.SOLO, layout, tiling, Long.MAX_VALUE);
+    Decoded decoded = new Decoded(Team.SOLO, layout, tiling);
     List<Runnable> readings = new ArrayList<>();
     forEachPart(
         uploads,

@@ -22,11 +22,7 @@ final class Decoded {
 
   private final Queue<GhostVertices.Page> rosters = new ConcurrentLinkedQueue<>();
 
-  private final HubMemory.Watch memory;
-
-  /** {@code roomBytes} is the heap that the rank may use for the whole round. */
-  Decoded(Team team, Layout layout, Tiling tiling, long roomBytes) {
-    this.memory = new HubMemory.Watch(tiling.vertices(), team.rank(), roomBytes);
+  Decoded(Team team, Layout layout, Tiling tiling) {
     this.team = team;
     this.layout = layout;
     this.tiling = tiling;
@@ -64,10 +60,8 @@ final class Decoded {
       IntArrayList blocks = new IntArrayList();
       pages[strip] = coder.decode(List.of(layer), blocks::add);
       blockStarts[strip] = blocks.toIntArray();
-      memory.count(pages[strip].rows(), pages[strip].target().length);
     } else {
       pages[strip] = coder.add(before, layer);
-      memory.count(0, pages[strip].target().length - before.target().length);
     }
   }
 

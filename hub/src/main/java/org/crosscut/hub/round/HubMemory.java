@@ -1,9 +1,6 @@
 package org.crosscut.hub.round;
 
-import org.crosscut.base.Refusal;
-import org.crosscut.bsp.Partition;
-
-/** The heap that one of the hub's ranks needs for a round: its live bytes while it solves. */
+/** An estimate, for choosing a team, of the heap that one of the hub's ranks fills as it solves. */
 public final class HubMemory {
   private static final double BYTES_A_VERTEX = 100;
   private static final double BYTES_AN_EDGE = 32;
@@ -34,40 +31,5 @@ public final class HubMemory {
         ((BYTES_A_VERTEX * vertices + BYTES_AN_EDGE * edges) / ranks
             + BYTES_A_HALO_VERTEX * halo
             + BYTES_ANY_VERTEX * vertices);
-  }
-
-  /** Refuses a graph that is denser than expected, while its pages take a quarter of the heap. */
-  static final class Watch {
-    private final Partition vertices;
-    private final int owned;
-    private final long roomBytes;
-    private long rows;
-    private long edges;
-
-    Watch(Partition vertices, int rank, long roomBytes) {
-      this.vertices = vertices;
-      this.owned = vertices.count(rank);
-      this.roomBytes = roomBytes;
-    }
-
-    /** Counts a page that the rank has read. */
-    synchronized void count(int pageRows, int pageEdges) {
-      rows += pageRows;
-      edges += pageEdges;
-      int all = vertices.total();
-      int ranks = Math.max(1, all / owned);
-      if (bytes(all, (double) edges * all / Math.max(rows, owned), ranks) <= roomBytes) {
-        return;
-      }
-      double allEdges = (double) edges * all / rows;
-      int enough = ranks + 1;
-      while (enough < all && bytes(all, allEdges, enough) > roomBytes) {
-        enough += Math.ceilDiv(enough, 16);
-      }
-      throw new Refusal(
-          ("not enough memory: the merged graph has about %d edges, and needs %d more workers"
-                  + " like the present ones, or %d MiB of free heap at each")
-              .formatted((long) allEdges, enough - ranks, bytes(all, allEdges, ranks) >> 20));
-    }
   }
 }

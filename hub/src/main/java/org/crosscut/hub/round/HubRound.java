@@ -57,7 +57,6 @@ public final class HubRound {
    *
    * @param previous the last outcome, which only rank 0 needs
    * @param requestedAt when the round was asked for
-   * @param roomBytes the heap that this rank may use
    * @return the result, at rank 0
    */
   public synchronized Optional<HubResult> run(
@@ -65,11 +64,10 @@ public final class HubRound {
       Courier courier,
       @Nullable Outcome previous,
       Instant requestedAt,
-      long roomBytes,
       Progress listener) {
     team.renew(attemptTeam);
     StageClock progress = new StageClock(listener);
-    Solving.Solved solved = solving.run(courier, roomBytes, progress);
+    Solving.Solved solved = solving.run(courier, progress);
     Merged merged = solved.merged();
     History history = solved.history();
     GroupSizes sizes = solved.sizes();

@@ -22,12 +22,11 @@ final class Merging {
   private final Decoded decoded;
   private final Progress progress;
 
-  /** {@code roomBytes} is the heap that the rank may use for the whole round. */
-  Merging(Team team, Delivery delivery, long roomBytes, Progress progress) {
+  Merging(Team team, Delivery delivery, Progress progress) {
     this.team = team;
     this.delivery = delivery;
     this.tiling = delivery.tiling();
-    this.decoded = new Decoded(team, delivery.layout(), tiling, roomBytes);
+    this.decoded = new Decoded(team, delivery.layout(), tiling);
     this.progress = progress;
   }
 

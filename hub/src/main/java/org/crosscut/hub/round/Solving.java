@@ -41,8 +41,8 @@ final class Solving {
     this.team = team;
   }
 
-  /** Collective. {@code roomBytes} is the heap that this rank may use. */
-  Solved run(Courier courier, long roomBytes, Progress progress) {
+  /** Collective. */
+  Solved run(Courier courier, Progress progress) {
     progress.stage("sparsify");
     List<UploadHeader> headers =
         IntStream.range(0, spec.hub())
@@ -55,7 +55,6 @@ final class Solving {
             ? GroupSizes.receive(team, tiling, courier)
             : GroupSizes.ones(team, tiling);
     Promises.checkGroupSize(spec, sizes.total());
-    Solver.checkFeasible(tiling.banks().total(), spec.k(), spec.method(), roomBytes * team.size());
     try (Aside<List<Upload>> indexes =
         new Aside<>("indexes", () -> admit(courier, layout, sizes))) {
       for (boolean withRepairs : new boolean[] {false, true}) {
@@ -63,7 +62,7 @@ final class Solving {
             new Delivery(
                 spec.round(), team.rank(), courier, layout, tiling, indexes::await, withRepairs);
         Optional<Solved> solved =
-            solve(merge(delivery, sizes, roomBytes, progress), sizes, indexes, courier, progress);
+            solve(merge(delivery, sizes, progress), sizes, indexes, courier, progress);
         if (solved.isPresent()) {
           return solved.get();
         }
@@ -84,13 +83,13 @@ final class Solving {
     return uploads;
   }
 
-  private Merged merge(Delivery delivery, GroupSizes sizes, long roomBytes, Progress progress) {
+  private Merged merge(Delivery delivery, GroupSizes sizes, Progress progress) {
     return keptMerged.get(
         team,
         delivery.layout().headers(),
         () -> {
           keptSolution.drop();
-          return new Merging(team, delivery, roomBytes, progress)
+          return new Merging(team, delivery, progress)
               .run(graph -> Islands.split(graph, sizes.owned(), spec.k()));
         });
   }

@@ -94,7 +94,7 @@ class MergedTest {
     LocalTeams.run(
         ranks,
         team -> {
-          Merged merged = merge(team, Long.MAX_VALUE);
+          Merged merged = merge(team);
           Tiling tiling = merged.tiling();
           assertTrue(merged.isOf(indexes(merged.layout())));
           Graph found = merged.graph();
@@ -150,7 +150,7 @@ class MergedTest {
     List<byte[]> pages = pages(0, header, none);
     uploads.set(0, Sealed.of(0, header, inPages(none), pages));
     IntStream.range(0, BANKS).forEach(this::post);
-    assertThrows(FormatException.class, () -> merge(Team.SOLO, Long.MAX_VALUE));
+    assertThrows(FormatException.class, () -> merge(Team.SOLO));
   }
 
   @Test
@@ -173,14 +173,7 @@ class MergedTest {
   void aFailedFetchIsNotTakenForDamage() {
     IntStream.range(0, BANKS).forEach(b -> slot(b, Upload.TOPIC).complete(uploads.get(b).index()));
     slot(0, Upload.partTopic(0, 0)).completeExceptionally(new Aborted("the read failed"));
-    assertThrows(Aborted.class, () -> merge(Team.SOLO, Long.MAX_VALUE));
-  }
-
-  @Test
-  void aGraphTooDenseForTheHeapIsRefusedWithWhatItNeeds() {
-    IntStream.range(0, BANKS).forEach(this::post);
-    Refusal refusal = assertThrows(Refusal.class, () -> merge(Team.SOLO, 16 << 20));
-    assertTrue(String.valueOf(refusal.getMessage()).matches(".*needs \\d+ more workers.*MiB.*"));
+    assertThrows(Aborted.class, () -> merge(Team.SOLO));
   }
 
   private void assertPaidByOtherBanks(Merged merged) {
@@ -200,8 +193,8 @@ class MergedTest {
         Arrays.copyOfRange(paidEdges, graph.first(), graph.first() + graph.owned()), counts);
   }
 
-  private Merged merge(Team team, long roomBytes) {
-    return new Merging(team, delivery(team, () -> {}), roomBytes, Progress.NONE)
+  private Merged merge(Team team) {
+    return new Merging(team, delivery(team, () -> {}), Progress.NONE)
         .run(graph -> Islands.split(graph, new int[graph.owned()], 2));
   }
 

@@ -132,7 +132,7 @@ class SolvingTest {
             3,
             team ->
                 new Solving(spec, team)
-                    .run(courier, 1L << 30, team.rank() == 0 ? listener : Progress.NONE)
+                    .run(courier, team.rank() == 0 ? listener : Progress.NONE)
                     .merged()
                     .graph()
                     .entries())

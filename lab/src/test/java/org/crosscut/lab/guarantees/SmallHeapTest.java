@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,7 +99,7 @@ class SmallHeapTest {
 
   @Test
   @Order(3)
-  void aRoundThatDoesNotFitIsRefusedBeforeAnyRankRunsAndKillsNoVoter() throws IOException {
+  void aRoundThatDoesNotFitIsRefusedWithWhatItNeedsAndKillsNoVoter() {
     LocalCluster cluster = scene.cluster();
     var before = cluster.nodes().stream().map(cluster::process).toList();
     cluster.awaitHealthy(Duration.ofSeconds(60));
@@ -111,13 +110,10 @@ class SmallHeapTest {
 
     String reason = String.valueOf(refusal.getMessage());
     Matcher needs =
-        Pattern.compile("memory: (\\w+) needs \\d+ more workers with \\d+ MiB of heap, or \\d+ MiB")
+        Pattern.compile(
+                "memory: (\\w+) needs \\d+ more workers? with \\d+ MiB of heap, or \\d+ MiB")
             .matcher(reason);
     assertTrue(needs.find(), reason);
-    // It fits neither site, and either may say so first.
-    for (String node : cluster.nodes()) {
-      assertFalse(Files.readString(cluster.log(node)).contains(" runs on ["), node);
-    }
     assertEquals(before, cluster.nodes().stream().map(cluster::process).toList());
     assertTrue(bank.status(VOTER).orElseThrow().ready());
   }

@@ -11,6 +11,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
+import org.crosscut.base.Room;
 
 /**
  * Frames over mutual TLS 1.3. One thread may read while another writes.
@@ -25,6 +26,9 @@ import javax.net.ssl.SSLSocket;
  * up. Both ends then know who the other is and what it runs, and throw {@link OtherRelease}.
  */
 public final class Connection implements AutoCloseable {
+  /** Above any entry of the log. Only a round's data is larger, and a node can do without that. */
+  private static final int MAX_ORDINARY_BYTES = 8 << 20;
+
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
   private static final int MAX_HEAD_BYTES = 0xFFFF;
   private static final int TLS_RECORD_BYTES = 16 << 10;
@@ -141,6 +145,9 @@ public final class Connection implements AutoCloseable {
     long length = Integer.toUnsignedLong(in.readInt());
     if (length > maxBodyBytes) {
       throw new ProtocolException("a frame of " + length + " bytes; the limit is " + maxBodyBytes);
+    }
+    if (length > MAX_ORDINARY_BYTES && !Room.clear(length)) {
+      throw new IOException("no room in the heap for a frame of " + length + " bytes");
     }
     byte[] body = new byte[(int) length];
     in.readFully(head);

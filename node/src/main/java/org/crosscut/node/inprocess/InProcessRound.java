@@ -162,9 +162,7 @@ public final class InProcessRound {
     HubRound node =
         hubNodes.computeIfAbsent(new Node(spec.hub(), team.rank()), _ -> new HubRound(spec));
     Progress stages = team.rank() == 0 ? progress.apply(spec.hub()) : Progress.NONE;
-    node.run(
-            team, courier, previousOutcome, Instant.EPOCH, Runtime.getRuntime().maxMemory(), stages)
-        .ifPresent(result::set);
+    node.run(team, courier, previousOutcome, Instant.EPOCH, stages).ifPresent(result::set);
   }
 
   private void runBank(int bank, Team team, Courier courier, Map<Integer, BankFiles> results) {

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.crosscut.base.NoRoom;
+import org.crosscut.base.Room;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.Tokens.Role;
 import org.crosscut.site.audit.AuditEntry.Action;
@@ -162,7 +164,7 @@ public final class Api {
     Call.Download download = call.download;
     try {
       auditor.granted(call, request.statusCode());
-      if (download != null) downloads.send(download, request);
+      if (download != null) downloads.send(out -> bounded(() -> download.writeTo(out)), request);
     } finally {
       if (download != null) downloads.leave();
     }
@@ -170,9 +172,30 @@ public final class Api {
 
   private void handleOrRelay(Route route, Context request) throws Exception {
     try {
-      route.handler().handle(request);
+      if (route.path().startsWith(ServedClusterings.PATH)) {
+        bounded(() -> route.handler().handle(request));
+      } else {
+        route.handler().handle(request);
+      }
     } catch (CatchingUp e) {
       if (!relay.answer(request)) throw e;
+    }
+  }
+
+  /** A part of a reply. */
+  interface Reading<E extends Exception> {
+    void run() throws E;
+  }
+
+  /** A clustering has every bank's islands, so it may be too large for a small bank's heap. */
+  static <E extends Exception> void bounded(Reading<E> reading) throws E {
+    try {
+      Room.<Boolean, E>bounded(() -> {
+        reading.run();
+        return true;
+      });
+    } catch (NoRoom e) {
+      throw new ApiError(503, "not enough memory for this reply now: " + e.getMessage());
     }
   }
 

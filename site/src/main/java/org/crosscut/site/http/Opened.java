@@ -2,10 +2,11 @@ package org.crosscut.site.http;
 
 import java.util.LinkedHashMap;
 import java.util.function.Function;
+import org.crosscut.base.Room;
 import org.jspecify.annotations.Nullable;
 
 /** The few things that were asked for last. One that is slow to open holds up no other. */
-public final class Opened<K, T> {
+public final class Opened<K, T> implements Room.Cache {
   private static final int KEPT = 3;
 
   private final Function<K, T> open;
@@ -22,6 +23,12 @@ public final class Opened<K, T> {
 
   public Opened(Function<K, T> open) {
     this.open = open;
+    Room.lend(this);
+  }
+
+  @Override
+  public synchronized void drop() {
+    recent.clear();
   }
 
   public T get(K key) {

@@ -12,9 +12,6 @@ final class Gauges {
   private static final OperatingSystemMXBean SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
-  /** It runs only when nothing else has made room, and leaves only what is live. */
-  private static final String FULL_COLLECTOR = "G1 Old Generation";
-
   private Gauges() {}
 
   static long cpuMillis() {
@@ -28,13 +25,6 @@ final class Gauges {
 
   static long collections() {
     return COLLECTORS.stream().mapToLong(GarbageCollectorMXBean::getCollectionCount).sum();
-  }
-
-  static long fullCollections() {
-    return COLLECTORS.stream()
-        .filter(collector -> collector.getName().equals(FULL_COLLECTOR))
-        .mapToLong(GarbageCollectorMXBean::getCollectionCount)
-        .sum();
   }
 
   static long usedBytes() {

@@ -8,8 +8,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Background;
+import org.crosscut.base.NoRoom;
 import org.crosscut.base.Periodic;
 import org.crosscut.base.Refusal;
+import org.crosscut.base.Room;
 import org.crosscut.base.Unavailable;
 import org.crosscut.bsp.SteppedTeam;
 import org.crosscut.net.mesh.MeshWires;
@@ -112,9 +114,8 @@ final class RankRun {
             Threads.repeat("watch", Duration.ofMillis(Absence.TICK_MILLIS), () -> watch(stages))) {
       preparation.run();
       byte[] brief = liaison.brief();
-      byte[] result =
-          computation.run(
-              new Rank(plan.spec(), team, liaison, s -> stage(stages, s), brief, roomBytes));
+      Rank rank = new Rank(plan.spec(), team, liaison, s -> stage(stages, s), brief, roomBytes);
+      byte[] result = Room.bounded(() -> computation.run(rank), this::outgrow);
       liaison.report(Ending.done(wires.balance()), result);
     } catch (Refusal e) {
       giveUp(Kind.REFUSED, String.valueOf(e.getMessage()));
@@ -123,9 +124,9 @@ final class RankRun {
       giveUp(Kind.ABORTED, String.valueOf(e.getMessage()));
     } catch (Unavailable e) {
       giveUp(Kind.FAILED, node.config().name() + ": " + e.getMessage());
-    } catch (OutOfMemoryError e) {
-      LOG.error("{} ran out of memory", title, e);
-      giveUp(Kind.REFUSED, outOfMemory());
+    } catch (NoRoom e) {
+      LOG.warn("{} has outgrown its room", title, e);
+      outgrow(e);
     } catch (RuntimeException | Error e) {
       // The message stays in this site's log: it might quote an account or an amount.
       LOG.error("{} failed", title, e);
@@ -142,15 +143,16 @@ final class RankRun {
 
   private void watch(StageLog stages) {
     vitals.tick(stages);
-    if (vitals.exhausted()) {
-      // While the process still lives to say why.
-      giveUp(Kind.REFUSED, outOfMemory());
-      wires.close("the heap is full");
-    }
+    Room.check();
   }
 
-  private String outOfMemory() {
-    return node.config().name() + " ran out of memory; add memory or workers";
+  private void outgrow(NoRoom cause) {
+    String reason = "at %s, %s".formatted(node.config().name(), cause.getMessage());
+    if (givenUp.compareAndSet(false, true)) {
+      long bytes = (roomBytes + cause.lackingBytes()) / cause.sharers();
+      liaison.report(Ending.outgrown(reason, bytes), NOTHING);
+    }
+    wires.close(reason);
   }
 
   private void stage(StageLog stages, String stage) {

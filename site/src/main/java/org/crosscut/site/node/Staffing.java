@@ -6,6 +6,8 @@ import java.util.function.BooleanSupplier;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Refusal;
 import org.crosscut.site.NodeConfig.Member;
+import org.crosscut.site.team.Appetite;
+import org.crosscut.site.team.Ending;
 import org.crosscut.site.team.Legacy;
 import org.crosscut.site.team.Lineup;
 import org.crosscut.site.team.Lineup.Candidate;
@@ -31,13 +33,15 @@ final class Staffing implements Supervisor.Site {
   private final Node node;
   private final Roll roll;
   private final long round;
-  private final Needs needs;
+  private final Needs estimate;
+  private Needs needs;
   private int ranks;
 
   Staffing(Node node, Roll roll, long round, Needs needs) {
     this.node = node;
     this.roll = roll;
     this.round = round;
+    this.estimate = needs;
     this.needs = needs;
   }
 
@@ -68,15 +72,16 @@ final class Staffing implements Supervisor.Site {
       long sinceMillis = roll.nowMillis();
       while (!calledOff.getAsBoolean()) {
         if (!roll.undecided()) {
+          boolean greeted = node.ageMillis() > GREETINGS_MILLIS;
+          Optional<Needs> possible = worthTrying();
+          needs = possible.filter(_ -> greeted).orElse(appetite().advised(estimate));
           Optional<List<String>> team = roll.distrust(round).choose(roll.prompt(), this::team);
           if (team.isPresent()) {
             ranks = team.get().size();
             return team.get();
           }
-          List<Candidate> all = roll.hopedFor();
-          if (team(all).isEmpty() && !all.isEmpty() && node.ageMillis() > GREETINGS_MILLIS) {
-            throw new Refusal(
-                Shortfall.explain(node.config().site(), node.lineup(), all, needs, roll.down()));
+          if (possible.isEmpty() && !roll.hopedFor().isEmpty() && greeted) {
+            throw new Refusal(shortfall());
           }
         }
         if (roll.nowMillis() - sinceMillis > READY_MILLIS) throw new Refusal(unready());
@@ -84,6 +89,31 @@ final class Staffing implements Supervisor.Site {
       }
     }
     throw new Aborted("the attempt has ended");
+  }
+
+  @Override
+  public Ending outgrown(Ending loss) {
+    appetite().outgrew(loss, ranks);
+    return worthTrying().isPresent() || roll.hopedFor().isEmpty()
+        ? Ending.of(Ending.Kind.ABORTED, "not enough memory: " + loss.reason())
+        : Ending.of(Ending.Kind.REFUSED, shortfall());
+  }
+
+  private Optional<Needs> worthTrying() {
+    List<Candidate> all = roll.hopedFor();
+    return appetite()
+        .worthTrying(estimate, some -> node.lineup().team(all, some, ranks).isPresent());
+  }
+
+  private String shortfall() {
+    Needs advised = appetite().advised(estimate);
+    String site = node.config().site();
+    return Shortfall.explain(site, node.lineup(), roll.hopedFor(), advised, roll.down())
+        + appetite().evidence();
+  }
+
+  private Appetite appetite() {
+    return roll.distrust(round).appetite();
   }
 
   @Override

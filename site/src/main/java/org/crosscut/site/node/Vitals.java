@@ -10,17 +10,12 @@ final class Vitals {
   /** With this much of the heap left after a collection, a death may be for lack of memory. */
   private static final double TIGHT = 0.7;
 
-  /** With this much left after a full one, the collector would soon take all the time. */
-  private static final double EXHAUSTED = 0.92;
-
   private final Absence absence = new Absence();
   private long tickMillis = Node.monotonicMillis();
   private long cpuMillis = Gauges.cpuMillis();
   private long collectingMillis = Gauges.collectingMillis();
   private long collections = Gauges.collections();
-  private long fullCollections = Gauges.fullCollections();
   private volatile boolean tight;
-  private volatile boolean exhausted;
 
   /** To be called from one thread, as often as {@link Absence#TICK_MILLIS} says. */
   void tick(StageLog stages) {
@@ -34,13 +29,10 @@ final class Vitals {
     collectingMillis = collecting;
 
     long all = Gauges.collections();
-    long full = Gauges.fullCollections();
     long usedBytes = Gauges.usedBytes();
     stages.noteHeap(usedBytes, all != collections);
     if (all != collections) tight = usedBytes > TIGHT * HEAP_BYTES;
-    if (full != fullCollections) exhausted = usedBytes > EXHAUSTED * HEAP_BYTES;
     collections = all;
-    fullCollections = full;
   }
 
   long absentMillis() {
@@ -49,9 +41,5 @@ final class Vitals {
 
   boolean tight() {
     return tight;
-  }
-
-  boolean exhausted() {
-    return exhausted;
   }
 }

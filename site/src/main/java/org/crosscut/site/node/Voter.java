@@ -12,6 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.crosscut.base.NoRoom;
+import org.crosscut.base.Refusal;
+import org.crosscut.base.Room;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.net.gateway.Gateway;
@@ -129,11 +133,21 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   }
 
   byte[] brief(RoundSpec spec, int rank) {
-    return role.brief(this, spec, rank);
+    return forRound(() -> role.brief(this, spec, rank));
   }
 
   R conclude(RoundSpec spec, List<byte[]> resultsByRank) {
-    return role.conclude(this, spec, resultsByRank);
+    return forRound(() -> role.conclude(this, spec, resultsByRank));
+  }
+
+  private <T> T forRound(Supplier<T> work) {
+    try {
+      return Room.bounded(work::get);
+    } catch (NoRoom e) {
+      throw new Refusal(
+          "not enough memory: the voters of %s need more heap; at %s, %s"
+              .formatted(node.config().site(), node.config().name(), e.getMessage()));
+    }
   }
 
   public S state() {

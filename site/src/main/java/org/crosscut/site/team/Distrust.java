@@ -16,6 +16,11 @@ public final class Distrust {
   private final Set<String> passedOver = new HashSet<>();
   private final Map<String, Set<String>> partedFrom = new TreeMap<>();
   private final Map<Integer, List<Host>> tightLosses = new TreeMap<>();
+  private final Appetite appetite = new Appetite();
+
+  public Appetite appetite() {
+    return appetite;
+  }
 
   /**
    * Notes a seat that was lost with its heap mostly full, and returns the nodes that its rank has

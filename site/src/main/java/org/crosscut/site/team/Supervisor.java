@@ -49,6 +49,11 @@ public final class Supervisor {
     /** Whether a new team could do without the node. */
     boolean canDoWithout(String node);
 
+    /** How the team ends when a rank has outgrown its room. A roomier one may follow. */
+    default Ending outgrown(Ending loss) {
+      return loss;
+    }
+
     /** For the log. */
     void note(String event);
   }
@@ -208,6 +213,7 @@ public final class Supervisor {
 
   /** The rank's only seat is lost. */
   private Optional<Ending> replace(Host host, Ending loss) {
+    if (loss.outgrownBytes() > 0) return Optional.of(site.outgrown(loss));
     if (loss.kind() != Kind.FAILED) {
       // After a replay, the refusal may rest on messages that no single run would have sent.
       return Optional.of(replayed() ? Ending.of(Kind.ABORTED, loss.reason()) : loss);

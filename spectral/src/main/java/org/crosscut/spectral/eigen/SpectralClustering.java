@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Refusal;
+import org.crosscut.base.Room;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
@@ -44,19 +45,21 @@ public final class SpectralClustering {
 
   /** Refuses if {@link #textbook} cannot hold its vectors in {@code memoryBytes}. */
   public static void checkFits(long vertices, int k, long memoryBytes) {
-    double neededBytes =
-        (double) LIVE_BLOCKS * Double.BYTES * vertices * Eigensolver.blockWidth(vertices, k);
-    if (neededBytes > memoryBytes) {
-      throw new Refusal(
-          String.format(
-              Locale.ROOT,
-              "the textbook method needs %.1f GiB for %d eigenvectors of %d vertices, and there"
-                  + " are %.1f GiB; use the multilevel method",
-              neededBytes / (1 << 30),
-              k,
-              vertices,
-              (double) memoryBytes / (1 << 30)));
-    }
+    if (vectorBytes(vertices, vertices, k) > memoryBytes) throw new Refusal(tooLarge(vertices, k));
+  }
+
+  private static long vectorBytes(long rows, long vertices, int k) {
+    return (long) LIVE_BLOCKS * Double.BYTES * rows * Eigensolver.blockWidth(vertices, k);
+  }
+
+  private static String tooLarge(long vertices, int k) {
+    return String.format(
+        Locale.ROOT,
+        "the textbook method needs %.1f GiB for %d eigenvectors of %d vertices, and there is less;"
+            + " use the multilevel method",
+        (double) vectorBytes(vertices, vertices, k) / (1 << 30),
+        k,
+        vertices);
   }
 
   /**
@@ -69,7 +72,9 @@ public final class SpectralClustering {
    */
   public static int[] textbook(Graph graph, int k, long seed) {
     Team team = graph.team();
-    long entries = (long) graph.owned() * Eigensolver.blockWidth(graph.partition().total(), k);
+    int vertices = graph.partition().total();
+    Room.foresee(vectorBytes(graph.owned(), vertices, k), () -> tooLarge(vertices, k));
+    long entries = (long) graph.owned() * Eigensolver.blockWidth(vertices, k);
     if (Collectives.sum(team, entries > Integer.MAX_VALUE - 8 ? 1L : 0L) > 0) {
       throw new Refusal(
           "the textbook method's vectors are too many for one worker; add workers to the hub, or"

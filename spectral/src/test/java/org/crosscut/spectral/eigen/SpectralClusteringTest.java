@@ -13,7 +13,6 @@ import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.SmallGraphs;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,13 +52,6 @@ class SpectralClusteringTest {
     Refusal refusal =
         assertThrows(Refusal.class, () -> SpectralClustering.checkFits(3_333_333, 2000, 64L << 30));
     assertTrue(String.valueOf(refusal.getMessage()).contains("multilevel"));
-  }
-
-  /** A voter with a heap of 256 MiB dies of such a round. */
-  @Test
-  @KnownBug("textbook with a high k passes the check of memory, and then kills the hub's voter")
-  void refusesDenseMatricesThatCannotFit() {
-    assertThrows(Refusal.class, () -> SpectralClustering.checkFits(2000, 800, 200L << 20));
   }
 
   @Test

@@ -3,7 +3,6 @@ package org.crosscut.bank.round.build;
 import java.util.List;
 import java.util.Optional;
 import org.crosscut.base.Aside;
-import org.crosscut.base.Refusal;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,6 @@ public record BuiltShare(Share share, int[] vertexOfPlace, byte @Nullable [] fou
    * Collective.
    *
    * @param roomBytes the heap that this rank may use for the whole round
-   * @throws Refusal on each rank that would need more, before it does
    */
   public static BuiltShare of(
       Team team, int banks, Places places, ShareSource source, long roomBytes) {
@@ -28,11 +26,8 @@ public record BuiltShare(Share share, int[] vertexOfPlace, byte @Nullable [] fou
     long beside = ShareMemory.besideShare(payments.payer().length, payments.payee().length);
     Balance balance = Balance.of(team, numbered.runs, payments);
     long expected = beside + balance.bytes()[team.rank()];
-    ShareMemory.require(team, expected, roomBytes);
-    source.numbered(payments.payer(), roomBytes - expected);
+    source.numbered(payments.payer(), Math.max(0, roomBytes - expected));
     Graph graph = Graph.build(team, balance.partition(), List.of(payments.edges()));
-    long real = ShareMemory.bytes(graph.owned(), graph.slots() - graph.owned(), graph.entries());
-    ShareMemory.require(team, beside + real, roomBytes);
     return new BuiltShare(new Share(graph, numbered.runs), payments.payer(), numbered.foundBlocks);
   }
 

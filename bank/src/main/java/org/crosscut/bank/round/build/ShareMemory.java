@@ -1,13 +1,9 @@
 package org.crosscut.bank.round.build;
 
-import org.crosscut.base.Refusal;
-import org.crosscut.bsp.Collectives;
-import org.crosscut.bsp.Team;
-
 /**
  * The heap that a bank's worker needs for a round: the live bytes at its peak, which is while the
- * sample is measured. One formula sizes a team beforehand, balances the share, and checks it once
- * it is built.
+ * sample is measured. It is an estimate, which sizes a team and balances the share, and refuses
+ * nothing.
  */
 public final class ShareMemory {
   private static final double BYTES_A_VERTEX = 185;
@@ -63,25 +59,5 @@ public final class ShareMemory {
   static long besideShare(double names, double pairs) {
     double region = Math.min(MOST_BYTES_OF_REGION, 2 * BYTES_AN_ENTRY * pairs);
     return (long) (BYTES_A_NAME * names + BYTES_A_PAIR * pairs + region);
-  }
-
-  /**
-   * Collective. No message depends on the room, which a spare that replays this rank may not share.
-   *
-   * @throws Refusal on the ranks that need more than their room
-   */
-  static void require(Team team, long bytes, long roomBytes) {
-    long most = Collectives.max(team, bytes);
-    if (bytes > roomBytes) {
-      // A halo shrinks more slowly than its rank does, so a tenth is added.
-      double enough = IMBALANCE * team.size() * most / Math.max(1, roomBytes);
-      throw new Refusal(
-          ("not enough memory: this bank's graph needs about %d more workers like the present"
-                  + " ones, or %d MiB of free heap at each of %d")
-              .formatted(
-                  (long) Math.ceil(enough) - team.size(),
-                  Math.ceilDiv(most, 1 << 20),
-                  team.size()));
-    }
   }
 }

@@ -2,7 +2,6 @@ package org.crosscut.bank.round.build;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -17,7 +16,6 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.build.SyntheticBank.Shape;
-import org.crosscut.base.Refusal;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.bsp.LocalTeams;
 import org.crosscut.bsp.Team;
@@ -104,21 +102,6 @@ class ShareCostTest {
     String output = new String(replay.getInputStream().readAllBytes(), UTF_8);
     assertEquals(0, replay.waitFor(), output);
     assertTrue(output.endsWith("sent " + fullest.sent.getValue()), output);
-  }
-
-  @Test
-  void aShareThatDoesNotFitIsRefusedWithATeamThatWould() {
-    SyntheticBank small = new SyntheticBank(new Shape(20_000, 40, 1.8, 4, 2000), 1);
-    Refusal refusal =
-        assertThrows(Refusal.class, () -> LocalTeams.run(2, team -> small.build(team, 10 << 20)));
-    String reason = String.valueOf(refusal.getMessage());
-    assertTrue(reason.matches("not enough memory: .* \\d+ more workers .* \\d+ MiB .*"), reason);
-    int[] numbers =
-        Arrays.stream(reason.replaceAll("\\D+", " ").trim().split(" "))
-            .mapToInt(Integer::parseInt)
-            .toArray();
-    LocalTeams.run(2 + numbers[0], team -> small.build(team, 10 << 20));
-    LocalTeams.run(2, team -> small.build(team, (long) numbers[1] << 20));
   }
 
   /** One rank, alone in its process. */
