@@ -14,7 +14,8 @@ import org.crosscut.site.NodeConfig;
 /**
  * When the scheduled round is due. It follows from the hub's log and the clock alone, so a new
  * leader neither repeats a night nor skips one. A round that is dated in the future ran under a
- * wrong clock, and counts for no night, nor do those before it.
+ * wrong clock, and counts for no night, nor do those before it. Nor does one that a hub which had
+ * lost its data only heard of: it may be of any night, and the hub lacks its clustering.
  */
 record Nightly(LocalTime at, ZoneId zone, Duration retryAfter) {
   /** By which the clocks of two leaders may differ without a night being repeated. */
@@ -53,6 +54,7 @@ record Nightly(LocalTime at, ZoneId zone, Duration retryAfter) {
     Instant future = now.plus(SKEW);
     List<Ended> tonight =
         ended.reversed().stream()
+            .filter(round -> !isHearsay(round))
             .takeWhile(round ->
                 !round.requestedAt().isBefore(slot) && round.requestedAt().isBefore(future))
             .toList();
@@ -62,5 +64,10 @@ record Nightly(LocalTime at, ZoneId zone, Duration retryAfter) {
     return tonight.isEmpty()
         || tonight.getFirst().endedAt().isAfter(future)
         || !now.isBefore(tonight.getFirst().endedAt().plus(retryAfter));
+  }
+
+  /** Such a round bears the moment at which the hub heard of it as both of its times. */
+  private static boolean isHearsay(Ended round) {
+    return round.refusal() == null && round.requestedAt().equals(round.endedAt());
   }
 }

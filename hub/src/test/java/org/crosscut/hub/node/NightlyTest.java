@@ -11,6 +11,9 @@ import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
 import java.util.List;
+import org.crosscut.protocol.control.AttemptId;
+import org.crosscut.protocol.control.HubEvent;
+import org.crosscut.protocol.control.HubState;
 import org.crosscut.protocol.control.HubState.Ended;
 import org.crosscut.site.NodeConfig.Schedule;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +84,14 @@ class NightlyTest {
   void aNightMissedWhileTheHubWasDownIsMadeUp() {
     Instant morning = Instant.parse("2026-01-02T08:00:00Z");
     assertTrue(NIGHTLY.due(morning, morning, List.of(round(NEW_YEAR_NOON, null))));
+  }
+
+  @Test
+  void aRoundThatARestoredHubOnlyHeardOfCountsForNoNight() {
+    Instant morning = Instant.parse("2026-01-02T08:00:00Z");
+    HubState restored =
+        HubState.EMPTY.apply(new HubEvent.CaughtUp(0, 9, new AttemptId(2, 1), morning, true));
+    assertTrue(NIGHTLY.due(morning.plusSeconds(1), NEW_YEAR_NOON, restored.ended()));
   }
 
   @Test
