@@ -11,7 +11,11 @@
 | A throw could end the thread of `ServedState` in silence, and an `Error` that of `Voter` | Each had a loop of its own | Both use `Loop`, which goes on and shows the trouble `bug` |
 | One slow fetch held up every read of `Opened` | One lock | A lock for each key |
 
-**Tests.** `DamagedFilesTest`, `FileStoreTest`, `LoopTest`, `OpenedTest`.
+A tester of the core then flipped a bit in the ledger's own files, at one running voter of three. In a leader's segment it got every round refused, and in
+a file of keys it gave every `ingest` a 500. Only the reads of a round's ranks reported damage, and the leader's brief, look-ups of keys and merges did not.
+Now every read of those files goes through `Scratch.checked`, which has the voter load its disk again and copy what is bad, and gives the reader a 503.
+
+**Tests.** `DamageTest`, `DamagedFilesTest`, `FileStoreTest`, `LoopTest`, `OpenedTest`.
 
 **Cost.** A download of labels first checks the table's checksums, so that it gets a 503 and does not break off. Rot in a file that
 nobody reads is found only when it is read: nothing scrubs the disk.

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.crosscut.base.Aborted;
@@ -31,6 +32,7 @@ public final class Ledger implements AutoCloseable {
   private final int memtableRows;
   private final Stamper stamper;
   private volatile LedgerState state;
+  private volatile Consumer<Throwable> onDamage = _ -> {};
   private HeapWatch heapWatch = HeapWatch.NONE;
 
   /** {@code folder} must be on the file system that holds the checkpoints. */
@@ -243,6 +245,14 @@ public final class Ledger implements AutoCloseable {
     heapWatch = watch;
   }
 
+  /**
+   * Has the listener hear of each file that is found damaged in use, on any thread. The read that
+   * finds it fails with {@link Unavailable}, and only a {@link #restore} mends it.
+   */
+  public void onDamage(Consumer<Throwable> listener) {
+    onDamage = listener;
+  }
+
   /** Links or writes immutable files into the folder. Making them durable is the caller's job. */
   public synchronized void checkpoint(Path folder) {
     try {
@@ -296,7 +306,10 @@ public final class Ledger implements AutoCloseable {
 
   private LedgerState emptyState() {
     try {
-      return new LedgerState(members, new Scratch(scratchFolder), memtableRows);
+      return new LedgerState(
+          members,
+          new Scratch(scratchFolder).reportingTo(damage -> onDamage.accept(damage)),
+          memtableRows);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot prepare " + scratchFolder, e);
     }

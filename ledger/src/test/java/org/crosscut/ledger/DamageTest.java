@@ -1,9 +1,11 @@
 package org.crosscut.ledger;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,11 +15,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.crosscut.base.Unavailable;
 import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,6 +66,29 @@ class DamageTest {
       assertEquals(
           Map.of("x>a:y", 1.5f, "x>b:y", 1e20f),
           Replica.edges(bank.ledger.snapshot(1), Weighting.AMOUNT));
+    }
+  }
+
+  @Test
+  void aFileThatGoesBadInUseIsReportedByWhoeverReadsIt() throws IOException {
+    try (Replica bank = new Replica(folder, 100)) {
+      bank.submit("key", "a,x,a,y,1.5");
+      Snapshot snapshot = bank.cut(1, 0);
+      List<Throwable> reported = new CopyOnWriteArrayList<>();
+      bank.ledger.onDamage(reported::add);
+      for (Path file : Disk.list(bank.checkpoint())) {
+        try (RandomAccessFile inPlace = new RandomAccessFile(file.toFile(), "rw")) {
+          int first = inPlace.read();
+          inPlace.seek(0);
+          inPlace.write(first ^ 16);
+        }
+      }
+      for (Executable read :
+          List.<Executable>of(snapshot::pairs, () -> bank.ledger.holdings(List.of("key")))) {
+        reported.clear();
+        assertThrows(Unavailable.class, read);
+        assertFalse(reported.isEmpty());
+      }
     }
   }
 

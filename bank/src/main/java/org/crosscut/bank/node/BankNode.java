@@ -51,11 +51,11 @@ public final class BankNode {
       SharedCurrency currency = new SharedCurrency(config, ledger);
       BankRole role = new BankRole(config, ledger, currency, node.path("origin"));
       var voter = Voter.start(node, worker, role);
+      ledger.onDamage(voter.log()::reportDamage);
       role.servedBy(voter);
       LabelTables tables = new LabelTables(voter.files());
       node.repeat("tidy", TIDY_EVERY, tables::tidy);
-      VoterService service =
-          new VoterService(ledger, voter.files(), tables, voter.log()::reportDamage);
+      VoterService service = new VoterService(ledger, voter.files(), tables);
       service.serve(node.rpc());
       local.set(service);
       node.expectLargeRoundsOnce(() -> ledger.ownedRows() >= LARGE_ROWS);

@@ -17,7 +17,7 @@ import org.crosscut.bank.round.Voters;
 import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Aborted;
-import org.crosscut.base.codec.FormatException;
+import org.crosscut.base.Unavailable;
 import org.crosscut.ledger.Clocks;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Ledger;
@@ -187,8 +187,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     BankState state = rounds.get();
     try {
       if (state.open()) return ledger.snapshot(state.attempt().round()).pairs();
-    } catch (Aborted | FormatException e) {
-      // The round has just ended, or its ranks will report the damage when they read.
+    } catch (Aborted | Unavailable e) {
+      // The round has just ended, or a damaged file is being mended.
     }
     return Math.min(ledger.ownedRows(), PAIRS_AN_ACCOUNT * accounts);
   }

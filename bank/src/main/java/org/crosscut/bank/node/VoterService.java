@@ -4,11 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
-import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.Segments;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Snapshot;
@@ -51,13 +50,11 @@ final class VoterService {
   private final Ledger ledger;
   private final FileStore files;
   private final LabelTables tables;
-  private final Consumer<Throwable> onDamage;
 
-  VoterService(Ledger ledger, FileStore files, LabelTables tables, Consumer<Throwable> onDamage) {
+  VoterService(Ledger ledger, FileStore files, LabelTables tables) {
     this.ledger = ledger;
     this.files = files;
     this.tables = tables;
-    this.onDamage = onDamage;
   }
 
   void serve(Rpc rpc) {
@@ -109,8 +106,7 @@ final class VoterService {
         case HOLDERS -> snapshot.accounts().banks(in.readInts());
         default -> throw new IllegalArgumentException("expected a kind below 9, found " + kind);
       };
-    } catch (FormatException e) {
-      onDamage.accept(e);
+    } catch (Unavailable e) {
       throw new Aborted("a segment is damaged, and is being copied again", e);
     }
   }

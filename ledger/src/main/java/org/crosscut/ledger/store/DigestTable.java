@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -59,7 +60,8 @@ public final class DigestTable implements AutoCloseable {
     DigestRecord sought = DigestRecord.of(digest, 0, digest);
     DigestRecord found = memtable.contains(sought) ? memtable.floor(sought) : null;
     for (int next = 0; next < files.size() && !isKept(found); next++) {
-      found = files.get(next).find(sought);
+      DigestFile file = files.get(next);
+      found = scratch.checked(() -> Optional.ofNullable(file.find(sought))).orElse(null);
     }
     return isKept(found) ? found : null;
   }
@@ -137,7 +139,9 @@ public final class DigestTable implements AutoCloseable {
         return;
       }
       long most = inputs.stream().mapToLong(DigestFile::records).sum();
-      replace(inputs, List.of(DigestFile.write(merge(inputs, forgotten()), most, scratch)));
+      DigestFile merged =
+          scratch.checked(() -> DigestFile.write(merge(inputs, forgotten()), most, scratch));
+      replace(inputs, List.of(merged));
     }
   }
 

@@ -230,7 +230,7 @@ public final class PairStore implements AutoCloseable {
   public void restore(Path folder, ByteReader manifest) throws IOException {
     List<Segment> files = new ArrayList<>();
     for (int left = manifest.readVarInt(); left > 0; left--) {
-      files.add(Segment.open(scratch.adopt(folder, manifest.readString())));
+      files.add(Segment.open(scratch.adopt(folder, manifest.readString()), scratch));
       synchronized (this) {
         undeleted.add(files.getLast());
       }

@@ -114,8 +114,8 @@ public final class RowTable {
       Scan scan = new Scan(digests, floor, finder);
       for (Saved saved : older) {
         try (Arena arena = Arena.ofConfined()) {
-          BlockFile file = open(saved.file, arena);
-          blocks.stream().forEach(block -> scan.read(file.block(block)));
+          BlockFile file = scratch.checked(() -> open(saved.file, arena));
+          blocks.stream().forEach(block -> scan.read(scratch.checked(() -> file.block(block))));
         } catch (NoSuchFileException _) {
           // Forgotten.
         } catch (IOException e) {

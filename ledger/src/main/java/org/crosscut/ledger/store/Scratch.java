@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.crosscut.base.Unavailable;
+import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.Disk;
 
 /**
@@ -15,8 +18,14 @@ public final class Scratch {
   /** What a voter needs to go on voting. */
   private static final long RESERVE_BYTES = 64 << 20;
 
+  /** Reads files of this folder. */
+  interface Reading<T, E extends Exception> {
+    T get() throws E;
+  }
+
   private final Path folder;
   private final LongSupplier freeBytes;
+  private volatile Consumer<FormatException> onDamage = _ -> {};
 
   /** Creates the folder, or empties it. */
   public Scratch(Path folder) throws IOException {
@@ -27,6 +36,26 @@ public final class Scratch {
     this.freeBytes = freeBytes;
     Disk.deleteTree(folder);
     this.folder = Files.createDirectories(folder);
+  }
+
+  public Scratch reportingTo(Consumer<FormatException> listener) {
+    onDamage = listener;
+    return this;
+  }
+
+  /**
+   * Every read of a file that was sound when it was opened goes through this, so that damage is
+   * mended whoever meets it.
+   *
+   * @throws Unavailable if the file is damaged, since another voter has a copy
+   */
+  <T, E extends Exception> T checked(Reading<T, E> reading) throws E {
+    try {
+      return reading.get();
+    } catch (FormatException e) {
+      onDamage.accept(e);
+      throw new Unavailable("a file of the ledger is damaged, and is being copied again", e);
+    }
   }
 
   /** Whether a write that can wait would leave the reserve. */

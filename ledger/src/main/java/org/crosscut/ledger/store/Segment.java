@@ -34,18 +34,20 @@ final class Segment {
 
   private final long id = IDS.nextLong();
   private final Path file;
+  private final Scratch scratch;
   private @Nullable Memtable unsorted;
   private @Nullable Arena mapping;
   private boolean deleted;
   private volatile @Nullable IntFunction<byte[]> runs;
   private volatile long size;
 
-  private Segment(Path file) {
+  private Segment(Path file, Scratch scratch) {
+    this.scratch = scratch;
     this.file = file;
   }
 
   static Segment of(Memtable rows, Scratch scratch) {
-    Segment segment = new Segment(scratch.newFile("segment"));
+    Segment segment = new Segment(scratch.newFile("segment"), scratch);
     segment.unsorted = rows;
     segment.size = rows.size();
     return segment;
@@ -53,14 +55,14 @@ final class Segment {
 
   /** Saves the runs, taking them one at a time. */
   static Segment write(IntFunction<byte[]> runs, Scratch scratch) throws IOException {
-    Segment segment = new Segment(scratch.newFile("segment"));
+    Segment segment = new Segment(scratch.newFile("segment"), scratch);
     segment.runs = runs;
     segment.save();
     return segment;
   }
 
-  static Segment open(Path file) throws IOException {
-    Segment segment = new Segment(file);
+  static Segment open(Path file, Scratch scratch) throws IOException {
+    Segment segment = new Segment(file, scratch);
     segment.map();
     return segment;
   }
@@ -139,7 +141,7 @@ final class Segment {
         sums += Run.size(blocks.block(partition));
       }
       size = sums;
-      runs = blocks::block;
+      runs = partition -> scratch.checked(() -> blocks.block(partition));
       mapping = arena;
     } catch (IOException | RuntimeException e) {
       arena.close();
