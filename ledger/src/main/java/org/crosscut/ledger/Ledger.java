@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -149,6 +150,15 @@ public final class Ledger implements AutoCloseable {
   /** As of the last applied batch. It never waits. */
   public Watermark watermark() {
     return state.watermark();
+  }
+
+  /** Facts of the saved rows, by name, on which all states of one history that have them agree. */
+  public synchronized Map<String, String> traits() {
+    try {
+      return state.traits();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Whether this ledger's history goes through that watermark. */

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -227,6 +229,21 @@ final class LedgerState implements AutoCloseable {
   boolean holds(Watermark earlier) throws IOException {
     return watermark.rows() >= earlier.rows()
         && (earlier.position() == 0 || keys.savedAt(earlier.key(), earlier.position()));
+  }
+
+  Map<String, String> traits() throws IOException {
+    if (watermark.rows() == 0) return Map.of();
+    Map<String, String> traits = new HashMap<>();
+    BigDecimal sum =
+        totals.stream()
+            .map(peer -> peer.ownedAmount().add(peer.mirroredAmount()))
+            .reduce(BigDecimal.ZERO, BigDecimal::add);
+    traits.put("sum of " + watermark.rows() + " rows", sum.stripTrailingZeros().toPlainString());
+    Verdict last = keys.find(watermark.key(), false);
+    if (last != null && last.receipt().position() == watermark.position()) {
+      traits.put("batch " + watermark.position(), watermark.keyDigest() + " " + last.bodyDigest());
+    }
+    return traits;
   }
 
   private Verdict save(long position, Stamp stamp, Batch batch) throws IOException {

@@ -5,8 +5,10 @@ import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -127,6 +129,13 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   @Override
   public String premise() {
     return BankSecret.fingerprint(secret);
+  }
+
+  @Override
+  public Map<String, String> traits() {
+    Map<String, String> traits = new HashMap<>(Role.super.traits());
+    traits.putAll(ledger.traits());
+    return traits;
   }
 
   @Override

@@ -14,13 +14,15 @@ import org.crosscut.base.codec.ByteWriter;
  * random id when it is founded, and another at each overrule.
  *
  * <pre>
- * Lineage    = count:varint Generation{count}          oldest first
+ * Lineage    = count:varint Generation{count} Traits          oldest first
  * Generation = id:string after:Position overruled:u8
  * </pre>
+ *
+ * @param past those of the entries before the first generation
  */
-record Lineage(List<Generation> generations) {
-  /** Of an empty disk, and of one that a release before 0.4 wrote. */
-  static final Lineage NONE = new Lineage(List.of());
+record Lineage(List<Generation> generations, Traits past) {
+  /** Of an empty disk. One that a release before 0.4 wrote has only a past. */
+  static final Lineage NONE = new Lineage(List.of(), Traits.NONE);
 
   /** The entries that follow the position {@code after}. */
   record Generation(String id, TermIndex after, boolean overruled) {}
@@ -29,7 +31,11 @@ record Lineage(List<Generation> generations) {
   Lineage continued(TermIndex after, boolean overruled) {
     List<Generation> longer = new ArrayList<>(generations);
     longer.add(new Generation(UUID.randomUUID().toString(), after, overruled));
-    return new Lineage(List.copyOf(longer));
+    return new Lineage(List.copyOf(longer), past);
+  }
+
+  Lineage withPast(Traits traits) {
+    return new Lineage(generations, traits);
   }
 
   /** Whether this is {@code parent} as {@link #continued} after that position. */
@@ -41,8 +47,9 @@ record Lineage(List<Generation> generations) {
 
   /** Without the generations of which a log that ends at {@code last} has no entry. */
   Lineage upTo(TermIndex last) {
-    return new Lineage(
-        generations.stream().takeWhile(each -> !Positions.reaches(each.after, last)).toList());
+    List<Generation> begun =
+        generations.stream().takeWhile(each -> !Positions.reaches(each.after, last)).toList();
+    return begun.isEmpty() ? NONE : new Lineage(begun, past);
   }
 
   boolean descendsFrom(Lineage other) {
@@ -75,7 +82,7 @@ record Lineage(List<Generation> generations) {
     for (Generation each : generations) {
       Positions.write(out.writeString(each.id), each.after).writeByte(each.overruled ? 1 : 0);
     }
-    return out;
+    return past.write(out);
   }
 
   static Lineage read(ByteReader in) {
@@ -83,6 +90,6 @@ record Lineage(List<Generation> generations) {
     for (int left = in.readVarInt(); left > 0; left--) {
       generations.add(new Generation(in.readString(), Positions.read(in), in.readByte() != 0));
     }
-    return new Lineage(List.copyOf(generations));
+    return new Lineage(List.copyOf(generations), Traits.read(in));
   }
 }

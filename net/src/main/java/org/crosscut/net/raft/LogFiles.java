@@ -92,7 +92,7 @@ record LogFiles(
     Files.move(file, prefix.closedFile(), StandardCopyOption.ATOMIC_MOVE);
   }
 
-  private static List<Segment> segments(Path folder) throws IOException {
+  static List<Segment> segments(Path folder) throws IOException {
     List<Segment> segments = new ArrayList<>();
     for (Path file : Disk.list(folder)) Segment.named(file).ifPresent(segments::add);
     segments.sort(Comparator.comparingLong(Segment::first));

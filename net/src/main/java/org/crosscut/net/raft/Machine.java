@@ -2,6 +2,7 @@ package org.crosscut.net.raft;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,15 @@ public interface Machine {
    */
   default String premise() {
     return "";
+  }
+
+  /**
+   * Facts of the present state, by name. Any other state of the same history that has a name has
+   * the same value for it, and one of another history is unlikely to. They tell whether the disks
+   * of an earlier release hold the same log. Called right after {@link #restore}.
+   */
+  default Map<String, String> traits() {
+    return Map.of();
   }
 
   /** Whether a checkpoint that is only due to idleness should wait. Called from any thread. */

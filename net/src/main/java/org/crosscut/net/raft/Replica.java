@@ -191,7 +191,7 @@ final class Replica implements AutoCloseable {
     long term = term();
     boolean leading = division.getInfo().isLeader() && term == term();
     Standing standing = leading ? Standing.LEADING : whole() ? Standing.WHOLE : Standing.UNPROVEN;
-    return new Report(term, last(), standing, lineage);
+    return new Report(term, last(), floor, standing, lineage);
   }
 
   /**

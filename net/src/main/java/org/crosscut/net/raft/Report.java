@@ -7,16 +7,19 @@ import org.crosscut.base.codec.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a voter holds, as told to one that wants to rejoin. Version 2:
+ * What a voter holds, as told to one that wants to rejoin. Version 3:
  *
  * <pre>
- * Report   = Envelope("voter-report") of term:varlong last:Position standing:u8 known:u8 [Lineage]
+ * Report   = Envelope("voter-report") of term:varlong last:Position floor:Position standing:u8
+ *            known:u8 [Lineage]
  * Position = term:varlong index:signed-varlong       (0, -1) for an empty log
  * </pre>
  *
+ * @param floor bounds what it had acknowledged when it was last admitted; NONE if that is unknown
  * @param lineage null if its record is damaged; the log is then taken to be the site's
  */
-record Report(long term, TermIndex last, Standing standing, @Nullable Lineage lineage) {
+record Report(
+    long term, TermIndex last, TermIndex floor, Standing standing, @Nullable Lineage lineage) {
   static final Report LOADING = new Report(0, Positions.NONE, Standing.LOADING, null);
 
   enum Standing {
@@ -32,21 +35,41 @@ record Report(long term, TermIndex last, Standing standing, @Nullable Lineage li
     LEADING
   }
 
+  Report(long term, TermIndex last, Standing standing, @Nullable Lineage lineage) {
+    this(term, last, Positions.NONE, standing, lineage);
+  }
+
+  static Report empty(long term) {
+    return new Report(term, Positions.NONE, Standing.UNPROVEN, Lineage.NONE);
+  }
+
+  /** Whether it has entries, and only such as a release before 0.4 wrote. */
+  boolean predates() {
+    return lineage != null
+        && !last.equals(Positions.NONE)
+        && lineage.upTo(last).equals(Lineage.NONE);
+  }
+
+  Traits past() {
+    return lineage == null ? Traits.NONE : lineage.past();
+  }
+
   boolean belongsTo(Lineage site) {
     return lineage == null || site.covers(lineage, last);
   }
 
   byte[] encode() {
     ByteWriter out = Positions.write(new ByteWriter().writeVarLong(term), last);
-    out.writeByte(standing.ordinal()).writeByte(lineage == null ? 0 : 1);
+    Positions.write(out, floor).writeByte(standing.ordinal()).writeByte(lineage == null ? 0 : 1);
     if (lineage != null) lineage.write(out);
-    return Envelope.seal("voter-report", 2, out.toArray());
+    return Envelope.seal("voter-report", 3, out.toArray());
   }
 
   static Report decode(byte[] bytes) {
-    ByteReader in = Envelope.read("voter-report", 2, bytes);
+    ByteReader in = Envelope.read("voter-report", 3, bytes);
     return new Report(
         in.readVarLong(),
+        Positions.read(in),
         Positions.read(in),
         Standing.values()[in.readByte()],
         in.readByte() == 0 ? null : Lineage.read(in));

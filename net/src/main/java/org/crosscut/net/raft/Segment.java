@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -32,6 +33,11 @@ record Segment(Path file, long first, long namedLast) {
   static final long OPEN = Long.MAX_VALUE;
   private static final Pattern NAME = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
   private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
+  static final int FIRST_ENTRY_AT = HEADER.length;
+
+  /** Also the most that an entry's length takes. */
+  static final int LEAST_ENTRY_BYTES = 5;
+
   private static final int SECTOR_BYTES = 512;
   private static final byte TERM_FIELD_TAG = 0x08;
 
@@ -49,7 +55,7 @@ record Segment(Path file, long first, long namedLast) {
     }
   }
 
-  private record Entry(TermIndex position, int end) {}
+  private record Entry(LogEntryProto content, int end) {}
 
   static Optional<Segment> named(Path file) {
     Matcher name = NAME.matcher(String.valueOf(file.getFileName()));
@@ -58,16 +64,31 @@ record Segment(Path file, long first, long namedLast) {
     return Optional.of(new Segment(file, Long.parseLong(name.group(1)), last));
   }
 
+  /** The size of the entry that begins with these bytes. */
+  static int entryBytes(byte[] start) throws IOException {
+    CodedInputStream in = CodedInputStream.newInstance(start);
+    return in.readRawVarint32() + in.getTotalBytesRead() + Integer.BYTES;
+  }
+
+  void forEachIntact(Consumer<LogEntryProto> action) throws IOException {
+    var _ = scan(Files.readAllBytes(file), first, action);
+  }
+
   Prefix scan(long soughtIndex) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
+    return scan(Files.readAllBytes(file), soughtIndex, _ -> {});
+  }
+
+  /** As if the file held these bytes. */
+  Prefix scan(byte[] bytes, long soughtIndex, Consumer<LogEntryProto> onIntact) {
     boolean headed = Arrays.equals(HEADER, Arrays.copyOf(bytes, HEADER.length));
     int end = headed ? HEADER.length : 0;
     TermIndex last = Positions.NONE;
     TermIndex sought = null;
     for (long index = first; end > 0; index++) {
       Entry entry = entryAt(bytes, end);
-      if (entry == null || entry.position.getIndex() != index) break;
-      last = entry.position;
+      if (entry == null || entry.content.getIndex() != index) break;
+      onIntact.accept(entry.content);
+      last = TermIndex.valueOf(entry.content);
       end = entry.end;
       if (index == soughtIndex) sought = last;
     }
@@ -107,7 +128,7 @@ record Segment(Path file, long first, long namedLast) {
       crc.update(bytes, from, body + length - from);
       if (ByteBuffer.wrap(bytes).getInt(body + length) != (int) crc.getValue()) return null;
       LogEntryProto entry = LogEntryProto.parser().parseFrom(bytes, body, length);
-      return new Entry(TermIndex.valueOf(entry), body + length + Integer.BYTES);
+      return new Entry(entry, body + length + Integer.BYTES);
     } catch (IOException malformed) {
       return null;
     }

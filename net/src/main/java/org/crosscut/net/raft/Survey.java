@@ -2,6 +2,7 @@ package org.crosscut.net.raft;
 
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.crosscut.net.raft.Report.Standing;
+import org.crosscut.net.raft.Traits.Kinship;
 
 /**
  * Decides when a voter that has just started may rejoin. An old copy of a disk looks exactly like
@@ -21,6 +23,8 @@ import org.crosscut.net.raft.Report.Standing;
  * <p>A disk of another {@link Lineage} counts as an empty one, and its voter stays out. A log is
  * founded only once all voters have answered, and an overrule only continues one. Either way the
  * voter with the longest log draws the new generation, and the others take it from its report.
+ *
+ * <p>A disk from before 0.4 counts only if its {@link Traits} show that it holds the site's log.
  *
  * @param voters the names of all voters
  * @param reports the answers so far, this voter's own included
@@ -46,52 +50,120 @@ record Survey(
   /** A wait that only an operator can end, by taking a wrong disk away. */
   record Stop(String reason) implements Verdict {}
 
+  /** The disk holds nothing that the site needs, and may be another's. Go on without its log. */
+  record SetAside() implements Verdict {}
+
   Verdict verdict() {
-    Optional<Lineage> site = siteLineage();
-    if (site.isEmpty()) {
-      return new Stop(
-          ("the disks of %s do not all hold the same log, and nothing was changed. Set aside each"
-                  + " data folder that is another site's, or was lost before an overrule")
-              .formatted(names(those(report -> !report.last().equals(Positions.NONE)))));
-    }
-    if (!Objects.requireNonNull(reports.get(self)).belongsTo(site.get())) {
-      return new Stop(
-          ("the disk of %s holds another site's log, or entries that an overrule gave up, and"
-                  + " nothing was changed. Set its data folder aside, and start it on an empty one")
-              .formatted(self));
-    }
-    return verdictWithin(site.get());
+    return siteLineage()
+        .flatMap(site -> pastOf(site).flatMap(past -> verdictAmongKin(site, past)))
+        .orElseGet(() ->
+            new Stop(
+                ("the disks of %s do not all hold the same log, or cannot show that they do, and nothing was changed. Set aside each"
+                        + " data folder that is another site's, or was lost before an overrule")
+                    .formatted(names(those(report -> !report.last().equals(Positions.NONE))))));
   }
 
-  private Verdict verdictWithin(Lineage site) {
+  /** Empty if it cannot be told which disks are the site's. */
+  private Optional<Verdict> verdictAmongKin(Lineage site, Traits past) {
+    List<String> strangers = related(site, past, Kinship.OTHER);
+    List<String> unknown = related(site, past, Kinship.UNKNOWN);
+    Survey kin = withEmptyDisks(strangers, unknown);
+    TermIndex floor = kin.floor(site);
+    if (!strangers.isEmpty() && kin.those(each -> !isLost(each, site)).size() < majority()) {
+      return Optional.empty();
+    }
+    List<String> ahead =
+        unknown.stream().filter(name -> !Positions.reaches(floor, reportOf(name).last())).toList();
+    if (!ahead.isEmpty()) {
+      return Optional.of(
+          new Stop(
+              ("the disk of %s has a later log than the others, and nothing shows that it is the same site's. Nothing was changed. If it is another site's, set its data folder aside; if not, set the others' aside and overrule")
+                  .formatted(names(ahead))));
+    }
+    if (strangers.contains(self) || !reportOf(self).belongsTo(site)) {
+      return Optional.of(
+          new Stop(
+              ("the disk of %s holds another site's log, or entries that an overrule gave up, and"
+                      + " nothing was changed. Set its data folder aside, and start it on an empty one")
+                  .formatted(self)));
+    }
+    Verdict verdict = kin.verdictWithin(site, past);
+    return Optional.of(
+        verdict instanceof Admit && unknown.contains(self) ? new SetAside() : verdict);
+  }
+
+  /** The site's traits. Until it has a lineage, they are those that most of the disks share. */
+  private Optional<Traits> pastOf(Lineage site) {
+    List<Report> old = those(Report::predates).stream().map(this::reportOf).toList();
+    if (!site.equals(Lineage.NONE) || old.isEmpty()) return Optional.of(site.past());
+    return old.stream()
+        .sorted(Comparator.comparing(Report::last).reversed())
+        .map(one ->
+            old.stream()
+                .map(Report::past)
+                .filter(each -> each.to(one.past()) == Kinship.SAME)
+                .toList())
+        .filter(family -> 2 * family.size() > old.size())
+        .findFirst()
+        .map(Traits::union);
+  }
+
+  private List<String> related(Lineage site, Traits past, Kinship kinship) {
+    return those(
+        each -> each.predates() && each.belongsTo(site) && each.past().to(past) == kinship);
+  }
+
+  /** A disk that may be the site's keeps its term, in which it may have voted. */
+  private Survey withEmptyDisks(List<String> strangers, List<String> unknown) {
+    Map<String, Report> emptied = new HashMap<>(reports);
+    strangers.forEach(name -> emptied.put(name, Report.empty(0)));
+    unknown.forEach(name -> emptied.put(name, Report.empty(reportOf(name).term())));
+    return new Survey(self, voters, emptied, settled, order);
+  }
+
+  /** The end of the site's longest log. */
+  private TermIndex floor(Lineage site) {
+    return reports.values().stream()
+        .filter(each -> each.belongsTo(site))
+        .map(Report::last)
+        .max(Comparator.naturalOrder())
+        .orElse(Positions.NONE);
+  }
+
+  private Verdict verdictWithin(Lineage site, Traits past) {
     List<Report> members = reports.values().stream().filter(each -> each.belongsTo(site)).toList();
     long term = members.stream().mapToLong(Report::term).max().orElse(0);
-    TermIndex floor =
-        members.stream().map(Report::last).max(Comparator.naturalOrder()).orElseThrow();
+    TermIndex floor = floor(site);
     List<String> silent = voters.stream().filter(name -> !hasAnswered(name)).toList();
-    List<String> lost = lost(site);
+    List<String> lost = lost(site, floor);
     boolean heardEnough = silent.isEmpty() || hasLiveQuorum(members, term);
     // A site's only voter has nobody to show it an old disk, so there an order always counts.
     boolean doubted = voters.size() == 1 && order != Order.NONE && !floor.equals(Positions.NONE);
     boolean proved = heardEnough && lost.size() < majority() && !doubted;
-    if (!proved && !mayOverrule(silent, floor)) {
+    Optional<Lineage> begun =
+        lineages()
+            .filter(each -> each.continues(site, floor))
+            .min(Comparator.comparing(Lineage::lastId));
+    // The voter that drew it has spent its order, and may have been killed since.
+    boolean ordered =
+        silent.isEmpty()
+            && begun.filter(each -> each.generations().getLast().overruled()).isPresent();
+    if (!proved && !ordered && !mayOverrule(silent, floor)) {
       return new Wait(
           heardEnough
               ? "the disks of %s are empty or damaged, so acknowledged entries may be gone; bring one back, or overrule"
                   .formatted(names(lost))
               : "waiting to compare logs with " + names(silent));
     }
-    Optional<Lineage> begun =
-        lineages()
-            .filter(each -> each.continues(site, floor))
-            .min(Comparator.comparing(Lineage::lastId));
     if (begun.isPresent()) return new Admit(term, floor, begun.get());
     if (proved && !site.equals(Lineage.NONE)) return new Admit(term, floor, site);
     String source =
         those(each -> each.belongsTo(site) && each.last().equals(floor)).stream()
             .min(Comparator.naturalOrder())
             .orElseThrow();
-    if (source.equals(self)) return new Admit(term, floor, site.continued(floor, !proved));
+    if (source.equals(self)) {
+      return new Admit(term, floor, site.withPast(past).continued(floor, !proved));
+    }
     return new Wait(
         proved
             ? "waiting for %s to begin".formatted(source)
@@ -145,12 +217,26 @@ record Survey(
 
   /**
    * In a new site every disk is empty and none is lost. Entry 0 only records the first election.
+   * Nor is one lost that was admitted empty, while another has all that it was then to copy.
    */
-  private List<String> lost(Lineage site) {
+  private List<String> lost(Lineage site, TermIndex floor) {
     boolean hasHistory =
         reports.values().stream()
-            .anyMatch(each -> each.last().getIndex() > 0 || each.standing() == Standing.DAMAGED);
-    return those(each -> hasHistory && isLost(each, site));
+            .anyMatch(each ->
+                each.last().getIndex() > 0
+                    || each.floor().getIndex() > 0
+                    || each.standing() == Standing.DAMAGED);
+    return those(each -> hasHistory && isLost(each, site) && !isCatchingUp(each, site, floor));
+  }
+
+  private static boolean isCatchingUp(Report report, Lineage site, TermIndex floor) {
+    Lineage own = report.lineage();
+    return report.standing() != Standing.DAMAGED
+        && !report.floor().equals(Positions.NONE)
+        && Positions.reaches(floor, report.floor())
+        && own != null
+        && !own.generations().isEmpty()
+        && (own.equals(site) || own.continues(site, floor));
   }
 
   /** A disk from before 0.4 cannot vouch for a lineage, which may be any upgraded site's. */
@@ -158,7 +244,13 @@ record Survey(
     return report.standing() == Standing.DAMAGED
         || report.last().equals(Positions.NONE)
         || !report.belongsTo(site)
-        || (Lineage.NONE.equals(report.lineage()) && !site.equals(Lineage.NONE));
+        || (report.lineage() != null
+            && report.lineage().generations().isEmpty()
+            && !site.equals(Lineage.NONE));
+  }
+
+  private Report reportOf(String name) {
+    return Objects.requireNonNull(reports.get(name));
   }
 
   private boolean hasAnswered(String name) {

@@ -1,6 +1,7 @@
 package org.crosscut.net.raft;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * A voter's life cycle, on one thread. Every kind of recovery takes the path of an ordinary start.
  *
  * <pre>
- * load     check the disk, changing nothing, and restore the machine     → survey
+ * load     check the disk, giving nothing up, and restore the machine    → survey
  * survey   wait for {@link Survey}'s verdict; skipped if this process
  *          has had one and finds all that it has synced since            → repair
  * repair   drop what is torn or damaged, and raise the term              → serve
@@ -62,6 +63,9 @@ final class Voter implements AutoCloseable {
 
   /** From the last survey. It outlives a replica, but not the process. */
   private Survey.@Nullable Admit admission;
+
+  /** An order is spent only once the disk is repaired, or a crash would leave damage without it. */
+  private boolean spendsOrder;
 
   /** How far the last replica had synced its log. */
   private long syncedIndex = Positions.NONE.getIndex();
@@ -240,6 +244,7 @@ final class Voter implements AutoCloseable {
           "the checkpoint in %s cannot be restored: %s".formatted(config.folder(), e.getMessage());
       machine.restore(null);
     }
+    folder.mark().mendLog();
     LogFiles files = LogFiles.inspect(RatisSettings.logFolder(config), checkpoints.position());
     if (damage == null) damage = files.damage();
     long lastIndex = files.last().getIndex();
@@ -250,11 +255,14 @@ final class Voter implements AutoCloseable {
               .formatted(config.folder(), lastIndex, committedIndex);
     }
     Lineage held = folder.lineage();
+    if (Lineage.NONE.equals(held)) {
+      held = Lineage.NONE.withPast(Traits.of(RatisSettings.logFolder(config), machine));
+    }
     if (damage != null || lastIndex < syncedIndex || !lineage.equals(held)) admission = null;
     if (damage != null) LOG.warn("{}: {}", config.self(), damage);
     knownTerm = Math.max(knownTerm, files.term());
     Standing standing = damage == null ? Standing.UNPROVEN : Standing.DAMAGED;
-    stoppedReport = new Report(knownTerm, files.last(), standing, held);
+    stoppedReport = new Report(knownTerm, files.last(), folder.floor(), standing, held);
     long nowNanos = System.nanoTime();
     long pauseNanos = Math.max(LONGEST_BACKOFF.toNanos(), 4 * (nowNanos - beganNanos));
     return new Found(files, damage, held, nowNanos + pauseNanos);
@@ -273,6 +281,12 @@ final class Voter implements AutoCloseable {
       switch (verdict) {
         case Survey.Wait(String reason) -> announce(reason);
         case Survey.Stop(String reason) -> announce(reason);
+        case Survey.SetAside _ -> {
+          stoppedReport = Report.LOADING;
+          Path aside = folder.setAside();
+          LOG.warn("{} cannot tell whose log it had, and moved it to {}", config.self(), aside);
+          return null;
+        }
         case Survey.Admit admitted -> {
           admit(found, admitted);
           return admitted;
@@ -290,8 +304,9 @@ final class Voter implements AutoCloseable {
     if (folder.overruled()) {
       LOG.warn("{} was overruled, and goes on from {}", config.self(), admitted.floor());
     }
+    if (!admitted.floor().equals(folder.floor())) folder.noteFloor(admitted.floor());
     if (!admitted.lineage().equals(found.lineage)) folder.adopt(admitted.lineage());
-    folder.clearOverrule();
+    spendsOrder = true;
     lineage = admitted.lineage();
     knownTerm = admitted.term();
     admission = admitted;
@@ -304,6 +319,8 @@ final class Voter implements AutoCloseable {
     checkpoints.sweep(List.of());
     found.files.repair(knownTerm, config.self());
     folder.mark().reset(found.files.last().getIndex());
+    if (spendsOrder) folder.clearOverrule();
+    spendsOrder = false;
     checkpointSource.set(null);
     Replica current =
         new Replica(config, peers, machine, checkpoints.latest(), admitted, folder, disk);

@@ -14,7 +14,10 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
@@ -30,12 +33,14 @@ import org.slf4j.LoggerFactory;
  * lock           held while the voter runs
  * owner          Envelope("log-owner", version 1) of string: the voter and the set of all voters
  * lineage        Envelope("log-lineage", version 1) of {@link Lineage}; absent before 0.4
+ * floor          Envelope("log-floor", version 1) of Position: that of the last admission
  * committed      see {@link CommitMark}
  * overrule       empty; an operator's order, valid for ten minutes from its modification time
  * probe          see {@link DiskWatch}
  * ratis/         see {@link LogFiles}
  * checkpoints/   see {@link Checkpoints}
  * incoming/      see {@link CheckpointCopy}
+ * set-aside-ID/  the log and checkpoints of an earlier release, which may be another site's
  * </pre>
  */
 final class VoterFolder implements Closeable {
@@ -102,6 +107,32 @@ final class VoterFolder implements Closeable {
   void adopt(Lineage lineage) throws IOException {
     byte[] bytes = lineage.write(new ByteWriter()).toArray();
     Disk.write(folder.resolve("lineage"), Envelope.seal("log-lineage", 1, bytes));
+  }
+
+  /** NONE if there is no record of it. */
+  TermIndex floor() throws IOException {
+    try {
+      byte[] bytes = Files.readAllBytes(folder.resolve("floor"));
+      return Positions.read(Envelope.read("log-floor", 1, bytes));
+    } catch (NoSuchFileException | FormatException none) {
+      return Positions.NONE;
+    }
+  }
+
+  void noteFloor(TermIndex floor) throws IOException {
+    byte[] bytes = Positions.write(new ByteWriter(), floor).toArray();
+    Disk.write(folder.resolve("floor"), Envelope.seal("log-floor", 1, bytes));
+  }
+
+  /** Leaves no entries, yet deletes none. Returns where they are. */
+  Path setAside() throws IOException {
+    Path aside = Disk.createFolder(folder.resolve("set-aside-" + UUID.randomUUID()));
+    for (String part : List.of("ratis", "checkpoints")) {
+      if (Files.exists(folder.resolve(part))) Files.move(folder.resolve(part), aside.resolve(part));
+    }
+    Disk.sync(aside);
+    Disk.createFolder(folder.resolve("checkpoints"));
+    return aside;
   }
 
   static void overrule(Path folder) throws IOException {

@@ -1,13 +1,17 @@
 package org.crosscut.net.raft;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.crosscut.base.files.Disk;
 import org.crosscut.net.TestNetwork;
 import org.crosscut.net.store.FileCopy;
@@ -45,6 +49,14 @@ final class IdMachine implements Machine {
   @Override
   public String premise() {
     return premise;
+  }
+
+  /** Its last seven states. */
+  @Override
+  public synchronized Map<String, String> traits() {
+    return IntStream.rangeClosed(Math.max(1, ids.size() - 6), ids.size())
+        .boxed()
+        .collect(toMap(count -> count + " ids", count -> ids.subList(0, count).toString()));
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.files.ContentName;
+import org.crosscut.base.files.Disk;
 import org.crosscut.net.raft.TestSite.Node;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Restores, upgrades, and disks that hold some other log. */
@@ -127,10 +129,7 @@ class LineageTest {
       site.append(first, 10, 100);
       String before = first.log().identity();
       site.nodes.forEach(Node::stop);
-      for (Node node : site.nodes) {
-        Files.delete(node.config.folder().resolve("lineage"));
-        Files.delete(node.config.folder().resolve("committed"));
-      }
+      for (Node node : site.nodes) node.downgrade();
       site.startAll().assertNothingLost();
       String identity = first.log().identity();
       assertNotEquals(before, identity);
@@ -143,6 +142,88 @@ class LineageTest {
         assertEquals(Optional.empty(), node.log().lastOverrule());
       }
     }
+  }
+
+  /** Both sites have a checkpoint of as many entries, and the other's log may go on from it. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "3, false"})
+  void anotherSitesFolderOfAnEarlierReleaseNeitherErasesNorIsErased(int terms, boolean upgraded)
+      throws IOException {
+    Path foreign;
+    try (TestSite other = TestSite.started(Files.createDirectory(folder.resolve("other")), 3)) {
+      other.addBallast(other.nodes.getFirst());
+      compactAt(other, 10);
+      for (int i = 0; i < terms; i++) {
+        other.leaderFirst().getFirst().stop();
+        other.startAll().append(other.nodes.getFirst(), 5, 50);
+      }
+      other.assertNothingLost();
+      other.nodes.get(1).downgrade();
+      foreign = other.nodes.get(1).config.folder();
+    }
+    try (TestSite site = TestSite.started(folder, 3)) {
+      compactAt(site, 10);
+      site.append(site.nodes.getFirst(), 5, 100);
+      site.assertNothingLost();
+      for (Node node : site.nodes) node.downgrade();
+      if (upgraded) site.startAll().assertNothingLost();
+      site.nodes.forEach(Node::stop);
+      TestSite.copy(foreign, site.nodes.get(1).config.folder());
+      assertStaysOut(site, site.nodes.get(1));
+    }
+  }
+
+  @Test
+  void aFolderOfAnEarlierReleaseThatIsTooOldToTellIsSetAsideAndCatchesUp() throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      Node old = site.nodes.getLast();
+      compactAt(site, 5);
+      old.downgrade();
+      site.append(site.nodes.getFirst(), 10, 100);
+      site.assertNothingLost();
+      for (Node node : site.nodes.subList(0, 2)) node.compact();
+      for (Node node : site.nodes) node.downgrade();
+      site.startAll().assertNothingLost();
+      assertTrue(
+          Disk.list(old.config.folder()).stream()
+              .anyMatch(aside -> Files.isDirectory(aside.resolve("checkpoints"))));
+    }
+  }
+
+  @Test
+  void anOverruleOutlastsARestartBeforeTheEmptyVotersHaveAnEntry() throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      Node survivor = site.nodes.getFirst();
+      site.append(survivor, 10, 100);
+      site.assertNothingLost();
+      for (Node node : site.nodes) node.stop();
+      for (Node node : site.nodes) {
+        if (node != survivor) node.wipe();
+        // With no premise in common they are admitted, but elect nobody.
+        node.machine.premise = node.config.self();
+        ReplicatedLog.overrule(node.config.folder());
+        node.start();
+      }
+      for (Node node : site.nodes) {
+        await("it is spent", () -> !Files.exists(node.config.folder().resolve("overrule")));
+      }
+      for (Node node : site.nodes) {
+        node.stop();
+        node.machine.premise = "";
+      }
+      site.startAll().assertNothingLost();
+      assertTrue(survivor.log().lastOverrule().isPresent());
+    }
+  }
+
+  private static void compactAt(TestSite site, int ids) {
+    Node leader = site.leaderFirst().getFirst();
+    while (leader.machine.ids().size() < ids) {
+      site.tryAppend(leader.log(), 100);
+      site.assertNothingLost();
+    }
+    site.assertNothingLost();
+    site.nodes.forEach(Node::compact);
   }
 
   @Test

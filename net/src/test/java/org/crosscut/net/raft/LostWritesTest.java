@@ -8,12 +8,14 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.crosscut.net.raft.TestSite.Node;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -49,7 +51,6 @@ class LostWritesTest {
   }
 
   @Test
-  @KnownBug("a power cut that garbles the sector being written stops a site's only voter")
   void theOnlyVoterOutlastsAWriteThatGarblesItsSector() throws IOException {
     try (TestSite site = TestSite.started(folder, 1)) {
       Node node = site.nodes.getFirst();
@@ -61,6 +62,30 @@ class LostWritesTest {
       Files.write(segment, bytes);
       assertDoesNotThrow(node::start);
       site.assertNothingLost();
+    }
+  }
+
+  /** Segments are small, so some entries close one. */
+  @Test
+  void theOnlyVoterOutlastsNoiseInItsLastSectorWhereverItsEntriesEnd() throws IOException {
+    Random random = new Random(1);
+    try (TestSite site =
+        new TestSite(folder, 1, config -> config.withCheckpoints(1 << 16, Duration.ofDays(1)))) {
+      Node node = site.startAll().nodes.getFirst();
+      for (int cut = 0; cut < 12; cut++) {
+        site.append(node, 1 + random.nextInt(8), 8 + random.nextInt(5000));
+        node.stop();
+        for (Path segment : node.segments()) {
+          if (Segment.named(segment).orElseThrow().namedLast() != Segment.OPEN) continue;
+          byte[] noise = new byte[LogTail.SECTOR_BYTES];
+          random.nextBytes(noise);
+          try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+            file.seek(file.length() / noise.length * noise.length);
+            file.write(noise);
+          }
+        }
+        site.startAll().assertNothingLost();
+      }
     }
   }
 

@@ -165,7 +165,8 @@ class RecoveryTest {
   void theOnlyCopyIsNeverGivenUpWithoutAnOrder() throws IOException {
     try (TestSite site = TestSite.started(folder, 1)) {
       Node node = site.nodes.getFirst();
-      site.append(node, 20, 100);
+      // The last sector has a second copy, so the log must be longer than two.
+      site.append(node, 20, 1000);
       node.stop();
       Path segment = node.segments().getLast();
       TestSite.flipByte(segment, (int) Files.size(segment) / 2);

@@ -137,6 +137,54 @@ class SurveyTest {
     assertInstanceOf(Wait.class, unordered(THREE, behind, upgraded, behind));
   }
 
+  @Test
+  void aDiskOfAnEarlierReleaseCountsOnlyIfItsTraitsAreTheSites() {
+    Report own = old(3, "clustering 1", "ours");
+    Report foreign = old(9, "clustering 1", "theirs");
+    Admit first = admitted(unordered(THREE, own, foreign, own));
+    assertEquals(new Admit(3, own.last(), first.lineage()), first);
+    assertInstanceOf(Stop.class, unordered(THREE, foreign, own, own));
+    assertInstanceOf(Stop.class, verdict(THREE, true, Order.RIPE, foreign, own, EMPTY));
+
+    Report upgraded = new Report(4, TermIndex.valueOf(4, 51), Standing.WHOLE, first.lineage());
+    admitted(unordered(THREE, old(2, "clustering 1", "ours"), upgraded, upgraded));
+    Report behind = old(2, "clustering 1", "theirs");
+    assertInstanceOf(Stop.class, unordered(THREE, behind, upgraded, upgraded));
+  }
+
+  @Test
+  void aDiskWithNoTraitInCommonIsSetAsideUnlessItMayHaveMoreThanTheOthers() {
+    Report own = old(3, "clustering 7", "ours");
+    Report behind = old(2, "clustering 1", "whose?");
+    Report drawn =
+        new Report(
+            3, own.last(), Standing.WHOLE, admitted(unordered(THREE, own, behind, own)).lineage());
+    assertInstanceOf(Survey.SetAside.class, unordered(THREE, behind, drawn, own));
+    Report ahead = old(9, "clustering 1", "whose?");
+    assertInstanceOf(Stop.class, unordered(THREE, own, ahead, own));
+    assertInstanceOf(Stop.class, unordered(THREE, ahead, own, own));
+  }
+
+  @Test
+  void anOverruleThatHasBegunNeedsNoSecondOrderWhileItsSourceHasItsLog() {
+    TermIndex cut = TermIndex.valueOf(3, 50);
+    Lineage begun = SITE.continued(cut, true);
+    Report source = new Report(3, cut, Standing.UNPROVEN, begun);
+    assertEquals(new Admit(3, cut, begun), unordered(THREE, source, EMPTY, EMPTY));
+    assertInstanceOf(Wait.class, unordered(THREE, source, EMPTY));
+
+    Report elected = new Report(4, TermIndex.valueOf(4, 51), Standing.UNPROVEN, begun);
+    Report copying = new Report(4, Positions.NONE, cut, Standing.UNPROVEN, begun);
+    assertEquals(new Admit(4, elected.last(), begun), unordered(THREE, elected, copying, copying));
+    assertInstanceOf(Wait.class, unordered(THREE, elected, EMPTY, EMPTY));
+    assertInstanceOf(Wait.class, unordered(THREE, EMPTY, copying, copying));
+  }
+
+  private static Report old(long term, String trait, String value) {
+    Lineage none = Lineage.NONE.withPast(new Traits(Map.of(trait, value)));
+    return new Report(term, TermIndex.valueOf(term, 50), Standing.UNPROVEN, none);
+  }
+
   private static Report report(long term, Standing standing) {
     return new Report(term, TermIndex.valueOf(term, 50), standing, SITE);
   }

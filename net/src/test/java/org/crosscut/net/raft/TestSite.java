@@ -115,6 +115,14 @@ final class TestSite implements AutoCloseable {
       Disk.deleteTree(config.folder());
     }
 
+    /** Stops, and leaves its folder as a release before 0.4 would have. */
+    void downgrade() throws IOException {
+      stop();
+      for (String file : List.of("lineage", "committed", "floor")) {
+        Files.deleteIfExists(config.folder().resolve(file));
+      }
+    }
+
     /** Stops, and keeps a copy of the disk for {@link #restoreBackup}. */
     void backUp() throws IOException {
       stop();

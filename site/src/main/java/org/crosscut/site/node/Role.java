@@ -1,10 +1,13 @@
 package org.crosscut.site.node;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.crosscut.net.raft.Machine;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.SiteState;
 import org.crosscut.site.team.Needs;
@@ -19,6 +22,16 @@ import org.crosscut.site.team.Needs;
  */
 public interface Role<S extends SiteState, E, R> extends Machine {
   RoundState<S> rounds();
+
+  @Override
+  default Map<String, String> traits() {
+    Map<String, String> traits = new HashMap<>();
+    for (Clustering each : rounds().get().clusterings()) {
+      traits.put(
+          "clustering " + each.manifest().id(), String.valueOf(each.manifest().requestedAt()));
+    }
+    return traits;
+  }
 
   /** The log entry that {@link #apply} turns back into the event. */
   byte[] entry(E event);
