@@ -55,8 +55,12 @@ public record RoundSpec(
 
   /** The Traffic promise: n log2(n) / epsilon^2 bytes, and the fixed allowance. */
   public long boundBytes(long vertices) {
-    double growing = vertices * Math.log(Math.max(vertices, 1)) / Math.log(2) / (epsilon * epsilon);
-    return (long) growing + OVERHEAD_BYTES_A_BANK * banks.size();
+    return growingBytes(vertices, epsilon) + OVERHEAD_BYTES_A_BANK * banks.size();
+  }
+
+  /** The part of the bound that follows the vertices. */
+  public static long growingBytes(long vertices, double epsilon) {
+    return (long) (vertices * Math.log(Math.max(vertices, 1)) / Math.log(2) / (epsilon * epsilon));
   }
 
   /** The round as a site runs it: another site's wish for an audit binds no site that has none. */

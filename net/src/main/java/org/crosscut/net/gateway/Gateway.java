@@ -112,11 +112,18 @@ public final class Gateway implements AutoCloseable {
     return peers.values().stream().mapToLong(peer -> peer.mail().unsentBytes()).sum();
   }
 
+  /** The bytes of all messages that have ever been let go. */
+  public long takenBytes() {
+    return allowance.taken();
+  }
+
   /**
-   * Lets so many more bytes of messages leave, in place of any earlier number. At first all may.
+   * Lets messages leave until {@link #takenBytes} would pass this. At first all may.
+   *
+   * @param onHeld runs when one has to wait, and must not block
    */
-  public void allow(long bytes) {
-    if (allowance.set(bytes)) peers.values().forEach(peer -> peer.mail().wakeLanes());
+  public void allow(long bytes, Runnable onHeld) {
+    if (allowance.set(bytes, onHeld)) peers.values().forEach(peer -> peer.mail().wakeLanes());
   }
 
   /**

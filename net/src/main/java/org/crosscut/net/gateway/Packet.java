@@ -12,14 +12,14 @@ import org.crosscut.base.codec.Sha256;
 import org.crosscut.net.socket.Connection;
 
 /**
- * A frame between two sites, version 5. The fields below are the frame's head. Signals, chunks and
+ * A frame between two sites, version 6. The fields below are the frame's head. Signals, chunks and
  * parcels have a body too, and a {@code Holding} has its fingerprints there.
  *
  * <pre>
  * Packet = Hello | State | Signal | Holding | Chunk | Parcel | Lost | Terms
  * Hello   = 0:u8 session:u64 lane:varint               first on each lane, from the dialler
  * State   = 1:u8 active:u8 term:varint probe:u8 Position
- * Signal  = 2:u8 number:varint
+ * Signal  = 2:u8 number:varint                         its body is in {@link Shorthand}
  * Holding = 3:u8 round:varint wantsAll:u8
  * Chunk   = 4:u8 Position Part
  * Parcel  = 5:u8 round:varint Label                    a whole message, to a porter
@@ -41,7 +41,7 @@ import org.crosscut.net.socket.Connection;
  * the {@code Terms}, a {@code Holding} at first and one for each parcel.
  */
 sealed interface Packet {
-  String PROTOCOL = "crosscut-gateway/5";
+  String PROTOCOL = "crosscut-gateway/6";
   int MAX_BODY_BYTES = 1 << 20;
 
   int MAX_PARCEL_BYTES = 8 << 20;

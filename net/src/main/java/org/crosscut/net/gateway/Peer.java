@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Peer {
   static final int TICK_MILLIS = 250;
-  private static final int PROBE_AFTER_TICKS = 1_500 / TICK_MILLIS;
+  private static final int PROBE_AFTER_TICKS = 2_500 / TICK_MILLIS;
   private static final int CLOSE_AFTER_TICKS = 5_000 / TICK_MILLIS;
 
   /** A call waits for its voter to lead, unless the site has had no leader for this long. */

@@ -87,9 +87,10 @@ final class Session {
     var writer = Threads.POOL.submit(() -> writeAll(lane, source, connection));
     onClose(connection::close);
     onClose(() -> writer.cancel(true));
+    Shorthand shorthand = new Shorthand();
     try {
       while (true) {
-        Packet packet = Packet.readFrom(connection);
+        Packet packet = shorthand.expand(Packet.readFrom(connection));
         resetSilence();
         peer.received(this, packet);
         bulk.received(packet);
@@ -116,8 +117,9 @@ final class Session {
   }
 
   private void writeAll(int lane, Source source, Connection connection) {
+    Shorthand shorthand = new Shorthand();
     try {
-      while (true) source.next().writeTo(connection);
+      while (true) shorthand.shorten(source.next()).writeTo(connection);
     } catch (IOException | InterruptedException e) {
       LOG.debug("lane {} to site {} ended: {}", lane, peer.site(), e.toString());
     } finally {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.crosscut.base.Aborted;
 import org.crosscut.net.TestNetwork;
@@ -217,14 +218,17 @@ class GatewayTest {
     try (Sites sites = new Sites(folder, Sites.DIRECT, 1, 1)) {
       Gateway bank = sites.leader(0);
       BlockingQueue<byte[]> heard = signalsAt(sites.leader(1));
-      bank.allow(10 * Outbox.CHUNK_BYTES + 1);
+      CountDownLatch told = new CountDownLatch(1);
+      bank.allow(10 * Outbox.CHUNK_BYTES + 1, told::countDown);
       open(bank, 1, 1).send(1, "upload", UPLOAD);
       long held = UPLOAD.length - 10L * Outbox.CHUNK_BYTES;
       await("ten chunks leave", () -> bank.unsentBytes() == held);
       bank.signal(1, new byte[0]);
       heard.take();
       assertEquals(held, bank.unsentBytes());
-      bank.allow(held);
+      told.await();
+      assertEquals(10L * Outbox.CHUNK_BYTES, bank.takenBytes());
+      bank.allow(UPLOAD.length, () -> {});
       assertArrayEquals(UPLOAD, open(sites.leader(1), 1, 1).receive(0, "upload"));
     }
   }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(BankEvent.Joined.class),
   @JsonSubTypes.Type(BankEvent.Prepared.class),
+  @JsonSubTypes.Type(BankEvent.Spending.class),
   @JsonSubTypes.Type(BankEvent.Served.class),
   @JsonSubTypes.Type(BankEvent.Closed.class),
   @JsonSubTypes.Type(BankEvent.Missed.class),
@@ -31,6 +32,9 @@ public sealed interface BankEvent {
       this(attempt, tenure, null);
     }
   }
+
+  /** A leader's process may send so many bytes in the round, in all. */
+  record Spending(long round, long process, long bytes) implements BankEvent {}
 
   /** The attempt's labels are stored. */
   record Prepared(AttemptId attempt, Participant.Result result) implements BankEvent {}

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * joined, prepared → closed    Closed, for this round, unless what is prepared was published
  * any              → the same  Served, which appends times and bytes to the newest clustering
  * any              → the same  Missed, for a round after the newest joined, Lost or Doubted; then LossAccepted
+ * any              → the same  Spending, in the newest round joined
  * </pre>
  *
  * @param attempt the newest that was joined
@@ -34,10 +35,16 @@ public record BankState(
     boolean open,
     Participant.@Nullable Result prepared,
     List<Clustering> clusterings,
-    @Nullable Loss loss)
+    @Nullable Loss loss,
+    Reserved reserved)
     implements SiteState {
   public static final BankState EMPTY =
-      new BankState(0, AttemptId.NONE, 0, false, null, List.of(), null);
+      new BankState(0, AttemptId.NONE, 0, false, null, List.of(), null, Reserved.NONE);
+
+  /** Older checkpoints have reserved nothing. */
+  public BankState {
+    reserved = Objects.requireNonNullElse(reserved, Reserved.NONE);
+  }
 
   /**
    * The log is an old copy, or new, and so lacks transfers that were acknowledged, or may.
@@ -113,10 +120,22 @@ public record BankState(
     return switch (event) {
       case BankEvent.Joined e
           when e.attempt().isAfter(attempt) && open == (e.attempt().round() == attempt.round()) ->
-          new BankState(version + 1, e.attempt(), e.tenure(), true, null, clusterings, loss);
+          new BankState(
+              version + 1, e.attempt(), e.tenure(), true, null, clusterings, loss, reserved);
       case BankEvent.Prepared e when open && prepared == null && e.attempt().equals(attempt) ->
-          new BankState(version + 1, attempt, tenure, true, e.result(), clusterings, loss);
+          new BankState(
+              version + 1, attempt, tenure, true, e.result(), clusterings, loss, reserved);
       case BankEvent.Served e -> served(e, bank);
+      case BankEvent.Spending e when e.round() == attempt.round() ->
+          new BankState(
+              version,
+              attempt,
+              tenure,
+              open,
+              prepared,
+              clusterings,
+              loss,
+              reserved.with(e.round(), e.process(), e.bytes()));
       case BankEvent.Closed e when open && e.round() == attempt.round() && !owes(e.published()) ->
           closed(clusterings);
       case BankEvent.Missed e when missed(e.round()) ->
@@ -151,14 +170,14 @@ public record BankState(
         Clustering complete =
             new Clustering(e.manifest().withCut(bank, known.manifest().cutOf(bank)), known.files());
         List<Clustering> kept = complete.appendedTo(clusterings, e.kept());
-        return new BankState(version + 1, attempt, tenure, open, prepared, kept, loss);
+        return new BankState(version + 1, attempt, tenure, open, prepared, kept, loss, reserved);
       }
     }
     return this;
   }
 
   private BankState closed(List<Clustering> kept) {
-    return new BankState(version + 1, attempt, tenure, false, null, kept, loss);
+    return new BankState(version + 1, attempt, tenure, false, null, kept, loss, reserved);
   }
 
   private long lostRound() {
@@ -174,6 +193,7 @@ public record BankState(
   }
 
   private BankState with(Loss found) {
-    return new BankState(version + 1, attempt, tenure, open, prepared, clusterings, found);
+    return new BankState(
+        version + 1, attempt, tenure, open, prepared, clusterings, found, reserved);
   }
 }

@@ -15,8 +15,13 @@ import org.crosscut.protocol.RoundSpec;
  * allowed, and a round whose queued messages do not fit is refused before they leave.
  */
 record Budget(List<String> banks, Tally tally) {
-  /** For manifests, reports and heartbeats, if a silent bank is waited for as long as it may be. */
-  private static final long COMMIT_BYTES_A_BANK = 24 << 10;
+  /** For the signals between a bank and the hub after the commit, but for what they list. */
+  private static final long COMMIT_BYTES_A_BANK = 8 << 10;
+
+  /** For each bank in those signals' manifests and counts. */
+  private static final long LISTED_BYTES = 128;
+
+  private static final long PING_BYTES = 54;
 
   /**
    * For new leaders' handshakes. One of the hub's needs up to 12 KiB a bank, and a bank's 12 in
@@ -36,6 +41,10 @@ record Budget(List<String> banks, Tally tally) {
    */
   record Shares(long bound, Map<Integer, Long> wanted, long spare, Optional<String> excess) {
     static final Shares NONE = new Shares(0, Map.of(), 0, Optional.empty());
+
+    Shares withheld() {
+      return new Shares(0, wanted, -1, excess);
+    }
 
     long allowance(int site) {
       return spare < 0 ? 0 : wanted.getOrDefault(site, 0L) + spare;
@@ -60,14 +69,14 @@ record Budget(List<String> banks, Tally tally) {
 
   /** Why the round cannot be published, if so, with {@code dueBytes} yet to be sent. */
   Optional<String> excess(RoundSpec spec, long vertices, long dueBytes) {
-    long needed = tally.traffic().total() + dueBytes + COMMIT_BYTES_A_BANK * banks.size();
+    long needed = tally.traffic().total() + dueBytes + commitBytes();
     return excess(needed, spec.boundBytes(vertices));
   }
 
   /** Until the vertices have an upper bound, only the bound's fixed part is dealt out. */
   Shares share(RoundSpec spec, Map<Integer, Long> wanted) {
     Traffic traffic = tally.traffic();
-    long needed = (COMMIT_BYTES_A_BANK + ELECTION_BYTES_A_BANK) * banks.size();
+    long needed = commitBytes() + ELECTION_BYTES_A_BANK * banks.size();
     for (int site = 0; site <= banks.size(); site++) {
       needed += Math.max(traffic.sentBy(site), wanted.getOrDefault(site, 0L));
     }
@@ -89,8 +98,15 @@ record Budget(List<String> banks, Tally tally) {
       return false;
     }
     long used = Math.max(tally.traffic().total(), round.traffic().total());
-    long kept = (COMMIT_BYTES_A_BANK + ELECTION_BYTES_A_BANK / 2) * banks.size();
+    long kept = commitBytes() + ELECTION_BYTES_A_BANK / 2 * banks.size();
     return used + kept >= state.clusterings().getLast().manifest().bytes().bound();
+  }
+
+  /** What follows a commit, if a silent bank is waited for as long as it must be. */
+  private long commitBytes() {
+    int count = banks.size();
+    long pings = Timing.MARKED_MILLIS / Timing.pingMillis(count) * (count - 1);
+    return count * (COMMIT_BYTES_A_BANK + LISTED_BYTES * count + PING_BYTES * pings);
   }
 
   private static Optional<String> excess(long needed, long bound) {

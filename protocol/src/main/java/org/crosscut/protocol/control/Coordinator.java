@@ -71,6 +71,7 @@ public final class Coordinator implements Decider<HubState> {
   private final InstantSource clock;
   private final Banks banks;
   private final Budget budget;
+  private final Purse<HubEvent> purse;
   private final Directives directives;
   private final CurrencyUmpire umpire;
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
@@ -100,6 +101,7 @@ public final class Coordinator implements Decider<HubState> {
     this.clock = clock;
     this.banks = new Banks(names.size(), effects::millisSinceData, nowMillis);
     this.budget = new Budget(names, effects.tally());
+    this.purse = new Purse<>(hub, hub, effects, HubEvent.Spending::new);
     this.umpire = new CurrencyUmpire(names.size(), nowMillis);
     this.directives = new Directives(names.size(), banks, effects);
   }
@@ -135,11 +137,14 @@ public final class Coordinator implements Decider<HubState> {
     } else if (event.isEmpty() && state.open().isPresent()) {
       follow(state, round, nowMillis);
       shares = budget.share(round.spec(), wanted(round.spec().round()));
-      effects.allow(shares.allowance(hub) - budget.sentBy(hub));
+      boolean firstLeader = state.attempt().number() == 1 && round.tenure() == tenure;
+      // Only a bank itself is sure to know what its earlier leaders sent.
+      if (!firstLeader && shares.wanted().size() <= hub) shares = shares.withheld();
+      purse.spend(state, shares.allowance(hub), nowMillis);
       event = advance(state, round, shares, nowMillis);
     } else if (event.isEmpty()) {
       follow(state, round, nowMillis);
-      effects.allow(Long.MAX_VALUE);
+      purse.spend(state, Long.MAX_VALUE, nowMillis);
       event = finish(state, nowMillis);
     }
     if (event.isPresent() && proposals.due(state.version(), nowMillis)) {
@@ -210,6 +215,7 @@ public final class Coordinator implements Decider<HubState> {
   private void follow(HubState state, Current round, long nowMillis) {
     long id = round.spec().round();
     effects.tally().learn(count(state, round, round.traffic(), nowMillis), nowMillis);
+    purse.count(state);
     banks.accounts(id).ifPresent(accounts -> effects.tally().limitVertices(id, accounts));
     if (state.version() != seenVersion) {
       seenVersion = state.version();
@@ -250,6 +256,7 @@ public final class Coordinator implements Decider<HubState> {
             .or(() -> blame(banks.out(nowMillis), "cannot reach %s"))
             .or(survey::refusal)
             .or(shares::excess)
+            .or(() -> Optional.of("the hub cannot write to its log").filter(_ -> purse.isStuck()))
             .or(() -> laggards(survey, nowMillis))
             .or(() -> deadlock(survey, nowMillis));
     if (refusal.isPresent()) {
@@ -338,6 +345,8 @@ public final class Coordinator implements Decider<HubState> {
         return refuse(attempt, "the sparsifier of " + name + " is not from its cut");
       }
       cuts.put(name, cut);
+      // What it had queued when it last reported has come since.
+      effects.tally().sentAtLeast(spec.round(), bank.getKey(), bank.getValue().wantedBytes());
     }
     long dueBytes = effects.unsentBytes() + budget.recoveryBytes(result.outcomeBytes());
     Optional<String> over = budget.excess(spec, result.vertices(), dueBytes);

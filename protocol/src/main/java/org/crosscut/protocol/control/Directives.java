@@ -31,8 +31,8 @@ final class Directives {
     for (int bank = 0; bank < pacers.size(); bank++) {
       Optional<Report> report = banks.report(bank);
       long heldAt = report.filter(Report::held).map(Report::wantedBytes).orElse(0L);
-      long deafMillis = silence.millisBySite().getOrDefault(bank, 0L);
-      boolean deaf = deafMillis > Hearing.USUAL_DEAFNESS_MILLIS;
+      long deafMillis = Hearing.unusual(silence.millisBySite().getOrDefault(bank, 0L));
+      boolean deaf = deafMillis > 0;
       Object gist =
           List.of(
               state.version(),

@@ -122,6 +122,11 @@ public final class DryRun {
     }
 
     @Override
+    public long takenBytes() {
+      return 0;
+    }
+
+    @Override
     public void allow(long bytes) {}
 
     @Override

@@ -42,8 +42,12 @@ public interface Effects<E, R> {
   /** How long ago a round's data last came from the site; {@link Long#MAX_VALUE} if never. */
   long millisSinceData(int site);
 
+  /** The bytes of all computations' messages that this node has ever let go. */
+  long takenBytes();
+
   /**
-   * Lets so many more bytes of the computation's messages leave, in place of any earlier number.
+   * Lets messages leave until {@link #takenBytes} would pass this. One that must wait causes a
+   * step.
    */
   void allow(long bytes);
 

@@ -42,8 +42,13 @@ final class Hearing {
       beganMillis = nowMillis;
     }
     lastMillis[site] = nowMillis;
-    this.deafMillis[site] = deafMillis > USUAL_DEAFNESS_MILLIS ? deafMillis : 0;
+    this.deafMillis[site] = unusual(deafMillis);
     heard[site] = true;
+  }
+
+  /** A usual deafness is told as none, since a number that keeps changing costs bytes. */
+  static long unusual(long deafMillis) {
+    return deafMillis > USUAL_DEAFNESS_MILLIS ? deafMillis : 0;
   }
 
   /** Goes on from an earlier leader's count. */

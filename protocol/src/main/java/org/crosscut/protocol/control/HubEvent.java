@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(HubEvent.Requested.class),
   @JsonSubTypes.Type(HubEvent.Retried.class),
+  @JsonSubTypes.Type(HubEvent.Spending.class),
   @JsonSubTypes.Type(HubEvent.Published.class),
   @JsonSubTypes.Type(HubEvent.Finished.class),
   @JsonSubTypes.Type(HubEvent.Refused.class),
@@ -45,6 +46,9 @@ public sealed interface HubEvent {
       long tenure,
       Traffic traffic)
       implements HubEvent {}
+
+  /** A leader's process may send so many bytes in the round, in all. */
+  record Spending(long round, long process, long bytes) implements HubEvent {}
 
   /** The commit point. */
   record Published(Clustering clustering, int kept, Traffic traffic) implements HubEvent {}

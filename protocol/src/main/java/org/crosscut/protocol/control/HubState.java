@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * open      → committed  Published, with the newest attempt's number
  * open      → none       Refused
  * committed → none       Finished
+ * either    → the same   Spending
  * any       → none       CaughtUp, from this version; a round that it forgot leaves the stale mark
  * </pre>
  *
@@ -33,7 +34,8 @@ public record HubState(
     @Nullable Current current,
     List<Ended> ended,
     List<Clustering> clusterings,
-    Attempts publishedBy)
+    Attempts publishedBy,
+    Reserved reserved)
     implements SiteState {
   public static final HubState EMPTY =
       new HubState(
@@ -43,7 +45,8 @@ public record HubState(
           null,
           List.of(),
           List.of(),
-          Attempts.together(0));
+          Attempts.together(0),
+          Reserved.NONE);
 
   /** Stands for the reason of a round whose end the banks cannot tell either. */
   public static final String FORGOTTEN =
@@ -59,6 +62,7 @@ public record HubState(
     int published = clusterings.isEmpty() ? 0 : clusterings.getLast().manifest().attempts();
     attempts = Objects.requireNonNullElse(attempts, Attempts.together(attempt.number()));
     publishedBy = Objects.requireNonNullElse(publishedBy, Attempts.together(published));
+    reserved = Objects.requireNonNullElse(reserved, Reserved.NONE);
   }
 
   /**
@@ -149,6 +153,16 @@ public record HubState(
       case HubEvent.Retried e when open && e.attempt().equals(attempt.next()) -> retried(round, e);
       case HubEvent.Published e when open && e.clustering().attempt().equals(attempt) ->
           published(round, e);
+      case HubEvent.Spending e when e.round() == attempt.round() ->
+          new HubState(
+              version,
+              attempt,
+              attempts,
+              round,
+              ended,
+              clusterings,
+              publishedBy,
+              reserved.with(e.round(), e.process(), e.bytes()));
       case HubEvent.Refused e when open && e.round() == attempt.round() ->
           end(round, e.at(), e.reason(), clusterings);
       case HubEvent.Finished e when !open && e.manifest().id() == attempt.round() ->
@@ -176,7 +190,7 @@ public record HubState(
   private HubState published(Current round, HubEvent.Published e) {
     Current committed = claimed(round, round.tenure, e.traffic());
     List<Clustering> kept = e.clustering().appendedTo(clusterings, e.kept());
-    return new HubState(version + 1, attempt, attempts, committed, ended, kept, attempts);
+    return new HubState(version + 1, attempt, attempts, committed, ended, kept, attempts, reserved);
   }
 
   private HubState caughtUp(HubEvent.CaughtUp e) {
@@ -191,7 +205,7 @@ public record HubState(
             : idle.endedWith(new Ended(newest.round(), e.at(), "unknown", e.at(), ending));
     long beyond = Math.max(version, e.version()) + 1;
     Attempts all = Attempts.together(newest.number());
-    return new HubState(beyond, newest, all, null, history, clusterings, publishedBy);
+    return new HubState(beyond, newest, all, null, history, clusterings, publishedBy, reserved);
   }
 
   /** The rounds that are over, with this reason for the last if that was not known. */
@@ -215,13 +229,15 @@ public record HubState(
   }
 
   private HubState next(AttemptId newest, Attempts bySite, Current round) {
-    return new HubState(version + 1, newest, bySite, round, ended, clusterings, publishedBy);
+    return new HubState(
+        version + 1, newest, bySite, round, ended, clusterings, publishedBy, reserved);
   }
 
   private HubState end(Current round, Instant at, @Nullable String refusal, List<Clustering> kept) {
     Ended last =
         new Ended(attempt.round(), round.requestedAt, round.requestedBy, at, refusal, round.key);
-    return new HubState(version + 1, attempt, attempts, null, endedWith(last), kept, publishedBy);
+    return new HubState(
+        version + 1, attempt, attempts, null, endedWith(last), kept, publishedBy, reserved);
   }
 
   private List<Ended> endedWith(Ended last) {

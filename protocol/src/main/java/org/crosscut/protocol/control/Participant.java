@@ -58,7 +58,8 @@ public final class Participant implements Decider<BankState> {
   private final Hearing hearing;
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Reports reports;
-  private final Pacer pings = new Pacer(Timing.HEARTBEAT_MILLIS);
+  private final Purse<BankEvent> purse;
+  private final Pacer pings;
   private final Pacer claims = new Pacer(CurrencyUmpire.CLAIM_MILLIS);
   private final Download download = new Download();
   private final BitSet hearsHub = new BitSet();
@@ -87,6 +88,8 @@ public final class Participant implements Decider<BankState> {
     this.accountsAtCut = accountsAtCut;
     this.hearing = new Hearing(banks + 1, nowMillis);
     this.reports = new Reports(bank, hub, tenure, effects, hearing, accountsAtCut);
+    this.purse = new Purse<>(bank, banks, effects, BankEvent.Spending::new);
+    this.pings = new Pacer(Timing.pingMillis(banks));
   }
 
   /** Has the pings between banks carry their currencies. */
@@ -130,8 +133,9 @@ public final class Participant implements Decider<BankState> {
 
   @Override
   public void step(BankState state, long nowMillis) {
+    purse.count(state);
+    purse.spend(state, directive == null ? 0 : directive.allowance(), nowMillis);
     if (directive != null) {
-      effects.allow(directive.allowance() - effects.tally().traffic().sentBy(bank));
       compute(state, directive, nowMillis);
       Optional<BankEvent> event = nextEvent(state, directive);
       if (event.isPresent() && proposals.due(event.get(), nowMillis)) {
@@ -317,8 +321,9 @@ public final class Participant implements Decider<BankState> {
       return Standing.refused(objection.get());
     }
     AttemptId attempt = state.attempt();
-    if (effects.work(attempt) instanceof Work.Done
-        && nowMillis - loggedMillis > Timing.STORING_MILLIS) {
+    if (purse.isStuck()
+        || (effects.work(attempt) instanceof Work.Done
+            && nowMillis - loggedMillis > Timing.STORING_MILLIS)) {
       return Standing.refused("it cannot write to its log; see its status");
     }
     return state.tenure() == tenure

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param deafMillis for how long it has had nothing from the hub
  * @param wantedBytes what it has sent in the round, and what it has queued
  * @param held whether that is more than its allowance
- * @param count of the round's bytes; between steps of the round, only the sessions that have grown
+ * @param count of the round's bytes; between steps of the round, only the bank's own total
  */
 public record Report(
     long tenure,

@@ -21,8 +21,7 @@ final class Reports {
   private final Pacer pacer = new Pacer(Timing.HEARTBEAT_MILLIS);
   private final Map<Integer, Long> sentMillisByStamp = new HashMap<>();
   private long sequence;
-  private long reportedVersion = -1;
-  private Traffic reportedTraffic = Traffic.NONE;
+  private List<Long> reportedStep = List.of();
 
   /** The newest state that each of the bank's voters serves, or knows itself to lack. */
   private BankState shared = BankState.EMPTY;
@@ -52,7 +51,7 @@ final class Reports {
     if (!hearing.hasListened(nowMillis)) {
       silent.replaceAll((_, millis) -> Math.min(millis, Timing.OUTAGE_MILLIS));
     }
-    long deafMillis = hearing.silence(hub, effects::millisSinceData, nowMillis);
+    long deafMillis = Hearing.unusual(hearing.silence(hub, effects::millisSinceData, nowMillis));
     Traffic traffic = effects.tally().traffic();
     long unsentBytes = effects.unsentBytes();
     long wantedBytes = traffic.sentBy(bank) + unsentBytes;
@@ -65,17 +64,18 @@ final class Reports {
             shared.version(),
             standing.gist(),
             silent.keySet(),
-            deafMillis > Hearing.USUAL_DEAFNESS_MILLIS,
+            deafMillis > 0,
             held ? unsentBytes : 0,
             lateBytes / NEWSWORTHY_BYTES);
     if (!pacer.due(gist, nowMillis)) {
       return;
     }
+    long hubVersion = heard == null ? 0 : heard.version();
     Report report =
         new Report(
             tenure,
             ++sequence,
-            heard == null ? 0 : heard.version(),
+            hubVersion,
             state.attempt(),
             standing,
             state.open() ? accountsAtCut.applyAsLong(state.attempt().round()) : 0,
@@ -87,7 +87,7 @@ final class Reports {
             deafMillis,
             wantedBytes,
             held,
-            countToTell(state, nowMillis));
+            countToTell(List.of(state.version(), hubVersion), nowMillis));
     sentMillisByStamp.values().removeIf(sent -> nowMillis - sent > Timing.UNREACHABLE_MILLIS);
     sentMillisByStamp.put(report.stamp(), nowMillis);
     effects.signal(hub, report);
@@ -114,16 +114,17 @@ final class Reports {
     return silent;
   }
 
-  /** A report may be lost, so each one that the hub may commit on tells everything. */
-  private Tally.@Nullable Count countToTell(BankState state, long nowMillis) {
+  /** The bank's own total is all that the hub needs. Each session is told at the round's steps. */
+  private Tally.@Nullable Count countToTell(List<Long> step, long nowMillis) {
     Tally.Count count = effects.tally().count(nowMillis);
     if (count == null) {
       return null;
     }
-    boolean whole = state.prepared() != null || state.version() != reportedVersion;
-    Traffic told = whole ? count.traffic() : count.traffic().changedSince(reportedTraffic);
-    reportedVersion = state.version();
-    reportedTraffic = count.traffic();
+    Traffic told =
+        !step.equals(reportedStep)
+            ? count.traffic()
+            : Traffic.atLeast(bank, count.traffic().sentBy(bank));
+    reportedStep = step;
     return new Tally.Count(count.round(), count.ageMillis(), told, count.mostVertices());
   }
 }

@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 
 /** What the replicated states of banks and hub have in common. */
 public interface SiteState {
-  /** The number of events that have taken effect. */
+  /** The number of events that have taken effect, but for what was {@link Reserved}. */
   long version();
 
   /** The newest that the site knows of, at any round. */
@@ -15,6 +15,8 @@ public interface SiteState {
 
   /** The newest round that needs no more computing at this site. */
   long newestRoundOver();
+
+  Reserved reserved();
 
   /** The clusterings that are kept, oldest first. */
   List<Clustering> clusterings();

@@ -1,5 +1,6 @@
 package org.crosscut.protocol.control;
 
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public final class Tally {
   public record Count(long round, long ageMillis, Traffic traffic, @Nullable Long mostVertices) {}
 
   private final LongFunction<Traffic> meter;
+  private final long process;
   private long round;
   private long over;
   private long beganMillis;
@@ -25,7 +27,26 @@ public final class Tally {
 
   /** {@code meter} gives the bytes through this voter's own gateway since a moment. */
   public Tally(LongFunction<Traffic> meter) {
+    this(meter, ThreadLocalRandom.current().nextLong());
+  }
+
+  Tally(LongFunction<Traffic> meter, long process) {
     this.meter = meter;
+    this.process = process;
+  }
+
+  /** Names the process whose meter this reads. */
+  long process() {
+    return process;
+  }
+
+  /** What this voter's own gateway has sent in the round, while that is being counted. */
+  synchronized long sentHere(long ofRound, int site) {
+    return ofRound == round && round > over ? meter.apply(beganMillis).sentBy(site) : 0;
+  }
+
+  synchronized void sentAtLeast(long ofRound, int site, long bytes) {
+    if (ofRound == round && round > over) known = known.with(Traffic.atLeast(site, bytes));
   }
 
   public synchronized void learn(@Nullable Count heard, long nowMillis) {

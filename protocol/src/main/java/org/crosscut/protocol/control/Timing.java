@@ -35,5 +35,10 @@ public final class Timing {
   /** How long every site may be starved at once: time for any message to be sent once more. */
   static final long DEADLOCK_MILLIS = 30_000;
 
+  /** How often banks ping each other. Pairs outgrow the bytes that a round allows each bank. */
+  static long pingMillis(int banks) {
+    return banks > 16 ? 2 * HEARTBEAT_MILLIS : HEARTBEAT_MILLIS;
+  }
+
   private Timing() {}
 }

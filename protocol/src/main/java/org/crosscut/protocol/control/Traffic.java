@@ -7,14 +7,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A round's bytes, session by session. Both ends count a session from the round's start and the
  * larger count is taken, so either end alone is enough. Counts only grow, so they may be passed on
- * and merged in any order, any number of times.
+ * and merged in any order, any number of times. A site also vouches for a figure that covers the
+ * sessions that both ends have forgotten, which stands as a flow from it to itself.
  */
 public record Traffic(List<Flow> flows) {
   public static final Traffic NONE = new Traffic(List.of());
@@ -56,6 +57,10 @@ public record Traffic(List<Flow> flows) {
     return new Traffic(List.copyOf(all));
   }
 
+  static Traffic atLeast(int site, long bytes) {
+    return new Traffic(List.of(new Flow(0, site, site, bytes, 0)));
+  }
+
   Traffic with(Traffic other) {
     Map<List<Integer>, Flow> merged = new LinkedHashMap<>();
     Stream.concat(flows.stream(), other.flows.stream())
@@ -64,19 +69,21 @@ public record Traffic(List<Flow> flows) {
     return new Traffic(List.copyOf(merged.values()));
   }
 
-  /** The flows that have grown, or are new. */
-  Traffic changedSince(Traffic earlier) {
-    Set<Flow> same = Set.copyOf(earlier.flows);
-    return new Traffic(flows.stream().filter(flow -> !same.contains(flow)).toList());
-  }
-
   long sentBy(int site) {
-    return flows.stream()
-        .mapToLong(flow -> flow.low == site ? flow.there : flow.high == site ? flow.back : 0)
-        .sum();
+    long counted = 0;
+    long vouched = 0;
+    for (Flow flow : flows) {
+      if (flow.low != flow.high) {
+        counted += flow.low == site ? flow.there : flow.high == site ? flow.back : 0;
+      } else if (flow.low == site) {
+        vouched = flow.there;
+      }
+    }
+    return Math.max(counted, vouched);
   }
 
   public long total() {
-    return flows.stream().mapToLong(flow -> flow.there + flow.back).sum();
+    int last = flows.stream().mapToInt(Flow::high).max().orElse(0);
+    return IntStream.rangeClosed(0, last).mapToLong(this::sentBy).sum();
   }
 }

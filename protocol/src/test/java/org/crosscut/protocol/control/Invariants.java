@@ -27,7 +27,9 @@ final class Invariants {
   private final Set<String> computations = new HashSet<>();
   private final Map<Integer, Long> newestServed = new HashMap<>();
 
-  /** A message, and the ends that lost their leader before they could pass its count on. */
+  /**
+   * A message, and the ends that have no record of it. A sender loses its own only with its log.
+   */
   private record Delivery(long round, int from, int to, long atMillis, Set<Integer> forgotten) {}
 
   private final List<Delivery> deliveries = new ArrayList<>();
@@ -103,10 +105,16 @@ final class Invariants {
     }
   }
 
-  /** A deposed sender is cut off from its site, and so can pass nothing on. */
-  void delivered(long round, int from, int to, boolean deposed) {
-    Set<Integer> forgotten = new HashSet<>(deposed ? List.of(from) : List.of());
-    deliveries.add(new Delivery(round, from, to, world.time.now(), forgotten));
+  void delivered(long round, int from, int to) {
+    deliveries.add(new Delivery(round, from, to, world.time.now(), new HashSet<>()));
+  }
+
+  void leaderLost(int site) {
+    for (Delivery delivery : deliveries) {
+      if (delivery.to == site && world.time.now() - delivery.atMillis <= Simulation.GOSSIP_MILLIS) {
+        delivery.forgotten.add(site);
+      }
+    }
   }
 
   void elected(int site, boolean admitsBanks) {
@@ -117,30 +125,16 @@ final class Invariants {
         publishing && site != world.hub.site && admitsBanks, "NoHandshakesWithBanksAfterTheCommit");
   }
 
-  void leaderLost(int site) {
-    for (Delivery delivery : deliveries) {
-      if (world.time.now() - delivery.atMillis <= Simulation.GOSSIP_MILLIS) {
-        delivery.forgotten.add(site);
-      }
-    }
-  }
-
-  /** Whether some manifest states fewer bytes than had crossed. */
-  boolean understated;
-
-  /** The count lacks only messages whose two ends were both lost, and even those fit the bound. */
   private void countedAtCommit(Manifest manifest) {
     long decidedMillis =
         manifest.requestedAt().toEpochMilli() + Math.round(1000 * manifest.seconds().total());
     List<Delivery> all = deliveries.stream().filter(each -> each.round == manifest.id()).toList();
-    long told =
+    long sent =
         all.stream()
             .filter(each -> each.atMillis < decidedMillis)
             .filter(each -> !each.forgotten.containsAll(List.of(each.from, each.to)))
             .count();
-    assertTrue(manifest.bytes().total() >= told * Simulation.DATA_BYTES, "NoByteIsMissed");
-    long sent = all.stream().filter(each -> each.atMillis < decidedMillis).count();
-    understated |= manifest.bytes().total() < sent * Simulation.DATA_BYTES;
+    assertTrue(manifest.bytes().total() >= sent * Simulation.DATA_BYTES, "NoByteIsMissed");
     assertTrue(
         (long) all.size() * Simulation.DATA_BYTES <= manifest.bytes().bound(),
         "TrueBytesWithinBound");

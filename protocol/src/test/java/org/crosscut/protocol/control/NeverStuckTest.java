@@ -35,7 +35,7 @@ class NeverStuckTest {
 
   @Test
   void aBankThatCannotServeACommittedRoundHoldsUpNeitherItNorTheNextForGood() {
-    runUntil(() -> bank.state.prepared() != null);
+    runUntil(this::bankHasLoggedItsPart);
     bank.logIsStuck = true;
     world.time.runFor(40_000);
     assertNull(world.hub.state.ended().getLast().refusal());
@@ -46,7 +46,7 @@ class NeverStuckTest {
 
   @Test
   void aBankThatOwesAnOutcomeWhichNobodyHasServesItsLabelsAndGoesOn() {
-    runUntil(() -> bank.state.prepared() != null);
+    runUntil(this::bankHasLoggedItsPart);
     bank.logIsStuck = true;
     runUntil(() -> world.hub.state.latest().isPresent());
     world.hub.lost.add(world.hub.state.clusterings().getLast().outcome());
@@ -88,6 +88,11 @@ class NeverStuckTest {
   void aLinkThatCarriesSignalsOneWayOnly() {
     world.deaf = 0;
     assertRefused("cannot reach bank0");
+  }
+
+  private boolean bankHasLoggedItsPart() {
+    return bank.state.prepared() != null
+        && bank.state.reserved().byAll(1) > 2 * Simulation.DATA_BYTES;
   }
 
   private void runUntil(BooleanSupplier condition) {

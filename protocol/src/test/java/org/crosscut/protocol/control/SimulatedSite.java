@@ -113,7 +113,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
   abstract class Leader implements Effects<E, R> {
     final long tenure = ++world.tenures;
     private final List<Passage> passages = new ArrayList<>();
-    private final Tally tally = new Tally(this::meter);
+    private final Tally tally = new Tally(this::meter, tenure);
     private final Map<Long, Map<Integer, Letters<String>>> inboxes = new HashMap<>();
     private final Set<String> bodies = new HashSet<>();
     private final Map<Integer, Long> dataMillis = new HashMap<>();
@@ -121,6 +121,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     private final List<Letter> queued = new ArrayList<>();
     private final Map<Integer, SimulatedSite<?, ?, ?>.Leader> routes = new HashMap<>();
     private long allowedBytes;
+    private long takenBytes;
     private int since;
 
     /** Stands for all that makes one attempt's messages differ from another's, as a team's size. */
@@ -181,7 +182,7 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
               queued.remove(letter);
             } else if (receiver == null
                 || !world.linked(site, letter.to)
-                || cost(letter) > Math.max(0, allowedBytes)) {
+                || cost(letter) > Math.max(0, allowedBytes - takenBytes)) {
               carry(letter);
             } else {
               queued.remove(letter);
@@ -215,9 +216,9 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
     private void arrive(Letter letter, SimulatedSite<?, ?, ?>.Leader receiver) {
       AttemptId attempt = letter.attempt;
       if (cost(letter) > 0) {
-        allowedBytes -= Simulation.DATA_BYTES;
+        takenBytes += Simulation.DATA_BYTES;
         charge(receiver, letter.to);
-        world.invariants.delivered(attempt.round(), site, letter.to, deposed);
+        world.invariants.delivered(attempt.round(), site, letter.to);
       }
       routes.put(letter.to, receiver);
       receiver.bodies.add(body(letter));
@@ -331,6 +332,11 @@ abstract class SimulatedSite<S extends SiteState, E, R> {
 
     void receiveData(int from) {
       dataMillis.put(from, time.now());
+    }
+
+    @Override
+    public long takenBytes() {
+      return takenBytes;
     }
 
     @Override

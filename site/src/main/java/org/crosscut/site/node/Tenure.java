@@ -156,8 +156,13 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   }
 
   @Override
+  public long takenBytes() {
+    return voter.gateway().takenBytes();
+  }
+
+  @Override
   public void allow(long bytes) {
-    voter.gateway().allow(bytes);
+    voter.gateway().allow(bytes, voter::wake);
   }
 
   @Override
