@@ -30,22 +30,18 @@ public record Budget(
 
   private static final float FIRST_QUANTUM_IN_VARIANCES = 2;
 
-  /** Beyond this the lower end of the range nears zero, and too few edges remain for fitting. */
-  private static final double LOOSEST_EPSILON = 0.7;
-
   public static Budget of(double epsilon, int banks) {
     // Independent errors add in quadrature, so beyond two peers a part shrinks only as a root.
     double payers = Math.max(1, Math.min(banks - 1, Math.sqrt(2.0 * (banks - 1))));
-    double aim = Math.min(epsilon, LOOSEST_EPSILON);
-    double scale = 0.5 / aim;
-    double deviation = ROW_DEVIATION_IN_EPSILONS * aim;
+    double scale = 0.5 / epsilon;
+    double deviation = ROW_DEVIATION_IN_EPSILONS * epsilon;
     return new Budget(
         // A sample that keeps every edge must pass, so the limit is never below the rounding.
-        Math.max(LIMIT_IN_EPSILONS * aim, WeightCode.MAX_ERROR + 0.005),
+        Math.max(LIMIT_IN_EPSILONS * epsilon, WeightCode.MAX_ERROR + 0.005),
         (float) (deviation * deviation),
         (float) (SINGLE_AT_HALF * StrictMath.pow(scale, SINGLE_GROWTH)),
         (float) (SLOW_AT_HALF * scale * scale),
-        (float) (payers / (GHOST_ERROR_IN_EPSILONS * (aim - WeightCode.MAX_ERROR))),
+        (float) (payers / (GHOST_ERROR_IN_EPSILONS * (epsilon - WeightCode.MAX_ERROR))),
         (float) payers);
   }
 

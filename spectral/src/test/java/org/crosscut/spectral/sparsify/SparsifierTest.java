@@ -30,6 +30,7 @@ class SparsifierTest {
     Banks banks = hardCase.build(1);
     assertWithin(0.5, banks, banks.sparsify(0.5, 1, 1));
     assertWithin(0.25, banks, banks.sparsify(0.25, 2, 3));
+    assertWithin(0.99, banks, banks.sparsify(0.99, 1, 1));
   }
 
   @ParameterizedTest
