@@ -1,5 +1,7 @@
 package org.crosscut.bank.align;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,9 +49,12 @@ public record Aligner(Courier courier, int bank, List<Greeting> sent, List<Greet
         Arrays.stream(peers)
             .mapToObj(peer -> Tally.decode(courier.receive(peer, Tally.topic(slice.number()))))
             .toList();
+    Unknown unknown = new Unknown(slice.size(), offers);
     return Parallel.map(
         peers.length,
-        i -> new PayeeSide(slice, heard.get(bank), peers[i], heard.get(peers[i]), offers.get(i)));
+        i ->
+            new PayeeSide(
+                slice, heard.get(bank), peers[i], heard.get(peers[i]), offers.get(i), unknown));
   }
 
   private void converse(List<PayeeSide> allPayees, List<PayerSide> allPayers) {
@@ -102,6 +107,9 @@ public record Aligner(Courier courier, int bank, List<Greeting> sent, List<Greet
                 courier.receive(payee.peer(), Request.replyTopic(step, payee.slice().number())))
             .toList();
     Parallel.forEach(payees.size(), i -> payees.get(i).hear(replies.get(i)));
+    List<List<PayeeSide>> bySlice =
+        List.copyOf(payees.stream().collect(groupingBy(payee -> payee.slice().number())).values());
+    Parallel.forEach(bySlice.size(), i -> bySlice.get(i).forEach(PayeeSide::settle));
   }
 
   private Slice combine(Slice slice, List<PayeeSide> payees) {

@@ -1,9 +1,7 @@
 package org.crosscut.bank.align;
 
 import java.util.List;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
-import org.crosscut.base.Hashing;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
@@ -69,14 +67,5 @@ public record Greeting(long cut, int slices, OrderKey order, byte[] pairKey) {
         new Greeting(cut, slices, new OrderKey(in.readRaw(KEY_BYTES)), in.readRaw(KEY_BYTES));
     in.expectEnd();
     return greeting;
-  }
-
-  /**
-   * The token by which the two banks speak of an account with this hash under the payee's order
-   * key. It is scrambled by the part of the pair's key that follows the tally's.
-   */
-  LongUnaryOperator tokens() {
-    long seed = new ByteReader(pairKey, KeyedHash.KEY_BYTES, KEY_BYTES).readLong();
-    return hash -> Hashing.mix(seed, hash);
   }
 }

@@ -1,15 +1,19 @@
 package org.crosscut.bank.align;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.ledger.Hasher;
 import org.crosscut.ledger.Names;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out which accounts of one slice one peer pays. Mirrors give a first guess, and each remedy
@@ -18,8 +22,9 @@ import org.crosscut.ledger.Names;
  * <ol>
  *   <li>a sketch, which mends the guess or replaces it;
  *   <li>a second, if the first was too small;
- *   <li>the names of the accounts that the sketch showed this bank to lack;
- *   <li>all names, if that is cheaper than a sketch or nothing else has worked.
+ *   <li>a list of the whole set, if that is cheaper or both sketches have failed;
+ *   <li>the names of the accounts that have proved {@link Unknown};
+ *   <li>all names, if nothing else has worked.
  * </ol>
  *
  * <p>Only a guess that matches the peer's tally is accepted, so no estimate can make it wrong.
@@ -30,6 +35,7 @@ final class PayeeSide {
   private final int peer;
   private final Greeting payer;
   private final Tally wanted;
+  private final Unknown unknown;
   private final BitSet known = new BitSet();
 
   /** The names that the dictionary lacks. They may be all of a large bank's, so they lie flat. */
@@ -38,19 +44,23 @@ final class PayeeSide {
   private Request request;
   private boolean sketchFailed;
 
+  /** The keys of the peer's payees that are unknown here, until their names have been added. */
+  private long @Nullable [] missing;
+
   /** {@code own} is this bank's greeting, and {@code payer} and {@code wanted} are the peer's. */
-  PayeeSide(Slice slice, Greeting own, int peer, Greeting payer, Tally wanted) {
+  PayeeSide(Slice slice, Greeting own, int peer, Greeting payer, Tally wanted, Unknown unknown) {
     this.slice = slice;
     this.own = own;
     this.peer = peer;
     this.payer = payer;
     this.wanted = wanted;
+    this.unknown = unknown;
     Arrays.stream(slice.paidBy(peer)).forEach(known::set);
     Tally guessed = tally();
     request =
         guessed.matches(wanted)
             ? new Request.Done()
-            : Remedies.any(wanted.size(), wanted.distance(guessed), slice.size());
+            : Remedies.any(wanted.size(), wanted.distance(guessed), slice.size(), list());
   }
 
   Slice slice() {
@@ -66,22 +76,37 @@ final class PayeeSide {
     return request;
   }
 
-  /** Takes the reply to {@link #request}. */
+  /** Takes the reply to {@link #request}. Call {@link #settle} once the slice's all have. */
   void hear(byte[] reply) {
     if (request instanceof Request.ForSketch shape) {
-      request = apply(Sketch.decode(reply, shape), shape);
-      return;
-    }
-    boolean all = request instanceof Request.ForAllNames;
-    if (all) {
+      apply(Sketch.decode(reply, shape), shape);
+    } else if (request instanceof Request.ForNames) {
+      NameList.decode(reply).forEach(name -> unknown.learn(Tokens.of(hash(name)), name));
+    } else if (request instanceof Request.ForList(int bits)
+        && new ByteReader(reply).readString().equals(TokenList.FORMAT)) {
+      apply(TokenList.decode(reply, bits), bits);
+    } else {
       known.clear();
       lacking = new ByteWriter();
+      NameList.decode(reply).forEach(this::add);
+      if (!tally().matches(wanted)) {
+        throw new FormatException("the ids from bank " + peer + " do not match their digest");
+      }
+      request = new Request.Done();
     }
-    NameList.decode(reply).forEach(this::add);
-    request = doneOrAllNames();
-    if (all && !(request instanceof Request.Done)) {
-      throw new FormatException("the ids from bank " + peer + " do not match their digest");
+  }
+
+  /** Asks for the names that are missing, or takes them from whichever peer has sent them. */
+  void settle() {
+    if (missing == null) return;
+    List<byte[]> names = unknown.names(missing);
+    if (names.size() < missing.length && !(request instanceof Request.ForNames)) {
+      request = unknown.ask(missing);
+      return;
     }
+    missing = null;
+    names.forEach(this::add);
+    request = tally().matches(wanted) ? new Request.Done() : new Request.ForAllNames();
   }
 
   /** Once done, sets the peer's bit for each account that it pays, known or lacking. */
@@ -93,8 +118,8 @@ final class PayeeSide {
     }
   }
 
-  private Request apply(Sketch sketch, Request.ForSketch shape) {
-    long[] tokens = Tokens.of(slice, payer);
+  private void apply(Sketch sketch, Request.ForSketch shape) {
+    long[] tokens = Tokens.of(slice);
     if (shape.filterBits() > 0) {
       known.clear();
       Arrays.stream(Tokens.withPrefixIn(tokens, sketch.prefixes(), shape.filterBits()))
@@ -103,23 +128,38 @@ final class PayeeSide {
     known.stream().forEach(account -> sketch.table().toggle(tokens[account]));
     LongSet difference = sketch.table().peelInPlace();
     if (difference == null) {
-      if (sketchFailed) return new Request.ForAllNames();
-      sketchFailed = true;
       // Unless a filter has changed the guess, this is the estimate that has just proved too low.
-      return Remedies.withoutFilter(
-          wanted.size(), Math.max(wanted.distance(tally()), shape.cells()));
+      double distance = Math.max(wanted.distance(tally()), shape.cells());
+      request = sketchFailed ? list() : Remedies.withoutFilter(wanted.size(), distance, list());
+      sketchFailed = true;
+      return;
     }
     int[] prefixes = Tokens.prefixes(difference.toLongArray(), Request.PREFIX_BITS);
     for (int account : Tokens.withPrefixIn(tokens, prefixes, Request.PREFIX_BITS)) {
       if (difference.remove(DifferenceTable.entry(tokens[account]))) known.flip(account);
     }
-    return difference.isEmpty()
-        ? doneOrAllNames()
-        : new Request.ForNames(Tokens.prefixes(difference.toLongArray(), Request.PREFIX_BITS));
+    missing = difference.longStream().map(entry -> Unknown.key(entry, unknown.bits())).toArray();
+  }
+
+  private void apply(long[] keys, int bits) {
+    LongSet unmatched = new LongOpenHashSet(keys);
+    long[] tokens = Tokens.of(slice);
+    for (int account = 0; account < tokens.length; account++) {
+      known.set(account, unmatched.remove(Unknown.key(tokens[account], bits)));
+    }
+    missing = unmatched.toLongArray();
+  }
+
+  private Request list() {
+    return new Request.ForList(unknown.bits());
+  }
+
+  private long hash(byte[] name) {
+    return own.order().hasher().hash(name, 0, name.length);
   }
 
   private void add(byte[] name) {
-    long hash = own.order().hasher().hash(name, 0, name.length);
+    long hash = hash(name);
     if (Names.rangeOf(hash, own.slices()) != slice.number()) {
       throw new FormatException("bank " + peer + " sent an id from another slice");
     }
@@ -129,10 +169,6 @@ final class PayeeSide {
     } else {
       known.set(account);
     }
-  }
-
-  private Request doneOrAllNames() {
-    return tally().matches(wanted) ? new Request.Done() : new Request.ForAllNames();
   }
 
   private Tally tally() {

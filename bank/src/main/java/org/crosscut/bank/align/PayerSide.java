@@ -13,15 +13,23 @@ record PayerSide(Slice ghosts, Greeting sent) {
   }
 
   byte[] answer(Request request) {
-    long[] tokens = Tokens.of(ghosts, sent);
+    long[] tokens = Tokens.of(ghosts);
     return switch (request) {
       case Request.ForSketch shape -> Sketch.of(tokens, shape).encode(shape);
       case Request.ForNames(int[] prefixes) ->
           NameList.encode(
               ghosts.names().select(Tokens.withPrefixIn(tokens, prefixes, Request.PREFIX_BITS)));
+      case Request.ForList(int bits) -> list(TokenList.encode(tokens, bits));
       case Request.ForAllNames _ -> NameList.encode(ghosts.names());
       case Request.Done _ ->
           throw new IllegalArgumentException("a peer that is done gets no reply");
     };
+  }
+
+  /** Many short ids cost less than their tokens, and save the trip for those that are unknown. */
+  private byte[] list(byte[] tokens) {
+    if (tokens.length < Remedies.TOKEN_BONUS_BYTES) return tokens;
+    byte[] names = NameList.encode(ghosts.names());
+    return names.length < tokens.length * 3L / 2 ? names : tokens;
   }
 }

@@ -2,35 +2,36 @@ package org.crosscut.bank.align;
 
 /** Picks the cheapest way to mend a wrong guess at a set, by the bytes that each would take. */
 final class Remedies {
-  /** Names are asked for in bulk only when that saves at least this much over tokens. */
+  /** A smaller list never comes by name, which would send ids that their bank has already. */
   static final int TOKEN_BONUS_BYTES = 4 << 10;
 
-  /** What a name costs in a sorted list: about 3 bytes for ten digits, more for an IBAN. */
-  private static final double NAME_BYTES = 5;
+  /** What an account costs in a list, with a share of the further trip that a list may need. */
+  private static final double LISTED_BYTES = 5;
 
   /** Three standard errors of {@link Tally#distance}, since a table too small costs two trips. */
   private static final double MARGIN = 1.4;
 
   private final long ghosts;
-  private Request best = new Request.ForAllNames();
+  private Request best;
   private double bestBytes;
 
-  private Remedies(long ghosts) {
+  private Remedies(long ghosts, Request list) {
+    best = list;
     this.ghosts = ghosts;
-    bestBytes = NAME_BYTES * ghosts + TOKEN_BONUS_BYTES;
+    bestBytes = LISTED_BYTES * ghosts;
   }
 
   /** For a guess that is {@code distance} accounts off. */
-  static Request withoutFilter(long ghosts, double distance) {
-    Remedies remedies = new Remedies(ghosts);
+  static Request withoutFilter(long ghosts, double distance, Request list) {
+    Remedies remedies = new Remedies(ghosts, list);
     remedies.consider(0, distance);
     return remedies.best;
   }
 
   /** The same, but also weighs guessing afresh, by a filter over the bank's {@code accounts}. */
-  static Request any(long ghosts, double distance, int accounts) {
-    if (accounts == 0) return new Request.ForAllNames();
-    Remedies remedies = new Remedies(ghosts);
+  static Request any(long ghosts, double distance, int accounts, Request list) {
+    if (accounts == 0) return list;
+    Remedies remedies = new Remedies(ghosts, list);
     remedies.consider(0, distance);
     for (int bits = 1; bits <= Request.PREFIX_BITS; bits++) {
       double falsePositives = Math.max(0, accounts - ghosts) * remedies.fill(bits);

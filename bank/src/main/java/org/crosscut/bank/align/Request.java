@@ -11,16 +11,17 @@ import org.crosscut.protocol.wire.SymbolWriter;
  * All that a payee's bank says about a set: two sizes, or some of the payer's own tokens.
  *
  * <pre>
- * Request = Envelope("request", 1, Done | ForSketch | ForNames | ForAllNames)
+ * Request = Envelope("request", 1, Done | ForSketch | ForNames | ForAllNames | ForList)
  * Done        = 0:u8
  * ForSketch   = 1:u8 filterBits:u8 cells:varint     answered by a Sketch
  * ForNames    = 2:u8 Symbols(set of prefixes)       answered by a NameList
  * ForAllNames = 3:u8                                answered by a NameList
+ * ForList     = 4:u8 bits:u8                        answered by a TokenList, or a NameList
  * </pre>
  */
 sealed interface Request {
-  /** Two sketches, the names that are lacking, all names as a last resort, and done. */
-  int MAX_STEPS = 5;
+  /** Two sketches, a list, the names that are lacking, all names as a last resort, and done. */
+  int MAX_STEPS = 6;
 
   /** The longest prefix of a token that is ever sent as a number. */
   int PREFIX_BITS = 30;
@@ -33,6 +34,15 @@ sealed interface Request {
 
   /** Asks for the names whose tokens have these prefixes, which ascend. */
   record ForNames(int[] prefixes) implements Request {}
+
+  /** Asks for the whole set, by so many bits of each token or by name. */
+  record ForList(int bits) implements Request {
+    public ForList {
+      if (bits < PREFIX_BITS || bits > Unknown.MOST_BITS) {
+        throw new FormatException("a list cannot have " + bits + " bits of each token");
+      }
+    }
+  }
 
   /** Asks for the whole set by name. */
   record ForAllNames() implements Request {}
@@ -57,6 +67,7 @@ sealed interface Request {
         symbols.writeTo(out.writeByte(2));
       }
       case ForAllNames _ -> out.writeByte(3);
+      case ForList list -> out.writeByte(4).writeByte(list.bits());
     }
     return Envelope.seal("request", 1, out.toArray());
   }
@@ -70,7 +81,8 @@ sealed interface Request {
           case 1 -> new ForSketch(in.readByte(), in.readVarInt());
           case 2 -> new ForNames(new SymbolReader(in).getSet(0, 1 << PREFIX_BITS));
           case 3 -> new ForAllNames();
-          default -> throw new FormatException("expected a request kind below 4, found " + kind);
+          case 4 -> new ForList(in.readByte());
+          default -> throw new FormatException("expected a request kind below 5, found " + kind);
         };
     in.expectEnd();
     return request;

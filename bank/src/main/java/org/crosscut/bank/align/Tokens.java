@@ -2,13 +2,13 @@ package org.crosscut.bank.align;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
-import java.util.function.LongUnaryOperator;
+import org.crosscut.base.Hashing;
 import org.crosscut.base.Indices;
 
 /**
- * The 64-bit tokens by which two banks speak of some accounts of the payee's. A token is the hash
- * under the payee's {@link OrderKey}, scrambled by the pair's key, so the payee hashes its accounts
- * once for all its peers.
+ * The 64-bit tokens by which banks speak of some accounts of the payee's. A token is the hash under
+ * the payee's {@link OrderKey}, scrambled since a slice's hashes all begin alike. It is the same
+ * for every payer, so the payee's bank can tell which of them mean one account.
  */
 final class Tokens {
   /** Nearly all look-ups miss, which a sparse table tells at once. */
@@ -16,12 +16,13 @@ final class Tokens {
 
   private Tokens() {}
 
-  /** By account. The greeting is the payer's. */
-  static long[] of(Slice slice, Greeting payer) {
-    LongUnaryOperator token = payer.tokens();
-    long[] tokens = new long[slice.size()];
-    Arrays.setAll(tokens, account -> token.applyAsLong(slice.hash()[account]));
-    return tokens;
+  static long of(long hash) {
+    return Hashing.mix(0, hash);
+  }
+
+  /** By account. */
+  static long[] of(Slice slice) {
+    return Arrays.stream(slice.hash()).map(Tokens::of).toArray();
   }
 
   /** The places of the tokens whose leading {@code bits} are among the prefixes. */

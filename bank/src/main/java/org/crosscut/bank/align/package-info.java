@@ -13,9 +13,11 @@
  *       org.crosscut.bank.align.SortedNames}, and is aligned apart from the rest.
  *   <li>{@link org.crosscut.bank.align.Aligner} runs the exchange for one rank's slices.
  *   <li>{@code PayerSide} and {@code PayeeSide} are the two ends for one set, and {@code Remedies}
- *       picks the cheapest way to mend a guess.
- *   <li>{@code Tally}, {@code Request}, {@code Sketch} and {@code NameList} are the messages. The
- *       first compares two sets, and {@code DifferenceTable} finds where they differ.
+ *       picks the cheapest way to mend a guess. {@code Unknown} has each id that is lacking sent
+ *       once.
+ *   <li>{@code Tally}, {@code Request}, {@code Sketch}, {@code TokenList} and {@code NameList} are
+ *       the messages. The first compares two sets, and {@code DifferenceTable} finds where they
+ *       differ.
  *   <li>{@code KeyedHash} and {@code Tokens} hash names.
  * </ul>
  */

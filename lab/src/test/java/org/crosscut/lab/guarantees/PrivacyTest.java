@@ -63,7 +63,15 @@ class PrivacyTest {
   private static final String HEADER = "from_bank,from_account,to_bank,to_account,amount";
 
   private static final Set<String> BETWEEN_BANKS =
-      Set.of("greeting", "offer", "request", "sketch", "names", "ghost-classes", "label-changes");
+      Set.of(
+          "greeting",
+          "offer",
+          "request",
+          "sketch",
+          "tokens",
+          "names",
+          "ghost-classes",
+          "label-changes");
   private static final Set<String> TO_THE_HUB =
       Set.of(
           "upload-header",

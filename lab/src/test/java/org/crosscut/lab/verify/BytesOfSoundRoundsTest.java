@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
@@ -30,20 +31,43 @@ class BytesOfSoundRoundsTest {
   @TempDir Path folder;
 
   @Test
-  @KnownBug("with an epsilon near 1, a sound round is refused for its bytes")
   void aLooseEpsilonFits() {
-    Dataset towns = new Towns(20, 3000, 12, 0.1, 1.5).build(1);
+    assertTownsFit(new Towns(20, 3000, 12, 0.1, 1.5), 5);
+  }
+
+  @Test
+  @KnownBug(
+      "with an epsilon near 1, a dense graph whose pairs cross banks is refused for its bytes")
+  void soItDoesOnADenseGraphWithNoHomeBanks() {
+    assertTownsFit(new Towns(20, 3000, 30, 0.1, 1.5), 9);
+  }
+
+  private void assertTownsFit(Towns shape, int banks) {
+    Dataset towns = shape.build(1);
     byte[] bank = new byte[towns.accounts()];
-    IntStream.range(0, bank.length).forEach(account -> bank[account] = (byte) (account % 5));
-    Dataset spread = new Dataset(5, bank, towns.clusterOf(), towns.rings(), towns.flows(), 1);
+    IntStream.range(0, bank.length).forEach(account -> bank[account] = (byte) (account % banks));
+    Dataset spread = new Dataset(banks, bank, towns.clusterOf(), towns.rings(), towns.flows(), 1);
     try (Rounds rounds = new Rounds(spread, folder)) {
       assertFits(spread.bankNames(), rounds.load(true), 0.99);
     }
   }
 
   @Test
-  @KnownBug("with long ids and no mirrors, a sound round is refused for its bytes")
   void longIdsOfAccountsThatOnlyReceiveFitWithoutMirrors() {
+    assertPayeesFit(BytesOfSoundRoundsTest::id, 0.5);
+  }
+
+  /**
+   * These ids alone hold more bytes than the bound, and their banks must learn them to label them.
+   */
+  @Test
+  @KnownBug(
+      "without mirrors, random ids that are longer than the bound allows cannot reach their banks")
+  void soDoTheLongestIdsWithALooseEpsilon() {
+    assertPayeesFit(account -> id(account) + id(~account), 0.99);
+  }
+
+  private void assertPayeesFit(IntFunction<String> id, double epsilon) {
     List<String> banks = IntStream.range(0, 9).mapToObj(bank -> "bank" + bank).toList();
     List<LocalLedger> ledgers = new ArrayList<>();
     try {
@@ -56,10 +80,15 @@ class BytesOfSoundRoundsTest {
           int payee = 1500 * town + 4 * random.nextInt(375) + random.nextInt(1, 4);
           ledgers
               .get(payer % 9)
-              .add(banks.get(payer % 9), id(payer), banks.get(payee % 9), id(payee), "50");
+              .add(
+                  banks.get(payer % 9),
+                  id.apply(payer),
+                  banks.get(payee % 9),
+                  id.apply(payee),
+                  "50");
         }
       }
-      assertFits(banks, ledgers.stream().map(LocalLedger::cut).toList(), 0.5);
+      assertFits(banks, ledgers.stream().map(LocalLedger::cut).toList(), epsilon);
     } finally {
       ledgers.forEach(LocalLedger::close);
     }
