@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.ledger.store.Decimal;
 
 /**
  * A checked batch, with all the work done that does not need the ledger's state. The {@link Entry}
@@ -64,6 +65,20 @@ record Batch(
     rows.writeByte(nameLength + 1)
         .writeByte(bank)
         .writeRaw(text, nameStart, nameStart + nameLength);
+  }
+
+  /** Whether saving it at that bank would store an account's id. */
+  boolean addsTo(Accounts known, int self) {
+    Decimal amount = new Decimal();
+    for (ByteReader in = new ByteReader(rows); in.remaining() > 0; amount.read(in)) {
+      for (boolean payer : new boolean[] {true, false}) {
+        int length = in.readByte();
+        int bank = in.readByte();
+        byte[] name = in.readRaw(length - 1);
+        if ((!payer || bank == self) && known.find(bank, name) < 0) return true;
+      }
+    }
+    return false;
   }
 
   int ownedRows() {

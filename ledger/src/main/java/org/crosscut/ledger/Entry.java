@@ -27,6 +27,10 @@ record Entry(Stamp stamp, List<Batch> batches) {
     return Envelope.seal(FORMAT, VERSION, parts.toArray(byte[][]::new));
   }
 
+  static boolean begins(byte[] entry) {
+    return entry[0] == FORMAT.length();
+  }
+
   static Entry decode(byte[] bytes) {
     int version = Math.clamp(Envelope.version(bytes), 1, VERSION);
     ByteReader in = Envelope.read(FORMAT, version, bytes);

@@ -34,9 +34,14 @@ public final class Intake {
 
   private final Members members;
   private final GroupCommit log;
+
+  /** For batches that a full log will refuse, which must not take others with them. */
+  private final GroupCommit apart;
+
   private final Semaphore room = new Semaphore(ROOM_BYTES);
   private volatile Function<Batch, @Nullable Verdict> saved = _ -> null;
   private volatile BooleanSupplier full = () -> false;
+  private volatile Predicate<Batch> addsAccounts = _ -> true;
   private volatile Predicate<byte[]> storedBefore = _ -> false;
   private volatile BooleanSupplier lacksCurrency = () -> false;
   private volatile Runnable catchUp = () -> {};
@@ -55,15 +60,17 @@ public final class Intake {
       Supplier<Stamp> clock) {
     members = new Members(banks, bank);
     log = new GroupCommit(append, clock);
+    apart = new GroupCommit(append, clock);
   }
 
   /**
-   * While the log is too {@code full} for data, a key that has saved a batch still gets its
+   * While the log is too {@code full} for new accounts, a key that has saved a batch still gets its
    * receipt. So does one whose batch an earlier release saved and this one would refuse.
    */
   public void replayFrom(Ledger ledger, BooleanSupplier full) {
     this.full = full;
     saved = ledger::find;
+    addsAccounts = ledger::addsAccounts;
     storedBefore = ledger::storedBefore;
     lacksCurrency = () -> ledger.provenance().currency().isEmpty();
   }
@@ -152,7 +159,8 @@ public final class Intake {
       if (!currency.isEmpty() && lacksCurrency.getAsBoolean() && saved.apply(batch) == null) {
         agree.accept(currency);
       }
-      Verdict verdict = known != null ? known : log.commit(batch.encode());
+      GroupCommit way = full.getAsBoolean() && addsAccounts.test(batch) ? apart : log;
+      Verdict verdict = known != null ? known : way.commit(batch.encode());
       if (verdict.objection().equals(LoadsChanged.WHY)) {
         throw new LoadsChanged();
       }

@@ -245,6 +245,20 @@ public final class Ledger implements AutoCloseable {
     return state.accounts();
   }
 
+  /** Whether the log's entry is a ledger's, and names an account that this one has not stored. */
+  public boolean addsAccounts(byte[] entry) {
+    return Entry.begins(entry)
+        && Entry.decode(entry).batches().stream().anyMatch(this::addsAccounts);
+  }
+
+  boolean addsAccounts(Batch batch) {
+    Accounts known;
+    synchronized (this) {
+      known = state.known();
+    }
+    return batch.addsTo(known, members.self());
+  }
+
   /** About how much heap its accounts take, with all else that grows with the log. */
   public long heapBytes() {
     return state.heapBytes();

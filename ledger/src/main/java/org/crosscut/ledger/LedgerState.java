@@ -316,6 +316,10 @@ final class LedgerState implements AutoCloseable {
     return accounts.size();
   }
 
+  Accounts known() {
+    return new Accounts(spellings, accounts.size());
+  }
+
   Provenance provenance() {
     return provenance;
   }

@@ -66,7 +66,7 @@ public final class BankNode {
       Api api = new Api(voter);
       ServedClusterings servedClusterings = new ServedClusterings(voter);
       StatusRoutes.add(api, voter);
-      HeapRoom room = HeapRoom.guard(node, voter.log(), ledger::heapBytes, api.metrics());
+      HeapRoom room = HeapRoom.guard(node, voter.log(), ledger, api.metrics());
       ClusteringRoutes.add(api, servedClusterings);
       Intake intake =
           new Intake(config.banks(), config.siteNumber(), voter.log()::append, ledger::stamp);

@@ -4,17 +4,19 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.ledger.Ledger;
 import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.metrics.Metrics;
 import org.crosscut.site.node.Node;
 
 /**
- * Stops ingest while every voter can still hold the ledger, serve it and start again. All hold the
- * same ledger, so the smallest heap decides, even while its voter is down. An empty {@code
+ * Stops new accounts while every voter can still hold the ledger, serve it and start again. All
+ * hold the same ledger, so the smallest heap decides, even while its voter is down. An empty {@code
  * ledger.heap} call returns the callee's heap limit as a varint.
  */
 final class HeapRoom {
@@ -27,6 +29,8 @@ final class HeapRoom {
   /** What a voter needs at any size: the log's cache, the newest rows and the server. */
   private static final long FIXED_BYTES = 64 << 20;
 
+  private static final long LAST_BYTES = 4 << 20;
+
   private static final double ALERT_SHARE = 0.8;
 
   private final LongSupplier ledgerBytes;
@@ -37,12 +41,13 @@ final class HeapRoom {
     learn(self, heapBytes);
   }
 
-  static HeapRoom guard(Node node, ReplicatedLog log, LongSupplier ledgerBytes, Metrics metrics) {
+  static HeapRoom guard(Node node, ReplicatedLog log, Ledger ledger, Metrics metrics) {
+    LongSupplier ledgerBytes = ledger::heapBytes;
     long heapBytes = Runtime.getRuntime().maxMemory();
     HeapRoom room = new HeapRoom(ledgerBytes, node.config().name(), heapBytes);
     node.rpc().handle(METHOD, (_, _) -> new ByteWriter().writeVarLong(heapBytes).toArray());
     node.repeat("heap-room", ASK_EVERY, () -> room.askOthers(node));
-    log.refuseDataWhile(room::refusal);
+    log.refuseDataWhile(entry -> room.refusal(() -> ledger.addsAccounts(entry)));
     node.troubles().watch("memory", room::trouble);
     metrics.gauge(
         "ledger_heap_bytes",
@@ -68,7 +73,18 @@ final class HeapRoom {
   Optional<String> refusal() {
     return ledgerBytes.getAsLong() < limitBytes()
         ? Optional.empty()
-        : Optional.of("memory is exhausted, so transfers are refused: " + figures());
+        : Optional.of(
+            "memory is exhausted, so transfers with new account ids are refused: " + figures());
+  }
+
+  /**
+   * Other batches add little, but for their keys and loads. They stop just before a voter would
+   * end.
+   */
+  Optional<String> refusal(BooleanSupplier addsAccounts) {
+    long lastBytes = LeastHeap.mostBytes(smallest().getValue()) - LAST_BYTES;
+    return refusal()
+        .filter(_ -> ledgerBytes.getAsLong() >= lastBytes || addsAccounts.getAsBoolean());
   }
 
   Optional<String> trouble() {

@@ -88,6 +88,8 @@ class SmallHeapTest {
     assertEquals(503, reply.status());
     assertTrue(reply.detail().contains("memory is exhausted"), reply.detail());
     assertTrue(alertedBatches >= 5, "alerted for only " + alertedBatches + " batches");
+    bank.ask(VOTER, Request.transfers("known ids", uuidRows(1, 20_000))).orFail();
+    assertEquals(503, bank.ask(VOTER, Request.transfers("one more", uuidRows(1, 20_001))).status());
 
     scene.cluster().kill(VOTER);
     scene.cluster().start(VOTER, Reporter.SILENT);
@@ -140,13 +142,17 @@ class SmallHeapTest {
   }
 
   private static Request uuids(int seed, int rows) {
+    return Request.transfers("uuids " + seed, uuidRows(seed, rows));
+  }
+
+  private static byte[] uuidRows(int seed, int rows) {
     Random random = new Random(seed);
     StringBuilder csv = new StringBuilder(HEADER);
     for (int row = 0; row < 2 * rows; row++) {
       csv.append("bank0,").append(new UUID(random.nextLong(), random.nextLong()));
       csv.append(row % 2 == 0 ? "," : ",1\n");
     }
-    return Request.transfers("uuids " + seed, csv.toString().getBytes(UTF_8));
+    return csv.toString().getBytes(UTF_8);
   }
 
   /** Announces a batch of the largest size, and sends only so much of it. */

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.crosscut.base.Unavailable;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.socket.Threads;
@@ -145,8 +145,11 @@ public final class ReplicatedLog implements AutoCloseable {
     return voter.diskTrouble();
   }
 
-  /** Makes {@link #append} fail, here and for others while this voter leads, given a reason. */
-  public void refuseDataWhile(Supplier<Optional<String>> reason) {
+  /**
+   * Makes {@link #append} fail, here and for others while this voter leads, given a reason against
+   * the entry.
+   */
+  public void refuseDataWhile(Function<byte[], Optional<String>> reason) {
     requests.refuseDataWhile(reason);
   }
 

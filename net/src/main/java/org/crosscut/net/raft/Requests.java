@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.crosscut.base.Unavailable;
@@ -39,7 +39,7 @@ final class Requests {
   private final LogConfig config;
   private final Voter voter;
   private final Forwarder forwarder;
-  private volatile Supplier<Optional<String>> dataRefusal = Optional::empty;
+  private volatile Function<byte[], Optional<String>> dataRefusal = _ -> Optional.empty();
   private final Executor afterRetryPause =
       CompletableFuture.delayedExecutor(RETRY_NANOS, NANOSECONDS, Threads.POOL);
 
@@ -49,7 +49,7 @@ final class Requests {
     forwarder = new Forwarder(peers, (kind, body) -> send(kind, body, false), this::doubtLeader);
   }
 
-  void refuseDataWhile(Supplier<Optional<String>> reason) {
+  void refuseDataWhile(Function<byte[], Optional<String>> reason) {
     dataRefusal = reason;
   }
 
@@ -115,7 +115,7 @@ final class Requests {
   private CompletableFuture<byte[]> send(Kind kind, byte[] body, boolean mayForward) {
     try {
       Replica replica = voter.running();
-      checkRoom(kind, body.length);
+      checkRoom(kind, body);
       String leader =
           replica
               .leader()
@@ -141,17 +141,17 @@ final class Requests {
     if (replica != null) replica.contact().doubtLeader();
   }
 
-  private void checkRoom(Kind kind, int bytes) {
+  private void checkRoom(Kind kind, byte[] body) {
     boolean room =
         switch (kind) {
           case DATA -> config.hasRoomForData();
-          case CONTROL -> config.hasRoomForControl(bytes);
+          case CONTROL -> config.hasRoomForControl(body.length);
           case BARRIER -> true;
         };
     if (!room) throw new Unavailable("the disk of " + config.self() + " is nearly full");
     if (kind == Kind.DATA) {
       dataRefusal
-          .get()
+          .apply(body)
           .ifPresent(reason -> {
             throw new Unavailable(reason);
           });
