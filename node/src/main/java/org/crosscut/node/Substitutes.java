@@ -3,7 +3,10 @@ package org.crosscut.node;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
 import java.lang.reflect.Array;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Spliterator;
 import java.util.function.DoubleConsumer;
@@ -48,6 +51,18 @@ public final class Substitutes {
     Room.admit(bytes);
     Arrays.parallelSort(values);
     Room.made(new Object(), bytes);
+  }
+
+  public static byte[] readAllBytes(Path file) throws IOException {
+    long bytes = Files.size(file);
+    Object content = new Object();
+    Room.admit(bytes);
+    try {
+      content = Files.readAllBytes(file);
+      return (byte[]) content;
+    } finally {
+      Room.made(content, bytes);
+    }
   }
 
   /** An array of arrays. */

@@ -150,9 +150,12 @@ final class Weaver {
 
   private static boolean isSubstituted(CodeElement element) {
     return element instanceof InvokeInstruction call
-        && (call.name().equalsString("toArray")
-            ? STREAMS_OF_NUMBERS.contains(call.owner().asInternalName())
-            : call.name().equalsString("parallelSort") && call.type().equalsString("([J)V"));
+        && switch (call.name().stringValue()) {
+          case "toArray" -> STREAMS_OF_NUMBERS.contains(call.owner().asInternalName());
+          case "parallelSort" -> call.type().equalsString("([J)V");
+          case "readAllBytes" -> call.owner().name().equalsString("java/nio/file/Files");
+          default -> false;
+        };
   }
 
   private static @Nullable Array arrayOf(CodeElement element) {

@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.Parallel;
+import org.crosscut.base.Refusal;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
@@ -32,15 +34,31 @@ import org.crosscut.protocol.wire.Upload;
 public final class AuditGraph {
   private static final String NAME = "audit-graph";
 
+  /** It travels in one array with the outcome. */
+  private static final long MOST_BYTES = 1800L << 20;
+
   private AuditGraph() {}
 
   static byte[] encode(RoundSpec spec, List<Upload> uploads, Courier courier) {
     ByteWriter out = new ByteWriter().writeVarLong(spec.round());
     out.writeVarInt(spec.banks().size());
     spec.banks().forEach(out::writeString);
-    uploads.forEach(upload -> out.writeBytes(courier.receive(upload.stamp().bank(), Upload.TOPIC)));
-    forEachPart(uploads, (upload, number) -> out.writeBytes(upload.receive(courier, number)));
-    return Envelope.seal(NAME, 1, out.toArray());
+    List<byte[]> pieces = new ArrayList<>(List.of(out.toArray()));
+    long[] bytes = {0};
+    Consumer<byte[]> add =
+        body -> {
+          pieces.add(new ByteWriter().writeVarInt(body.length).toArray());
+          pieces.add(body);
+          bytes[0] += body.length;
+          if (bytes[0] > MOST_BYTES) {
+            throw new Refusal(
+                "the uploads are over the %d MiB that an audit can keep; turn the audit off"
+                    .formatted(MOST_BYTES >> 20));
+          }
+        };
+    uploads.forEach(upload -> add.accept(courier.receive(upload.stamp().bank(), Upload.TOPIC)));
+    forEachPart(uploads, (upload, number) -> add.accept(upload.receive(courier, number)));
+    return Envelope.seal(NAME, 1, pieces.toArray(byte[][]::new));
   }
 
   /**

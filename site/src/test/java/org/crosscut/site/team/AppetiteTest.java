@@ -1,0 +1,41 @@
+package org.crosscut.site.team;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+
+class AppetiteTest {
+  private static final Needs ESTIMATE = new Needs(1, 100, ranks -> 1000 / ranks);
+
+  private final Appetite appetite = new Appetite();
+
+  @Test
+  void aTeamIsTriedThoughTheEstimateIsSeveralTimesItsRoom() {
+    assertTrue(tries(1, 200));
+    assertFalse(tries(1, 100));
+  }
+
+  @Test
+  void onceOutgrownOnlyARoomierTeamIsTriedAndMoreIsAdvised() {
+    appetite.outgrew(Ending.outgrown("full", 2000), 2);
+    assertFalse(tries(2, 2000));
+    assertTrue(tries(2, 3000));
+    assertTrue(tries(3, 2000));
+    assertEquals(4000, appetite.advised(ESTIMATE).heapBytes(2), 1);
+  }
+
+  @Test
+  void aRankThatIsOutgrownAgainAndAgainBesideOtherWorkEndsTheTries() {
+    for (int time = 0; time < 4; time++) {
+      assertTrue(tries(1, 2000));
+      appetite.outgrew(Ending.outgrown("full", 1000), 1);
+    }
+    assertFalse(tries(1, 2000));
+  }
+
+  private boolean tries(int ranks, long roomBytes) {
+    return appetite.worthTrying(ESTIMATE, needs -> needs.heapBytes(ranks) <= roomBytes).isPresent();
+  }
+}
