@@ -6,6 +6,8 @@
  * org.crosscut.base.Hoist} lets the JIT vectorize a loop. {@link org.crosscut.base.Background}
  * threads give way to clients, and an {@link org.crosscut.base.Aside} works beside its caller.
  *
+ * <p>{@link org.crosscut.base.Room} refuses work before it fills the heap.
+ *
  * <p>{@link org.crosscut.base.HashOrder} and {@link org.crosscut.base.Counts} sort in linear time,
  * and {@link org.crosscut.base.Hashing} draws random numbers.
  *

@@ -5,9 +5,10 @@
  * <ul>
  *   <li>The {@link org.crosscut.site.team.Lineup} picks a team that meets a round's {@link
  *       org.crosscut.site.team.Needs}, avoiding the round's {@link
- *       org.crosscut.site.team.Distrust}. {@link org.crosscut.site.team.Shortfall} says what is
- *       lacking, and {@link org.crosscut.site.team.Slowness} whom to spare. A new leader first
- *       looks for a {@link org.crosscut.site.team.Legacy}.
+ *       org.crosscut.site.team.Distrust}, by the {@link org.crosscut.site.team.Appetite} that it
+ *       has shown. {@link org.crosscut.site.team.Shortfall} says what is lacking, and {@link
+ *       org.crosscut.site.team.Slowness} whom to spare. A new leader first looks for a {@link
+ *       org.crosscut.site.team.Legacy}.
  *   <li>A node's {@link org.crosscut.site.team.Pulse} says how it answers its leader, and its
  *       {@link org.crosscut.site.team.Absence} how much of the time it runs.
  *   <li>The {@link org.crosscut.site.team.Supervisor} follows a team's {@code Host}s, by each one's

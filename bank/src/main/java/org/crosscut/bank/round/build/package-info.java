@@ -12,7 +12,7 @@
  *   <li>They agree a {@code Numbering} whose {@link org.crosscut.bank.round.build.Runs} keep each
  *       block together with its ghosts. {@code RunSort} puts each run in {@code DegreeOrder}.
  *   <li>{@code Balance} deals the vertices of the renumbered {@code Payments} by {@link
- *       org.crosscut.bank.round.build.ShareMemory}, which also refuses a share that does not fit.
+ *       org.crosscut.bank.round.build.ShareMemory}.
  * </ol>
  */
 package org.crosscut.bank.round.build;
