@@ -24,7 +24,10 @@ restart; a clock that has gone back counts as a lapse. **Test:** `JurorTest`.
 
 A restart forgot how long a bank had been silent. The same page now hands the outages to the next process. A refusal can still be
 late while the hub has no leader, or while a paused bank's kernel goes on delivering its upload: those bytes cannot be told from a
-slow bank's, whose round must go on. **Test:** `JurorTest.aQuickRestartCostsNoRoundAndForgetsNoOutage`.
+slow bank's, whose round must go on. They used to restart the count of 13 s, and now excuse missing signals only until 4 s after the last of them.
+So the refusal is in time unless the kernel holds over 10 s of data. That remains open, since a smaller buffer would slow every upload. The cost: a bank
+whose signals have been starved for 9 s, and which then changes its leader, loses the round.
+**Tests:** `JurorTest.aQuickRestartCostsNoRoundAndForgetsNoOutage`, `StarvedHeartbeatsTest`.
 
 ## Published, and then refused (O13)
 

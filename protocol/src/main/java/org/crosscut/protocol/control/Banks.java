@@ -161,13 +161,16 @@ final class Banks {
   /**
    * The unreachable banks that have been silent for too long for a round to wait. It does wait for
    * one whose data is arriving, since that data may be what keeps its heartbeats from passing. But
-   * its data says nothing of whether it hears the hub.
+   * its data says nothing of whether it hears the hub, and once it stops with no signal behind it,
+   * it was only what a paused node's kernel still held.
    */
   List<Integer> out(long nowMillis) {
     Silence silence = silence(nowMillis);
     return IntStream.range(0, hearing.hasListened(nowMillis) ? count : 0)
         .filter(bank ->
             silence.millisBySite().getOrDefault(bank, 0L) > Timing.OUTAGE_MILLIS
+                || (hearing.silentMillis(bank, nowMillis) > Timing.OUTAGE_MILLIS
+                    && millisSinceData.applyAsLong(bank) > Timing.DRAINED_MILLIS)
                 || Math.min(silenceAtPeers(bank, nowMillis), millisSinceData.applyAsLong(bank))
                     > Timing.OUTAGE_MILLIS)
         .boxed()

@@ -11,6 +11,9 @@ public final class Timing {
   /** Silence that ends a round: longer than an election, shorter than the promised 15 s. */
   public static final long OUTAGE_MILLIS = 13_000;
 
+  /** A link that has carried no data for this long would have let a live site's signal pass. */
+  static final long DRAINED_MILLIS = 4000;
+
   /** How long a proposed event may stay unapplied before it is proposed again. */
   static final long PROPOSE_AGAIN_MILLIS = 1000;
 

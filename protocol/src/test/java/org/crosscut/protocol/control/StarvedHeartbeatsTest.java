@@ -32,10 +32,18 @@ class StarvedHeartbeatsTest {
     assertEquals("cannot reach bank0", world.hub.state.ended().getLast().refusal());
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void theRoundIsRefusedWithinFifteenSecondsOfAPause(long seed) {
+    Simulation world = uploadingInSilence(seed, 10_000);
+    world.time.runFor(15_000);
+    assertNull(world.hub.state.current());
+  }
+
   @Test
-  @KnownBug("a round is refused late while a paused bank's kernel goes on delivering its upload")
-  void theRoundIsRefusedWithinFifteenSecondsOfAPause() {
-    Simulation world = uploadingInSilence(1, 10_000);
+  @KnownBug("a round is refused late if a paused bank's kernel holds over 10 s of its upload")
+  void alsoIfItsKernelHoldsMore() {
+    Simulation world = uploadingInSilence(1, 14_000);
     world.time.runFor(15_000);
     assertNull(world.hub.state.current());
   }
