@@ -34,6 +34,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A merged ring's id leads nowhere, and rings change with no transfer (U2, U10)](ring-ids-lead-nowhere.md)
 - [A missed first night, and clocks that change at midnight (O14)](the-first-night.md)
 - [A part of a download passed for the whole (A2, A3)](part-passes-for-the-whole.md)
+- [A rank that got nowhere held its round, and the status passed (N2, N3, N5, D4, K17, O11)](one-watch-on-progress.md)
 - [A replay stored no key, and fixed the currency (S3, F17)](replays-change-nothing.md)
 - [`export` found no clustering after the hub had lost its data](export-after-a-lost-hub.md)
 - [A restored hub skipped the night that it had missed](restored-hub-skips-a-night.md)

@@ -10,6 +10,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,9 +59,14 @@ public final class Background {
     return THREADS.stream().anyMatch(thread -> thread.getState() == Thread.State.RUNNABLE);
   }
 
+  /** Some may have ended. */
+  public static List<Thread> threads() {
+    return List.copyOf(THREADS);
+  }
+
   /** Starts a daemon thread in the background. */
   public static Thread start(String name, Runnable task) {
-    Thread thread = unstarted(name, Room.passOn(task));
+    Thread thread = unstarted(name, Halt.passOn(Room.passOn(task)));
     thread.start();
     return thread;
   }

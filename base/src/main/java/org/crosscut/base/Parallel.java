@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Chunks are cut by the caller's grain alone and reductions add them in order, so no result
  * depends on the number of threads or their timing. Loops may nest. A loop whose calling thread is
- * interrupted throws {@link Aborted}. Bodies must not wait on a {@code Team}.
+ * interrupted, or whose work is {@linkplain Halt halted}, throws {@link Aborted}. Bodies must not
+ * wait on a {@code Team}.
  *
  * <p>The system property {@code crosscut.threads} overrides the number of threads. By default there
  * is one a core, which is fastest. Fewer keep pauses short for clients where several nodes share a
@@ -88,7 +89,7 @@ public final class Parallel {
     Loop loop = new Loop(tasks, task);
     int threads = ALONE.get() == null ? THREADS : 1;
     for (int helper = Math.min(threads, tasks) - 1; helper > 0; helper--) {
-      POOL.execute(Room.passOn(loop));
+      POOL.execute(Halt.passOn(Room.passOn(loop)));
     }
     loop.run();
     loop.finish();
@@ -162,6 +163,7 @@ public final class Parallel {
             if (caller.isInterrupted()) {
               throw new Aborted("interrupted");
             }
+            Halt.check();
             task.accept(index);
           }
         } catch (RuntimeException | Error e) {

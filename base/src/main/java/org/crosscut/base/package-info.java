@@ -4,7 +4,8 @@
  * <p>{@link org.crosscut.base.Parallel} loops over one machine's cores, with results that do not
  * depend on their number, and {@link org.crosscut.base.Indices} has the commonest loops. {@link
  * org.crosscut.base.Hoist} lets the JIT vectorize a loop. {@link org.crosscut.base.Background}
- * threads give way to clients, and an {@link org.crosscut.base.Aside} works beside its caller.
+ * threads give way to clients, and an {@link org.crosscut.base.Aside} works beside its caller. A
+ * {@link org.crosscut.base.Halt} ends all three.
  *
  * <p>{@link org.crosscut.base.Room} refuses work before it fills the heap.
  *

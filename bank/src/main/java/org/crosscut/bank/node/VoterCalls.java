@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.codec.ByteReader;
@@ -13,12 +13,9 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Segments;
 import org.crosscut.ledger.ShardCopy;
 import org.crosscut.ledger.Snapshot;
-import org.crosscut.net.rpc.RpcException;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.node.Node;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One rank's calls to the {@link VoterService}. They are spread over the voters, and each is tried
@@ -29,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 record VoterCalls(Node node, long round, @Nullable VoterService local, LedgerCopy copy)
     implements Voters {
-  private static final Logger LOG = LoggerFactory.getLogger(VoterCalls.class);
   private static final Duration LIMIT = Duration.ofSeconds(60);
 
   @Override
@@ -51,8 +47,12 @@ record VoterCalls(Node node, long round, @Nullable VoterService local, LedgerCop
 
   /** Takes one turn of {@link LedgerCopy#follow}. Another voter's segments would all be new. */
   void follow() {
-    copy.follow(held ->
-        call(held.partition(), 1, VoterService.READ, news(VoterService.NEWS, held).toArray()));
+    copy.follow(held -> {
+      String voter = votersFrom(held.partition()).getFirst();
+      if (node.routes().avoids(voter)) throw new Aborted(voter + " is avoided");
+      byte[] request = news(VoterService.NEWS, held).toArray();
+      return node.routes().callAny(List.of(voter), VoterService.READ, request, LIMIT);
+    });
   }
 
   @Override
@@ -107,28 +107,13 @@ record VoterCalls(Node node, long round, @Nullable VoterService local, LedgerCop
   }
 
   private byte[] call(int turn, String method, byte[] body) {
-    return call(turn, voters().size(), method, body);
+    return node.routes().callAny(votersFrom(turn), method, body, LIMIT);
   }
 
-  private byte[] call(int turn, int tries, String method, byte[] body) {
-    List<String> voters = voters();
-    List<String> failures = new ArrayList<>();
-    for (int tried = 0; tried < tries; tried++) {
-      String voter = voters.get((turn + tried) % voters.size());
-      try {
-        return node.callUnlessDown(voter, method, body, LIMIT).join();
-      } catch (CompletionException e) {
-        LOG.info("{} failed {}: {}", voter, method, e.getMessage());
-        failures.add(
-            voter
-                + ": "
-                + (e.getCause() instanceof RpcException thrown ? thrown.reason() : "no answer"));
-      }
-    }
-    throw new Aborted("no voter answered " + method + " (" + String.join("; ", failures) + ")");
-  }
-
-  private List<String> voters() {
-    return node.config().voters().stream().map(NodeConfig.Member::name).toList();
+  private List<String> votersFrom(int turn) {
+    List<String> voters =
+        new ArrayList<>(node.config().voters().stream().map(NodeConfig.Member::name).toList());
+    Collections.rotate(voters, -turn);
+    return voters;
   }
 }

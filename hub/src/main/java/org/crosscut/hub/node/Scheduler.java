@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Optional;
 import org.crosscut.base.files.Disk;
 import org.crosscut.protocol.control.HubState;
 import org.crosscut.site.NodeConfig;
@@ -18,6 +20,7 @@ import org.slf4j.LoggerFactory;
 /** Asks for the nightly round whenever it is due and this node leads. */
 final class Scheduler {
   private static final Logger LOG = LoggerFactory.getLogger(Scheduler.class);
+  private static final String BY = "schedule";
   private static final Duration LOOK = Duration.ofSeconds(5);
 
   private final Voter<HubState, ?, ?> voter;
@@ -40,7 +43,21 @@ final class Scheduler {
   }
 
   static void start(Voter<HubState, ?, ?> voter, RoundDesk desk, NodeConfig.Schedule schedule) {
+    voter.node().troubles().watch("round", () -> failing(voter.state().ended()));
     voter.node().repeat("schedule", LOOK, new Scheduler(voter, desk, schedule)::look);
+  }
+
+  /** One refusal may be bad luck. Whatever refuses the retry as well needs an operator. */
+  static Optional<String> failing(List<HubState.Ended> ended) {
+    List<HubState.Ended> refused =
+        ended.reversed().stream()
+            .takeWhile(round -> round.refusal() != null)
+            .filter(round -> round.requestedBy().equals(BY))
+            .limit(2)
+            .toList();
+    return refused.size() < 2
+        ? Optional.empty()
+        : Optional.of("scheduled rounds keep being refused: " + refused.getFirst().refusal());
   }
 
   /** The file holds it as text, so that a first night which is missed runs late like any other. */
@@ -72,7 +89,7 @@ final class Scheduler {
       return;
     }
     try {
-      LOG.info("began the scheduled round {}", desk.open(request, "schedule", null));
+      LOG.info("began the scheduled round {}", desk.open(request, BY, null));
       lastObstacle = "";
     } catch (RuntimeException e) {
       String obstacle = String.valueOf(e.getMessage());

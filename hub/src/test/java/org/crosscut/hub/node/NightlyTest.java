@@ -11,6 +11,8 @@ import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.crosscut.protocol.control.AttemptId;
 import org.crosscut.protocol.control.HubEvent;
 import org.crosscut.protocol.control.HubState;
@@ -24,6 +26,23 @@ class NightlyTest {
   private static final Nightly NIGHTLY =
       Nightly.of(new Schedule("02:30", "Europe/Amsterdam", 10, "PT10M"));
   private static final Instant NEW_YEAR_NOON = Instant.parse("2026-01-01T12:00:00Z");
+
+  @Test
+  void aRetryThatIsRefusedTooIsATroubleUntilAnyRoundIsPublished() {
+    List<Ended> ended = new ArrayList<>();
+    BiConsumer<String, @Nullable String> end =
+        (by, refusal) ->
+            ended.add(new Ended(ended.size(), Instant.EPOCH, by, Instant.EPOCH, refusal));
+    end.accept("schedule", "k is too high");
+    end.accept("ann", "cancelled by ann");
+    assertEquals(Optional.empty(), Scheduler.failing(ended));
+    end.accept("schedule", "k is still too high");
+    assertEquals(
+        Optional.of("scheduled rounds keep being refused: k is still too high"),
+        Scheduler.failing(ended));
+    end.accept("ann", null);
+    assertEquals(Optional.empty(), Scheduler.failing(ended));
+  }
 
   @Test
   void aYearWithBothClockChangesHasOneRoundANight() {

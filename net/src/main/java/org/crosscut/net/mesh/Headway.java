@@ -18,6 +18,11 @@ public record Headway(long taken, List<Integer> sent, @Nullable Wait awaited) {
    */
   public record Wait(int rank, int number, long heardBytes) {}
 
+  /** Sent and received. */
+  public long messages() {
+    return taken + sent.stream().mapToLong(count -> count).sum();
+  }
+
   /** Whether this seat has sent what a seat of the other rank is waiting for. */
   public boolean hasSent(int rank, Wait wait) {
     return sent.get(rank) > wait.number;

@@ -5,8 +5,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.crosscut.base.Periodic;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +19,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Threads {
   /** Grows on demand, and lets idle threads go. Its threads never keep the process alive. */
-  public static final ExecutorService POOL = new Pool();
+  public static final ExecutorService POOL =
+      new Pool(Thread.ofPlatform().daemon().name("net-", 0).factory());
 
   private Threads() {}
 
@@ -32,25 +35,36 @@ public final class Threads {
    * A new thread inherits its starter's priority. A round's {@link org.crosscut.base.Background}
    * threads use this pool as the log does, so one thread of ordinary priority starts them all.
    */
-  private static final class Pool extends ThreadPoolExecutor {
+  static final class Pool extends ThreadPoolExecutor {
     private static final long IDLE_SECONDS = 60;
+    private static final Duration RETRY = Duration.ofMillis(20);
 
     private final Executor starter = starter();
 
-    Pool() {
+    Pool(ThreadFactory threads) {
       super(
-          0,
-          Integer.MAX_VALUE,
-          IDLE_SECONDS,
-          TimeUnit.SECONDS,
-          new SynchronousQueue<>(),
-          Thread.ofPlatform().daemon().name("net-", 0).factory());
+          0, Integer.MAX_VALUE, IDLE_SECONDS, TimeUnit.SECONDS, new SynchronousQueue<>(), threads);
     }
 
     @Override
     public void execute(Runnable task) {
       if (!getQueue().offer(task)) {
-        starter.execute(() -> super.execute(task));
+        starter.execute(() -> hand(task));
+      }
+    }
+
+    /**
+     * If the system has no thread to give, the task waits for one, since its caller has gone on.
+     */
+    private void hand(Runnable task) {
+      for (int tries = 0; ; tries++) {
+        try {
+          super.execute(task);
+          return;
+        } catch (OutOfMemoryError e) {
+          if (tries == 0) LoggerFactory.getLogger(Threads.class).warn("{}", e.getMessage());
+          LockSupport.parkNanos(RETRY.toNanos());
+        }
       }
     }
 

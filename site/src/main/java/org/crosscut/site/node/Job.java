@@ -3,9 +3,11 @@ package org.crosscut.site.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.crosscut.site.node.TeamCalls.NOTHING;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.crosscut.base.Aborted;
@@ -24,6 +26,7 @@ import org.crosscut.site.team.Distrust;
 import org.crosscut.site.team.Ending;
 import org.crosscut.site.team.Legacy;
 import org.crosscut.site.team.Needs;
+import org.crosscut.site.team.Stillness;
 import org.crosscut.site.team.Supervisor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +46,12 @@ final class Job<R> {
   private final CompletableFuture<Ending> teamEnded = new CompletableFuture<>();
   private Work<R> work = new Work.Running<>("forming a team");
   private volatile @Nullable Running running;
+  private volatile boolean concluding;
+  private volatile boolean briefRefused;
+  private volatile long turnMillis = Node.monotonicMillis();
+
+  /** Whether a rank's program has refused, which it does for the request's or the graph's sake. */
+  private volatile boolean programRefused;
 
   Job(Voter<?, ?, R> voter, AttemptId attempt, int since, AttemptCourier courier) {
     this.since = since;
@@ -86,7 +95,10 @@ final class Job<R> {
       List<byte[]> results = runTeam(tenure + "/" + attempt, spec, crew, accounts);
       return new Work.Done<>(voter.conclude(spec, results));
     } catch (Refusal e) {
-      return new Work.Refused<>(String.valueOf(e.getMessage()));
+      String reason = String.valueOf(e.getMessage());
+      if (!programRefused)
+        voter.node().lastRefusal().note(spec.round(), reason, crew.roll().able());
+      return new Work.Refused<>(reason);
     } catch (Aborted | Unavailable | InterruptedException e) {
       return new Work.Lost<>(String.valueOf(e.getMessage()));
     } catch (RuntimeException | Error e) {
@@ -126,6 +138,9 @@ final class Job<R> {
       running = begun;
     }
     Ending ending = teamEnded.join();
+    turnMillis = Node.monotonicMillis();
+    concluding = true;
+    programRefused = begun.wasReported(ending) && !briefRefused;
     List<byte[]> results = begun.end(ending);
     return switch (ending.kind()) {
       case DONE -> results;
@@ -139,6 +154,7 @@ final class Job<R> {
     private final Roll roll;
     private final Supervisor supervisor;
     private final Map<Integer, byte[]> results = new TreeMap<>();
+    private final Set<Ending> reported = new HashSet<>();
     private Plan plan;
 
     Running(Roll roll, Supervisor supervisor, Plan plan) {
@@ -157,6 +173,7 @@ final class Job<R> {
       Ending ending = Json.read(seatAndEnding[1].getBytes(UTF_8), Ending.class);
       synchronized (roll) {
         if (teamEnded.isDone()) return NOTHING;
+        reported.add(ending);
         supervisor
             .ended(Integer.parseInt(seatAndEnding[0]), ending)
             .ifPresent(rank -> results.put(rank, result));
@@ -176,6 +193,18 @@ final class Job<R> {
           plan = plan.withSeats(seats);
           roll.follow(plan);
         }
+      }
+    }
+
+    boolean wasReported(Ending ending) {
+      synchronized (roll) {
+        return ending.kind() == Ending.Kind.REFUSED && reported.contains(ending);
+      }
+    }
+
+    Optional<String> stall() {
+      synchronized (roll) {
+        return supervisor.stall(roll.nowMillis());
       }
     }
 
@@ -199,7 +228,10 @@ final class Job<R> {
   private byte[] brief(RoundSpec spec, int rank) {
     try {
       return voter.brief(spec, rank);
-    } catch (Refusal | Aborted | Unavailable e) {
+    } catch (Refusal e) {
+      briefRefused = true;
+      throw e;
+    } catch (Aborted | Unavailable e) {
       throw e;
     } catch (RuntimeException e) {
       // The message stays in this site's log: it might quote an account or an amount.
@@ -214,6 +246,23 @@ final class Job<R> {
       work = new Work.Running<>(name);
     }
     return NOTHING;
+  }
+
+  /**
+   * Why the attempt makes no progress, if so. Before and after its team, the leader has the turn.
+   */
+  Optional<String> stall() {
+    if (!(work() instanceof Work.Running<R>(String stage))) return Optional.empty();
+    Running team = running;
+    long millis = Node.monotonicMillis() - turnMillis;
+    String task = team == null ? "found no team" : "been unable to store the result";
+    Optional<String> cause =
+        team != null && !concluding
+            ? team.stall()
+            : Optional.of("its leader has %s for %d s".formatted(task, millis / 1000))
+                .filter(_ -> millis >= Stillness.STALLED_MILLIS);
+    return cause.map(
+        why -> "round %d is stalled at '%s': %s".formatted(attempt.round(), stage, why));
   }
 
   /** Has spares take over from the nodes that are in trouble, or else gives up. */

@@ -218,8 +218,14 @@ final class Liaison implements Courier {
     line.calls.stop(reason);
   }
 
-  boolean receiving() {
-    return receiving.get() > 0;
+  /** Whether it waits for a message of another site, if only to confirm it. */
+  synchronized boolean receiving() {
+    return receiving.get() > 0 || !line.confirmed.isDone();
+  }
+
+  /** Its calls to the present leader. */
+  TeamCalls calls() {
+    return line.calls;
   }
 
   boolean sending() {

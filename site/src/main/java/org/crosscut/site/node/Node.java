@@ -7,13 +7,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.crosscut.base.Aborted;
 import org.crosscut.base.Troubles;
 import org.crosscut.net.gateway.GatewayConfig;
 import org.crosscut.net.mesh.Mesh;
@@ -41,16 +38,16 @@ public final class Node implements AutoCloseable {
   private final Rpc rpc;
   private final Mesh mesh;
   private final Members members;
+  private final Routes routes;
   private final KeyWatch keys;
   private final long startedMillis = monotonicMillis();
   private final Troubles troubles = new Troubles();
+  private final LastRefusal lastRefusal = new LastRefusal();
   private final CompletableFuture<Void> chosen = new CompletableFuture<>();
   private final CompletableFuture<Void> engaged = new CompletableFuture<>();
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
-  private final Map<CompletableFuture<byte[]>, String> longCalls = new ConcurrentHashMap<>();
   private volatile boolean inRound;
   private volatile long workerBytes;
-  private volatile List<String> down = List.of();
   private volatile BooleanSupplier expectsLargeRounds = () -> true;
 
   public Node(NodeConfig config) throws IOException {
@@ -70,6 +67,8 @@ public final class Node implements AutoCloseable {
     long unreadBytes = Runtime.getRuntime().maxMemory() / UNREAD_SHARES;
     mesh = new Mesh(rpc, path("sent"), LogConfig.DEFAULT_FLOOR_BYTES, unreadBytes);
     members = new Members(config, rpc);
+    routes = new Routes(rpc);
+    repeat("routes", Routes.STEP, routes::step);
     keys = KeyWatch.start(this);
     if (lineup().indispensable()) {
       expectToCompute();
@@ -98,6 +97,10 @@ public final class Node implements AutoCloseable {
     return troubles;
   }
 
+  LastRefusal lastRefusal() {
+    return lastRefusal;
+  }
+
   public Rpc rpc() {
     return rpc;
   }
@@ -106,27 +109,8 @@ public final class Node implements AutoCloseable {
     return mesh;
   }
 
-  /** A call that may take long, but fails as soon as the leader finds the other node down. */
-  public CompletableFuture<byte[]> callUnlessDown(
-      String other, String method, byte[] body, Duration limit) {
-    CompletableFuture<byte[]> call = rpc.call(other, method, body, limit).copy();
-    longCalls.put(call, other);
-    failCallsTo(down);
-    return call.whenComplete((_, _) -> longCalls.remove(call));
-  }
-
-  boolean hasLongCalls() {
-    return !longCalls.isEmpty();
-  }
-
-  /** Hears from the leader which nodes are down. */
-  void failCallsTo(List<String> nowDown) {
-    down = nowDown;
-    longCalls.forEach((call, other) -> {
-      if (nowDown.contains(other)) {
-        call.completeExceptionally(new Aborted(other + " does not answer"));
-      }
-    });
+  public Routes routes() {
+    return routes;
   }
 
   /** The site's nodes: those in the configuration, and the workers that have joined since. */

@@ -65,7 +65,7 @@ record Orders(
    * @param roomBytes the heap that it can give to ranks
    * @param cores that a rank could use
    * @param prepared whether it has been chosen before, by any leader, and so is ready to compute
-   * @param behind whether it is a voter that has yet to catch up, or has a bad disk
+   * @param behind whether it has yet to catch up, has a bad disk, or cannot call this leader
    * @param slowness by its last large round
    * @param round the last in which it heard of a team, so that a new leader can keep its size
    * @param ranks of that team

@@ -49,7 +49,7 @@ final class Porters {
     long beganMillis = Node.monotonicMillis();
     while (porter != null && !isShunned(porter)) {
       try {
-        byte[] body = node.callUnlessDown(porter, FETCH, Json.write(ticket), FETCH_LIMIT).join();
+        byte[] body = node.routes().call(porter, FETCH, Json.write(ticket), FETCH_LIMIT).join();
         if (used.add(porter)) LOG.info("fetching uploads from the porter {}", porter);
         return Optional.of(body);
       } catch (CompletionException e) {

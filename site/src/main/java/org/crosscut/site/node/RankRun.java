@@ -3,17 +3,20 @@ package org.crosscut.site.node;
 import static org.crosscut.site.node.TeamCalls.NOTHING;
 
 import java.time.Duration;
-import java.util.Optional;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Background;
+import org.crosscut.base.Halt;
 import org.crosscut.base.NoRoom;
 import org.crosscut.base.Periodic;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.Room;
 import org.crosscut.base.Unavailable;
 import org.crosscut.bsp.SteppedTeam;
+import org.crosscut.net.mesh.Headway;
 import org.crosscut.net.mesh.MeshWires;
 import org.crosscut.net.mesh.Seat;
 import org.crosscut.net.socket.Threads;
@@ -21,6 +24,7 @@ import org.crosscut.site.node.Orders.Plan;
 import org.crosscut.site.team.Absence;
 import org.crosscut.site.team.Ending;
 import org.crosscut.site.team.Ending.Kind;
+import org.crosscut.site.team.Motion;
 import org.crosscut.site.team.Standing;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,9 +41,13 @@ final class RankRun {
   private final MeshWires wires;
   private final SteppedTeam team;
   private final Liaison liaison;
+  private final Pace pace;
+  private final Halt halt = new Halt();
   private final Vitals vitals = new Vitals();
   private final AtomicBoolean givenUp = new AtomicBoolean();
   private final CompletableFuture<Void> over = new CompletableFuture<>();
+  private volatile List<RankRun> earlier = List.of();
+  private Headway headway;
 
   RankRun(Node node, String leader, Plan plan, Seat seat, long roomBytes) {
     this.roomBytes = roomBytes;
@@ -56,10 +64,19 @@ final class RankRun {
             leader,
             plan.desk(),
             reason -> giveUp(Kind.ABORTED, reason));
+    pace = new Pace(node.routes(), liaison);
+    headway = new Headway(0, Collections.nCopies(plan.ranks(), 0), null);
   }
 
-  RankRun start(Runnable preparation, Computation computation) {
-    Background.start("rank-" + seat.rank(), () -> run(preparation, computation));
+  /** {@code stopped} must end first: their memory is needed, and they may be in the computation. */
+  RankRun start(List<RankRun> stopped, Runnable preparation, Computation computation) {
+    earlier = List.copyOf(stopped);
+    try {
+      Background.start("rank-" + seat.rank(), () -> run(preparation, computation));
+    } catch (OutOfMemoryError e) {
+      giveUp(Kind.FAILED, node.config().name() + " could not start a thread");
+      over.complete(null);
+    }
     return this;
   }
 
@@ -74,27 +91,24 @@ final class RankRun {
     return !givenUp.get();
   }
 
-  /** Empty if the seat has failed, which the leader is then told. */
-  Optional<Standing> standing() {
+  /** A seat that has failed tells its leader, and is stuck for as long as that does not arrive. */
+  Standing standing() {
+    Motion motion = Motion.STUCK;
     try {
-      long absentMillis = Math.max(vitals.absentMillis(), wires.writingMillis());
-      return Optional.of(
-          new Standing(
-              seat.id(),
-              wires.headway(),
-              liaison.receiving(),
-              atWork(),
-              absentMillis,
-              vitals.tight()));
+      headway = wires.headway();
+      if (earlier.isEmpty()) motion = pace.motion(headway);
     } catch (Aborted e) {
       giveUp(Kind.ABORTED, String.valueOf(e.getMessage()));
-      return Optional.empty();
     }
+    long absentMillis = Math.max(vitals.absentMillis(), wires.writingMillis());
+    return new Standing(
+        seat.id(), headway, liaison.receiving(), atWork(), absentMillis, vitals.tight(), motion);
   }
 
-  /** The program ends when it next sends or receives. An interrupt could close a voter's files. */
+  /** The program ends at its next message, or the next turn of a loop. */
   void stop(String reason) {
     givenUp.set(true);
+    halt.call(reason);
     liaison.stop(reason);
     wires.close(reason);
   }
@@ -103,19 +117,17 @@ final class RankRun {
     return over.isDone();
   }
 
-  void awaitEnd() {
-    over.join();
-  }
-
   private void run(Runnable preparation, Computation computation) {
     String title = "team=%s rank=%d/%d".formatted(plan.team(), seat.rank(), plan.ranks());
     try (StageLog stages = new StageLog(title, team, liaison);
         Periodic _ =
             Threads.repeat("watch", Duration.ofMillis(Absence.TICK_MILLIS), () -> watch(stages))) {
+      earlier.forEach(run -> run.over.join());
+      earlier = List.of();
       preparation.run();
       byte[] brief = liaison.brief();
       Rank rank = new Rank(plan.spec(), team, liaison, s -> stage(stages, s), brief, roomBytes);
-      byte[] result = Room.bounded(() -> computation.run(rank), this::outgrow);
+      byte[] result = Room.bounded(() -> halt.govern(() -> computation.run(rank)), this::outgrow);
       liaison.report(Ending.done(wires.balance()), result);
     } catch (Refusal e) {
       giveUp(Kind.REFUSED, String.valueOf(e.getMessage()));
@@ -138,7 +150,7 @@ final class RankRun {
 
   /** False only if nothing but a message can move the program on. */
   private boolean atWork() {
-    return Background.isAtWork() || liaison.sending() || node.hasLongCalls();
+    return Background.isAtWork() || liaison.sending() || node.routes().calling();
   }
 
   private void watch(StageLog stages) {

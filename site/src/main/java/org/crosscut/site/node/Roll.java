@@ -283,6 +283,17 @@ final class Roll {
     return candidates(mate -> !mate.pulse.lost(now));
   }
 
+  /** The nodes that could compute, if not at this very moment. */
+  synchronized List<String> able() {
+    long now = nowMillis();
+    return names(mate -> !mate.pulse.lost(now) && mate.answer != null && !mate.answer.behind());
+  }
+
+  synchronized List<String> lost() {
+    long now = nowMillis();
+    return names(mate -> mate.pulse.lost(now));
+  }
+
   /** Whether any node's first answer is worth waiting for. */
   synchronized boolean undecided() {
     long now = nowMillis();

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Refusal;
 import org.crosscut.net.rpc.Rpc;
@@ -16,7 +17,8 @@ import org.crosscut.net.socket.Threads;
 
 /**
  * A rank's calls to one {@link TeamDesk}. Each is harmless if made twice, so it is repeated until
- * it is answered or these calls are stopped, and has no time limit.
+ * it is answered or these calls are stopped, and has no time limit: the leader replaces a seat that
+ * cannot reach it.
  *
  * <pre>
  * Tag = desk, space, the method's own arguments
@@ -38,6 +40,7 @@ final class TeamCalls {
   private final String desk;
   private final CompletableFuture<String> stopped = new CompletableFuture<>();
   private final Set<CompletableFuture<byte[]>> open = ConcurrentHashMap.newKeySet();
+  private final LongAdder answers = new LongAdder();
 
   TeamCalls(Rpc rpc, String leader, String desk) {
     this.rpc = rpc;
@@ -73,6 +76,18 @@ final class TeamCalls {
     }
   }
 
+  String leader() {
+    return leader;
+  }
+
+  boolean waiting() {
+    return !open.isEmpty();
+  }
+
+  long answers() {
+    return answers.sum();
+  }
+
   void checkRunning() {
     if (stopped.isDone()) throw new Aborted(stopped.join());
   }
@@ -90,6 +105,7 @@ final class TeamCalls {
     var _ =
         call.whenComplete((reply, failure) -> {
           if (failure == null) {
+            answers.increment();
             result.complete(reply);
           } else if (failure instanceof RpcException thrown
               && thrown.remote()

@@ -3,6 +3,7 @@ package org.crosscut.site.node;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.crosscut.base.Unavailable;
 import org.crosscut.net.gateway.AttemptCourier;
 import org.crosscut.protocol.Courier;
@@ -29,7 +30,7 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   private final long term;
   private final long id = new SecureRandom().nextLong();
   private final Crew crew;
-  private @Nullable Job<R> job;
+  private volatile @Nullable Job<R> job;
 
   Tenure(Voter<S, E, R> voter, long term) {
     this.voter = voter;
@@ -75,7 +76,13 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
     if (job != null) {
       job.supervise();
     }
+    voter.node().lastRefusal().review(crew.roll().able(), crew.roll().lost());
     return crew.down();
+  }
+
+  /** Why this site's part of the running round makes no progress, if so. */
+  Optional<String> stall() {
+    return Optional.ofNullable(job).flatMap(Job::stall);
   }
 
   void announce(Bulletin bulletin, Silence silence, long nowMillis) {

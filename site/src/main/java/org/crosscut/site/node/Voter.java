@@ -108,6 +108,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     voter.servedState.start(node.troubles());
     node.repeat("newest-served", Duration.ofMillis(TICK_MILLIS), voter::saveNewestServed);
     node.troubles().watch("bug", voter.loop::trouble);
+    node.troubles().watch("round", voter::roundTrouble);
     voter.loop.start(Thread.ofPlatform(), () -> voter.step(Node.monotonicMillis()));
     return voter;
   }
@@ -181,6 +182,12 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   /** This node's tenure, while it leads. */
   public Optional<Tenure<S, E, R>> tenure() {
     return Optional.ofNullable(leading).map(Leading::tenure);
+  }
+
+  private Optional<String> roundTrouble() {
+    return tenure()
+        .flatMap(Tenure::stall)
+        .or(() -> node.lastRefusal().trouble(state().latestAttempt().round()));
   }
 
   /** What the leader said last, unless the site seems to have none. */

@@ -9,7 +9,12 @@ record VoterDuties(Voter<?, ?, ?> voter) implements Worker.Duties {
 
   @Override
   public boolean behind() {
-    return !voter.log().caughtUp() || voter.log().diskTrouble().isPresent();
+    return !voter.log().caughtUp() || hasBadDisk();
+  }
+
+  @Override
+  public boolean hasBadDisk() {
+    return voter.log().diskTrouble().isPresent();
   }
 
   @Override

@@ -33,6 +33,8 @@ public final class Worker {
 
     boolean behind();
 
+    boolean hasBadDisk();
+
     /** Runs on a rank's thread, before its program. */
     void prepare(Plan plan);
   }
@@ -74,6 +76,7 @@ public final class Worker {
   /** Until this is called, a voter takes no rank. */
   void serveBeside(Duties voters) {
     duties = voters;
+    node.routes().unfitWhile(voters::hasBadDisk);
   }
 
   private synchronized Orders.Answer obey(String leader, Orders heard) {
@@ -91,13 +94,13 @@ public final class Worker {
         roomBytes(),
         Parallel.threads(),
         node.computes(),
-        own.map(Duties::behind).orElse(voter),
+        own.map(Duties::behind).orElse(voter) || node.routes().isBroken(leader),
         slowness.millis(),
         round,
         ranks,
         team,
         since,
-        runs.values().stream().flatMap(run -> run.standing().stream()).toList(),
+        runs.values().stream().map(RankRun::standing).toList(),
         runs.entrySet().stream()
             .filter(run -> run.getValue().sound())
             .map(Map.Entry::getKey)
@@ -127,7 +130,7 @@ public final class Worker {
       members = heard.members();
       if (!leader.equals(node.config().name())) node.directory().adopt(members);
     }
-    node.failCallsTo(heard.down());
+    node.routes().failCallsTo(heard.down());
     if (heard.chosen()) node.expectToCompute();
     if (!node.config().self().voter() && !node.inRound()) Heap.reserve(heard.workerBytes());
     Plan plan = heard.plan();
@@ -168,13 +171,9 @@ public final class Worker {
   private RankRun start(String leader, Plan plan, Seat seat) {
     node.enterRound();
     Computation computation = byRank.computeIfAbsent(seat.rank(), _ -> begin.apply(plan.spec()));
-    List<RankRun> earlier = new ArrayList<>(stopping);
     Duties own = duties;
     Runnable preparation =
         () -> {
-          // Their memory is needed, and they may be in the same computation.
-          earlier.forEach(RankRun::awaitEnd);
-          earlier.clear();
           if (own != null) own.prepare(plan);
         };
     Computation timed =
@@ -184,7 +183,7 @@ public final class Worker {
           slowness.finished(seat.rank(), Gauges.cpuMillis() - beganMillis);
           return result;
         };
-    return new RankRun(node, leader, plan, seat, roomBytes()).start(preparation, timed);
+    return new RankRun(node, leader, plan, seat, roomBytes()).start(stopping, preparation, timed);
   }
 
   private synchronized void leaveTeam(String reason) {

@@ -6,9 +6,10 @@
  *   <li>Every node has a {@link org.crosscut.site.node.Worker}, which follows the leader's {@code
  *       Orders}. It runs each {@link org.crosscut.site.node.Rank} of a {@link
  *       org.crosscut.site.node.Computation} as a {@code RankRun}, with a {@code StageLog}, its
- *       {@code Vitals} and a {@code Liaison} with whoever leads. That makes {@code TeamCalls}, and
- *       has a {@code CourierRelay} to the gateway, which waits through {@code Arrivals}. {@code
- *       Members} lets workers join a running site.
+ *       {@code Vitals}, its {@code Pace} and a {@code Liaison} with whoever leads. That makes
+ *       {@code TeamCalls}, and has a {@code CourierRelay} to the gateway, which waits through
+ *       {@code Arrivals}. {@code Members} lets workers join a running site, and {@code Routes}
+ *       avoids nodes that cannot be reached.
  *   <li>A voter adds a {@link org.crosscut.site.node.Voter}: the log, stored files and a gateway.
  *       It answers reads from its {@code ServedState}, and without the stale mark only under a
  *       {@code Lease}.

@@ -20,19 +20,40 @@ final class Host {
 
   private final long restarts;
   private long messages;
+  private long soundMillis;
 
-  Host(Seat seat, Pulse pulse) {
+  Host(Seat seat, Pulse pulse, long nowMillis) {
     this.seat = seat;
     this.pulse = pulse;
     this.restarts = pulse.restarts();
+    this.soundMillis = nowMillis;
   }
 
   /** Returns whether the seat has sent or received anything since it last spoke. */
   boolean hear(Standing now) {
     long before = messages;
     standing = now;
-    messages = now.headway().taken() + now.headway().sent().stream().mapToLong(n -> n).sum();
+    messages = now.headway().messages();
     return messages != before;
+  }
+
+  /** To be called at each step. */
+  void watch(long nowMillis) {
+    if (done() || motion().sound()) soundMillis = nowMillis;
+  }
+
+  Motion motion() {
+    return standing == null ? Motion.STUCK : standing.motion();
+  }
+
+  /** For how long it has neither moved nor waited for another rank or site. */
+  long stillMillis(long nowMillis) {
+    return done() || motion().sound() ? 0 : nowMillis - soundMillis;
+  }
+
+  /** What keeps it still, for an operator. */
+  String complaint(long nowMillis) {
+    return "%s %s for %d s".formatted(node(), motion().complaint, stillMillis(nowMillis) / 1000);
   }
 
   void suffer(Trouble present, long nowMillis) {

@@ -16,4 +16,5 @@ public record Standing(
     boolean awaitsSite,
     boolean atWork,
     long absentMillis,
-    boolean tight) {}
+    boolean tight,
+    Motion motion) {}

@@ -18,10 +18,10 @@ import org.crosscut.site.team.Ending.Kind;
 /**
  * Keeps every rank of one team running somewhere.
  *
- * <p>A rank whose node is silent, mostly absent or parted from another gets a second seat at a
- * spare, which runs it again from its peers' logs. The two race. The spare takes over once it is
- * ahead, and is let go if the first recovers, so a false alarm costs the team nothing and alarms
- * can be early. Only without a spare does long trouble end the team.
+ * <p>A rank whose node is silent, mostly absent, parted from another or getting nowhere gets a
+ * second seat at a spare, which runs it again from its peers' logs. The two race. The spare takes
+ * over once it is ahead, and is let go if the first recovers, so a false alarm costs the team
+ * nothing and alarms can be early. Only without a spare does long trouble end the team.
  *
  * <p>Ranks are meant to be deterministic, but the result does not rest on that: after any replay it
  * counts only if the seats' hashes show that each received just what the others sent.
@@ -109,7 +109,7 @@ public final class Supervisor {
     this.seatsMade = seatsMade;
     for (Seat seat : seats) {
       hosts.add(new ArrayList<>());
-      seat(seat);
+      seat(seat, nowMillis);
     }
   }
 
@@ -149,12 +149,22 @@ public final class Supervisor {
               ? Ending.done(0)
               : Ending.of(Kind.ABORTED, "a rank sent other messages when it was run again"));
     }
+    all().forEach(host -> host.watch(nowMillis));
     Map<Host, Partings.Blame> blamed = partings.step(hosts, nowMillis);
     for (int rank = 0; rank < hosts.size(); rank++) {
       Optional<Ending> ending = tend(rank, blamed, nowMillis);
       if (ending.isPresent()) return ending;
     }
-    return deadline.missed(all().toList(), nowMillis).map(why -> Ending.of(Kind.ABORTED, why));
+    return Stillness.lasting(hosts, Stillness.HOPELESS_MILLIS, nowMillis)
+        .map(host -> Ending.of(Kind.REFUSED, host.complaint(nowMillis)))
+        .or(() ->
+            deadline.missed(all().toList(), nowMillis).map(why -> Ending.of(Kind.ABORTED, why)));
+  }
+
+  /** Why the team makes no progress, if it has made none for long. */
+  public Optional<String> stall(long nowMillis) {
+    return Stillness.lasting(hosts, Stillness.STALLED_MILLIS, nowMillis)
+        .map(host -> host.complaint(nowMillis));
   }
 
   private Optional<Ending> tend(int rank, Map<Host, Partings.Blame> blamed, long nowMillis) {
@@ -174,11 +184,11 @@ public final class Supervisor {
 
     Host host = seated.getFirst();
     Ending loss = host.loss(nowMillis);
-    if (loss != null) return replace(host, loss);
+    if (loss != null) return replace(host, loss, nowMillis);
     Trouble trouble = host.trouble;
     if (host.troubledMillis < nowMillis
         || !needed(host)
-        || standIn(host, trouble)
+        || standIn(host, trouble, nowMillis)
         || !trouble.lasting()) {
       return Optional.empty();
     }
@@ -212,7 +222,7 @@ public final class Supervisor {
   }
 
   /** The rank's only seat is lost. */
-  private Optional<Ending> replace(Host host, Ending loss) {
+  private Optional<Ending> replace(Host host, Ending loss, long nowMillis) {
     if (loss.outgrownBytes() > 0) return Optional.of(site.outgrown(loss));
     if (loss.kind() != Kind.FAILED) {
       // After a replay, the refusal may rest on messages that no single run would have sent.
@@ -222,7 +232,7 @@ public final class Supervisor {
     distrust.passOver(host.node());
     // A program that fails at a second node would fail at every spare in turn.
     boolean failedAgain = host.ending != null && !host.done() && host.seat.id() >= hosts.size();
-    if (failedAgain || !standIn(host, Trouble.of(loss))) {
+    if (failedAgain || !standIn(host, Trouble.of(loss), nowMillis)) {
       return Optional.of(Ending.of(Kind.ABORTED, loss.reason()));
     }
     dismiss(host, loss.reason());
@@ -239,7 +249,7 @@ public final class Supervisor {
    * clients, so those are tried later. A voter is not given a rank that may be too large for any
    * heap.
    */
-  private boolean standIn(Host host, Trouble trouble) {
+  private boolean standIn(Host host, Trouble trouble, long nowMillis) {
     int rank = host.seat.rank();
     if (unrepeatable.contains(rank)
         || standIns[rank] >= EARLY_STAND_INS + (trouble.lasting() ? 1 : 0)) {
@@ -262,7 +272,7 @@ public final class Supervisor {
     found.ifPresent(spare -> {
       if (passedOver(spare)) triedAgain.add(spare.node);
       standIns[rank]++;
-      seat(new Seat(seatsMade++, rank, spare.node));
+      seat(new Seat(seatsMade++, rank, spare.node), nowMillis);
       site.note("%s runs rank %d again, since %s".formatted(spare.node, rank, trouble.reason()));
     });
     return found.isPresent();
@@ -272,8 +282,8 @@ public final class Supervisor {
     return distrust.isPassedOver(spare.node);
   }
 
-  private void seat(Seat seat) {
-    Host host = new Host(seat, site.pulse(seat.node()));
+  private void seat(Seat seat, long nowMillis) {
+    Host host = new Host(seat, site.pulse(seat.node()), nowMillis);
     hosts.get(seat.rank()).add(host);
     bySeat.put(host.seat.id(), host);
   }

@@ -21,6 +21,11 @@ record Trouble(String reason, long millis, boolean lasting, boolean parted) {
       String reason = node + " and " + blame.other() + " cannot reach each other";
       return new Trouble(reason, blame.millis(), lasting, true);
     }
+    long stillMillis = host.stillMillis(nowMillis);
+    if (stillMillis >= Stillness.SUSPECT_MILLIS && host.motion() != Motion.CALLING) {
+      boolean lasting = stillMillis >= Stillness.STALLED_MILLIS && worthLeaving.test(node);
+      return new Trouble(host.complaint(nowMillis), stillMillis, lasting, false);
+    }
     long absentMillis = host.absentMillis();
     if (absentMillis >= Absence.SUSPECT_MILLIS) {
       boolean lasting = absentMillis >= Pulse.LOST_MILLIS && worthLeaving.test(node);

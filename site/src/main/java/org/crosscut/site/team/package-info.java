@@ -14,7 +14,8 @@
  *   <li>The {@link org.crosscut.site.team.Supervisor} follows a team's {@code Host}s, by each one's
  *       {@link org.crosscut.site.team.Standing} and {@link org.crosscut.site.team.Ending}, and has
  *       spares run the ranks that are in trouble. {@code Partings} finds nodes that have lost each
- *       other, and {@code Deadline} a team that has stopped.
+ *       other, {@link org.crosscut.site.team.Stillness} a seat that gets nowhere, and {@code
+ *       Deadline} a team whose steps do not end.
  * </ul>
  */
 package org.crosscut.site.team;

@@ -76,7 +76,8 @@ class SupervisorTest implements Supervisor.Site {
   }
 
   private static Standing tight(int seat) {
-    return new Standing(seat, new Headway(7, List.of(3, 0), null), false, true, 0, true);
+    return new Standing(
+        seat, new Headway(7, List.of(3, 0), null), false, true, 0, true, Motion.MOVING);
   }
 
   @Test
@@ -108,16 +109,17 @@ class SupervisorTest implements Supervisor.Site {
         awaitsSite,
         wait == null && !awaitsSite,
         0,
-        false);
+        false,
+        Motion.MOVING);
   }
 
   @Test
   void aTeamIsIdleOnlyWhileNoRankHasWorkBesideItsWaitForASite() {
     Headway none = new Headway(0, List.of(0, 0), null);
-    supervisor.hear(new Standing(0, none, true, false, 0, false), 0);
-    supervisor.hear(new Standing(1, none, true, true, 0, false), 0);
+    supervisor.hear(new Standing(0, none, true, false, 0, false, Motion.MOVING), 0);
+    supervisor.hear(new Standing(1, none, true, true, 0, false, Motion.MOVING), 0);
     assertFalse(supervisor.idle(0));
-    supervisor.hear(new Standing(1, none, false, false, 0, false), 0);
+    supervisor.hear(new Standing(1, none, false, false, 0, false, Motion.MOVING), 0);
     assertTrue(supervisor.idle(0));
   }
 

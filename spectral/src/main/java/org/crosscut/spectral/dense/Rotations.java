@@ -2,11 +2,14 @@ package org.crosscut.spectral.dense;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.crosscut.base.Halt;
 
 /** The plane rotations by which the implicit QL iteration diagonalizes a tridiagonal matrix. */
 final class Rotations {
   /** Wilkinson's shift converges cubically, so only a NaN gets this far. */
   private static final int MAX_SWEEPS_PER_VALUE = 100;
+
+  private static final int ROTATIONS_A_CHECK = 1 << 16;
 
   private final IntArrayList upperRow = new IntArrayList();
   private final DoubleArrayList cosines = new DoubleArrayList();
@@ -44,6 +47,7 @@ final class Rotations {
   /** Applies every rotation, in order, to the columns of {@code strip}. */
   void rotate(double[][] strip) {
     for (int index = 0; index < upperRow.size(); index++) {
+      if (index % ROTATIONS_A_CHECK == 0) Halt.check();
       int row = upperRow.getInt(index);
       rotate(strip[row], strip[row + 1], cosines.getDouble(index), sines.getDouble(index));
     }

@@ -1,5 +1,6 @@
 package org.crosscut.spectral.dense;
 
+import org.crosscut.base.Halt;
 import org.crosscut.base.Parallel;
 
 /** A symmetric matrix reduced to tridiagonal form by Householder reflections I - v v'. */
@@ -37,6 +38,7 @@ final class Tridiagonal {
   void reflect(double[][] strip) {
     int width = strip[0].length;
     for (int step = 0; step + 1 < rows.length; step++) {
+      Halt.check();
       double[] reflection = rows[step];
       double[] along = new double[width];
       for (int row = step + 1; row < rows.length; row++) {

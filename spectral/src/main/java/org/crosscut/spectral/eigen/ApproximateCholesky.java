@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.Arrays;
+import org.crosscut.base.Halt;
 import org.crosscut.base.Hashing;
 import org.crosscut.graph.Graph;
 
@@ -32,6 +33,7 @@ final class ApproximateCholesky {
     double[] grounding = Arrays.stream(graph.degrees()).map(degree -> shift * degree).toArray();
     Remainder remainder = new Remainder(graph);
     for (int step = 0; step < vertices; step++) {
+      Halt.check();
       int vertex = remainder.lowestDegree();
       int[] others = remainder.remove(vertex);
       double[] weight = Arrays.stream(others).mapToDouble(remainder::takeWeight).toArray();
