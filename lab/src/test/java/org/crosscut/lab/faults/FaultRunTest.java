@@ -43,10 +43,22 @@ class FaultRunTest {
           Fault.Kind.KILL_PORTER,
           Fault.Kind.PAUSE_PORTER);
 
+  /** These stop no node, but may stop a round. */
+  private static final EnumSet<Fault.Kind> HINDRANCES =
+      EnumSet.range(Fault.Kind.BROKEN_ROUTE, Fault.Kind.CANCEL);
+
   @Test
   void everyPromiseHoldsThroughTheQuickFaults(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
-    assertPromisesHold(folder, EnumSet.complementOf(SLOW), false, List.of("north"));
+    Set<Fault.Kind> quick = EnumSet.complementOf(SLOW);
+    quick.removeAll(HINDRANCES);
+    assertPromisesHold(folder, quick, false, List.of("north"));
+  }
+
+  @Test
+  void everyPromiseHoldsThroughBrokenRoutesStallsSlowDisksAndCancels(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
+    assertPromisesHold(folder, HINDRANCES, false, List.of("north"));
   }
 
   @Test

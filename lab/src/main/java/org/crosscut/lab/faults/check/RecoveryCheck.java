@@ -79,11 +79,14 @@ record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings
         ask);
   }
 
-  /** Only an outage may cost a round, or the bytes of retrying after several faults. */
+  /** Only an outage or a cancel may cost a round, or the bytes of retrying after several faults. */
   private boolean mayRefuse(Rounds.Round round) {
     List<Fault> faults = during(round);
     if (round.forgotten()) {
       return faults.stream().anyMatch(fault -> fault.kind() == Fault.Kind.LOST_HUB);
+    }
+    if (round.last().reason().startsWith("cancelled")) {
+      return faults.stream().anyMatch(fault -> fault.kind() == Fault.Kind.CANCEL);
     }
     return faults.stream().anyMatch(fault -> fault.kind().stopsRounds())
         || (faults.size() > 1 && round.last().reason().contains("the bound"));

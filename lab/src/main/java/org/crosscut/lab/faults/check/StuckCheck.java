@@ -1,6 +1,8 @@
 package org.crosscut.lab.faults.check;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -24,12 +26,17 @@ record StuckCheck(History history, Rounds rounds, Findings findings) {
 
   private static final int HANG_TIMES_USUAL = 10;
 
+  /** With no new stage for this long, and for half as many usual rounds, some status must fail. */
+  private static final long STALL_MILLIS = 45_000;
+
   void run() {
     double[] seconds =
         rounds.manifests().stream().mapToDouble(each -> each.seconds().total()).sorted().toArray();
     double usualSeconds = seconds.length == 0 ? 0 : seconds[seconds.length / 2];
     long limitMillis = Math.max(HANG_MILLIS, (long) (HANG_TIMES_USUAL * 1000 * usualSeconds));
     rounds.all().forEach(round -> checkEnds(round, limitMillis));
+    long stallMillis = Math.max(STALL_MILLIS, (long) (HANG_TIMES_USUAL * 500 * usualSeconds));
+    rounds.all().forEach(round -> checkMoves(round, stallMillis));
     history.calls(Call.Kind.RECALL_ROUND).filter(Call::succeeded).forEach(this::checkEndsOnce);
     if (history.faults().isEmpty()) {
       return;
@@ -63,6 +70,44 @@ record StuckCheck(History history, Rounds rounds, Findings findings) {
         round.id(),
         limitMillis / 1000,
         overdue.orElse(round.last().call()));
+  }
+
+  private void checkMoves(Rounds.Round round, long limitMillis) {
+    long runningMillis =
+        round.sightings().stream()
+            .filter(Rounds.Sighting::running)
+            .mapToLong(poll -> poll.call().sentMillis())
+            .max()
+            .orElse(0);
+    List<Call> calls =
+        history
+            .calls(Call.Kind.STATUS)
+            .filter(call ->
+                call.sentMillis() >= round.begunMillis() && call.answeredMillis() <= runningMillis)
+            .toList();
+    Map<String, String> stages = new HashMap<>();
+    long sinceMillis = round.begunMillis();
+    for (Call call : calls) {
+      Optional<String> stage =
+          history
+              .status(call)
+              .filter(status -> status.healthy() && status.down().isEmpty())
+              .map(NodeStatus::stage);
+      if (stage.isEmpty() || !stage.get().equals(stages.getOrDefault(call.node(), stage.get()))) {
+        sinceMillis = call.answeredMillis();
+      }
+      stage.ifPresent(name -> stages.put(call.node(), name));
+      if (call.sentMillis() - Math.max(sinceMillis, lastChange(call.sentMillis())) > limitMillis) {
+        findings.expect(
+            Promise.NEVER_STUCK,
+            false,
+            "nothing moved in round %d for %d s while every status passed: %s",
+            round.id(),
+            limitMillis / 1000,
+            stages);
+        return;
+      }
+    }
   }
 
   /** A voter that lags may still call the round running, but none may know another end. */

@@ -62,7 +62,15 @@ public record Fault(
     KILL_PORTER,
     PAUSE_PORTER,
     /** In the middle of its work, where other blows fall as a stage begins. */
-    KILL_BUSY_WORKER;
+    KILL_BUSY_WORKER,
+    /** Nothing passes on the connections that the first node opens to the second, in one site. */
+    BROKEN_ROUTE,
+    /** All followers, twice, for about as long as their leader can do without them. */
+    STALL_FOLLOWERS,
+    /** Those of all the site's voters take long for each sync. */
+    SLOW_DISKS,
+    /** The running round is cancelled. */
+    CANCEL;
 
     /** Whether other sites cannot reach the site meanwhile. */
     public boolean silencesSite() {
@@ -104,9 +112,13 @@ public record Fault(
           || this == FULL_DISK;
     }
 
-    /** Whether it keeps some voter from its work. A wrong clock must not. */
+    /** Whether it keeps some voter from its work. A wrong clock or a slow disk must not. */
     public boolean hindersVoters() {
-      return !hitsLink() && !hitsWorkers() && this != CLOCK_JUMP;
+      return !hitsLink()
+          && !hitsWorkers()
+          && this != CLOCK_JUMP
+          && this != SLOW_DISKS
+          && this != CANCEL;
     }
   }
 

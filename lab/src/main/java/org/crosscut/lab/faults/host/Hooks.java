@@ -36,11 +36,13 @@ public final class Hooks {
   static final long HUNG = 1;
   static final long FAILING = 2;
   static final long FULL = 3;
+  static final long SLOW = 4;
 
   private static final int STALLS_AT = 5 * Long.BYTES;
   private static final int MOST_SITES = 65;
   private static final int SWITCHES_BYTES = STALLS_AT + MOST_SITES * MOST_SITES;
   private static final long POLL_NANOS = 10_000_000;
+  private static final long SLOW_SYNC_NANOS = 100_000_000;
 
   /** How much of each file its last good sync covered. */
   private static final Map<String, Long> DURABLE_BYTES = new ConcurrentHashMap<>();
@@ -114,6 +116,7 @@ public final class Hooks {
     while (switches.getLong(DISK_AT) == HUNG) {
       LockSupport.parkNanos(POLL_NANOS);
     }
+    if (switches.getLong(DISK_AT) == SLOW) LockSupport.parkNanos(SLOW_SYNC_NANOS);
     boolean failing = switches.getLong(DISK_AT) == FAILING;
     Path file = Path.of(path);
     if (Files.isRegularFile(file)) {

@@ -30,7 +30,9 @@ public final class HostFaults {
     /** Every sync fails. What it should have written still reads back, until {@link #remount}. */
     FAILING(Hooks.FAILING),
     /** It reports no free space. */
-    FULL(Hooks.FULL);
+    FULL(Hooks.FULL),
+    /** Every sync takes a tenth of a second longer. */
+    SLOW(Hooks.SLOW);
 
     private final long code;
 

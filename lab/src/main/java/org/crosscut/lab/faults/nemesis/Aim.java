@@ -45,7 +45,9 @@ record Aim(Testbed bed, Blow blow, SplittableRandom random) {
           List.of(random.nextBoolean() ? leader.node() : voters.getFirst());
       case CLOCK_JUMP -> random.nextBoolean() ? voters : List.of(leader.node());
       case KILL_MAJORITY -> voters.subList(0, voters.size() / 2 + 1);
-      case KILL_SITE, FAILING_DISKS -> voters;
+      case KILL_SITE, FAILING_DISKS, SLOW_DISKS -> voters;
+      case STALL_FOLLOWERS -> voters.stream().filter(node -> !node.equals(leader.node())).toList();
+      case BROKEN_ROUTE -> shuffled(bed.nodes(blow.site())).subList(0, 2);
       case LOST_HUB -> bed.nodes(blow.site());
       case KILL_WORKER, PAUSE_WORKER, BRIEF_PAUSE, SLOW_WORKER -> computing(1);
       case KILL_BUSY_WORKER -> {
@@ -55,7 +57,7 @@ record Aim(Testbed bed, Blow blow, SplittableRandom random) {
         yield victim;
       }
       case PART_WORKERS -> computing(2);
-      case SHORT_CUT, LONG_CUT, STALL_IN, STALL_OUT -> List.of();
+      case SHORT_CUT, LONG_CUT, STALL_IN, STALL_OUT, CANCEL -> List.of();
     };
   }
 

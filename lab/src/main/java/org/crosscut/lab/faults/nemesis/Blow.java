@@ -13,7 +13,8 @@ import org.crosscut.lab.faults.history.Fault;
 public record Blow(Fault.Kind kind, String site, Duration length, long seed) {
   /**
    * Short cuts end before a round may be refused, and long ones after it must be. A hung disk
-   * outlasts the time in which its leader must give way.
+   * outlasts the time in which its leader must give way, and a broken route that in which a round
+   * must move or the status fail.
    */
   static Blow draw(Fault.Kind kind, String site, SplittableRandom random) {
     int millis =
@@ -35,6 +36,10 @@ public record Blow(Fault.Kind kind, String site, Duration length, long seed) {
           case FAILING_DISK, FULL_DISK, CLOCK_JUMP, PAUSE_WORKER, PART_WORKERS, SLOW_WORKER ->
               random.nextInt(4000, 13_000);
           case KILL_WORKER, KILL_BUSY_WORKER, BRIEF_PAUSE -> random.nextInt(1000, 4000);
+          case BROKEN_ROUTE -> random.nextInt(50_000, 55_000);
+          case STALL_FOLLOWERS -> random.nextInt(800, 1200);
+          case SLOW_DISKS -> random.nextInt(10_000, 20_000);
+          case CANCEL -> 0;
         };
     return new Blow(kind, site, Duration.ofMillis(millis), random.nextLong());
   }

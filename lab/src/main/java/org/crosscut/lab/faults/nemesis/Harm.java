@@ -22,6 +22,7 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
 
   private static final Duration AWAKE = Duration.ofMillis(100);
   private static final Duration ASLEEP = AWAKE.multipliedBy(9);
+  private static final Duration BETWEEN_STALLS = Duration.ofMillis(150);
 
   void cause(SplittableRandom random, Reporter reporter) throws IOException {
     LocalCluster cluster = bed.cluster();
@@ -62,6 +63,10 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
         bed.hosts().cutFromPort(nodes.getFirst(), port(nodes.getLast()));
         bed.hosts().cutFromPort(nodes.getLast(), port(nodes.getFirst()));
       }
+      case BROKEN_ROUTE -> bed.hosts().cutFromPort(nodes.getFirst(), port(nodes.getLast()));
+      case STALL_FOLLOWERS -> nodes.forEach(cluster::pause);
+      case SLOW_DISKS -> setDisks(Disk.SLOW);
+      case CANCEL -> new RoundWatch(cluster.client().hub()).cancel();
       case SHORT_CUT, LONG_CUT -> cluster.link().cut(blow.site());
       case STALL_IN, STALL_OUT -> setStalled(true);
     }
@@ -69,6 +74,12 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
 
   /** Keeps it up for the blow's length. */
   void sustain() {
+    if (blow.kind() == Fault.Kind.STALL_FOLLOWERS) {
+      Tasks.sleep(blow.length());
+      nodes.forEach(bed.cluster()::resume);
+      Tasks.sleep(BETWEEN_STALLS);
+      nodes.forEach(bed.cluster()::pause);
+    }
     if (blow.kind() != Fault.Kind.SLOW_WORKER) {
       Tasks.sleep(blow.length());
       return;
@@ -86,9 +97,11 @@ record Harm(Testbed bed, Blow blow, List<String> nodes) {
     switch (blow.kind()) {
       case PAUSE_LEADER, PAUSE_FOLLOWER, PAUSE_PORTER, PAUSE_WORKER, BRIEF_PAUSE, SLOW_WORKER ->
           nodes.forEach(cluster::resume);
-      case HUNG_DISK, FAILING_DISK, FAILING_DISKS, FULL_DISK -> setDisks(Disk.SOUND);
+      case HUNG_DISK, FAILING_DISK, FAILING_DISKS, FULL_DISK, SLOW_DISKS -> setDisks(Disk.SOUND);
+      case STALL_FOLLOWERS -> nodes.forEach(cluster::resume);
+      case CANCEL -> {}
       case CLOCK_JUMP -> setClocks(Duration.ZERO);
-      case PART_WORKERS -> nodes.forEach(node -> bed.hosts().cutFromPort(node, 0));
+      case PART_WORKERS, BROKEN_ROUTE -> nodes.forEach(node -> bed.hosts().cutFromPort(node, 0));
       case SHORT_CUT, LONG_CUT -> cluster.link().heal(blow.site());
       case STALL_IN, STALL_OUT -> setStalled(false);
       default -> nodes.forEach(cluster::launch);

@@ -1,6 +1,7 @@
 package org.crosscut.lab.faults.nemesis;
 
 import java.time.Duration;
+import java.util.Map;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Request;
@@ -11,6 +12,7 @@ import tools.jackson.databind.JsonNode;
 /** Lets blows be timed by the rounds that someone else asks for. */
 record RoundWatch(SiteClient hub) {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration WAIT_TO_CANCEL = Duration.ofSeconds(10);
 
   /** The id of the newest round, or 0 if the hub cannot say. */
   long newest() {
@@ -30,6 +32,20 @@ record RoundWatch(SiteClient hub) {
           JsonNode newest = standing();
           long over = newest.path("id").asLong(0) - (newest.has("ended_at") ? 0 : 1);
           return over >= Math.max(1, round);
+        });
+  }
+
+  /** Cancels the round that is running, or else the next, if one begins soon. */
+  void cancel() {
+    Tasks.await(
+        WAIT_TO_CANCEL,
+        () -> {
+          try {
+            String path = "/v1/rounds/" + newest() + "/cancel";
+            return hub.send(Request.postJson(path, Map.of())).succeeded();
+          } catch (Failure silent) {
+            return false;
+          }
         });
   }
 

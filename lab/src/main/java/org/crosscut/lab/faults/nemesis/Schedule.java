@@ -56,7 +56,11 @@ public record Schedule(List<List<Step>> bursts) {
               Map.entry(Fault.Kind.SLOW_WORKER, 2),
               Map.entry(Fault.Kind.KILL_PORTER, 4),
               Map.entry(Fault.Kind.PAUSE_PORTER, 2),
-              Map.entry(Fault.Kind.KILL_BUSY_WORKER, 5)));
+              Map.entry(Fault.Kind.KILL_BUSY_WORKER, 5),
+              Map.entry(Fault.Kind.BROKEN_ROUTE, 3),
+              Map.entry(Fault.Kind.STALL_FOLLOWERS, 3),
+              Map.entry(Fault.Kind.SLOW_DISKS, 2),
+              Map.entry(Fault.Kind.CANCEL, 2)));
 
   private static final int MOST_BLOWS_A_BURST = 6;
   private static final int LONGEST_GAP_MILLIS = 2000;
@@ -115,7 +119,7 @@ public record Schedule(List<List<Step>> bursts) {
 
   private static boolean fits(Fault.Kind kind, String site, List<String> staffed) {
     return switch (kind) {
-      case LOST_HUB -> site.equals(NodeConfig.HUB);
+      case LOST_HUB, CANCEL -> site.equals(NodeConfig.HUB);
       case KILL_PORTER, PAUSE_PORTER -> site.equals(NodeConfig.HUB) && staffed.contains(site);
       case STALL_IN, STALL_OUT -> !site.equals(NodeConfig.HUB);
       default -> !kind.hitsWorkers() || staffed.contains(site);

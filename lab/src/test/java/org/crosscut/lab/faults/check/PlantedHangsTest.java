@@ -26,6 +26,8 @@ import org.crosscut.lab.faults.nemesis.Testbed;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Proves that the rules on hangs, and on what a failure may cost or leak, can fail. A real hang
@@ -78,6 +80,31 @@ class PlantedHangsTest {
     poll(62, PUBLISHED);
     assertCaught("round 1 hung");
     fault(Kind.KILL_LEADER, "north", 30, 31, "north-1");
+    assertClean();
+  }
+
+  @Test
+  void aRoundThatStandsStillIsCaughtUnlessAStatusFails() throws IOException {
+    poll(0, RUNNING);
+    poll(50, RUNNING);
+    poll(51, PUBLISHED);
+    atStage("north-1", 1, true, "sample");
+    atStage("north-1", 45, true, "sample");
+    assertClean();
+    atStage("north-1", 46, true, "sample");
+    assertCaught("nothing moved in round 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, sample", "true, refine"})
+  void aLongRoundPassesIfAStatusFailsOrAStageChanges(boolean ready, String stage)
+      throws IOException {
+    poll(0, RUNNING);
+    poll(50, RUNNING);
+    poll(51, PUBLISHED);
+    atStage("north-1", 1, true, "sample");
+    atStage("north-1", 30, ready, stage);
+    atStage("north-1", 46, true, stage);
     assertClean();
   }
 
@@ -238,6 +265,12 @@ class PlantedHangsTest {
     String status =
         "{\"ready\":true,\"stale\":false,\"node\":\"%s\",\"leader\":\"%s-1\",\"unreachable\":[],\"down\":[]}";
     call(Call.Kind.STATUS, node, second, 200, status.formatted(node, History.siteOf(node)));
+  }
+
+  private void atStage(String node, int second, boolean ready, String stage) {
+    String status =
+        "{\"ready\":%b,\"stale\":false,\"stage\":\"%s\",\"unreachable\":[],\"down\":[]}";
+    call(Call.Kind.STATUS, node, second, 200, status.formatted(ready, stage));
   }
 
   private void call(Call.Kind kind, String node, int second, int status, String reply) {
