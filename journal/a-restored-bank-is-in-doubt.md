@@ -14,9 +14,9 @@ last second, if the hub was lost too, if `bank.secret` had changed, or if they c
 - A watermark that cannot be read counts as lacked. The folder keeps the keys of earlier secrets, so a change of secret alone is none.
 - Watermarks go on while a loss awaits the operator, and name that loss. Without the name, a second restore of the same old backup
   would have passed for whole.
-- Nothing clears a copy but a majority of other folders. A voter that has caught up beside such a majority is vouched for, with or without the hub.
-- A bank's only voter raises its folder's age every second, on the disk, and its watermarks carry that age. It stands still from a start until
-  it has been compared with the hub's. So a disk that is rolled back in place shows, even if every transfer that it lacks came while the hub was away.
+- Nothing clears a backup but a majority of other folders. A voter that has caught up beside such a majority is vouched for, with or without the hub.
+- A bank's leader raises its folder's age every second, on the disk, and its watermarks carry that age. It stands still from a start until
+  it has been compared with the hub's. So an only disk that is rolled back in place shows, even if every transfer that it lacks came while the hub was away.
 
 ## What a tester of restores then found
 
@@ -28,6 +28,18 @@ last second, if the hub was lost too, if `bank.secret` had changed, or if they c
 
 An entry in the log each second would have given every site an age. It was dropped, since an idle log is what triggers a checkpoint. Several voters
 show each other an old disk, and a rollback of most of them at once is a loss of most disks, which only the watermark's batch can show.
+
+## A power cut that passed for a restore
+
+A tester of the core ran the checker of clients' records, whose power cut builds a node's folder anew from what was synced. Four of six sets then broke on
+`lost_data`. A real power cut keeps its inodes, but moving a dead machine's files to another is just the same, and nothing was lost.
+
+`origin` now says whether its voter was running. A copy of what a crash left is cleared if the hub has a watermark that the log holds, and some voter's age is at least
+that watermark's. A backup, which is made of a stopped voter, never is. Each tenure raises the age before its first watermark, sends that at once, and is not healthy
+until it has. Without that, a restore within a second or two of a restart would have passed.
+
+This gives something up. A copy that is made of a running or killed voter, and restored with no overrule, goes unnoticed if the hub has heard nothing since it was
+made. It had been noticed, and now belongs to the case below.
 
 ## What cannot be fixed
 
@@ -46,4 +58,4 @@ A bank that was itself restored since the hub's backup, and changes its leader j
 **Tests.** `RestoredDataTest` (two), `OriginTest`, `RestoredSitesTest`, `LostDisksTest`.
 
 **Cost.** A bank whose only folder, or most of whose folders at once, are copied to new disks needs `accept-loss` although nothing is
-lost. So does every overrule. A bank's only voter writes and syncs a small file every second.
+lost. So does every overrule. A bank's leader writes and syncs a small file every second.

@@ -137,6 +137,44 @@ class RestoredSitesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void whatACrashLeftGoesOnFromNewDisksUnlessTheHubHasHeardALaterRun(int voters)
+      throws IOException {
+    try (TemporaryCluster temporary = new TemporaryCluster("-XX:TieredStopAtLevel=1")) {
+      LocalCluster cluster = temporary.cluster();
+      cluster.up(ClusterSpec.of(List.of("bank1"), voters).forSmallGraphs(), Reporter.SILENT);
+      Path dir = cluster.folder().path();
+      List<String> nodes = cluster.client().site("bank1").nodes();
+      post(cluster, "kept", "bank1,p,bank1,q,5\nbank1,q,bank1,r,5\nbank1,r,bank1,s,5");
+      succeed("round", dir, "--k", 2);
+      cluster.kill(nodes.toArray(String[]::new));
+      for (String node : nodes) copy(cluster.data(node), scratch.resolve(node));
+      startOnCopies(cluster, nodes);
+      awaitSuccess("round", dir, "--k", 2);
+
+      cluster.kill(nodes.toArray(String[]::new));
+      for (String node : nodes) {
+        Folders.delete(scratch.resolve(node));
+        copy(cluster.data(node), scratch.resolve(node));
+      }
+      nodes.forEach(cluster::launch);
+      awaitSuccess("status", dir, "--check");
+      post(cluster, "last", "bank1,p,bank1,t,5");
+      cluster.kill(nodes.toArray(String[]::new));
+      startOnCopies(cluster, nodes);
+      awaitRefusal("bank1: its data is", "round", dir, "--k", 2);
+    }
+  }
+
+  private void startOnCopies(LocalCluster cluster, List<String> nodes) throws IOException {
+    for (String node : nodes) {
+      Folders.delete(cluster.data(node));
+      copy(scratch.resolve(node), cluster.data(node));
+    }
+    nodes.forEach(cluster::launch);
+  }
+
   @Test
   void exportTakesTheBanksClusteringIfARestoredHubHasAnOlderOne() throws IOException {
     try (TemporaryCluster temporary = new TemporaryCluster("-XX:TieredStopAtLevel=1")) {

@@ -44,11 +44,9 @@ final class LedgerMarks {
     Origins origins = new Origins(node, origin, voter.log(), () -> settled(voter).isPresent());
     origins.start();
     site.complete(new Site(voter, origins));
-    // Several voters show each other an old disk. One alone has only the hub for that, and must
-    // not outgrow the hub's watermark before it has compared itself with it.
-    if (node.config().voters().size() == 1) {
-      node.repeat("origin-age", GROW_EVERY, () -> settled(voter).ifPresent(_ -> origin.grow()));
-    }
+    node.own(origin);
+    // A folder must not outgrow the hub's watermark before it has been compared with it.
+    node.repeat("origin-age", GROW_EVERY, () -> settled(voter).ifPresent(_ -> origin.grow()));
   }
 
   Witness.Marks of(Tenure<?, ?, ?> tenure) {
@@ -125,11 +123,20 @@ final class LedgerMarks {
     return ledger.holds(mark);
   }
 
-  /** No watermark clears a copy: the bank may have gone on saving where the hub could not hear. */
+  /**
+   * No watermark clears a backup: the bank may have gone on saving where the hub could not hear.
+   * Several voters show each other an old disk, but one alone has only the hub for that.
+   */
   private BankEvent.Doubted doubtDespite(String sealed) {
-    boolean rolledBack = seal.open(sealed).filter(mark -> mark.age() > origin.age()).isPresent();
-    return new BankEvent.Doubted(
-        site.join().voter.log().lastOverrule().orElse(null),
-        site.join().origins.unvouchedCopy().orElse(rolledBack ? sealed : null));
+    Site here = site.join();
+    Optional<Long> told = seal.open(sealed).map(Mark::age);
+    boolean rolledBack =
+        here.voter.node().config().voters().size() == 1 && told.orElse(0L) > origin.age();
+    String copy = here.origins.unvouchedCopy(told).orElse(rolledBack ? sealed : null);
+    if (copy == null) {
+      // So this tenure's first watermark already outdates all earlier copies.
+      origin.grow();
+    }
+    return new BankEvent.Doubted(here.voter.log().lastOverrule().orElse(null), copy);
   }
 }

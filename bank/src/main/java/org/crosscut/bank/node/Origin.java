@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * Origin = Envelope("crosscut.origin", 1, Saved as JSON)
  * </pre>
  */
-final class Origin {
+final class Origin implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Origin.class);
   private static final String FORMAT = "crosscut.origin";
 
@@ -36,19 +36,23 @@ final class Origin {
    *
    * @param vouched whether it has caught up with a log that is whole, or knows that it is not
    * @param copy is drawn when the folder is found to be one
+   * @param isWreck whether it is a copy of what a crash left, and not of a voter that was stopped
+   *     as for a backup
    */
-  record Standing(boolean vouched, @Nullable String copy) {}
+  record Standing(boolean vouched, @Nullable String copy, boolean isWreck) {}
 
   /**
    * @param keys those of the watermarks, under each {@code bank.secret} so far; the newest is last
    */
-  private record Saved(String place, long age, Standing standing, List<String> keys) {}
+  private record Saved(
+      String place, long age, Standing standing, List<String> keys, boolean running) {}
 
   private final Path file;
   private final List<String> keys;
   private volatile Standing standing;
   private volatile long age;
   private boolean failing;
+  private boolean running = true;
 
   Origin(Path file, String key) {
     this.file = file;
@@ -83,7 +87,14 @@ final class Origin {
   }
 
   synchronized void vouch() {
-    standing = new Standing(true, null);
+    standing = new Standing(true, null, false);
+    save(age);
+  }
+
+  /** Notes that the voter has stopped in good order. */
+  @Override
+  public synchronized void close() {
+    running = false;
     save(age);
   }
 
@@ -92,18 +103,19 @@ final class Origin {
       Saved saved = Json.read(Envelope.open(FORMAT, 1, Files.readAllBytes(file)), Saved.class);
       if (saved.place.equals(placeOf(file))) return saved;
       LOG.info("this data folder is a copy");
-      return new Saved("", saved.age, newCopy(), saved.keys);
+      boolean isWreck = saved.running && (saved.standing.copy == null || saved.standing.isWreck);
+      return new Saved("", saved.age, newCopy(isWreck), saved.keys, false);
     } catch (NoSuchFileException e) {
-      return new Saved("", 0, new Standing(false, null), List.of());
+      return new Saved("", 0, new Standing(false, null, false), List.of(), false);
     } catch (IOException | FormatException e) {
       LOG.warn(
           "taking this data folder for a copy, since {} is unreadable: {}", file, e.toString());
-      return new Saved("", 0, newCopy(), List.of());
+      return new Saved("", 0, newCopy(false), List.of(), false);
     }
   }
 
-  private static Standing newCopy() {
-    return new Standing(false, UUID.randomUUID().toString());
+  private static Standing newCopy(boolean isWreck) {
+    return new Standing(false, UUID.randomUUID().toString(), isWreck);
   }
 
   /** A voter with a full disk must still start. The file that stays errs towards doubt. */
@@ -114,7 +126,7 @@ final class Origin {
       Files.deleteIfExists(draft);
       Files.createFile(draft);
       FileTime made = Files.getLastModifiedTime(draft);
-      byte[] saved = Json.write(new Saved(placeOf(draft), newAge, standing, keys));
+      byte[] saved = Json.write(new Saved(placeOf(draft), newAge, standing, keys, running));
       Files.write(draft, Envelope.seal(FORMAT, 1, saved));
       // A system that keeps no time of birth gives this one in its place.
       Files.setLastModifiedTime(draft, made);

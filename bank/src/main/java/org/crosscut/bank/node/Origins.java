@@ -25,7 +25,7 @@ final class Origins {
   private static final Duration CALL_LIMIT = Duration.ofSeconds(2);
 
   /** {@code vouches} is whether the voter leads, and has logged whatever doubt there was. */
-  private record Answer(Origin.Standing standing, boolean vouches) {}
+  private record Answer(Origin.Standing standing, long age, boolean vouches) {}
 
   private final Node node;
   private final Origin own;
@@ -44,10 +44,20 @@ final class Origins {
     node.repeat("origin", LOOK, this::look);
   }
 
-  /** A copy that the log may have gone on from. It waits for voters, though not for long. */
-  Optional<String> unvouchedCopy() {
+  /**
+   * A copy that the log may have gone on from. What a crash left is none, if the folder that last
+   * spoke to the hub is here and no older than it was then. It waits for voters, though not for
+   * long.
+   *
+   * @param witnessedAge that of the hub's watermark, if it has one that can be read
+   */
+  Optional<String> unvouchedCopy(Optional<Long> witnessedAge) {
     List<Answer> heard = poll();
-    return isMostlyVouched(heard) ? Optional.empty() : anyCopy(heard);
+    boolean isNewest =
+        witnessedAge.filter(told -> heard.stream().anyMatch(each -> each.age >= told)).isPresent();
+    return isMostlyVouched(heard)
+        ? Optional.empty()
+        : anyCopy(heard.stream().filter(each -> !isNewest || !each.standing.isWreck()).toList());
   }
 
   /** The answers of all voters that give one, or the first of which a majority are vouched for. */
@@ -81,7 +91,7 @@ final class Origins {
   }
 
   private Answer answer() {
-    return new Answer(own.standing(), vouches.getAsBoolean());
+    return new Answer(own.standing(), own.age(), vouches.getAsBoolean());
   }
 
   private CompletableFuture<Answer> ask(String voter) {

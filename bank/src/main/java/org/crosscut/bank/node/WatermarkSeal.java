@@ -30,7 +30,7 @@ final class WatermarkSeal {
 
   /**
    * @param openLoss names the loss that awaited an operator, or is 0
-   * @param age that of the only voter's {@link Origin}, or 0
+   * @param age that of the leader's {@link Origin}, or 0
    */
   record Mark(Watermark watermark, long openLoss, long age) {}
 

@@ -2,6 +2,7 @@ package org.crosscut.bank.node;
 
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -14,14 +15,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class OriginTest {
-  private static final Origin.Standing VOUCHED = new Origin.Standing(true, null);
+  private static final Origin.Standing VOUCHED = new Origin.Standing(true, null, false);
 
   @TempDir Path folder;
 
   @BeforeEach
   void runOnce() {
     Origin first = start("data");
-    assertEquals(new Origin.Standing(false, null), first.standing());
+    assertEquals(new Origin.Standing(false, null, false), first.standing());
     first.vouch();
   }
 
@@ -52,6 +53,20 @@ class OriginTest {
     start("data");
     Files.write(file("data"), backup);
     assertNotNull(start("data").standing().copy());
+  }
+
+  @Test
+  void aCopyOfAStoppedFolderIsABackupHoweverOftenItCrashesLater() throws IOException {
+    assertTrue(copyOf("data", "wreck").standing().isWreck());
+    start("data").close();
+    assertFalse(copyOf("data", "backup").standing().isWreck());
+    assertFalse(copyOf("backup", "again").standing().isWreck());
+  }
+
+  private Origin copyOf(String data, String name) throws IOException {
+    Files.createDirectory(folder.resolve(name));
+    Files.copy(file(data), file(name));
+    return start(name);
   }
 
   @Test

@@ -210,6 +210,7 @@ public final class Participant implements Decider<BankState> {
       // A bank that is cut off cannot know that its round is still running.
       stage = effects.work(state.attempt()) instanceof Work.Running<?>(String s) ? s : "";
     }
+    behind |= witness != null && !witness.hasSealed();
     return new Health(behind || !unreachable.isEmpty(), refused, List.copyOf(unreachable), stage);
   }
 

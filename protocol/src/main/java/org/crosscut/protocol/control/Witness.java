@@ -65,6 +65,7 @@ public final class Witness {
   private @Nullable String testimony;
   private boolean prompted;
   private boolean settled;
+  private boolean hasSealed;
 
   Witness(Marks marks, Consumer<Signal> toHub) {
     this.marks = marks;
@@ -88,8 +89,15 @@ public final class Witness {
         && (state.open() ? inRound : betweenRounds).due(state.attempt().round(), nowMillis)) {
       toHub.accept(
           new Signal.Mark(marks.seal(state.unacceptedLoss().map(BankState.Loss::id).orElse(0L))));
+      hasSealed = true;
     }
-    prompted = false;
+    // The first goes as soon as the log is compared: until then the hub knows nothing of this run.
+    prompted &= testimony != null && !hasSealed;
+  }
+
+  /** Whether a watermark of this tenure has left for the hub. */
+  boolean hasSealed() {
+    return hasSealed;
   }
 
   /** What the log must learn, if it lacks what the hub saw, or may lack more. */
