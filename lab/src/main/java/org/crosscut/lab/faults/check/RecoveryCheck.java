@@ -79,7 +79,7 @@ record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings
         ask);
   }
 
-  /** Only an outage or a cancel may cost a round, or the bytes of retrying after several faults. */
+  /** Only an outage or a cancel may cost a round. */
   private boolean mayRefuse(Rounds.Round round) {
     List<Fault> faults = during(round);
     if (round.forgotten()) {
@@ -88,8 +88,7 @@ record RecoveryCheck(History history, Receipts receipts, Rounds rounds, Findings
     if (round.last().reason().startsWith("cancelled")) {
       return faults.stream().anyMatch(fault -> fault.kind() == Fault.Kind.CANCEL);
     }
-    return faults.stream().anyMatch(fault -> fault.kind().stopsRounds())
-        || (faults.size() > 1 && round.last().reason().contains("the bound"));
+    return faults.stream().anyMatch(fault -> fault.kind().stopsRounds());
   }
 
   private List<Fault> during(Rounds.Round round) {
