@@ -11,8 +11,10 @@ import org.crosscut.base.codec.Envelope;
  * far apart they are. A payer offers one for each slice of its ghosts.
  *
  * <pre>
- * Offer = Envelope("offer", 2, [sum:u64 count:varint{128}])       nothing for an empty set
+ * Offer = Envelope("offer", 3, size:varint [sum:u64 (bucket:u8{size} | count:varint{128})])
  * </pre>
+ *
+ * <p>An empty set has no sum, and one with fewer hashes than buckets names the bucket of each.
  *
  * @param sum of the hashes; different sets agree on it with probability 2^-64
  * @param counts how many hashes fall in each bucket
@@ -38,19 +40,27 @@ record Tally(long sum, int[] counts) {
   }
 
   byte[] encode() {
-    ByteWriter out = new ByteWriter();
-    if (size() > 0) {
-      out.writeLong(sum);
+    ByteWriter out = new ByteWriter().writeVarLong(size());
+    if (size() > 0) out.writeLong(sum);
+    if (size() >= BUCKETS) {
       Arrays.stream(counts).forEach(out::writeVarInt);
+    } else {
+      for (int bucket = 0; bucket < BUCKETS; bucket++) {
+        for (int left = counts[bucket]; left > 0; left--) out.writeByte(bucket);
+      }
     }
-    return Envelope.seal(FORMAT, 2, out.toArray());
+    return Envelope.seal(FORMAT, 3, out.toArray());
   }
 
   static Tally decode(byte[] sealed) {
-    ByteReader in = Envelope.read(FORMAT, 2, sealed);
-    if (in.remaining() == 0) return of(LongStream.empty());
-    Tally tally = new Tally(in.readLong(), new int[BUCKETS]);
-    Arrays.setAll(tally.counts, _ -> in.readVarInt());
+    ByteReader in = Envelope.read(FORMAT, 3, sealed);
+    long size = in.readVarLong();
+    Tally tally = new Tally(size > 0 ? in.readLong() : 0, new int[BUCKETS]);
+    if (size >= BUCKETS) {
+      Arrays.setAll(tally.counts, _ -> in.readVarInt());
+    } else {
+      for (long left = size; left > 0; left--) tally.counts[in.readByte() & (BUCKETS - 1)]++;
+    }
     in.expectEnd();
     return tally;
   }

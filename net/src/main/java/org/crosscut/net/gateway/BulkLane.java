@@ -27,7 +27,7 @@ final class BulkLane {
   Packet next() throws InterruptedException {
     Chunk chunk = mail.nextChunk(session, lane, this::owesRepeat);
     if (chunk != null) {
-      if (chunk.isFull()) busy = true;
+      if (chunk.isFull()) noteBusy();
       return chunk;
     }
     Signal signal = session.newestSignal();
@@ -38,9 +38,14 @@ final class BulkLane {
 
   void received(Packet packet) {
     if (packet instanceof Chunk chunk && chunk.isFull()) {
-      busy = true;
+      noteBusy();
       if (owesRepeat()) mail.wakeLanes();
     }
+  }
+
+  private void noteBusy() {
+    busy = true;
+    session.noteBulk();
   }
 
   private boolean owesRepeat() {

@@ -155,7 +155,11 @@ final class Connector implements AutoCloseable {
     List<Callable<Boolean>> work = new ArrayList<>();
     for (int lane = 0; lane < lanes; lane++) {
       Packet.Hello hello = new Packet.Hello(session.id(), lane);
-      work.add(() -> runLane(route, session, hello));
+      work.add(() -> {
+        // Each lane's handshake costs a round two kilobytes, which only bulk is worth.
+        if (hello.lane() > Session.CONTROL_LANE + 1) session.awaitBulk();
+        return runLane(route, session, hello);
+      });
     }
     try {
       return Threads.POOL.invokeAll(work).stream()

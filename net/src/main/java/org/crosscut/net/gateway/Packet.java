@@ -29,6 +29,7 @@ import org.crosscut.net.socket.Connection;
  *         | 1:u8                                       the next bytes of the unfinished message
  *         | 2:u8 Label                                 a message whose body the receiver holds
  *         | 3:u8 Label porter:string                   a message whose body a porter holds
+ *         | 4:u8 attempt:varint topic:string           a whole message, too short to fill a chunk
  *
  * Position    = round:varint term:varint stream:varint sequence:varint
  * Label       = attempt:varint topic:string Fingerprint
@@ -181,6 +182,9 @@ sealed interface Packet {
       case Chunk chunk -> {
         write(out.writeByte(4), chunk.position());
         switch (chunk.part()) {
+          case Opening(Label label)
+              when !chunk.isFull() && label.body().length() == chunk.bytes().length ->
+              out.writeByte(4).writeVarInt(label.attempt()).writeString(label.topic());
           case Opening part -> write(out.writeByte(0), part.label());
           case Continuation _ -> out.writeByte(1);
           case Repeat part -> write(out.writeByte(2), part.label());
@@ -209,7 +213,7 @@ sealed interface Packet {
           case 2 -> new Signal(in.readVarLong(), body);
           case 3 ->
               new Holding(in.readVarLong(), in.readBoolean(), fingerprints(new ByteReader(body)));
-          case 4 -> new Chunk(position(in), part(in), body);
+          case 4 -> new Chunk(position(in), part(in, body), body);
           case 5 -> new Parcel(in.readVarLong(), label(in), body);
           case 6 -> new Lost(in.readVarLong(), fingerprint(in));
           case 7 -> new Terms(in.readVarInt());
@@ -240,14 +244,15 @@ sealed interface Packet {
     return new Label(in.readVarInt(), in.readString(), fingerprint(in));
   }
 
-  private static Part part(ByteReader in) {
+  private static Part part(ByteReader in, byte[] body) {
     int kind = in.readByte();
     return switch (kind) {
       case 0 -> new Opening(label(in));
       case 1 -> new Continuation();
       case 2 -> new Repeat(label(in));
       case 3 -> new Placed(label(in), in.readString());
-      default -> throw new FormatException("expected a part kind below 4, found " + kind);
+      case 4 -> new Opening(new Label(in.readVarInt(), in.readString(), Fingerprint.of(body)));
+      default -> throw new FormatException("expected a part kind below 5, found " + kind);
     };
   }
 

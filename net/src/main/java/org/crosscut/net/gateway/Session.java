@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,6 +36,7 @@ final class Session {
   private final AtomicLong signalsSent = new AtomicLong();
   private final AtomicLong newestHeard = new AtomicLong();
   private volatile Packet.Signal newestSignal = new Packet.Signal(0, new byte[0]);
+  private final CountDownLatch bulkOrEnd = new CountDownLatch(1);
   private boolean closed;
 
   Session(long id, Peer peer) {
@@ -80,6 +82,15 @@ final class Session {
     silentTicks.set(0);
   }
 
+  void noteBulk() {
+    bulkOrEnd.countDown();
+  }
+
+  /** Waits until a full chunk has crossed, or the session has ended. */
+  void awaitBulk() throws InterruptedException {
+    bulkOrEnd.await();
+  }
+
   /** Reads and writes one lane until the session ends. */
   void run(int lane, Connection connection) throws IOException {
     BulkLane bulk = new BulkLane(this, lane, peer.mail());
@@ -112,6 +123,7 @@ final class Session {
 
   synchronized void close() {
     closed = true;
+    bulkOrEnd.countDown();
     closers.forEach(Runnable::run);
     closers.clear();
   }

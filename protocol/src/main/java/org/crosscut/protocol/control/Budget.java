@@ -24,10 +24,10 @@ record Budget(List<String> banks, Tally tally) {
   private static final long PING_BYTES = 54;
 
   /**
-   * For new leaders' handshakes. One of the hub's needs up to 12 KiB a bank, and a bank's 12 in
-   * all.
+   * For the handshakes of two new leaders. One of the hub's needs up to 6 KiB a bank, and a bank's
+   * as much in all.
    */
-  private static final long ELECTION_BYTES_A_BANK = 24 << 10;
+  private static final long ELECTION_BYTES_A_BANK = 12 << 10;
 
   /** News of a round takes this long at most to cross a working link, so counts begin so early. */
   private static final long HEAD_START_MILLIS = 250;

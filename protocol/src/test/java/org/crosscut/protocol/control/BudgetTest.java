@@ -17,7 +17,7 @@ class BudgetTest {
   @Test
   void roomIsKeptForElectionsAndForFetchingTheOutcomeAgain() {
     long vertices = 1000;
-    long used = spec(1).boundBytes(vertices) - BANKS.size() * 39L * 1024;
+    long used = spec(1).boundBytes(vertices) - BANKS.size() * 24L * 1024;
     Tally tally = new Tally(_ -> new Traffic(List.of(new Traffic.Flow(1, 0, 2, used, 0))));
     tally.learn(new Tally.Count(1, 0, Traffic.NONE, null), 0);
     Budget budget = new Budget(BANKS, tally);
