@@ -44,4 +44,5 @@ parallel loop. A rank that is silent in one write for 10 s has a spare beside it
 ## Tests
 
 `StalledRoundsTest` on real processes, `StillnessTest`, `RoutesTest`, `HaltTest`, `ThreadsTest`, `LastRefusalTest` and `NightlyTest`. The fault test
-has four more kinds, and fails a round that stands still for 45 s while every status passes.
+has four more kinds, and fails a round that stands still for 45 s while every status passes. Its "usual round" now leaves out the
+one that is judged: on a loaded machine, rounds of 21.7 (cold), 75.5 (hung) and 1.2 s had given the hung one a limit of 217 s.

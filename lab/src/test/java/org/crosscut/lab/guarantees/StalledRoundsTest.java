@@ -2,6 +2,7 @@ package org.crosscut.lab.guarantees;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Request;
@@ -47,6 +49,7 @@ class StalledRoundsTest {
         new Scene(
             new ClusterSpec(
                 dataset.bankNames(), bank, hub, 0, false, false, policy, true, Set.of()),
+            "-Xmx384m",
             hosts.jvmOption());
     scene.ingest(dataset, 0);
   }
@@ -122,6 +125,21 @@ class StalledRoundsTest {
         .hub()
         .send(Request.postJson("/v1/rounds/" + slow + "/cancel", Map.of()))
         .orFail();
+    scene.round();
+    assertEquals(List.of(), scene.leaderOf("hub").troubles());
+  }
+
+  @Test
+  void aRefusalForMemoryFailsTheStatusButOneForTheRequestDoesNot() {
+    assertThrows(
+        Failure.class, () -> scene.client().round(RoundRequest.of(50_000), Reporter.SILENT));
+    assertEquals(List.of(), scene.leaderOf("hub").troubles());
+
+    RoundRequest large = new RoundRequest(3000, null, null, "textbook", null);
+    assertThrows(Failure.class, () -> scene.client().round(large, Reporter.SILENT));
+    String said = scene.leaderOf("hub").troubles().toString();
+    assertTrue(said.contains("was refused: not enough memory"), said);
+
     scene.round();
     assertEquals(List.of(), scene.leaderOf("hub").troubles());
   }

@@ -30,13 +30,11 @@ record StuckCheck(History history, Rounds rounds, Findings findings) {
   private static final long STALL_MILLIS = 45_000;
 
   void run() {
-    double[] seconds =
-        rounds.manifests().stream().mapToDouble(each -> each.seconds().total()).sorted().toArray();
-    double usualSeconds = seconds.length == 0 ? 0 : seconds[seconds.length / 2];
-    long limitMillis = Math.max(HANG_MILLIS, (long) (HANG_TIMES_USUAL * 1000 * usualSeconds));
-    rounds.all().forEach(round -> checkEnds(round, limitMillis));
-    long stallMillis = Math.max(STALL_MILLIS, (long) (HANG_TIMES_USUAL * 500 * usualSeconds));
-    rounds.all().forEach(round -> checkMoves(round, stallMillis));
+    for (Rounds.Round round : rounds.all()) {
+      long slowMillis = HANG_TIMES_USUAL * usualMillis(round);
+      checkEnds(round, Math.max(HANG_MILLIS, slowMillis));
+      checkMoves(round, Math.max(STALL_MILLIS, slowMillis / 2));
+    }
     history.calls(Call.Kind.RECALL_ROUND).filter(Call::succeeded).forEach(this::checkEndsOnce);
     if (history.faults().isEmpty()) {
       return;
@@ -52,6 +50,17 @@ record StuckCheck(History history, Rounds rounds, Findings findings) {
           .forEach(
               call -> history.status(call).ifPresent(status -> checkStatus(fault, call, status)));
     }
+  }
+
+  /** The other rounds' lower median, so that neither a hang nor a cold start raises the limit. */
+  private long usualMillis(Rounds.Round judged) {
+    double[] seconds =
+        rounds.manifests().stream()
+            .filter(each -> each.id() != judged.id())
+            .mapToDouble(each -> each.seconds().total())
+            .sorted()
+            .toArray();
+    return seconds.length == 0 ? 0 : (long) (1000 * seconds[(seconds.length - 1) / 2]);
   }
 
   private void checkEnds(Rounds.Round round, long limitMillis) {
