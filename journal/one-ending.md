@@ -54,4 +54,6 @@ denied. I first meant the parted voter to relay every read, but a site without a
 
 A voter could serve its own last clustering at once, marked stale. But it cannot tell an old disk from its own, and would then serve
 an older `latest` than it has before. Only the other voters can tell it, and once they are up, what remains is the replay of the log.
-So reads still get 503 until then. `ReadsTest` has it as a known bug.
+A snapshot from before the last publication, rolled back, has the same bytes as a disk that lost power at that moment, so a voter that answers on the second answers
+on the first. That breaks the rule that a node on an old disk catches up before it answers. The wait for the replay could be cut, if voters saved what they serve and
+compared that first. That was not built. So reads still get 503 until then. `ReadsTest` has it as a known bug.

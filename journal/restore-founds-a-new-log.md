@@ -37,6 +37,9 @@ The same tester killed a voter just after an overrule. It had deleted its order,
 generation that an overrule has begun counts as the order, once all voters have answered. A voter also saves the floor at which it was admitted, and is not counted as
 lost while it is empty and another reaches that floor. The order's file goes only after the disk is repaired.
 
+A tester of the operator's tools overruled a site's only voter while it ran, which did nothing: an order was void wherever there was a leader, and such a voter leads
+itself. There it now always counts. `RecoveryTest` has it.
+
 ## Limits, tests and cost
 
 **Limits.** A survivor that starts after an overrule has gone on is not erased, but its extra entries are not used.

@@ -13,6 +13,7 @@ batch's place to another entry, although C's disk is intact. That breaks the pro
 sooner than a process restarts.
 
 Evidence from outside could narrow it. A clean stop could be noted on the disk and at A, and a killed process could leave its position in the machine's memory. Neither
-covers a power cut, and neither was built. Five voters outlast a restart beside a dead one, and `overrule` ends the wait at three.
+covers a power cut, and neither was built. A voter of a bank can now tell a copied folder from its own, but not a snapshot that was rolled back in
+place, which is what the second history uses. Nor is a refused connection proof that B died at once, since a firewall gives the same. Five voters outlast a restart beside a dead one, and `overrule` ends the wait at three.
 
 `RecoveryTest.aRestartBesideADeadVoterStopsNothing` shows it.

@@ -344,10 +344,10 @@ final class Voter implements AutoCloseable {
     }
   }
 
-  /** An order is void at a voter that has a leader. Any other compares logs anew. */
+  /** An order is void at a voter that has a leader, unless it is its site's only one. */
   private boolean isOverruled(Replica current) throws IOException {
     if (!folder.overruled()) return false;
-    if (current.leader().isPresent()) {
+    if (current.leader().isPresent() && !config.others().isEmpty()) {
       folder.clearOverrule();
       return false;
     }

@@ -183,6 +183,18 @@ class RecoveryTest {
   }
 
   @Test
+  void anOrderCountsAtASitesOnlyVoterWhileItLeads() throws IOException {
+    try (TestSite site = TestSite.started(folder, 1)) {
+      Node node = site.nodes.getFirst();
+      site.append(node, 5, 100);
+      ReplicatedLog.overrule(node.config.folder());
+      await("it is overruled", () -> node.log().lastOverrule().isPresent());
+      site.append(node, 5, 100);
+      site.assertNothingLost();
+    }
+  }
+
+  @Test
   void aLostMajorityWaitsForAnOperator() throws IOException {
     try (TestSite site = TestSite.started(folder, 3)) {
       site.append(site.nodes.getFirst(), 20, 100);
