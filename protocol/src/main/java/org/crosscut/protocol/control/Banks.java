@@ -119,6 +119,12 @@ final class Banks {
       return Optional.of(
           new HubEvent.CaughtUp(state.version(), 0, state.attempt(), now, published));
     }
+    Optional<Long> denied =
+        newest.values().stream().map(Report::latest).filter(state::denies).findAny();
+    if (ahead.isEmpty() && denied.isPresent()) {
+      return Optional.of(
+          new HubEvent.CaughtUp(state.version(), 0, new AttemptId(denied.get(), 0), now, true));
+    }
     long version = ahead.stream().mapToLong(Report::hubVersion).max().orElse(0);
     boolean waited = lastHeardMillis - firstHeardMillis > Timing.UNREACHABLE_MILLIS;
     return ahead.stream()

@@ -134,6 +134,13 @@ public record HubState(
     return current == null && !ended.isEmpty() && ended.getLast().forgotten();
   }
 
+  /** Whether it has this round as over and not published, while no other is in progress. */
+  boolean denies(long round) {
+    return current == null
+        && round > latestAttempt().round()
+        && ended.stream().anyMatch(each -> each.round == round && each.refusal != null);
+  }
+
   /** Whether a round was refused since the last publication. */
   public boolean refusedSincePublication() {
     return !ended.isEmpty() && ended.getLast().round > latestAttempt().round();
@@ -201,20 +208,25 @@ public record HubState(
     AttemptId newest = e.attempt().isAfter(attempt) ? e.attempt() : attempt;
     List<Ended> history =
         newest.round() == attempt.round()
-            ? idle.endedAs(ending)
+            ? idle.endedAs(e.attempt().round(), ending)
             : idle.endedWith(new Ended(newest.round(), e.at(), "unknown", e.at(), ending));
     long beyond = Math.max(version, e.version()) + 1;
     Attempts all = Attempts.together(newest.number());
     return new HubState(beyond, newest, all, null, history, clusterings, publishedBy, reserved);
   }
 
-  /** The rounds that are over, with this reason for the last if that was not known. */
-  private List<Ended> endedAs(@Nullable String refusal) {
-    if (!awaitsEnding()) return ended;
-    Ended last = ended.getLast();
-    Ended known =
-        new Ended(last.round, last.requestedAt, last.requestedBy, last.endedAt, refusal, last.key);
-    return Stream.concat(ended.stream().limit(ended.size() - 1L), Stream.of(known)).toList();
+  /**
+   * The rounds that are over, with this reason for one whose ending was not known. A publication
+   * also displaces a refusal, which a hub that was restored in mid-round made before it heard of
+   * it.
+   */
+  private List<Ended> endedAs(long round, @Nullable String refusal) {
+    return ended.stream()
+        .map(old ->
+            old.round == round && (old.forgotten() || refusal == null)
+                ? new Ended(round, old.requestedAt, old.requestedBy, old.endedAt, refusal, old.key)
+                : old)
+        .toList();
   }
 
   private HubState finished(Current round, HubEvent.Finished e) {

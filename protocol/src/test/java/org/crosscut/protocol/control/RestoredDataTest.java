@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,41 @@ class RestoredDataTest {
         List.of(HubState.BROKEN_OFF),
         world.hub.state.ended().stream().map(HubState.Ended::refusal).toList());
     assertPublishes(world, 2);
+  }
+
+  /** A bank's new leader does not know how far the hub's log had got. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHubRestoredInMidRoundTakesBackItsRefusalOnceABankServesThatRound(boolean newLeaders) {
+    Simulation world = restoredInMidRoundAndCutOff();
+    if (newLeaders) world.banks.forEach(bank -> bank.loseLeader(0, 500));
+    Arrays.fill(world.cutSince, -1);
+    world.time.runFor(10_000);
+    assertEquals(1, world.hub.state.ended().size());
+    assertNull(world.hub.state.ended().getLast().refusal());
+    assertPublishes(world, 2);
+  }
+
+  @Test
+  @KnownBug("a hub restored in mid-round calls that round refused until it hears a bank")
+  void aHubRestoredInMidRoundNeverCallsAPublishedRoundRefused() {
+    for (HubState.Ended round : restoredInMidRoundAndCutOff().hub.state.ended()) {
+      assertTrue(round.refusal() == null || round.forgotten());
+    }
+  }
+
+  private static Simulation restoredInMidRoundAndCutOff() {
+    Simulation world = Simulation.calm(each -> each.banks.size() == 3);
+    world.hub.request();
+    world.time.runFor(500);
+    HubState backup = world.hub.state;
+    assertTrue(backup.open().isPresent());
+    world.time.runFor(10_000);
+    assertNull(world.hub.state.ended().getLast().refusal());
+    Arrays.fill(world.cutSince, 0, world.banks.size(), world.time.now());
+    world.hub.restore(backup);
+    world.time.runFor(30_000);
+    return world;
   }
 
   /** The backup and the loss each fall at any moment of a round, and banks may change leaders. */
