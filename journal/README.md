@@ -36,6 +36,8 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A part of a download passed for the whole (A2, A3)](part-passes-for-the-whole.md)
 - [A rank that got nowhere held its round, and the status passed (N2, N3, N5, D4, K17, O11)](one-watch-on-progress.md)
 - [A replay stored no key, and fixed the currency (S3, F17)](replays-change-nothing.md)
+- [Bytes were lost with both ends of a link (K15)](bytes-lost-with-both-ends.md)
+- [Sound rounds were refused for their bytes (Q2, Q7, D8, Q5, K16)](sound-rounds-refused-for-bytes.md)
 - [`export` found no clustering after the hub had lost its data](export-after-a-lost-hub.md)
 - [A restored hub skipped the night that it had missed](restored-hub-skips-a-night.md)
 - [A hub restored in mid-round called a published round refused](restored-hub-refuses-a-published-round.md)

@@ -1,6 +1,7 @@
 package org.crosscut.protocol.control;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.crosscut.protocol.Json;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** To replay one schedule, add {@code -Dsimulation.first=SEED -Dsimulation.count=1}. */
@@ -47,6 +49,20 @@ class RoundSimulationTest {
         ends.stream()
             .flatMap(state -> state.clusterings().stream())
             .anyMatch(clustering -> clustering.manifest().attempts() > 2));
+  }
+
+  @Test
+  @KnownBug("a round whose attempts all fail before the vertices are counted can pass its bound")
+  void aRoundThatNeverCountsItsVerticesKeepsItsBound() {
+    Simulation world = Simulation.calm(each -> each.vertices == 100);
+    world.forgottenTopic = SimulatedSite.ROW_COUNT;
+    world.hub.request();
+    for (int fault = 0; fault < 20; fault++) {
+      world.time.runFor(4_000);
+      world.hub.loseLeader(0, 500);
+    }
+    world.time.runFor(60_000);
+    assertNull(world.hub.state.current());
   }
 
   @Test
