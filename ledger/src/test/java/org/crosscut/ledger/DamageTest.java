@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every format of the ledger refuses bytes that are cut short or have one bit flipped. */
 class DamageTest {
@@ -81,6 +83,29 @@ class DamageTest {
           int first = inPlace.read();
           inPlace.seek(0);
           inPlace.write(first ^ 16);
+        }
+      }
+      for (Executable read :
+          List.<Executable>of(snapshot::pairs, () -> bank.ledger.holdings(List.of("key")))) {
+        reported.clear();
+        assertThrows(Unavailable.class, read);
+        assertFalse(reported.isEmpty());
+      }
+    }
+  }
+
+  /** As on a bad sector, reading a mapping then faults, and a plain read fails. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 128})
+  void aFileThatCanNoLongerBeReadIsReportedToo(int bytesLeft) throws IOException {
+    try (Replica bank = new Replica(folder, 100)) {
+      bank.submit("key", "a,x,a,y,1.5");
+      Snapshot snapshot = bank.cut(1, 0);
+      List<Throwable> reported = new CopyOnWriteArrayList<>();
+      bank.ledger.onDamage(reported::add);
+      for (Path file : Disk.list(bank.checkpoint())) {
+        try (RandomAccessFile inPlace = new RandomAccessFile(file.toFile(), "rw")) {
+          inPlace.setLength(file.toString().endsWith(".digests") ? bytesLeft : 0);
         }
       }
       for (Executable read :

@@ -61,7 +61,7 @@ public final class DigestTable implements AutoCloseable {
     DigestRecord found = memtable.contains(sought) ? memtable.floor(sought) : null;
     for (int next = 0; next < files.size() && !isKept(found); next++) {
       DigestFile file = files.get(next);
-      found = scratch.checked(() -> Optional.ofNullable(file.find(sought))).orElse(null);
+      found = scratch.read(() -> Optional.ofNullable(file.find(sought))).orElse(null);
     }
     return isKept(found) ? found : null;
   }

@@ -68,7 +68,7 @@ public final class LongLog {
     return visitor -> {
       for (Saved saved : older) {
         try {
-          visit(scratch.checked(() -> read(saved.file)), visitor);
+          visit(scratch.read(() -> read(saved.file)), visitor);
         } catch (NoSuchFileException _) {
           // Forgotten.
         } catch (IOException e) {

@@ -1,6 +1,8 @@
 package org.crosscut.ledger.store;
 
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -25,7 +27,7 @@ public final class Scratch {
 
   private final Path folder;
   private final LongSupplier freeBytes;
-  private volatile Consumer<FormatException> onDamage = _ -> {};
+  private volatile Consumer<Throwable> onDamage = _ -> {};
 
   /** Creates the folder, or empties it. */
   public Scratch(Path folder) throws IOException {
@@ -38,7 +40,7 @@ public final class Scratch {
     this.folder = Files.createDirectories(folder);
   }
 
-  public Scratch reportingTo(Consumer<FormatException> listener) {
+  public Scratch reportingTo(Consumer<Throwable> listener) {
     onDamage = listener;
     return this;
   }
@@ -52,10 +54,26 @@ public final class Scratch {
   <T, E extends Exception> T checked(Reading<T, E> reading) throws E {
     try {
       return reading.get();
-    } catch (FormatException e) {
-      onDamage.accept(e);
-      throw new Unavailable("a file of the ledger is damaged, and is being copied again", e);
+    } catch (FormatException | InternalError e) {
+      // An InternalError is how a mapped file shows a bad sector, or that it was cut short.
+      throw damaged(e);
     }
+  }
+
+  /** The same with system calls that only read, which show such damage by failing. */
+  <T> T read(Reading<T, IOException> reading) throws IOException {
+    try {
+      return checked(reading);
+    } catch (FileSystemException | ClosedChannelException notOpenedOrInterrupted) {
+      throw notOpenedOrInterrupted;
+    } catch (IOException e) {
+      throw damaged(e);
+    }
+  }
+
+  private Unavailable damaged(Throwable cause) {
+    onDamage.accept(cause);
+    return new Unavailable("a file of the ledger is damaged, and is being copied again", cause);
   }
 
   /** Whether a write that can wait would leave the reserve. */
