@@ -4,6 +4,8 @@ import static org.crosscut.cli.Commands.assertContains;
 import static org.crosscut.cli.Commands.succeed;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -11,13 +13,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.crosscut.base.files.Disk;
+import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.cluster.ClusterSpec.Size;
 import org.crosscut.cluster.Link;
 import org.crosscut.cluster.LocalCluster;
+import org.crosscut.cluster.LocalCluster.Lifetime;
+import org.crosscut.cluster.SiteKeys;
 import org.crosscut.cluster.TemporaryCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -100,5 +107,46 @@ class InterruptedCommandsTest {
         ClusterFile.read(dir).site("north").workers().stream()
             .map(ClusterFile.Node::name)
             .toList());
+  }
+
+  @Test
+  void aFirstUpThatWasKilledIsBegunAgain() throws IOException {
+    Path folder = temporary.scratch("killed");
+    Files.createDirectories(folder.resolve("authorities/south"));
+    Files.copy(dir.resolve(ClusterFile.NAME), folder.resolve(ClusterFile.NAME));
+    Files.createFile(folder.resolve("local.json.draft"));
+    try (LocalCluster again = LocalCluster.at(folder, Lifetime.OWNED, "-XX:TieredStopAtLevel=1")) {
+      ClusterSpec spec = ClusterSpec.of(List.of("north"), 1).forSmallGraphs();
+
+      Path foreign = Files.writeString(folder.resolve("notes.txt"), "the user's own");
+      assertThrows(Failure.class, () -> again.up(spec, Reporter.SILENT));
+      Files.delete(foreign);
+      again.up(spec, Reporter.SILENT);
+      assertEquals(2, Disk.list(folder.resolve("authorities")).size());
+
+      again.down();
+      Files.delete(folder.resolve("local.json"));
+      assertThrows(Failure.class, () -> again.up(spec, Reporter.SILENT));
+      assertTrue(Files.exists(folder.resolve("nodes/north-1/data")));
+    }
+  }
+
+  @Test
+  void upCompletesARetirementThatWasKilled() throws IOException {
+    try (TemporaryCluster other = new TemporaryCluster("-XX:TieredStopAtLevel=1")) {
+      ClusterSpec spec =
+          ClusterSpec.of(List.of("north"), 1)
+              .withSizes(new Size(1, 1), new Size(1, 0))
+              .forSmallGraphs();
+      other.cluster().up(spec, Reporter.SILENT);
+      other.cluster().down();
+      Files.writeString(SiteKeys.retiredFile(other.cluster().folder(), "north"), "north-2\n");
+
+      other.cluster().up(spec, Reporter.SILENT);
+
+      assertEquals(Set.of("hub-1", "north-1"), Set.copyOf(other.cluster().nodes()));
+      assertContains(
+          Files.readString(other.cluster().folder().keys("north-1").resolve("retired")), "north-2");
+    }
   }
 }

@@ -23,13 +23,24 @@ class LauncherTest {
 
   @Test
   void aNameWithAnAccentWorksWhereNoLocaleIsSet() throws IOException, InterruptedException {
+    Files.writeString(folder.resolve("hosts"), "hub localhost\nsociété localhost\n");
+    assertEquals(
+        "hub-1\nsociété-1\n",
+        outputOf("bin/crosscut hosts made hosts >&2; ls made/nodes; rm -rf made"));
+  }
+
+  @Test
+  void retirePrintsNoWarningOfTheJvm() throws IOException, InterruptedException {
+    assertEquals("", outputOf("bin/crosscut retire --help 2>&1 >/dev/null"));
+  }
+
+  /** Runs a shell with no locale. */
+  private String outputOf(String script) throws IOException, InterruptedException {
     Path bin = Files.createDirectories(folder.resolve("bin"));
     Files.copy(
         Path.of("../bin/crosscut"), bin.resolve("crosscut"), StandardCopyOption.COPY_ATTRIBUTES);
-    Files.writeString(folder.resolve("hosts"), "hub localhost\nsociété localhost\n");
     ProcessBuilder shell =
-        new ProcessBuilder(
-                "sh", "-c", "bin/crosscut hosts made hosts >&2; ls made/nodes; rm -rf made")
+        new ProcessBuilder("sh", "-c", script)
             .directory(folder.toFile())
             .redirectError(ProcessBuilder.Redirect.INHERIT);
     Map<String, String> environment = shell.environment();
@@ -49,8 +60,8 @@ class LauncherTest {
     new JarOutputStream(Files.newOutputStream(jar), classes).close();
 
     Process run = shell.start();
-
-    assertEquals("hub-1\nsociété-1\n", new String(run.getInputStream().readAllBytes(), UTF_8));
+    String output = new String(run.getInputStream().readAllBytes(), UTF_8);
     assertEquals(0, run.waitFor());
+    return output;
   }
 }

@@ -77,6 +77,24 @@ class LostDisksTest {
   }
 
   @Test
+  void startDoesNotWaitForWhatOnlyAnOverruleCanGive() {
+    try (TemporaryCluster temporary = new TemporaryCluster(JVM)) {
+      LocalCluster cluster = temporary.cluster();
+      cluster.up(spec(new Size(3, 0)), Reporter.SILENT);
+      feed(cluster, 0, 2);
+      cluster.kill("north-1", "north-2", "north-3");
+      Stream.of("north-2", "north-3").map(cluster::data).forEach(Folders::delete);
+
+      Stream.of("north-1", "north-2", "north-3")
+          .forEach(voter -> cluster.start(voter, Reporter.SILENT));
+
+      assertFalse(saves(cluster, 2));
+      succeed("overrule", cluster.folder().path(), BANK, "--accept-loss");
+      feed(cluster, 2, 3);
+    }
+  }
+
+  @Test
   void votersThatMoveToNewDisksInTurnWhileTheHubIsAwayLoseNothing() throws IOException {
     try (TemporaryCluster temporary = new TemporaryCluster(JVM)) {
       LocalCluster cluster = temporary.cluster();

@@ -12,7 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.crosscut.base.files.Disk;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
 import org.crosscut.client.http.ClusterFile;
@@ -33,12 +36,20 @@ import org.jspecify.annotations.Nullable;
  * nodes/NODE/node.json  keys/      all that one node needs
  * nodes/NODE/data/  process.log    a local node's disk and output
  * local.json  link/                a local cluster's settings, and its link process's files
+ * local.json.draft                 becomes local.json once all else is made
  * </pre>
  *
  * <p>A site's own folder has no token, authority or node of any other.
  */
 public record ClusterFolder(Path path) {
   private static final String LOCK = ".lock";
+
+  /** While this file is there, no node has run, so the folder holds nothing of worth. */
+  static final String UNFINISHED = "local.json.draft";
+
+  /** What {@link #make} writes, drafts included. */
+  private static final Pattern MADE =
+      Pattern.compile("authorities|ca|nodes|cluster\\.json|\\.\\d+\\.tmp");
 
   /** A file lock belongs to the whole JVM, so its threads take turns first. */
   private static final Object THREAD_TURN = new Object();
@@ -57,7 +68,19 @@ public record ClusterFolder(Path path) {
       Policy policy) {}
 
   public boolean isMade() {
-    return Files.exists(path.resolve(ClusterFile.NAME));
+    return Files.exists(path.resolve(ClusterFile.NAME)) && !isUnfinished();
+  }
+
+  boolean isUnfinished() {
+    return Files.exists(path.resolve(UNFINISHED)) && !LocalSettings.exist(path);
+  }
+
+  /** Marks a new local cluster as unfinished, and clears away what an earlier attempt left. */
+  void begin() throws IOException {
+    requireUnused();
+    Files.write(path.resolve(UNFINISHED), new byte[0]);
+    Disk.sync(path);
+    Disk.list(path).stream().filter(ClusterFolder::isMadeHere).forEach(Folders::delete);
   }
 
   public Path node(String name) {
@@ -89,7 +112,7 @@ public record ClusterFolder(Path path) {
   /** The same for only some sites. They then need the others' certificates: {@link SiteKeys}. */
   public void make(Topology topology, Settings settings, Set<String> own) {
     own.forEach(topology::requireSite);
-    requireEmpty();
+    requireNothingBut(entry -> settings.link != null && entry.endsWith(UNFINISHED));
     try {
       Files.createDirectories(path);
       Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
@@ -139,12 +162,23 @@ public record ClusterFolder(Path path) {
     }
   }
 
-  void requireEmpty() {
+  /** It must be empty, but for an unfinished cluster. */
+  void requireUnused() {
+    boolean unfinished = isUnfinished();
+    requireNothingBut(entry -> unfinished && (entry.endsWith(UNFINISHED) || isMadeHere(entry)));
+  }
+
+  private static boolean isMadeHere(Path entry) {
+    return MADE.matcher(String.valueOf(entry.getFileName())).matches();
+  }
+
+  private void requireNothingBut(Predicate<Path> allowed) {
     if (!Files.exists(path)) {
       return;
     }
     try (Stream<Path> entries = Files.list(path)) {
-      if (entries.anyMatch(entry -> !entry.endsWith(LOCK) && !entry.endsWith("lost+found"))) {
+      if (!entries.allMatch(
+          allowed.or(entry -> entry.endsWith(LOCK) || entry.endsWith("lost+found")))) {
         throw new Failure(path + " is not empty. A new cluster needs a new or empty folder.");
       }
     } catch (IOException e) {

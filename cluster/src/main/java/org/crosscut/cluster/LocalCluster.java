@@ -152,7 +152,8 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * Starts a stopped node at its old address, and waits until it has caught up. If other voters of
-   * its site are silent it may need them for that, so then it only has to answer.
+   * its site are silent it may need them for that, so then it only has to answer. Nor is an
+   * overrule waited for.
    */
   public void start(String node, Reporter reporter) {
     launch(node);
@@ -161,7 +162,7 @@ public final class LocalCluster implements AutoCloseable {
         site.nodes().stream()
             .allMatch(voter -> voter.equals(node) || site.status(voter).isPresent());
     readiness(reporter)
-        .await(List.of(node), whole ? Goal.READY : Goal.LISTENING, Readiness.PATIENCE);
+        .await(List.of(node), whole ? Goal.SETTLED : Goal.LISTENING, Readiness.PATIENCE);
   }
 
   /** Starts further workers at a running site, and returns their names once they have joined. */
@@ -263,7 +264,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private void createFolder() {
     if (!folder.isMade()) {
-      folder.requireEmpty();
+      folder.requireUnused();
     }
     try {
       Files.createDirectories(folder.path());
@@ -281,6 +282,10 @@ public final class LocalCluster implements AutoCloseable {
         fixSecrets(spec);
       }
       return;
+    }
+    for (String worker : Retirement.cutShort(folder)) {
+      stop(worker);
+      Retirement.unlist(folder, file().siteOf(worker), worker);
     }
     LocalSettings old = settings();
     boolean running = allNodes().stream().anyMatch(node -> processes.find(node).isPresent());

@@ -1,5 +1,7 @@
 package org.crosscut.cluster;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -8,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.crosscut.base.files.Disk;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
 import org.crosscut.client.http.ClusterFile;
@@ -50,8 +53,15 @@ record LocalSettings(
     PortBlock block = PortBlock.claimAny(spec.nodes());
     LocalSettings settings =
         new LocalSettings(VERSION, spec, block.base(), Tokens.draw(), List.of(), List.of());
-    folder.make(settings.topology(), settings.shared());
-    settings.write(folder.path());
+    Path draft = folder.path().resolve(ClusterFolder.UNFINISHED);
+    try {
+      folder.begin();
+      folder.make(settings.topology(), settings.shared());
+      Folders.writeJson(draft, settings);
+      Disk.publish(draft, folder.path().resolve(NAME));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return block;
   }
 
@@ -60,6 +70,9 @@ record LocalSettings(
   }
 
   static LocalSettings read(Path folder) {
+    if (new ClusterFolder(folder).isUnfinished()) {
+      throw new Failure(folder + " holds no cluster yet, since its first 'up' did not end.");
+    }
     if (!exist(folder)) {
       throw new Failure(
           ClusterFile.read(folder).link() == null

@@ -9,6 +9,7 @@ import org.crosscut.client.Tasks;
 import org.crosscut.client.http.ClusterClient;
 import org.crosscut.client.http.ClusterFile;
 import org.crosscut.client.http.SiteClient;
+import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.site.http.NodeStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +18,15 @@ record Readiness(ClusterClient client, Processes processes, Reporter reporter) {
   /** Thirty JVMs that share two cores need a good part of this. */
   static final Duration PATIENCE = Duration.ofMinutes(5);
 
+  /** After so long, progress also says what a node waits for. */
+  private static final Duration USUAL_WAIT = Duration.ofSeconds(20);
+
   /** What a node must have reached. */
   enum Goal {
     /** It answers, which is all that it can do while its site has no majority. */
     LISTENING,
+    /** It has caught up, or cannot until an operator has dealt with its site's lost disks. */
+    SETTLED,
     /** It has caught up with its site's log. */
     READY,
     /** Its site also hears every other. */
@@ -40,11 +46,17 @@ record Readiness(ClusterClient client, Processes processes, Reporter reporter) {
     long deadline = System.nanoTime() + patience.toNanos();
     for (int done = 0; done < nodes.size(); done++) {
       String node = nodes.get(done);
-      reporter.progress("Starting nodes: %d of %d ready".formatted(done, nodes.size()));
+      String progress = "Starting nodes: %d of %d ready".formatted(done, nodes.size());
+      reporter.progress(progress);
+      long unusual = System.nanoTime() + USUAL_WAIT.toNanos();
       Supplier<@Nullable String> obstacle =
           () -> {
             watched.forEach(this::requireRunning);
-            return obstacle(node, goal);
+            String found = obstacle(node, goal);
+            if (found != null && System.nanoTime() - unusual > 0) {
+              reporter.progress("%s. %s: %s".formatted(progress, node, found));
+            }
+            return found;
           };
       Duration left = Duration.ofNanos(deadline - System.nanoTime());
       if (!Tasks.await(left, () -> obstacle.get() == null)) {
@@ -72,6 +84,10 @@ record Readiness(ClusterClient client, Processes processes, Reporter reporter) {
     NodeStatus status = site.status(node).orElse(null);
     if (status == null) {
       return "it does not answer";
+    }
+    if (goal == Goal.SETTLED && status.log().endsWith(ReplicatedLog.NEEDS_AN_OPERATOR)) {
+      reporter.note("%s is not ready: %s.".formatted(node, status.log()));
+      return null;
     }
     if (goal != Goal.LISTENING && !status.ready()) {
       return "it is not ready (" + status.log() + ")";

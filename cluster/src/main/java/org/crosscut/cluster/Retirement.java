@@ -42,8 +42,18 @@ public final class Retirement {
     return changed;
   }
 
+  /** The workers that are revoked, and so can never join, but are still listed. */
+  static List<String> cutShort(ClusterFolder folder) {
+    return ClusterFile.read(folder.path()).sites().entrySet().stream()
+        .flatMap(site ->
+            site.getValue().workers().stream()
+                .map(ClusterFile.Node::name)
+                .filter(SiteKeys.retired(folder, site.getKey())::contains))
+        .toList();
+  }
+
   /** cluster.json goes last, so that a retirement that was cut short can be run again. */
-  private static List<String> unlist(ClusterFolder folder, String site, String worker) {
+  static List<String> unlist(ClusterFolder folder, String site, String worker) {
     SiteKeys.revoke(folder, site, worker);
     if (LocalSettings.exist(folder.path())) {
       LocalSettings.read(folder.path()).retiring(worker).write(folder.path());

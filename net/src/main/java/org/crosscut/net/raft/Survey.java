@@ -151,8 +151,8 @@ record Survey(
     if (!proved && !ordered && !mayOverrule(silent, floor)) {
       return new Wait(
           heardEnough
-              ? "the disks of %s are empty or damaged, so acknowledged entries may be gone; bring one back, or overrule"
-                  .formatted(names(lost))
+              ? "the disks of %s are empty or damaged, so %s"
+                  .formatted(names(lost), ReplicatedLog.NEEDS_AN_OPERATOR)
               : "waiting to compare logs with " + names(silent));
     }
     if (begun.isPresent()) return new Admit(term, floor, begun.get());
