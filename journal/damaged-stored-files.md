@@ -14,6 +14,9 @@
 A tester of the core then flipped a bit in the ledger's own files, at one running voter of three. In a leader's segment it got every round refused, and in
 a file of keys it gave every `ingest` a 500. Only the reads of a round's ranks reported damage, and the leader's brief, look-ups of keys and merges did not.
 Now every read of those files goes through `Scratch.checked`, which has the voter load its disk again and copy what is bad, and gives the reader a 503.
+That fix knew only failed checksums. A bad sector, or a file cut short, is an `InternalError` in a mapping and an `IOException` in a plain read: with a leader's
+segment cut to nothing, every round was still refused. Both now count as damage, but a failure to open a file or to write one does not. Pages are read only at a restore or
+when a checkpoint is lent, which already report it.
 
 **Tests.** `DamageTest`, `DamagedFilesTest`, `FileStoreTest`, `LoopTest`, `OpenedTest`.
 

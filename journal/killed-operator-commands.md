@@ -7,4 +7,13 @@
 - A local `add-workers`, killed and run again, listed its worker twice. The listing now replaces one of the same name. `InterruptedCommandsTest`.
 - Tokens, keys and configuration were renamed into place without syncing their folder. All now use `Disk.publish`. The tester's trace of system calls shows it; no test in the project does.
 
+Later testers of the clients and of the runbook found these:
+
+- A first `up`, killed while it made keys, left a folder that `up` refused as not empty. The folder is now marked with `local.json.draft`, which becomes `local.json` in the
+  last step. No node can run before that, so the next `up` may delete what was made. Taking a missing `local.json` as the sign would have erased a cluster that had only lost that file. `InterruptedCommandsTest`.
+- `retire`, killed after it had revoked the worker, left it listed, so `up` waited five minutes for a node that could not join. `up` now completes the retirement. `InterruptedCommandsTest`.
+- With most of a site's disks lost, the last `start` waited five minutes in silence for what only the runbook's next step, an overrule, can give. It now returns with the voter's
+  reason. Any wait of over 20 s for a node also shows what it waits for. `LostDisksTest`.
+- `retire` printed the JVM's warning about the Vector API, being absent from the launcher's list. `LauncherTest`.
+
 **Cost.** A node checks one signature a second.
