@@ -8,6 +8,7 @@
 | A second payment of the day vanished, though its memo or time differed, or the first had been reversed | The same day and reference, or the same second, were sure by themselves | They need their neighbours, or else no column against them. A time that many rows share is none. |
 | After a Sunday with only three sweeps, every night's sweeps vanished | Each undated file "had all of" Sunday's | So few must be at an end, the file must also have the last load, and `--as-new` overrules it |
 | A rolling export lost an order that recurs every third day | The payment that had rolled out passed for a corrected date | A saved row from before the file's first day is not missing from it |
+| With dates such as `15-03-27`, the advised `--resume` dropped every daily order | Unread dates counted for nothing | A column that is named as a date tells rows apart by its text. Two more forms are read. |
 | After a change of time zone, `--resume` doubled the rows that crossed midnight | Only those of the same day were in doubt | If most times are written anew, so are the moved days |
 | A spreadsheet dropped the zeros of half of the ids, and they were saved again | Corrections were looked for only in up to a quarter of the rows | A tenth that is kept is enough, if as many rows are new as are lacking |
 

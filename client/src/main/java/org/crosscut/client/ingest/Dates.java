@@ -26,11 +26,12 @@ final class Dates {
 
   private static final String TIME =
       "(?:[ T,]*(?<h>\\d{1,2})[:.]?(?<min>\\d\\d)(?:[:.]?(?<s>\\d\\d)(?:[.,]\\d+)?)? ?(?<half>[AP]M)?)?"
-          + " ?(?:Z|[A-Z]{3,4}|(?<=:.{2,13})[-+]\\d\\d(?::?\\d\\d)?)?";
+          + " ?(?:Z|[A-Z]{3,4}|[-+]\\d\\d:\\d\\d|(?<=:.{2,13})[-+]\\d\\d(?::?\\d\\d)?)?";
 
   /** Three numbers of two digits with hyphens or spaces between are as likely a sort code. */
   private static final Pattern NUMERIC =
-      form("(?<d>\\d{1,2})(?<by>[-/. ])(?<m>\\d{1,2})\\k<by>(?<y>\\d{4}|(?<=[/.])\\d\\d)(?!\\d)");
+      form(
+          "(?<d>\\d{1,2})(?<by>\\. |[-/. ])(?<m>\\d{1,2})\\k<by>(?<y>\\d{4}|(?<=[/.])\\d\\d)(?!\\d)");
 
   private static final List<Pattern> FORMS =
       List.of(
@@ -116,7 +117,7 @@ final class Dates {
       return 0;
     }
     boolean numeric = date.pattern() == NUMERIC;
-    eitherOrder |= numeric && !date.group("by").equals(".");
+    eitherOrder |= numeric && !date.group("by").startsWith(".");
     dayFirst |= numeric && day > MONTHS.size();
     try {
       int days =

@@ -47,6 +47,10 @@ final class Marker {
   private static final Predicate<String> BOOKING =
       names("book|buch|boek|post|compta|^trans|^txn|^pay|execut");
 
+  /** Such a column tells rows apart even if its form cannot be read, as 27-03-15 cannot. */
+  private static final Predicate<String> DATE =
+      names("date$|^date|datum|^day$|^booked|^posted|timestamp");
+
   /** The dates of an order, which each of its payments may repeat. */
   private static final Predicate<String> OF_THE_ORDER =
       names("creat|start|first|regist|orig|setup");
@@ -90,8 +94,8 @@ final class Marker {
       }
       if ((!REFERENCE.test(name) || name.contains("date")) && areDates(values)) {
         dates.add(date(name, field));
-      } else if (areCodes(values, REFERENCE.test(name))) {
-        Kind kind = REFERENCE.test(name) ? Kind.REFERENCE : Kind.CODE;
+      } else if (DATE.test(name) || areCodes(values, REFERENCE.test(name))) {
+        Kind kind = REFERENCE.test(name) && !DATE.test(name) ? Kind.REFERENCE : Kind.CODE;
         boolean letters = values.stream().anyMatch(value -> hasLetter(code(value)));
         codes.add(new Column(new Clue(kind, name.hashCode(), letters), field, new Dates()));
       }

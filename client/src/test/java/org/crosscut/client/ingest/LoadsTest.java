@@ -398,6 +398,21 @@ class LoadsTest {
     assertSaved(410);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"%d-03-27", "2703%d", "2027-03-%d+01:00", "%d. 03. 2027"})
+  void aDailyOrderIsToldByItsDateInAnyForm(String form) throws IOException {
+    IntFunction<String> day =
+        number -> {
+          IntFunction<String> more = _ -> "," + form.formatted(number);
+          return rows(100 * number, 100 * number + 100, more) + rows(0, 5, more);
+        };
+    for (int night = 15; night < 18; night++) {
+      Path file = write("a.csv", ",booking_date", day.apply(night) + day.apply(night + 1));
+      banks.ingest(file, InputOptions.DEFAULT, "", Doubts.SAVED);
+    }
+    assertSaved(420);
+  }
+
   @Test
   @KnownBug("rows that a feed has posted count twice if a file has them too")
   void rowsThatAFeedPostedAreNotSavedAgain() throws IOException {
