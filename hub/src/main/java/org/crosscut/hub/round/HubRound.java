@@ -114,6 +114,9 @@ public final class HubRound {
     ClusterTable checked =
         spec.hasGroups() ? receiveSums(courier, GroupNumbers.SUMS_TOPIC, limit) : table;
     Promises.checkClusters(spec, sizes.total(), checked, kept);
+    if (spec.hasGroups()) {
+      Promises.checkGroups(spec, table, fromEachBank(courier, GroupNumbers.STRAYS_TOPIC));
+    }
     List<Candidate> candidates = rings.receive(courier, k, table);
     List<Trail> trails =
         Succession.of(

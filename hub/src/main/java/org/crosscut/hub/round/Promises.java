@@ -6,6 +6,7 @@ import org.crosscut.base.Refusal;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Cluster;
 import org.crosscut.protocol.outcome.ClusterTable;
+import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.protocol.wire.Upload;
 import org.crosscut.protocol.wire.UploadHeader;
 import org.crosscut.spectral.refine.ClusterTotals;
@@ -17,6 +18,9 @@ final class Promises {
 
   /** With fewer, one group could hold a whole clustered component. */
   private static final int FEWEST_GROUPS_A_CLUSTER = 20;
+
+  /** Of the accounts that random groups would have put in a wrong cluster. */
+  private static final double MOST_STRAYS = 0.2;
 
   private Promises() {}
 
@@ -65,6 +69,27 @@ final class Promises {
             "island %d has payments to other accounts, which the sparsifier lost",
             cluster.cluster());
       }
+    }
+  }
+
+  /**
+   * Mixed groups can make clusters that look sound at the hub. They show only on accounts: raw
+   * edges pull many out of their group's cluster, and a bank sees too few edges to put them all
+   * right.
+   *
+   * @param strays by bank, its {@link GroupNumbers#STRAYS_TOPIC}
+   */
+  static void checkGroups(RoundSpec spec, ClusterTable refined, List<byte[]> strays) {
+    List<Cluster> clusters = refined.subList(0, spec.k());
+    double all = clusters.stream().mapToDouble(Cluster::accounts).sum();
+    double byChance =
+        clusters.stream().mapToDouble(c -> c.accounts() * (1 - c.accounts() / all)).sum();
+    long moved = strays.stream().mapToLong(message -> GroupNumbers.decode(message, 1)[0]).sum();
+    if (moved > MOST_STRAYS * byChance) {
+      throw refusal(
+          "%d of %.0f accounts belong in another cluster than their group, so the groups have mixed"
+              + " the communities; use smaller groups, or a group size of 1",
+          moved, all);
     }
   }
 

@@ -25,6 +25,9 @@ public final class GroupNumbers {
   /** Bank to hub: triples of a final label, an earlier label plus one, and a number of accounts. */
   public static final String OVERLAPS_TOPIC = "group-overlaps";
 
+  /** Bank to hub: the number of its accounts that refinement took out of their group's cluster. */
+  public static final String STRAYS_TOPIC = "group-strays";
+
   private static final String NAME = "group-numbers";
 
   private GroupNumbers() {}

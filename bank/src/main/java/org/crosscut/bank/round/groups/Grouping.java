@@ -103,9 +103,9 @@ public final class Grouping implements HubLink {
   }
 
   /**
-   * Tells the hub where refinement moved the accounts that are alone, and how all accounts' labels
-   * overlap with their earlier ones. Refined labels split groups, so the hub can check its cuts
-   * only under its own.
+   * Tells the hub where refinement moved the accounts that are alone, how many others it moved, and
+   * how all accounts' labels overlap with their earlier ones. Refined labels split groups, so the
+   * hub can check its cuts only under its own.
    */
   @Override
   public void sendChanges(Labels assigned, int[] labels, Supplier<ClusterSums> assignedSums) {
@@ -117,6 +117,9 @@ public final class Grouping implements HubLink {
     ClusterSums sums = assignedSums.get();
     post.tellHub(GroupNumbers.SUMS_TOPIC, () -> sums.encode(assigned.assignment().limit()));
     int rows = accounts.heldRows();
+    int[] strayed = Indices.where(rows, seat -> leads[seat] != 1 && labels[seat] != before[seat]);
+    int strays = Math.toIntExact(Collectives.sum(post.map().team(), strayed.length));
+    post.tellHub(GroupNumbers.STRAYS_TOPIC, () -> GroupNumbers.encode(new int[] {strays}));
     Overlaps cells =
         Overlaps.count(
             post.map().team(),
