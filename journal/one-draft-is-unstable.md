@@ -6,7 +6,7 @@
 
 **Fix.** A cheap test looks for cause to doubt the first draft: weak clusters, long chains as clusters, spare labels or very uneven sizes. If it finds any, up to four unlike
 drafts follow, and `Contest` scores all on one scale. The winner must have the grain of the good drafts, and of a regularized run where that is cheap. The hub, which sees a sample, takes the good
-draft that is nearest to their lowest conductances at every rank (`Bar`). It never refuses for that.
+draft that is nearest to their lowest conductances at every rank (`Bar`).
 
 800 first rounds in one process, on graphs that were not used for tuning. 500 are of mixed shapes, and 300 were chosen to be hard.
 
@@ -30,9 +30,33 @@ no bound breaks in 12 rounds; two broke the grain before. Later nights and group
 - The draft of pieces first won wherever the grain was too low. With forty chains between two accounts it cut the one true community into noise, and broke the textbook's bound
   to mend the grain. It now stays out where chains hold most labels.
 
-**Still open.** The four breaks against `central` are of different shapes, and all have a wrong k. The textbook's bound breaks mostly where that run fuses towns and cuts chains. No proof was made that
-both it and the grain cannot be met there. Each has a test that is expected to fail.
+## The hub judges by the promise
 
-**Cost.** On these small graphs `central` takes 1.6 to 2.8 times as long, on a busy machine. The hub holds the labels of up to five drafts.
+A second sweep kept every draft of both runs for 3,841 rounds, with its true figures, so that rules of choice could be tried in seconds.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| The hub took halves of towns, at up to 16 times `central` | With no weak cluster they passed for communities, and a sample flatters them | Communities must be clear of noise by a margin, which is wider at the hub |
+| Too little grain | The hub's allowance for doubt went below the promise, and no draft had the grain | One bar has the grain and all bounds. The regularized run is an entry. |
+| The independent runs' bounds | Nothing looked at them | Where they are cheap, the hub makes both on its sample |
+| No entry was near both drafts that `central` might take | | The round is refused |
+
+| Breaks in those 3,841, simulated | `central` | Regularized | Textbook | Grain |
+|---|--:|--:|--:|--:|
+| Before | 15 | 26 | 117 | 49 |
+| Now, before refusals | 9 | 13 | 90 | 34 |
+
+**The gain against `central` did not carry over.** 1,043 further rounds of the same shapes had no break and 4 refusals. On [new shapes](../docs/methods.md#limits) there are more breaks than with 0.3, whose two runs are alike in being too coarse.
+In most, the hub takes a finer partition for its grain and `central` does not. `central`'s own grain is higher there than in 0.3, but its Rand index is about 0.006 lower.
+
+**The textbook's bound.** We had guessed that no partition meets both it and the grain. That is mostly false. Of 88 breaks, 21 had no entry that kept every bound, which proves nothing, and 26 had a sound one that the hub passed over.
+In 41 a partition kept every bound but was useless: the textbook's own, with all towns in one cluster and the chains in pieces. Publishing such partitions took the breaks from 104 to 65, and cost 26 rounds over 0.3 of their Rand index.
+We keep the communities, and the known issue.
+
+**Other things that failed.** A draft with half as many pieces, and a contest in every round, each gained under five rounds. Two drafts of pieces agree whatever the seed, so that tells nothing of their truth. The mean margin over noise, in place of the least, doubled the breaks against `central`.
+
+**On more seeds** the shapes of `QualityTest` keep every bound. In 3 of 39 the Rand index, which is no promise, is 0.03 to 0.12 below the regularized run's.
+
+**Cost.** On these small graphs `central` takes 1.6 to 2.8 times as long, on a busy machine. The hub holds the labels of up to seven entries. The independent runs add up to 4 s on one core, below about 30,000 accounts only. Crisp, sparse towns with k twice too high are refused half of the time.
 
 **Test.** `RivalDraftsTest`.

@@ -2,6 +2,7 @@ package org.crosscut.lab.verify;
 
 import static org.crosscut.lab.generate.Dataset.UNPLANTED;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
@@ -153,21 +154,33 @@ class RivalDraftsTest {
     }
   }
 
-  @Test
-  @KnownBug("with groups, sparse communities that have no home bank come out mixed")
-  void withGroupsSparseTownsAreFoundOrTheRoundIsRefused() {
-    for (int seed : seeds().toArray()) {
-      Dataset data = new Towns(2, 5000, 4, 0.2, 0.5).build(seed);
-      try (Rounds rounds = new Rounds(data, folder.resolve("seed" + seed))) {
-        assertGrain(rounds, run(round(rounds, seed, 2, 8), 1), 2);
-      } catch (Refusal refused) {
-        assertTrue(String.valueOf(refused.getMessage()).contains("group"));
-      }
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void withGroupsSparseTownsAreFoundOrTheRoundIsRefused(int seed) {
+    try (Rounds rounds = new Rounds(new Towns(2, 5000, 4, 0.2, 0.5).build(seed), folder)) {
+      publishedOrRefusedForItsGroups(
+          () -> assertGrain(rounds, run(round(rounds, seed, 2, 8), 1), 2));
     }
   }
 
   @Test
-  @KnownBug("with k too high, a round and central may spend their spare labels differently")
+  @KnownBug("with groups, heavily mixed communities beside long chains come out fused")
+  void withGroupsTownsBesideChainsAreFoundOrTheRoundIsRefused() {
+    Dataset towns = new Towns(10, 400, 8, 0.4, 0).build(500_514);
+    Dataset data = Towns.withChains(towns, 5, 600, 1);
+    publishedOrRefusedForItsGroups(() -> assertEveryBound(data, 10, 4, 1_001_029, 2));
+  }
+
+  private static void publishedOrRefusedForItsGroups(Runnable round) {
+    try {
+      round.run();
+    } catch (Refusal refused) {
+      assertTrue(
+          String.valueOf(refused.getMessage()).contains("a group size of 1"), refused::toString);
+    }
+  }
+
+  @Test
   void spareLabelsKeepTheBoundAgainstCentral() {
     try (Rounds rounds = new Rounds(new Towns(3, 500, 8, 0.02, 2).build(765), folder)) {
       rounds
@@ -176,15 +189,46 @@ class RivalDraftsTest {
     }
   }
 
+  /** Halves of such towns look like communities on a sample, and not on the whole graph. */
+  @ParameterizedTest
+  @CsvSource({
+    "6, 100, 8, 0.02, 12, 1",
+    "6, 100, 8, 0.02, 12, 4",
+    "6, 100, 8, 0.02, 12, 23",
+    "4, 200, 6, 0.05, 8, 7",
+    "4, 200, 6, 0.05, 8, 26",
+    "3, 60, 8, 0.05, 5, 8",
+    "3, 60, 8, 0.05, 5, 33"
+  })
+  void withKTooHighTheHubTakesAPartitionThatKeepsEveryBound(
+      int towns, int size, int payments, double leaving, int k, int seed) {
+    assertEveryBound(new Towns(towns, size, payments, leaving, 2).build(seed), k, 1, seed, 2);
+  }
+
+  /** Whole towns have too little grain, and their halves are far looser than they are. */
+  @Test
+  void aRoundThatHasNoSafePartitionIsRefused() {
+    Dataset data = new Towns(6, 100, 3, 0.02, 0).build(2);
+    Refusal refused = assertThrows(Refusal.class, () -> assertEveryBound(data, 12, 1, 2, 2));
+    assertTrue(String.valueOf(refused.getMessage()).contains("try another k"), refused::toString);
+  }
+
+  @Test
+  @KnownBug("with k too high, a round and central may spend their spare labels differently")
+  void halvesOfTownsKeepTheBoundAgainstCentral() {
+    assertEveryBound(new Towns(6, 100, 8, 0.02, 2).build(11), 12, 1, 11, 2);
+  }
+
   @Test
   @KnownBug("with long chains and k too high, the textbook run has far lower conductances")
   void longChainsKeepTheTextbooksBound() {
-    assertEveryBound(Towns.withChains(new Towns(10, 200, 8, 0.1, 0).build(1), 5, 800, 0), 20, 1);
+    assertEveryBound(
+        Towns.withChains(new Towns(10, 200, 8, 0.1, 0).build(1), 5, 800, 0), 20, 1, 1, 1);
   }
 
-  private void assertEveryBound(Dataset data, int k, int seed) {
+  private void assertEveryBound(Dataset data, int k, int groupSize, int seed, int hubRanks) {
     try (Rounds rounds = new Rounds(data, folder)) {
-      Rounds.Labelled ours = rounds.labelled(run(round(rounds, seed, k, 1), 1 + seed / 10 % 3));
+      Rounds.Labelled ours = rounds.labelled(run(round(rounds, seed, k, groupSize), hubRanks));
       Quality quality =
           new Quality(
               ours.graph(),

@@ -3,7 +3,8 @@ package org.crosscut.spectral.multilevel;
 import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.Arrays;
-import java.util.OptionalDouble;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.base.Progress;
@@ -23,6 +24,9 @@ import org.crosscut.spectral.search.Goal;
  */
 public final class Multilevel {
   private static final int REFINING_SWEEPS = 4;
+
+  /** In regularized runs, which have wider gaps and one start of k-means. */
+  private static final int TEXTBOOK_COST = 4;
 
   private final Graph graph;
   private final int[] accounts;
@@ -80,8 +84,7 @@ public final class Multilevel {
     if (!sketched && !mayBeCoarse(first)) {
       return new Solution(first.label(), islands.count(), first.weak(), false, Bar.NONE);
     }
-    Contest contest = new Contest();
-    contest.enter(first);
+    Contest contest = new Contest(plain, first);
     if (sketched) {
       plain.fromSketch(seed).forEach(draft -> contest.enter(clarified(draft)));
     }
@@ -90,16 +93,22 @@ public final class Multilevel {
     Drafts drafts = leader.drafts();
     Finished close = finished(drafts, drafts.recut(leader.draft(), Goal.Cut.CLOSE, ~seed));
     contest.enter(close);
-    // Where chains hold most labels, pieces would break the textbook's bound to mend the grain.
+    Optional<Reference> regularized = Optional.empty();
+    // Where chains hold most labels, reserves would break the textbook's bound to mend the grain.
     if (2 * chainClusters(leader, 0) <= k) {
       boolean[] all = new boolean[k];
       Arrays.fill(all, true);
       Drafts ringless = drafts.withoutRings();
       contest.enterAsReserve(finished(ringless, ringless.pieces(close.draft(), all, k, seed)));
+      regularized = reference(1, rest -> SpectralClustering.regularized(rest, k, seed));
     }
-    Contest.Winner winner = contest.decide(this::regularizedGrain, sampled);
-    Finished best = winner.finished();
-    return new Solution(best.label(), islands.count(), best.weak(), sketched, winner.bar());
+    Contest.Winner winner =
+        contest.decide(
+            regularized,
+            () -> reference(TEXTBOOK_COST, rest -> SpectralClustering.textbook(rest, k, seed)),
+            sampled);
+    checkChoice(winner);
+    return new Solution(winner.label(), islands.count(), winner.weak(), sketched, winner.bar());
   }
 
   /** The clusters that are mostly accounts in chains, and more than so many. */
@@ -118,12 +127,21 @@ public final class Multilevel {
         || entropy < TUNING.evenShare() * StrictMath.log(k);
   }
 
-  private OptionalDouble regularizedGrain() {
-    if (!SpectralClustering.isCheap(islands.clusteredVertices(), k)) {
-      return OptionalDouble.empty();
+  /** Empty if the run would cost too much, or has no result. */
+  private Optional<Reference> reference(int cost, Function<Graph, int[]> run) {
+    if (!SpectralClustering.isCheap(cost * islands.clusteredVertices(), k)) {
+      return Optional.empty();
     }
-    int[] label = islands.apart(graph, rest -> SpectralClustering.regularized(rest, k, seed));
-    return OptionalDouble.of(Standing.measure(graph, accounts, label, k).grain());
+    int[] label;
+    try {
+      label = islands.apart(graph, run);
+    } catch (Refusal unconverged) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Reference(
+            Standing.measure(graph, accounts, label, k),
+            Refinement.refine(graph, accounts, label, k, REFINING_SWEEPS, seed)));
   }
 
   /**
@@ -160,13 +178,31 @@ public final class Multilevel {
 
   /** Banks that see too little of the communities make mixed groups, and cannot tell. */
   private void checkGroups(int weak) {
-    if (weak > Math.max(1, TUNING.mostWeakWithGroups() * k)
-        && Vertices.sum(graph, v -> accounts[v]) > graph.partition().total()) {
+    if (weak > Math.max(1, TUNING.mostWeakWithGroups() * k) && hasGroups()) {
       throw new Refusal(
           ("with groups, %s of %s clusters are no better than chance, so the groups may have"
                   + " hidden the communities; use a group size of 1")
               .formatted(weak, k));
     }
+  }
+
+  /** Groups use up the promise's margin, so with them no miss is small. */
+  private void checkChoice(Contest.Winner winner) {
+    if (winner.bar().excess(winner.standing()) > 1 && hasGroups()) {
+      throw new Refusal(
+          "with groups, no partition was found that is sure to keep the promised quality; use"
+              + " smaller groups, or a group size of 1");
+    }
+    if (winner.overCentral() > TUNING.mostOverCentral()) {
+      throw new Refusal(
+          ("the graph has unlike partitions into %s clusters, and none was found that is sure to"
+                  + " keep the promised quality; try another k")
+              .formatted(k));
+    }
+  }
+
+  private boolean hasGroups() {
+    return Vertices.sum(graph, v -> accounts[v]) > graph.partition().total();
   }
 
   private Core core(double[] ownDegree) {

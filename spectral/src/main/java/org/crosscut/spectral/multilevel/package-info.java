@@ -21,7 +21,7 @@
  *       PiecePlan}, or to {@code TightPairs}. {@code ChainHalves} then cuts chains in the middle.
  *   <li>{@link org.crosscut.spectral.refine.Refinement} moves single vertices.
  *   <li>Where the first {@code Finished} draft is in doubt, a {@code Contest} holds it against
- *       rivals.
+ *       rivals, and against each {@code Reference} that is cheap to make.
  * </ol>
  *
  * <p>{@code Contraction}, {@code Borders} and {@code NodeRow} sum a graph into aggregates at rank

@@ -6,40 +6,53 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * What the hub asks of any partition that it publishes, be it tonight's or last night's. It cannot
- * know which of several good drafts the centralized run takes, so it stays near all of them.
+ * What the hub asks of any partition that it publishes, be it tonight's or last night's: the
+ * Quality promise, with a margin, as far as a sample can show it.
  *
- * @param lowest for each rank, the lowest conductance that a good draft has there
+ * @param central the ranks of each draft that the centralized run may take
+ * @param independent those of the promise's other runs
  */
-@SuppressWarnings("ArrayRecordComponent")
-public record Bar(double leastGrain, double[] lowest) {
+public record Bar(double leastGrain, List<double[]> central, List<double[]> independent) {
   /** For a solution that had no rivals. */
-  public static final Bar NONE = new Bar(0, new double[0]);
+  public static final Bar NONE = new Bar(0, List.of(), List.of());
 
   /** Half of the promise's slack, and its shift of the ranks. */
   private static final double SLACK = 0.005;
 
   private static final int RANKS_A_SHIFT = 50;
 
-  public static Bar of(double leastGrain, List<Standing> good) {
-    double[] lowest = good.getFirst().ranks();
-    for (Standing other : good) {
-      double[] ranks = other.ranks();
-      for (int i = 0; i < lowest.length; i++) {
-        lowest[i] = Math.min(lowest[i], ranks[i]);
-      }
-    }
-    return new Bar(leastGrain, lowest);
+  /** Where not all can be had, the grain and the centralized run come first, by this power. */
+  private static final double PRIORITY = 30;
+
+  public static Bar of(double leastGrain, List<Standing> central, List<Standing> independent) {
+    return new Bar(
+        leastGrain,
+        central.stream().map(Standing::ranks).toList(),
+        independent.stream().map(Standing::ranks).toList());
   }
 
-  /** By what factor its worst rank passes what is allowed, and 1 if none does. */
+  /** The least factor within which each rank is of the other partition's. */
+  public static double ratio(double[] ranks, double[] other) {
+    int k = ranks.length;
+    int shift = Math.ceilDiv(k, RANKS_A_SHIFT);
+    double slack = SLACK / TUNING.overLowest();
+    return IntStream.range(0, k)
+        .mapToDouble(i -> ranks[i] / (other[Math.min(k - 1, i + shift)] + slack))
+        .reduce(0, Math::max);
+  }
+
+  /** How badly it misses the bar, and 1 if it does not. */
   public double excess(Standing standing) {
     double[] ranks = standing.ranks();
-    int k = lowest.length;
-    int shift = Math.ceilDiv(k, RANKS_A_SHIFT);
-    return IntStream.range(0, k)
-        .mapToDouble(
-            i -> ranks[i] / (TUNING.overLowest() * lowest[Math.min(k - 1, i + shift)] + SLACK))
+    double coarseness = standing.grain() < leastGrain ? leastGrain / standing.grain() : 1;
+    return Math.max(
+        StrictMath.pow(Math.max(coarseness, excess(ranks, central)), PRIORITY),
+        excess(ranks, independent));
+  }
+
+  private static double excess(double[] ranks, List<double[]> others) {
+    return others.stream()
+        .mapToDouble(other -> ratio(ranks, other) / TUNING.overLowest())
         .reduce(1, Math::max);
   }
 

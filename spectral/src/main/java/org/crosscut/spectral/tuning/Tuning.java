@@ -63,12 +63,18 @@ package org.crosscut.spectral.tuning;
  * @param leastRivalGain the first draft stays unless another has this share more merit
  * @param goodShare a good draft has this share of the leader's merit
  * @param trueShare and one that stands for the true communities has this share
+ * @param textbookShare and the textbook run this share, or its bound is given up
+ * @param clear each true community keeps this many times the votes of a cut through noise
+ * @param clearOnSample the same on a sample, where pieces of a community look better than they are
  * @param keptGrain the share of their grain that the winner must have, and a kept partition of its
  * @param keptRegularizedGrain the same of a regularized run's
  * @param regularizedOfFinest that run's grain as a share of the finest draft's, where it would cost
  *     too much
  * @param grainDoubt on a sample, a draft with this share of the wanted grain may have it all
- * @param overLowest the hub keeps each rank within this factor of the lowest among good drafts
+ * @param overLowest the hub keeps each rank within this factor of the lowest among good drafts and
+ *     independent runs
+ * @param mostOverCentral and refuses the round beyond this one, over the draft that the centralized
+ *     run is likeliest to take
  */
 public record Tuning(
     float dampedShare,
@@ -124,11 +130,15 @@ public record Tuning(
     double leastRivalGain,
     double goodShare,
     double trueShare,
+    double textbookShare,
+    double clear,
+    double clearOnSample,
     double keptGrain,
     double keptRegularizedGrain,
     double regularizedOfFinest,
     double grainDoubt,
-    double overLowest) {
+    double overLowest,
+    double mostOverCentral) {
   public static final Tuning TUNING =
       new Tuning(
           /* dampedShare= */ 0.25f,
@@ -183,10 +193,14 @@ public record Tuning(
           /* evenShare= */ 0.85,
           /* leastRivalGain= */ 0.03,
           /* goodShare= */ 0.75,
-          /* trueShare= */ 0.9,
+          /* trueShare= */ 0.8,
+          /* textbookShare= */ 0.9,
+          /* clear= */ 1.1,
+          /* clearOnSample= */ 1.15,
           /* keptGrain= */ 0.97,
-          /* keptRegularizedGrain= */ 0.93,
-          /* regularizedOfFinest= */ 0.86,
-          /* grainDoubt= */ 0.95,
-          /* overLowest= */ 1.5);
+          /* keptRegularizedGrain= */ 0.95,
+          /* regularizedOfFinest= */ 0.84,
+          /* grainDoubt= */ 0.97,
+          /* overLowest= */ 1.5,
+          /* mostOverCentral= */ 1.8);
 }
