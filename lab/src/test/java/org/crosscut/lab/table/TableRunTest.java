@@ -11,13 +11,16 @@ import org.crosscut.client.Reporter;
 import org.crosscut.client.http.RoundRequest;
 import org.crosscut.lab.generate.HardGraph;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TableRunTest {
-  @Test
-  void aHardGraphKeepsEveryPromiseOnRealProcesses() throws IOException {
-    RoundRequest round = new RoundRequest(10, 0.5, 1L, null, null);
-    Row row =
-        new TableRun(4000, 1, round, 1, null, Reporter.SILENT).run(HardGraph.RECEIVE_ONLY, false);
+  @ParameterizedTest
+  @CsvSource({"RECEIVE_ONLY, 1, false", "PROCESSORS, 2, true", "CHAINS, 3, false"})
+  void aHardGraphKeepsEveryPromiseOnRealProcesses(HardGraph graph, long seed, boolean mirrors)
+      throws IOException {
+    RoundRequest round = new RoundRequest(10, 0.5, seed, null, null);
+    Row row = new TableRun(4000, seed, round, 1, null, Reporter.SILENT).run(graph, mirrors);
     assertEquals(List.of(), row.broken());
     assertTrue(row.figures().keySet().containsAll(Set.of("epsilon", "central_ratio", "ari")));
   }

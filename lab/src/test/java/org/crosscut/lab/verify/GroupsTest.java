@@ -48,6 +48,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -83,15 +84,20 @@ class GroupsTest {
     assertTrue(Arrays.stream(size).filter(accounts -> accounts >= G).sum() > 0.75 * ACCOUNTS);
   }
 
+  static IntStream seeds() {
+    return Rounds.seeds();
+  }
+
   /** One payment is most of an account's money, and groups would cost half as much again. */
-  @Test
-  void accountsStayAloneWhereAFewEdgesDecideTheClusters() throws IOException {
-    Dataset data = HardGraph.WIDE_AMOUNTS.build(ACCOUNTS, 1);
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void accountsStayAloneWhereAFewEdgesDecideTheClusters(int seed) throws IOException {
+    Dataset data = HardGraph.WIDE_AMOUNTS.build(ACCOUNTS, seed);
     Rounds rounds = open(data);
-    Result result = round(rounds, rounds.load(true), 1, G).attempt(new Switchboard(), _ -> 2);
+    Result result = round(rounds, rounds.load(true), seed, G).attempt(new Switchboard(), _ -> 2);
     int[] size = sizesOfGroupsThatKeepEpsilon(data, rounds, result);
     assertTrue(Arrays.stream(size).anyMatch(accounts -> accounts >= G));
-    Rounds.Comparison comparison = rounds.compare(result, K, Method.MULTILEVEL, 1);
+    Rounds.Comparison comparison = rounds.compare(result, K, Method.MULTILEVEL, seed);
     comparison.assertWithinTwice(K);
     double ratio = comparison.ours().meanConductance(K) / comparison.central().meanConductance(K);
     assertTrue(ratio < 1.2, "the mean conductance is " + ratio + " times the centralized run's");
@@ -108,24 +114,46 @@ class GroupsTest {
   }
 
   /** The chains cross banks at every step, so each share has hundreds of components. */
-  @Test
-  void smallComponentsAtABankDoNotFuseItsRegions() {
-    Dataset data = Towns.withChains(new Towns(K, 400, 3, 0.05, 1).build(1), 5, 500, 0);
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void smallComponentsAtABankDoNotFuseItsRegions(int seed) {
+    Dataset data = Towns.withChains(new Towns(K, 400, 3, 0.05, 1).build(seed), 5, 500, 0);
     Rounds rounds = open(data);
-    Result result = round(rounds, rounds.load(false), 1, G).attempt(new Switchboard(), _ -> 1);
+    Result result = round(rounds, rounds.load(false), seed, G).attempt(new Switchboard(), _ -> 1);
     Rounds.Labelled ours = rounds.labelled(result);
     double index = Agreement.adjustedRandIndex(ours.planted(), ours.label());
     assertTrue(index > 0.9, "the Rand index is " + index);
   }
 
   /** No bank sees enough of these communities, which a round without groups finds. */
-  @Test
-  void groupsThatHideTheCommunitiesAreRefused() {
-    Rounds rounds = open(new Towns(K, 500, 4, 0.33, 0).build(1));
-    InProcessRound round = round(rounds, rounds.load(false), 1, G);
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void groupsThatHideTheCommunitiesAreRefused(int seed) {
+    Rounds rounds = open(new Towns(K, 500, 4, 0.33, 0).build(seed));
+    InProcessRound round = round(rounds, rounds.load(false), seed, G);
     String reason =
         assertThrows(Refusal.class, () -> round.attempt(new Switchboard(), _ -> 2)).toString();
-    assertTrue(reason.contains("use a group size of 1"), reason);
+    assertTrue(reason.contains("a group size of 1"), reason);
+  }
+
+  static Stream<Arguments> sound() {
+    return seeds()
+        .boxed()
+        .flatMap(seed ->
+            Stream.of(
+                    HardGraph.DENSITY_1,
+                    HardGraph.HASHED_BANKS,
+                    HardGraph.MIXING_40,
+                    HardGraph.NESTED)
+                .map(graph -> Arguments.of(graph, seed)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("sound")
+  void groupsThatFollowTheCommunitiesArePublished(HardGraph graph, int seed) {
+    Rounds rounds = open(graph.build(ACCOUNTS, seed));
+    Result result = round(rounds, rounds.load(false), seed, G).attempt(new Switchboard(), _ -> 1);
+    rounds.compare(result, K, Method.MULTILEVEL, seed).assertWithinTwice(K);
   }
 
   private static int[] sizesOfGroupsThatKeepEpsilon(Dataset data, Rounds rounds, Result result)

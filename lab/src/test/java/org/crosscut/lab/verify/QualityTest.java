@@ -19,6 +19,7 @@ import org.crosscut.lab.generate.HardGraph;
 import org.crosscut.lab.generate.Towns;
 import org.crosscut.node.inprocess.InProcessRound;
 import org.crosscut.node.inprocess.Switchboard;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,43 +32,58 @@ class QualityTest {
 
   @TempDir Path folder;
 
+  /** Each with the seed at which it once broke. */
   static Stream<Arguments> shapes() {
-    Dataset ten = new Towns(10, 200, 8, 0.1, 0).build(SEED);
-    Dataset five = new Towns(5, 200, 8, 0.1, 1).build(SEED);
+    return shapes(SEED, 12, 22);
+  }
+
+  static Stream<Arguments> otherSeeds() {
+    return Rounds.seeds().boxed().flatMap(seed -> shapes(seed, seed, seed));
+  }
+
+  private static Stream<Arguments> shapes(long seed, long small, long noisy) {
+    Dataset ten = new Towns(10, 200, 8, 0.1, 0).build(seed);
+    Dataset five = new Towns(5, 200, 8, 0.1, 1).build(seed);
     return Stream.of(
-        arguments(named("sparse", new Towns(2, 5000, 4, 0.35, 0).build(SEED)), 2),
-        arguments(named("majority", new Towns(12, 3500, 200, 8, 0.05, 0).build(SEED)), 12),
-        arguments(
-            named("merchants", new Towns(12, 300, 8, 0.05, 1).shopping(10, 3, 0.3, SEED)), 12),
-        arguments(
-            named("few merchants", new Towns(20, 200, 8, 0.05, 1).shopping(10, 5, 0.2, SEED)), 20),
-        arguments(
-            named("small merchants", new Towns(4, 200, 8, 0.05, 1.5).shopping(10, 5, 0.2, SEED)),
+        shape(seed, named("sparse", new Towns(2, 5000, 4, 0.35, 0).build(seed)), 2),
+        shape(seed, named("majority", new Towns(12, 3500, 200, 8, 0.05, 0).build(seed)), 12),
+        shape(
+            seed,
+            named("merchants", new Towns(12, 300, 8, 0.05, 1).shopping(10, 3, 0.3, seed)),
+            12),
+        shape(
+            seed,
+            named("few merchants", new Towns(20, 200, 8, 0.05, 1).shopping(10, 5, 0.2, seed)),
+            20),
+        shape(
+            seed,
+            named("small merchants", new Towns(4, 200, 8, 0.05, 1.5).shopping(10, 5, 0.2, seed)),
             4),
-        arguments(named("heavy mixing", new Towns(12, 300, 12, 0.4, 1.5).build(SEED)), 12),
-        arguments(named("small towns", new Towns(10, 40, 8, 0.3, 2).build(12)), 10),
-        arguments(named("loose pairs", new Towns(4, 200, 8, 0.1, 0).build(12)), 8),
-        arguments(
+        shape(seed, named("heavy mixing", new Towns(12, 300, 12, 0.4, 1.5).build(seed)), 12),
+        shape(seed, named("small towns", new Towns(10, 40, 8, 0.3, 2).build(small)), 10),
+        shape(seed, named("loose pairs", new Towns(4, 200, 8, 0.1, 0).build(small)), 8),
+        shape(
+            seed,
             named(
                 "chains in noise",
-                Towns.withChains(new Towns(3, 300, 4, 0.5, 0).build(22), 3, 22, 0)),
+                Towns.withChains(new Towns(3, 300, 4, 0.5, 0).build(noisy), 3, 22, 0)),
             10),
-        arguments(named("long chains", Towns.withChains(ten, 5, 600, 0)), 10),
-        arguments(named("wide chains", Towns.withChains(five, 120, 19, 3)), 5),
-        arguments(named("wide amounts", new Towns(4, 500, 8, 0.15, 3).build(SEED)), 4),
-        arguments(named("cliques", Towns.circleOfCliques(120, 4)), 120));
+        shape(seed, named("long chains", Towns.withChains(ten, 5, 600, 0)), 10),
+        shape(seed, named("wide chains", Towns.withChains(five, 120, 19, 3)), 5),
+        shape(seed, named("wide amounts", new Towns(4, 500, 8, 0.15, 3).build(seed)), 4),
+        shape(seed, named("cliques", Towns.circleOfCliques(120, 4)), 120));
+  }
+
+  private static Arguments shape(long seed, Named<Dataset> data, int k) {
+    return arguments(data, k, seed);
   }
 
   @ParameterizedTest
   @MethodSource("shapes")
-  void aRoundKeepsEveryBoundAndFindsWhatTheEigenvectorsFind(Dataset data, int k) {
+  void aRoundKeepsEveryBoundAndFindsWhatTheEigenvectorsFind(Dataset data, int k, long seed) {
     try (Rounds rounds = new Rounds(data, folder)) {
-      Rounds.Labelled ours =
-          rounds.labelled(
-              rounds
-                  .round(rounds.load(false), SEED, k, Method.MULTILEVEL, 1)
-                  .attempt(new Switchboard(), site -> site == data.banks() ? 2 : 1));
-      Quality quality = quality(ours.graph(), k, ours.planted());
+      Rounds.Labelled ours = run(rounds, data, k, seed);
+      Quality quality = quality(ours.graph(), k, ours.planted(), seed);
 
       assertEquals(List.of(), failures(quality, ours.label()));
       double index = Agreement.adjustedRandIndex(ours.planted(), ours.label());
@@ -75,6 +91,23 @@ class QualityTest {
           Agreement.adjustedRandIndex(ours.planted(), requireNonNull(quality.regularized()));
       assertTrue(index >= theirs - 0.03, index + " against " + theirs);
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("otherSeeds")
+  void aRoundKeepsEveryBoundOnOtherSeeds(Dataset data, int k, long seed) {
+    try (Rounds rounds = new Rounds(data, folder)) {
+      Rounds.Labelled ours = run(rounds, data, k, seed);
+      assertEquals(
+          List.of(), failures(quality(ours.graph(), k, ours.planted(), seed), ours.label()));
+    }
+  }
+
+  private static Rounds.Labelled run(Rounds rounds, Dataset data, int k, long seed) {
+    return rounds.labelled(
+        rounds
+            .round(rounds.load(false), seed, k, Method.MULTILEVEL, 1)
+            .attempt(new Switchboard(), site -> site == data.banks() ? 2 : 1));
   }
 
   /** Each sample has other sets of some dozen accounts that cut little by chance. */
@@ -123,13 +156,13 @@ class QualityTest {
       int[] planted = IntStream.range(0, label.length).map(towns.clusterOf()).toArray();
 
       assertEquals(
-          List.of("grain"), failures(quality(plain.withWeights(weight), 3, planted), label));
+          List.of("grain"), failures(quality(plain.withWeights(weight), 3, planted, SEED), label));
     }
   }
 
-  private static Quality quality(Graph graph, int k, int[] planted) {
+  private static Quality quality(Graph graph, int k, int[] planted, long seed) {
     Quality quality =
-        new Quality(graph, k, Central.cluster(graph, k, Method.MULTILEVEL, SEED, Progress.NONE));
+        new Quality(graph, k, Central.cluster(graph, k, Method.MULTILEVEL, seed, Progress.NONE));
     quality.addIndependentRuns(Method.MULTILEVEL, planted);
     return quality;
   }

@@ -42,6 +42,13 @@ final class Rounds implements AutoCloseable {
     }
   }
 
+  /**
+   * The first few, whatever comes of them. The system property {@code crosscut.seeds} adds more.
+   */
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("crosscut.seeds", 3));
+  }
+
   Rounds(Dataset data, Path folder) {
     this.data = data;
     this.folder = folder;

@@ -1,13 +1,23 @@
 package org.crosscut.lab.verify;
 
+import static org.crosscut.lab.generate.HardGraph.CHAINS;
+import static org.crosscut.lab.generate.HardGraph.EQUAL_AMOUNTS;
+import static org.crosscut.lab.generate.HardGraph.LEAVES;
+import static org.crosscut.lab.generate.HardGraph.MANY_RINGS;
+import static org.crosscut.lab.generate.HardGraph.PROCESSORS;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.crosscut.base.Method;
 import org.crosscut.lab.generate.HardGraph;
 import org.crosscut.node.inprocess.InProcessRound.Result;
 import org.crosscut.node.inprocess.Switchboard;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Rounds that ask for more clusters than a small graph has communities. */
 class SpareClustersTest {
@@ -36,8 +46,18 @@ class SpareClustersTest {
     }
   }
 
-  /** Each of these broke the factor of 2, for a cause of its own. */
+  static Stream<Arguments> range() {
+    return Rounds.seeds()
+        .boxed()
+        .flatMap(seed ->
+            Stream.of(CHAINS, PROCESSORS, MANY_RINGS, EQUAL_AMOUNTS, LEAVES)
+                .flatMap(graph ->
+                    Stream.of(arguments(graph, 30, 1, seed), arguments(graph, 16, 8, seed))));
+  }
+
+  /** Each of those listed broke the factor of 2, for a cause of its own. */
   @ParameterizedTest
+  @MethodSource("range")
   @CsvSource({
     "CHAINS, 16, 1, 1004",
     "CHAINS, 10, 1, 1118",
