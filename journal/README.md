@@ -60,6 +60,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Damaged stored files are mended, reported or done without (S6, S10, R10, R8, S8)](damaged-stored-files.md)
 - [Data was open to all users (R7)](data-open-to-all-users.md)
 - [Defaults that changed a file's meaning](one-file-read-three-ways.md)
+- [Can the sparsifier's check miss a breach of ε? (K10)](sparsifier-check-may-miss.md)
 - [Exports that met, or needed more than they use](exports-that-meet.md)
 - [Files counted twice (F1, F2, F3, F4, F13, F14, F15, F20, F21, O3, O4, O19, K11)](each-transfer-counts-once.md)
 - [Following `renew` brought back an old secret (O20)](renew-brings-back-a-secret.md)

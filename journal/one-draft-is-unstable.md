@@ -47,7 +47,7 @@ A second sweep kept every draft of both runs for 3,841 rounds, with its true fig
 | Now, before refusals | 9 | 13 | 90 | 34 |
 
 **The gain against `central` did not carry over.** 1,043 further rounds of the same shapes had no break and 4 refusals. On [new shapes](../docs/methods.md#limits) there are more breaks than with 0.3, whose two runs are alike in being too coarse.
-In most, the hub takes a finer partition for its grain and `central` does not. `central`'s own grain is higher there than in 0.3, but its Rand index is about 0.006 lower.
+In the few that we looked at, the hub takes a finer partition for its grain and `central` does not. `central`'s own grain is higher there than in 0.3, but its Rand index is about 0.006 lower.
 
 **The textbook's bound.** We had guessed that no partition meets both it and the grain. That is mostly false. Of 88 breaks, 21 had no entry that kept every bound, which proves nothing, and 26 had a sound one that the hub passed over.
 In 41 a partition kept every bound but was useless: the textbook's own, with all towns in one cluster and the chains in pieces. Publishing such partitions took the breaks from 104 to 65, and cost 26 rounds over 0.3 of their Rand index.
