@@ -45,6 +45,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A restored bank has lost data until it proves otherwise (K2, O2)](a-restored-bank-is-in-doubt.md)
 - [A retired node kept its session](retired-node-keeps-its-session.md)
 - [A reversal hides what a member received from someone else (Q3)](reversal-hides-receipts.md)
+- [A round killed one voter after another (D6, R11, Q11, D5, N8, K22)](a-round-kills-voters.md)
 - [A round has one ending, told the same everywhere (K14, K13, O13, N6, N7, and a repeated request)](one-ending.md)
 - [A slow follower ran out of heap, or filled its leader's disk](slow-followers.md)
 - [A typo in the tokens file stopped a site (R5)](typo-in-the-tokens-file.md)
@@ -52,6 +53,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A voter that reloaded its disk voted without what it had acknowledged](reload-skips-the-survey.md)
 - [A voter that restored slowly never caught up](slow-restore-never-catches-up.md)
 - [A wrong clock or a mirror changed what a window held](wrong-clocks-and-windows.md)
+- [At the heap's limit, a batch with no new id was refused (K23)](known-ids-refused.md)
 - [An outdated partition was kept night after night (Q1)](coarse-partition-kept.md)
 - [Candidates that break their rule, and clusters lost to them (Q10, Q13, Q12, Q14)](candidates-break-their-rule.md)
 - [Credits read as payments, and signed debits as reversals](credits-and-signs.md)

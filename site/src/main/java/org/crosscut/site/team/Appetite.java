@@ -15,7 +15,7 @@ public final class Appetite {
   private static final double STEP = 0.9;
 
   /** A rank that was stopped had not reached its peak, so this much more is asked for. */
-  private static final double GUESS = 2;
+  private static final double GUESS = 3;
 
   /** Less of a gain is not worth another try. */
   private static final double LEAST_GAIN = 1.2;
@@ -26,7 +26,7 @@ public final class Appetite {
   /** Notes that a rank of such a team ended so. Each time rules out more, so tries are few. */
   public void outgrew(Ending ending, int ranks) {
     leastTeamBytes = LEAST_GAIN * Math.max(leastTeamBytes, (double) ending.outgrownBytes() * ranks);
-    evidence = "; " + ending.reason();
+    evidence = ". That is an estimate: " + ending.reason();
   }
 
   /** The end of a refusal's reason. Empty if no team was outgrown. */

@@ -23,7 +23,7 @@ class AppetiteTest {
     assertFalse(tries(2, 2000));
     assertTrue(tries(2, 3000));
     assertTrue(tries(3, 2000));
-    assertEquals(4000, appetite.advised(ESTIMATE).heapBytes(2), 1);
+    assertEquals(6000, appetite.advised(ESTIMATE).heapBytes(2), 1);
   }
 
   @Test
