@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Reporter;
 import org.crosscut.client.Tasks;
@@ -142,10 +143,11 @@ public final class Export {
 
   /** The manifest, with each bank's exact cut and the link process's count. */
   private ObjectNode manifest(SiteClient overview, Reporter reporter) {
-    Manifest hub = cluster.finishedManifest(overview.site(), id);
-    ObjectNode manifest = Json.MAPPER.valueToTree(hub);
+    Manifest first = cluster.finishedManifest(overview.site(), id);
     List<String> banks = cluster.ownBanks();
     List<Manifest> own = Tasks.map(banks, bank -> cluster.manifest(bank, id));
+    Manifest hub = withFigures(first, own);
+    ObjectNode manifest = Json.MAPPER.valueToTree(hub);
     for (int bank = 0; bank < banks.size(); bank++) {
       String name = banks.get(bank);
       manifest
@@ -159,6 +161,15 @@ public final class Export {
           () -> reporter.note("The link process has no count for this round."));
     }
     return manifest;
+  }
+
+  /** A bank that failed as the round ended gets its last figures only once the hub is back. */
+  static Manifest withFigures(Manifest first, List<Manifest> others) {
+    return Stream.concat(Stream.of(first), others.stream())
+        .filter(each -> each.finishedAt() != null)
+        .findFirst()
+        .map(each -> each.withStale(first.stale()))
+        .orElse(first);
   }
 
   private Path csv(String table) {
