@@ -21,6 +21,7 @@ final class ElectionPace {
   private RaftServer.@Nullable Division division;
   private Duration slack = Duration.ZERO;
   private long vacantNanos = System.nanoTime();
+  private long ledNanos = vacantNanos;
 
   ElectionPace(LogConfig config) {
     this.config = config;
@@ -28,10 +29,15 @@ final class ElectionPace {
 
   synchronized void steer(RaftServer.Division started) {
     division = started;
+    if (!slack.isZero()) setSlack(slack);
   }
 
-  /** Notes that saving or getting a vote, begun at that time, has just ended. */
+  /**
+   * Notes that saving or getting a vote, begun at that time, has just ended. One that the election
+   * did without says nothing of the time that it needs: its voter may have been paused.
+   */
   synchronized void voteTook(long sinceNanos) {
+    if (ledNanos - sinceNanos > 0) return;
     Duration took = Duration.ofNanos(System.nanoTime() - sinceNanos);
     if (took.compareTo(config.electionTimeout().dividedBy(2)) < 0) return;
     if (took.compareTo(config.longestVote()) > 0) took = config.longestVote();
@@ -41,7 +47,11 @@ final class ElectionPace {
   /** Called every heartbeat. */
   synchronized void look(boolean hasLeader) {
     long nowNanos = System.nanoTime();
-    if (!hasLeader) vacantNanos = nowNanos;
+    if (hasLeader) {
+      ledNanos = nowNanos;
+    } else {
+      vacantNanos = nowNanos;
+    }
     if (!slack.isZero() && nowNanos - vacantNanos > config.contactTimeout().plus(slack).toNanos()) {
       setSlack(Duration.ZERO);
     }
@@ -53,8 +63,8 @@ final class ElectionPace {
   }
 
   private void setSlack(Duration newSlack) {
-    if (division == null) return;
     slack = newSlack;
+    if (division == null) return;
     TimeDuration least = time(config.shortestElectionTimeout().plus(slack));
     TimeDuration most = time(timeout());
     Rpc.setFirstElectionTimeoutMax(division.getRaftServer().getProperties(), most);
