@@ -1,13 +1,33 @@
-# What the fixes of 0.4.0 cost on the stand-in
+# What the fixes of 0.4.0 cost
 
-`bin/crosscut bench round --nights 1 --seed 5` on 32 cores, for 30b35935 and f6814b4e alternately. The host was busy: the old code's runs waited 178, 2 and 59 s for it, and the new code's 20, 13 and 10 s.
+Each pair was run alternately, three times, on an otherwise idle machine with 32 cores. The first runs waited longest for its host.
 
-| Seconds | 30b35935 | f6814b4e |
+## The stand-in
+
+`bin/crosscut bench round --nights 1 --seed 5`
+
+| | 30b35935 | cf6feca8 | Medians |
+|---|---|---|--:|
+| Loading 50 million transfers, s | 17.6, 14.4, 13.4 | 20.4, 18.3, 18.3 | +27% |
+| Loading a night's million, s | 1.2, 1.0, 1.0 | 1.5, 1.3, 1.2 | +30% |
+| First round, s | 5.63, 5.23, 5.17 | 6.39, 6.23, 6.17 | +19% |
+| Its CPU seconds | 114, 108, 109 | 126, 121, 119 | +11% |
+| Later round, s | 4.99, 4.51, 4.69 | 5.60, 5.33, 5.37 | +14% |
+| Peak GiB | 13.5, 13.5, 13.5 | 14.5, 14.7, 14.2 | +7% |
+
+About 0.4 s of each round is in the stage `score`, which now has one more round trip to the banks. Bytes are the same. An earlier comparison, of f6814b4e on a
+busy host, had shown under 4%, because the old code's runs had waited longer.
+
+## Three voters
+
+`bin/crosscut bench stream --seconds 10` and `bench bulk --accounts 1000000`, on fresh seeds. The candidate does not yet count its allocations.
+
+| | 30b35935 | 434e2426 |
 |---|---|---|
-| Loading 50 million transfers | 20.3, 14.6, 17.2 | 21.7, 17.5, 17.3 |
-| Loading a night's million | 1.2, 1.0, 1.2 | 1.3, 1.5, 1.4 |
-| First round | 6.82, 5.67, 6.12 | 6.76, 6.31, 6.28 |
-| Later round | 5.55, 4.61, 5.35 | 5.23, 5.73, 5.43 |
+| Acknowledgment with no round, p99 in ms | 14.0, 12.4, 12.9 | 13.1, 13.2, 13.4 |
+| During rounds | 15.6, 20.4, 16.5 | 17.2, 17.9, 17.4 |
+| Look-up during rounds, p99 in ms | 9.5, 10.6, 10.2 | 9.3, 9.5, 8.8 |
+| The slowest acknowledgment across a leader's death, s | 1.6, 1.0, 1.4 | 1.3, 1.0, 1.2 |
+| Bulk load, million transfers a second | 1.15, 1.20, 1.13 | 0.89, 0.97, 0.97 |
 
-The medians of the large load and the rounds differ by under 4%, but that flatters the new code. Against the old code's one undisturbed run, loading takes 20% longer, a first round 11% and a later one 18%.
-Bytes are the same. Acknowledgments, bulk loads at three voters, and large graphs whose first draft is in doubt were not timed.
+The bulk load is 16% slower. Large graphs whose first draft is in doubt, and sites of one voter under a stream, were not timed.

@@ -57,7 +57,7 @@ and the heap is counted by its length.
 
 ## Tests
 
-`NightsModelTest`, `LoadsTest`, `OldLoadsTest`, `MarksTest` and `FilesTest`.
+`NightsModelTest`, `LoadsTest`, `LookalikesTest`, `OldLoadsTest`, `MarksTest` and `FilesTest`.
 
 With `-Dseeds=10` the model ran 2,544 steps, each right or refused with advice that worked; CI runs two seeds. Twenty seeds had found two more
 rows with a moved date, whose stories are now a test. Every export in it has a daily order, and half have a new path each night. Shares refused:

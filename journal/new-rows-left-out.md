@@ -18,4 +18,4 @@ but that was the test: its kill interrupted the bank's own thread, which then ha
 **Still open.** Rows that a feed has posted are not compared, as in 0.3. Banks keep no digest of them. Keeping one would give no date or reference, so every
 file after a feed with recurring payments would be refused (`LoadsTest.rowsThatAFeedPostedAreNotSavedAgain`).
 
-**Cost.** The model's shares of refusals moved by under one point. The client keeps 16 bytes for each negative row. **Test.** `LoadsTest`.
+**Cost.** The model's shares of refusals moved by under one point. The client keeps 16 bytes for each negative row. **Test.** `LookalikesTest`.
