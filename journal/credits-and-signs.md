@@ -10,3 +10,7 @@ One `FEE` among `DEBIT` and `CREDIT` cleared a column of suspicion, a `K` in a c
 `--credits signed` reads it. Guessing the convention from the signs was dropped: a day with one reversal looks the same.
 
 `SameRulesTest` and `AsMeantTest` show both. A batch whose column of directions marks mostly negative debits now gets 400.
+
+A tester of clients then found `Cr.`, MT940's `RD` and `RC`, a `type` that is always `CR`, and `is_credit` saved as payments. Marks now lose their
+punctuation, a reversal's mark counts for the column and is refused, a column named for a kind needs only a majority of marks, and a yes or no
+under a name that is itself a mark is a direction. The same tests show it. A lone `CR` under a name that says nothing still passes: it is also a country.

@@ -17,6 +17,15 @@ Refusing a bare `$` was considered. It says more than a row with no currency, wh
 
 `SameRulesTest`, `AsMeantTest`, `FormerDataTest`, `CurrencyUmpireTest` and `TwoCurrenciesTest` show these.
 
+## The wrong column
+
+A tester of clients found that any name ending in `currency` was taken, and ended the watch on other columns. One dollar payment's `original_currency`
+became the cluster's, `fee_currency` hid a column with three currencies, and numbers under `currency_cd` were not seen.
+
+In `CurrencyColumns` only a plain name settles it. Any other is a guess that the other columns must not contradict, and a column that belongs to
+another amount counts only where the two amounts are equal. Ignoring such columns outright was dropped: fees in several currencies suggest amounts
+in several, so that is refused. `SameRulesTest` and `AsMeantTest` show it. Numbers under a name that says nothing are still not taken for currencies.
+
 ## Cost
 
 A cluster's first batch that names a currency needs the hub, and waits for it for up to 5 s at a time. Each bank sends the hub a few dozen bytes every 3 s.

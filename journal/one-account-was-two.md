@@ -14,6 +14,7 @@ three by a tester of clients.
 | Padded Parquet ids, as text or as bytes, were other accounts | Parquet has no quotes to tell by | They are refused |
 | With `--encoding`, a UTF-8 file in the same folder had `mÃ¼ller` | Any bytes are windows-1252 | An id that is also UTF-8 is refused |
 | Standing orders with their dates in a Parquet struct passed for last month's | Nested columns read as empty | Their parts are further columns |
+| Rings got new ids at the upgrade (a tester of the runbook; `LabelTableTest`) | A round sought canonical ids in a table of earlier spellings | The voter adds the canonical ids to its excerpts |
 
 Entries of earlier releases still replay by their own rule, since voters checkpoint at different places and must number accounts alike.
 
@@ -25,4 +26,4 @@ which it was. A batch that repeats such an id is refused instead, and `Literal-I
 ## Cost
 
 The first entry after an upgrade reads all account names, and all sums too if any account was stored twice. The log waits meanwhile. A bank that
-holds a name in an earlier spelling reads its earlier names again after each start.
+holds a name in an earlier spelling reads its earlier names again after each start, and scans its last label table once for a round.

@@ -16,6 +16,7 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.ledger.rows.Currencies;
+import org.crosscut.ledger.rows.CurrencyColumns;
 import org.crosscut.ledger.rows.Digests;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.rows.Misread;
@@ -156,9 +157,14 @@ final class BatchParser {
     }
     currencies.see(terms.currency(), row.line());
     List<String> header = IntStream.range(0, row.fields()).mapToObj(row::text).toList();
-    refuseIfOneLine(header);
-    int[] unused = readHeader(header);
-    currencyField = Currencies.column(header, unused, row.line());
+    long headerLine = row.line();
+    boolean hasRows = nextRow();
+    if (!hasRows) {
+      refuseIfOneLine(header, headerLine);
+    }
+    int[] unused = readHeader(header, headerLine);
+    CurrencyColumns currencyColumns = new CurrencyColumns(header, unused, fieldOf[AMOUNT]);
+    currencyField = currencyColumns.taken();
     RowShape shape =
         new RowShape(
             ',',
@@ -167,13 +173,9 @@ final class BatchParser {
             new int[] {fieldOf[FROM_ACCOUNT], fieldOf[TO_ACCOUNT]},
             new int[] {fieldOf[FROM_BANK], fieldOf[TO_BANK]});
     OtherColumns others =
-        new OtherColumns(
-            header,
-            currencyField == Currencies.NO_COLUMN ? unused : new int[0],
-            unused,
-            OtherColumns.Told.NOTHING);
+        new OtherColumns(header, currencyColumns, unused, OtherColumns.Told.NOTHING);
     boolean lineEnds = true;
-    while (nextRow()) {
+    for (; hasRows; hasRows = nextRow()) {
       shape.check(row);
       readTransfer();
       others.see(row, amount.signum());
@@ -197,18 +199,18 @@ final class BatchParser {
   }
 
   /** Without their line ends, rows would pass for further columns of an empty batch. */
-  private void refuseIfOneLine(List<String> header) {
-    if (!row.hasLineEnd()
-        && header.stream()
-            .anyMatch(name -> members.names().contains(name) || WrittenAmount.isAmount(name))) {
-      throw row.bad(
+  private void refuseIfOneLine(List<String> header, long line) {
+    if (header.stream()
+        .anyMatch(name -> members.names().contains(name) || WrittenAmount.isAmount(name))) {
+      throw new BadBatch(
+          line,
           "the header and the rows are all on one line. With curl, use --data-binary, since -d"
-              + " drops line ends");
+              + " drops line ends, as does a shell from a variable that is not quoted");
     }
   }
 
   /** Finds the five columns, and returns the other fields. */
-  private int[] readHeader(List<String> header) {
+  private int[] readHeader(List<String> header, long line) {
     headerFields = header.size();
     List<String> names =
         header.stream().map(name -> name.strip().toLowerCase(Locale.ROOT)).toList();
@@ -216,10 +218,11 @@ final class BatchParser {
       String name = COLUMNS.get(column);
       fieldOf[column] = names.indexOf(name);
       if (fieldOf[column] < 0) {
-        throw row.bad("the header lacks " + name + "; it needs " + String.join(",", COLUMNS));
+        throw new BadBatch(
+            line, "the header lacks " + name + "; it needs " + String.join(",", COLUMNS));
       }
       if (names.lastIndexOf(name) != fieldOf[column]) {
-        throw row.bad("the header has " + name + " twice");
+        throw new BadBatch(line, "the header has " + name + " twice");
       }
       neededFields = Math.max(neededFields, fieldOf[column] + 1);
     }

@@ -31,6 +31,20 @@ final class Bucket {
     out.writeVarInt(cluster).writeVarInt(candidate + 1);
   }
 
+  /** A bucket's blocks with further accounts at their end. */
+  static List<byte[]> with(List<byte[]> blocks, List<Label> added) {
+    if (added.isEmpty()) {
+      return blocks;
+    }
+    List<ByteWriter> out =
+        blocks.stream().map(block -> new ByteWriter().writeRaw(block, 0, block.length)).toList();
+    for (Label label : added) {
+      out.getFirst().writeString(label.account());
+      writeLabel(label.cluster(), label.candidate(), out.getLast());
+    }
+    return out.stream().map(ByteWriter::toArray).toList();
+  }
+
   /** Moves to the next account, if there is one. */
   boolean next() {
     if (nameReader.remaining() == 0) {

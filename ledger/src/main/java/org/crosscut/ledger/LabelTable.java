@@ -1,6 +1,7 @@
 package org.crosscut.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
@@ -24,8 +25,10 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.ledger.rows.Cells;
+import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.store.BlockFile;
 import org.crosscut.ledger.store.ByteHash;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One bank's part of a clustering, readable with nothing but its own files. Safe for any thread.
@@ -70,6 +73,9 @@ public final class LabelTable {
 
   /** Each part's names and then its labels. */
   private final List<BlockFile> parts = new ArrayList<>();
+
+  /** By bucket, under their canonical ids, the accounts that are here only under others. */
+  private @Nullable Map<Integer, List<Label>> respelled;
 
   private LabelTable(MemorySegment index, Function<String, MemorySegment> files) {
     version = Math.clamp(BlockFile.version(FORMAT, index), INTERLEAVED_VERSION, VERSION);
@@ -148,10 +154,44 @@ public final class LabelTable {
 
   /** The buckets that one of another table's parts needs, for {@link LabelPart#clustersIn}. */
   public byte[] excerpt(int part, int ofParts) {
+    return excerpt(part, ofParts, Map.of());
+  }
+
+  /**
+   * The same for a table that an earlier release may have written: an account that it spells
+   * otherwise is found by its canonical id too. The first call reads the whole table.
+   */
+  public byte[] respelledExcerpt(int part, int ofParts) {
+    return excerpt(part, ofParts, respelled());
+  }
+
+  private synchronized Map<Integer, List<Label>> respelled() {
+    Map<Integer, List<Label>> known = respelled;
+    if (known == null) {
+      Map<String, Label> byId = new HashMap<>();
+      forEach(label -> {
+        String id = Ids.canonical(label.account());
+        if (!id.equals(label.account()) && find(id).isEmpty()) {
+          byId.putIfAbsent(id, new Label(id, label.cluster(), label.candidate()));
+        }
+      });
+      known =
+          byId.values().stream()
+              .collect(groupingBy(label -> bucketOf(label.account().getBytes(UTF_8))));
+      respelled = known;
+    }
+    return known;
+  }
+
+  private byte[] excerpt(int part, int ofParts, Map<Integer, List<Label>> added) {
     int first = (int) ((long) buckets * part / ofParts);
     int end = (int) Math.ceilDiv((long) buckets * (part + 1), ofParts);
     List<byte[]> some =
-        IntStream.range(first, end).mapToObj(this::blocksOf).flatMap(List::stream).toList();
+        IntStream.range(first, end)
+            .mapToObj(
+                bucket -> Bucket.with(blocksOf(bucket), added.getOrDefault(bucket, List.of())))
+            .flatMap(List::stream)
+            .toList();
     return new Excerpt(buckets, first, some.size() / (end - first), some).encode();
   }
 
@@ -202,13 +242,17 @@ public final class LabelTable {
   }
 
   private Optional<Label> find(byte[] name) {
-    Bucket bucket = bucket(Names.rangeOf(hash(name, 0, name.length), buckets));
+    Bucket bucket = bucket(bucketOf(name));
     while (bucket.next()) {
       if (bucket.isNamed(name)) {
         return Optional.of(bucket.label());
       }
     }
     return Optional.empty();
+  }
+
+  private int bucketOf(byte[] name) {
+    return Names.rangeOf(hash(name, 0, name.length), buckets);
   }
 
   private Bucket bucket(int number) {

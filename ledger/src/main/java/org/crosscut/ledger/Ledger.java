@@ -102,6 +102,11 @@ public final class Ledger implements AutoCloseable {
     return state.spellingsOf(account);
   }
 
+  /** Whether an earlier release stored any account under other than its canonical id. */
+  public boolean hasFormerSpellings() {
+    return state.hasFormerSpellings();
+  }
+
   /** What a sender should know, and which of its keys are used. */
   public synchronized Holdings holdings(List<String> keys) {
     try {

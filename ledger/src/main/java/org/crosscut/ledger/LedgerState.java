@@ -182,6 +182,10 @@ final class LedgerState implements AutoCloseable {
     return accounts.find(record, formerAccounts) >= 0;
   }
 
+  boolean hasFormerSpellings() {
+    return !spellings.isEmpty();
+  }
+
   List<String> spellingsOf(String account) {
     byte[] record =
         Packed.join(new byte[] {(byte) members.self()}, Ids.canonical(account).getBytes(UTF_8));

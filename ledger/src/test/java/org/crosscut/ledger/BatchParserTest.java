@@ -92,6 +92,13 @@ class BatchParserTest {
   }
 
   @Test
+  void aBatchOnOneLineIsRefusedThoughThatLineEnds() {
+    String line = HEADER.strip() + ",memo a,x,b,y,5,rent a,x,b,z,6,rent";
+    assertThrows(BadBatch.class, () -> parse(line + "\n"));
+    assertThrows(BadBatch.class, () -> parse(line + "\r\n\r\n"));
+  }
+
+  @Test
   void theCurrencyThatASenderNamesMustBeOne() {
     byte[] csv = (HEADER + "a,x,a,y,1\n").getBytes(UTF_8);
     Terms terms = new Terms("NL91ABNA0417164300", false, null);

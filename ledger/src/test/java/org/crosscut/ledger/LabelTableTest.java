@@ -16,11 +16,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosscut.base.Indices;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.files.ContentName;
@@ -98,6 +100,25 @@ class LabelTableTest {
     assertArrayEquals(
         IntStream.range(0, after).map(n -> n < before ? labels.get(n).cluster() : -1).toArray(),
         clustersIn(table, labels));
+  }
+
+  @Test
+  void accountsThatAnEarlierReleaseSpelledOtherwiseAreFoundByTheirIds() {
+    List<Label> before = new ArrayList<>(labels(500));
+    before.add(new Label("mu\u0308ller", 3, 1));
+    before.add(new Label("nl91 abna 0417 1643 00", 4, -1));
+    before.add(new Label("e\u0301", 5, -1));
+    before.add(new Label("\u00e9", 6, -1));
+    Names ids =
+        names(
+            Stream.of("m\u00fcller", "NL91ABNA0417164300", "\u00e9", "new")
+                .map(id -> new Label(id, 0, -1))
+                .toList());
+    byte[] excerpt = LabelTable.of(encode(before, List.of())).respelledExcerpt(0, 1);
+    Int2IntOpenHashMap candidates = new Int2IntOpenHashMap();
+    assertArrayEquals(
+        new int[] {3, 4, 6, -1}, new LabelPart(4, ids).clustersIn(excerpt, candidates));
+    assertEquals(Map.of(0, 1), candidates);
   }
 
   /** Release 0.1.0 wrote this one, with each bucket in order of name. */

@@ -87,7 +87,10 @@ final class VoterService {
     if (kind == EXCERPT) {
       String name = in.readString();
       int parts = in.readVarInt();
-      return tables.read(name, table -> table.excerpt(number, parts));
+      boolean respell = ledger.hasFormerSpellings();
+      return tables.read(
+          name,
+          table -> respell ? table.respelledExcerpt(number, parts) : table.excerpt(number, parts));
     }
     try {
       if (kind == NEWS) {

@@ -2,6 +2,7 @@ package org.crosscut.client.input;
 
 import static org.crosscut.ledger.rows.Misread.show;
 
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.crosscut.client.input.InputOptions.DecimalMark;
 import org.crosscut.ledger.rows.WrittenAmount;
@@ -65,7 +66,7 @@ final class AmountReader {
         throw new BadInput(
             "in the amount " + show(text) + " the comma may mark decimals or thousands." + SETTLE);
       }
-      remember(text, point != null, comma != null, text.contains("."));
+      remember(text, point != null, comma != null, !Objects.equals(point, comma));
     }
     String plain = stated == DecimalMark.COMMA || (stated == null && point == null) ? comma : point;
     if (plain == null) {
@@ -74,12 +75,12 @@ final class AmountReader {
     return plain;
   }
 
-  private void remember(String text, boolean asPoint, boolean asComma, boolean hasPoint) {
+  private void remember(String text, boolean asPoint, boolean asComma, boolean differ) {
     if (!asComma && pointSeen == null) {
       pointSeen = located(text);
     } else if (!asPoint && commaSeen == null) {
       commaSeen = located(text);
-    } else if (asPoint && asComma && hasPoint && pointAssumed == null) {
+    } else if (asPoint && asComma && differ && pointAssumed == null) {
       pointAssumed = located(text);
     }
     if (commaSeen != null && pointSeen != null) {

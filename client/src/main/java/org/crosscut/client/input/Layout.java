@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.crosscut.ledger.rows.Currencies;
+import org.crosscut.ledger.rows.CurrencyColumns;
 import org.crosscut.ledger.rows.Direction;
 import org.crosscut.ledger.rows.Misread;
 import org.crosscut.ledger.rows.Row;
@@ -25,6 +26,7 @@ final class Layout {
 
   private final List<String> header;
   private final int width;
+  private final CurrencyColumns currencyColumns;
   private final int[] fields = new int[Column.values().length];
 
   /**
@@ -54,8 +56,12 @@ final class Layout {
       throw new BadInput(describeMissing(missing, options, hasHolder));
     }
     refuseSharedFields();
-    if (field(Column.CURRENCY) == ABSENT && !options.columns().containsKey(Column.CURRENCY)) {
-      fields[Column.CURRENCY.ordinal()] = Currencies.column(header, otherFields(), 1);
+    if (options.columns().containsKey(Column.CURRENCY)) {
+      currencyColumns = CurrencyColumns.chosen(header, field(Column.CURRENCY));
+    } else {
+      fields[Column.CURRENCY.ordinal()] = ABSENT;
+      currencyColumns = new CurrencyColumns(header, otherFields(), field(Column.AMOUNT));
+      fields[Column.CURRENCY.ordinal()] = currencyColumns.named();
     }
     int[] directions = unusedNamed(Direction::isColumn);
     if (!options.columns().containsKey(Column.DIRECTION)) {
@@ -88,6 +94,10 @@ final class Layout {
 
   int field(Column column) {
     return fields[column.ordinal()];
+  }
+
+  CurrencyColumns currencyColumns() {
+    return currencyColumns;
   }
 
   List<String> header() {

@@ -40,6 +40,8 @@ final class RowReader {
   private final Currencies currencies = new Currencies();
   private final OtherColumns others;
   private final String heading;
+  private final int currencyField;
+  private final Direction meaningOfYes;
   private final boolean oneByteEncoding;
 
   /** Whether the user has said what to do with credits, and there is a column that marks them. */
@@ -60,21 +62,23 @@ final class RowReader {
             table.suggestsDecimalComma(),
             () -> table.place(table.line()));
     options.rates().forEach((name, rate) -> rates.put(Currencies.canonical(name), rate));
+    currencyField = layout.currencyColumns().taken();
     heading = layout.currencyOfHeading();
     oneByteEncoding =
         table instanceof TextTable
             && options.encoding().canEncode()
             && options.encoding().newEncoder().maxBytesPerChar() == 1;
     int direction = layout.field(Column.DIRECTION);
+    meaningOfYes =
+        direction == Layout.ABSENT
+            ? Direction.NEITHER
+            : Direction.flaggedBy(layout.header().get(direction));
     knowsCredits = direction != Layout.ABSENT && options.actsOnCredits();
     boolean chosen = options.columns().containsKey(Column.DIRECTION);
     others =
         new OtherColumns(
             layout.header(),
-            layout.field(Column.CURRENCY) != Layout.ABSENT
-                    || options.columns().containsKey(Column.CURRENCY)
-                ? new int[0]
-                : layout.otherFields(),
+            layout.currencyColumns(),
             chosen || knowsCredits
                 ? IntStream.of(direction).filter(field -> field != Layout.ABSENT).toArray()
                 : layout.otherFields(),
@@ -163,7 +167,7 @@ final class RowReader {
 
   private boolean isCredit(TableRow row) {
     String mark = field(row, Column.DIRECTION);
-    Direction direction = Direction.of(mark);
+    Direction direction = Direction.of(mark, meaningOfYes);
     if (direction == Direction.NEITHER) {
       throw new BadInput("the direction " + show(mark) + " is neither a debit nor a credit.");
     }
@@ -272,7 +276,7 @@ final class RowReader {
   }
 
   private String convert(String amount, TableRow row) {
-    String column = field(row, Column.CURRENCY).strip();
+    String column = row.text(currencyField).strip();
     String unit = Currencies.ofRow(heading, amounts.unit(), row.line());
     String named = Currencies.ofRow(column, unit, row.line());
     if (rates.isEmpty()) {

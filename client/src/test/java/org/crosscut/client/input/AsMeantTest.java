@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file is read as it was meant, or refused. */
@@ -178,6 +179,67 @@ class AsMeantTest {
     Files.writeString(path(), text, Charset.forName("windows-1252"));
     Failure refusal = assertThrows(Failure.class, () -> read(path(), NONE));
     assertTrue(String.valueOf(refusal.getMessage()).contains("--encoding"), refusal.getMessage());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          original_amount,original_currency | 8,USD       | ''
+          original_amount,original_currency | 7.00,USD    | USD
+          fee_currency                      | USD         | ''
+          fee_currency,txn_currency         | USD,EUR     | EUR
+          account,account_currency          | 12,EUR      | EUR
+          currency_id                       | 12          | ''
+          currency_cd                       | 978         | EUR
+          """)
+  void onlyTheAmountsOwnCurrencyIsTaken(String columns, String values, String currency)
+      throws IOException {
+    Path file = write(HEADER + "," + columns, "a,1,b,2,7," + values);
+    assertEquals(currency, open(file, NONE).read(_ -> {}).currency());
+  }
+
+  @Test
+  void aPlainCurrencyMayNotBeThatOfAChosenAmount() throws IOException {
+    InputOptions original = credits(null, Map.of(Column.AMOUNT, "original_amount"));
+    String header = HEADER + ",currency,original_amount,original_currency";
+    assertRefused("any of", original, header, "a,1,b,2,7,EUR,8,USD");
+  }
+
+  @Test
+  void aFlagMayMarkCredits() throws IOException {
+    Path file = write(HEADER + ",is_credit", "a,1,b,2,5,false", "a,1,b,2,7,TRUE");
+    assertEquals(
+        List.of(new Transfer(0, "1", 1, "2", "5"), new Transfer(1, "2", 0, "1", "7")),
+        read(file, credits(Credits.INCOMING, Map.of())));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          12,50 kr    | 12.50    | KR
+          1 250 kr.   | 1250     | KR
+          Rs.12.50    | 12.50    | RS
+          12,50 zł    | 12.50    | PLN
+          -12,50 Kč   | -12.50   | CZK
+          EUR.50      | 0.50     | EUR
+          $(1,234.50) | -1234.50 | $
+          (12,50) €   | -12.50   | EUR
+          $ -         | 0        | $
+          """)
+  void readsSignsOfLettersAndTheFormatForAccounts(String written, String amount, String currency)
+      throws IOException {
+    assertEquals(List.of(amount), amounts(NONE, HEADER.replace(',', ';'), "a;1;b;2;" + written));
+    assertEquals(currency, open(path(), NONE).read(_ -> {}).currency());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"12 Cr", "12 k", "5 mio", "3 pen", "-", "$(5", "($(5))", "-$(5)", "5)"})
+  void otherWordsAndBracketsMakeNoAmount(String written) throws IOException {
+    assertRefused("not a number", NONE, HEADER, "a,1,b,2," + written);
   }
 
   @Test

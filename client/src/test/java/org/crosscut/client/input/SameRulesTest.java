@@ -67,6 +67,18 @@ class SameRulesTest {
           memo,amount,note | a,1,b,2,A, 1,7.50, / a,1,b,2,B, 2,7.50,   | 2 | 8 fields
           memo,amount,note | a,1,b,2,x,1.00 / a,1,b,2,Bills 11, 12,7.50 | 3 | one text
           fee,amount,rest  | a,1,b,2,7.50,900.00                       | 2 | which is missing
+          ,currency_cd | a,1,b,2,7,840 / a,1,b,2,7,978                 | 3 | in "EUR"
+          ,CurrencyId | a,1,b,2,7,1 / a,1,b,2,7,2                      | 2 | no ISO 4217 code
+          ,fee_currency,curr | a,1,b,2,7,EUR,USD / a,1,b,2,7,EUR,GBP   | 3 | by column "curr"
+          ,account_currency,x | a,1,b,2,7,EUR,USD                      | 2 | any of
+          ,fee,fee_ccy | a,1,b,2,7,1,EUR / a,1,b,2,700,9,JPY           | 2 | could be in "fee_ccy"
+          ,fx_amt,fx_ccy | a,1,b,2,7,7.00,EUR / a,1,b,2,9,9,JPY        | 3 | in "JPY"
+          ,x       | a,1,b,2,7,Dr. / a,1,b,2,7,Cr.                     | 3 | as a credit
+          ,x       | a,1,b,2,7,D / a,1,b,2,7,C / a,1,b,2,7,RD / a,1,b,2,7,RC | 3 | as a credit
+          ,x       | a,1,b,2,7,D / a,1,b,2,7,RD                        | 3 | is no debit
+          ,type    | a,1,b,2,7,CR                                      | 2 | as a credit
+          ,is_credit | a,1,b,2,7,false / a,1,b,2,7,true                | 3 | as a credit
+          ,Debit   | a,1,b,2,7,Y / a,1,b,2,7,N                         | 3 | as a credit
           ,note    | a,1,b,2,7.50,x / a,1,b,2,12~                      | 3 | cut short
           """)
   void bothRefuse(String columns, String rows, int line, String cause) throws IOException {
@@ -102,6 +114,15 @@ class SameRulesTest {
           ,dc      | a,1,b,2,7,D / a,1,b,2,-7,D
           ,grade   | a,1,b,2,7,A / a,1,b,2,7,B / a,1,b,2,7,C / a,1,b,2,7,D
           ,memo    | a,1,b,2,7,rent / a,1,b,2,7,credit
+          ,recur   | a,1,b,2,7,12 / a,1,b,2,7,52
+          ,original_amt,original_currency | a,1,b,2,7,8,USD / a,1,b,2,7,6,GBP / a,1,b,2,7,,
+          ,from_currency,to_currency | a,1,b,2,7,EUR,EUR
+          ,currency_rate | a,1,b,2,7,36 / a,1,b,2,7,840
+          ,Valuta  | a,1,b,2,7,2027-01-04 / a,1,b,2,7,2027-01-05
+          ,title   | a,1,b,2,7,Dr. / a,1,b,2,7,Ms.
+          ,residence | a,1,b,2,7,IN / a,1,b,2,7,CR
+          ,is_credit | a,1,b,2,7,false
+          ,credit  | a,1,b,2,7,1 / a,1,b,2,7,250.00
           ,ccy     | a,1,b,2,7,R$ / a,1,b,2,7,BRL
           ,note    | a,1,b,2,7.50 / a,1,b,2,7,x~
           memo,amount,rest | a,1,b,2,x,7.50,900.00, / a,1,b,2,y,8.50,891.50,

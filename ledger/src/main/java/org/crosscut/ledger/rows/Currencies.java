@@ -1,6 +1,5 @@
 package org.crosscut.ledger.rows;
 
-import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.text.Normalizer;
@@ -13,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.ledger.rows.Misread.Doubt;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Currencies {
   public static final int NO_COLUMN = -1;
-
-  private static final Predicate<String> COLUMN =
-      Pattern.compile("(currency|ccy)(code)?$").asPredicate();
 
   /** Banks write CNH for yuan that are held offshore. */
   private static final Set<String> CODES =
@@ -62,7 +57,7 @@ public final class Currencies {
     Map<String, String> names = new HashMap<>();
     String[] usual =
         ("€ EUR EUROS EUR £ GBP US$ USD AU$ AUD S$ SGD RMB CNY 円 JPY ZŁ PLN KČ CZK ₽ RUB ₺ TRY ₴ UAH"
-                + " ₦ NGN ฿ THB ₸ KZT ₾ GEL ₼ AZN ₵ GHS ₡ CRC ₲ PYG ₮ MNT ₭ LAK ৳ BDT")
+                + " KR. KR RS. RS ₦ NGN ฿ THB ₸ KZT ₾ GEL ₼ AZN ₵ GHS ₡ CRC ₲ PYG ₮ MNT ₭ LAK ৳ BDT")
             .split(" ");
     for (int at = 0; at < usual.length; at += 2) {
       names.put(usual[at], usual[at + 1]);
@@ -149,25 +144,10 @@ public final class Currencies {
     return named.size() == 1 ? named.getFirst() : "";
   }
 
-  /** The field, among the {@code unused}, whose name says that it holds the currency. */
-  public static int column(List<String> header, int[] unused, long line) {
-    int[] found = named(header, unused, "currency"::equals);
-    found = found.length > 0 ? found : named(header, unused, COLUMN);
-    if (found.length > 1) {
-      throw whichColumn(header, found, line);
-    }
-    return found.length == 0 ? NO_COLUMN : found[0];
-  }
-
-  private static int[] named(List<String> header, int[] fields, Predicate<String> test) {
-    return IntStream.of(fields).filter(at -> test.test(Row.simplify(header.get(at)))).toArray();
-  }
-
-  static Misread whichColumn(List<String> header, int[] fields, long line) {
-    String names =
-        IntStream.of(fields).mapToObj(at -> Misread.show(header.get(at))).collect(joining(", "));
-    return new Misread(
-        Doubt.CURRENCY_COLUMN, line, "the amount's currency could be in any of " + names);
+  /** Whether a word beside a number, such as kr or zł, is a currency and unlikely to be more. */
+  static boolean isUnit(String word) {
+    String name = canonical(word);
+    return SHARED_SIGNS.containsKey(name) || (isCode(name) && !ALSO_WORDS.contains(capitals(word)));
   }
 
   /** Notes what a row names, which may be nothing, and refuses a second currency. */

@@ -6,9 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges whether one column names the currency. A few values of another kind do not clear it. */
 final class CurrencyWatch implements OtherColumns.Watch {
-  private static final Predicate<String> NAMES_ONE =
-      Pattern.compile("curr?|devise|w(ä|ae?)hrung|valuta|waluta|moneda|moeda|divisa|munt")
-          .asMatchPredicate();
   private static final Predicate<String> LIKE_A_CODE =
       Pattern.compile("[A-Z]{3,4}").asMatchPredicate();
 
@@ -24,9 +21,21 @@ final class CurrencyWatch implements OtherColumns.Watch {
     TEXT
   }
 
+  /** How surely the column's name says that it holds currencies. "Valuta" may be a date. */
+  enum Hint {
+    NONE,
+    LIKELY,
+    PLAIN
+  }
+
   final int field;
   final Currencies named = new Currencies();
+  private final Hint hint;
   private final boolean byName;
+  private final int amount;
+  private final int ownAmount;
+  private String firstName = "";
+  private boolean varies;
   private String last = "";
   private Kind lastKind = Kind.NOTHING;
   private long currencies;
@@ -35,14 +44,24 @@ final class CurrencyWatch implements OtherColumns.Watch {
   private boolean certain;
   private @Nullable Misread objection;
 
-  CurrencyWatch(String name, int field) {
+  /**
+   * @param ownAmount the field of another amount that this column belongs to, if there is one. The
+   *     column then counts only in rows where the two are equal, and so nothing was converted.
+   */
+  CurrencyWatch(int field, Hint hint, int amount, int ownAmount) {
     this.field = field;
-    byName = NAMES_ONE.test(Row.simplify(name));
+    this.hint = hint;
+    this.amount = amount;
+    this.ownAmount = ownAmount;
+    byName = hint != Hint.NONE;
   }
 
   @Override
   public boolean see(Row row, int sign) {
     String text = OtherColumns.textOf(row, field);
+    if (ownAmount != Currencies.NO_COLUMN && (text.isEmpty() || sign == 0 || isConverted(row))) {
+      return true;
+    }
     if (!text.equals(last)) {
       last = text;
       lastKind = judge(text, row.line());
@@ -53,11 +72,19 @@ final class CurrencyWatch implements OtherColumns.Watch {
     return byName || texts <= ROWS_BEFORE_GIVING_UP + currencies;
   }
 
+  private boolean isConverted(Row row) {
+    WrittenAmount booked = WrittenAmount.of(OtherColumns.textOf(row, amount));
+    WrittenAmount own = WrittenAmount.of(OtherColumns.textOf(row, ownAmount));
+    return booked == null || own == null || !booked.isAsLargeAs(own);
+  }
+
   private Kind judge(String text, long line) {
     String name = Currencies.canonical(text);
     if (name.isEmpty()) {
       return Kind.NOTHING;
     }
+    firstName = firstName.isEmpty() ? name : firstName;
+    varies |= !name.equals(firstName);
     try {
       if (objection == null) {
         named.see(text, line);
@@ -65,9 +92,10 @@ final class CurrencyWatch implements OtherColumns.Watch {
     } catch (Misread misread) {
       objection = misread;
     }
-    // Three digits are a currency only in a column that says so.
+    // A number is a currency only in a column that says so, and a short one may be the bank's own.
+    boolean mayBeNumber = hint == Hint.LIKELY || (byName && text.length() == 3);
     if (text.equals(UNREADABLE)
-        || (Currencies.isKnown(name) && (byName || !Character.isDigit(text.charAt(0))))) {
+        || (Currencies.isKnown(name) && (mayBeNumber || !Character.isDigit(text.charAt(0))))) {
       certain |= byName || !Currencies.ALSO_WORDS.contains(name);
       return Kind.CURRENCY;
     }
@@ -76,7 +104,9 @@ final class CurrencyWatch implements OtherColumns.Watch {
 
   /** After the last row. */
   boolean namesCurrencies() {
-    return certain && (byName || (currencies >= unknownCodes && currencies >= 3 * texts));
+    // A bank's own numbers for currencies are in no list, but two of them are two currencies.
+    return (hint == Hint.PLAIN && varies)
+        || (certain && (byName || (currencies >= unknownCodes && currencies >= 3 * texts)));
   }
 
   /** Why the column does not name one currency, if it does not. */

@@ -4,7 +4,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,14 @@ public enum Direction {
   private static final Predicate<String> SHORT_COLUMN =
       Pattern.compile("(dc|cd|sh)" + SUFFIX).asMatchPredicate();
 
+  private static final Pattern FLAG_COLUMN =
+      Pattern.compile("(?:is)?(?<mark>.{2,}?)(?:flag|ind|indicator|yn)?");
+  private static final Set<String> YES = Set.of("true", "t", "yes", "y", "1", "x");
+  private static final Set<String> NO = Set.of("false", "f", "no", "n", "0");
+
+  /** MT940's marks for the reversal of a debit, and of a credit. */
+  private static final Set<String> REVERSALS = Set.of("rd", "rc");
+
   /**
    * @param pair the same for marks that are used together
    * @param spelledOut whether it is a word that means little else
@@ -55,7 +65,10 @@ public enum Direction {
 
   /** Whether a column of this name holds directions. */
   public static boolean isColumn(String name) {
-    return isPlainlyColumn(name) || SHORT_COLUMN.test(Row.simplify(name));
+    String simple = Row.simplify(name);
+    // One that is only called "credit" may as well hold amounts.
+    boolean flag = flaggedBy(name) != NEITHER && !MARKS.containsKey(simple);
+    return flag || isPlainlyColumn(name) || SHORT_COLUMN.test(simple);
   }
 
   /** Whether the name can mean nothing else, as "cd" can. */
@@ -63,12 +76,47 @@ public enum Direction {
     return PLAIN_COLUMN.test(Row.simplify(name));
   }
 
-  public static Direction of(String text) {
-    Mark mark = mark(text);
+  /** What "true" means in a column of this name, such as "is_credit". */
+  public static Direction flaggedBy(String name) {
+    Matcher parts = FLAG_COLUMN.matcher(Row.simplify(name));
+    Mark mark = parts.matches() ? MARKS.get(parts.group("mark")) : null;
     return mark == null ? NEITHER : mark.direction;
   }
 
-  static @Nullable Mark mark(String text) {
-    return MARKS.get(text.strip().toLowerCase(Locale.ROOT));
+  /**
+   * @param yes what the column is {@linkplain #flaggedBy a flag for}
+   */
+  public static Direction of(String text, Direction yes) {
+    Mark mark = mark(text, yes);
+    return mark == null ? NEITHER : mark.direction;
+  }
+
+  static @Nullable Mark mark(String text, Direction yes) {
+    String word = word(text);
+    if (yes != NEITHER && (YES.contains(word) || NO.contains(word))) {
+      return new Mark(YES.contains(word) == (yes == CREDIT) ? CREDIT : DEBIT, PAIRS.size(), false);
+    }
+    return MARKS.get(word);
+  }
+
+  static boolean isReversal(String text) {
+    return text.length() == 2 && REVERSALS.contains(word(text));
+  }
+
+  /** Makes "Cr.", "(CR)" and "cr" one. */
+  private static String word(String text) {
+    int from = 0;
+    int to = text.length();
+    while (from < to && isDressing(text.charAt(from))) {
+      from++;
+    }
+    while (from < to && isDressing(text.charAt(to - 1))) {
+      to--;
+    }
+    return text.substring(from, to).toLowerCase(Locale.ROOT);
+  }
+
+  private static boolean isDressing(char character) {
+    return Character.isWhitespace(character) || ".()[]'\u00A0".indexOf(character) >= 0;
   }
 }

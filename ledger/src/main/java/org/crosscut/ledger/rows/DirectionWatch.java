@@ -18,7 +18,9 @@ final class DirectionWatch implements OtherColumns.Watch {
   private static final int MOST_OTHER_VALUES = 64;
 
   private static final Predicate<String> NAMES_A_KIND =
-      Pattern.compile("^(?!.*(account|acct|konto|card|product)).*(typ|kind|art$|side|sens|tipo)")
+      Pattern.compile(
+              "^(?!.*(account|acct|konto|card|product|customer|client|party))"
+                  + ".*(typ|kind|art$|(?<!re)side|sens|tipo|^(ind|indicator|mark|entry)$)")
           .asPredicate();
 
   private final String name;
@@ -27,6 +29,8 @@ final class DirectionWatch implements OtherColumns.Watch {
   private final Side debits = new Side();
   private final Side credits = new Side();
   private final Set<String> others = new HashSet<>();
+  private final Direction meaningOfYes;
+  private long reversalRows;
   private long otherRows;
   private long firstOtherLine;
   private String firstOther = "";
@@ -54,16 +58,19 @@ final class DirectionWatch implements OtherColumns.Watch {
     this.name = name;
     this.field = field;
     this.told = told;
+    meaningOfYes = Direction.flaggedBy(name);
   }
 
   @Override
   public boolean see(Row row, int sign) {
     String text = OtherColumns.textOf(row, field);
-    @Nullable Mark mark = Direction.mark(text);
+    @Nullable Mark mark = Direction.mark(text, meaningOfYes);
     if (mark != null) {
       (mark.direction() == Direction.DEBIT ? debits : credits).add(mark, row.line(), sign);
     } else if (!text.isEmpty()) {
-      if (otherRows++ == 0) {
+      reversalRows += Direction.isReversal(text) ? 1 : 0;
+      // In a column with no telling name, only a reversal is held against the rows.
+      if (otherRows++ == 0 || (reversalRows == 1 && Direction.isReversal(text))) {
         firstOtherLine = row.line();
         firstOther = text;
       }
@@ -92,7 +99,7 @@ final class DirectionWatch implements OtherColumns.Watch {
         field == told.field() && told.chosen()
             || Direction.isPlainlyColumn(name)
             || debits.rows > 0;
-    if (otherRows > 0 && isNamed() && onlyDirections && !explained) {
+    if (((otherRows > 0 && isNamed() && onlyDirections) || reversalRows > 0) && !explained) {
       throw new Misread(
           Doubt.CREDIT,
           firstOtherLine,
@@ -124,6 +131,16 @@ final class DirectionWatch implements OtherColumns.Watch {
   private boolean holdsDirections() {
     long marked = debits.rows + credits.rows;
     boolean both = (debits.pairs & credits.pairs) != 0;
+    long strangers = otherRows - reversalRows;
+    if (meaningOfYes != Direction.NEITHER && otherRows == 0) {
+      return true;
+    }
+    if (marked + reversalRows > strangers && NAMES_A_KIND.test(Row.simplify(name))) {
+      return true;
+    }
+    if (marked > 0 && reversalRows > 0 && marked >= 9 * strangers) {
+      return true;
+    }
     if (debits.spelledOut || credits.spelledOut) {
       return both || otherRows == 0 && marked > 1 || NAMES_A_KIND.test(Row.simplify(name));
     }

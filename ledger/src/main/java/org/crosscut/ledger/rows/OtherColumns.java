@@ -52,14 +52,18 @@ public final class OtherColumns {
   }
 
   private final List<String> header;
-  private final List<CurrencyWatch> currencies = new ArrayList<>();
+  private final CurrencyColumns columns;
+  private final List<CurrencyWatch> currencies;
+  private final List<CurrencyWatch> currenciesOfOthers;
   private final List<DirectionWatch> directions = new ArrayList<>();
 
-  /** The two lists are the fields that could be the currency, and the direction. */
-  public OtherColumns(List<String> header, int[] currencyFields, int[] directionFields, Told told) {
+  /** {@code directionFields} are those that could be the direction. */
+  public OtherColumns(
+      List<String> header, CurrencyColumns columns, int[] directionFields, Told told) {
     this.header = header;
-    IntStream.of(currencyFields)
-        .forEach(at -> currencies.add(new CurrencyWatch(header.get(at), at)));
+    this.columns = columns;
+    currencies = new ArrayList<>(columns.watches());
+    currenciesOfOthers = new ArrayList<>(columns.watchesOfOthers());
     IntStream.of(directionFields)
         .forEach(at -> directions.add(new DirectionWatch(header.get(at), at, told)));
   }
@@ -67,6 +71,7 @@ public final class OtherColumns {
   /** Takes in a row that is a transfer, and the sign of its amount as it is written. */
   public void see(Row row, int sign) {
     see(currencies, row, sign);
+    see(currenciesOfOthers, row, sign);
     see(directions, row, sign);
   }
 
@@ -83,6 +88,17 @@ public final class OtherColumns {
     directions.forEach(DirectionWatch::finish);
     List<CurrencyWatch> found = currencies.stream().filter(CurrencyWatch::namesCurrencies).toList();
     if (found.isEmpty()) {
+      List<CurrencyWatch> mixed =
+          currenciesOfOthers.stream()
+              .filter(watch -> watch.namesCurrencies() && watch.objection() != null)
+              .toList();
+      if (into.one().isEmpty() && !mixed.isEmpty()) {
+        throw columns.whichOf(mixed);
+      }
+      return;
+    }
+    if (found.size() == 1 && found.getFirst().field == columns.taken()) {
+      // The reader has judged it row by row, and may have had rates.
       return;
     }
     Currencies first = found.getFirst().named;
@@ -90,8 +106,7 @@ public final class OtherColumns {
         && found.stream()
             .anyMatch(
                 watch -> watch.objection() != null || !watch.named.one().equals(first.one()))) {
-      throw Currencies.whichColumn(
-          header, found.stream().mapToInt(watch -> watch.field).toArray(), first.firstLine());
+      throw columns.whichOf(found);
     }
     Misread objection = found.getFirst().objection();
     if (objection != null) {

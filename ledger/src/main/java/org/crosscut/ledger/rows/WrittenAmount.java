@@ -1,5 +1,6 @@
 package org.crosscut.ledger.rows;
 
+import java.math.BigDecimal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -13,16 +14,23 @@ import org.jspecify.annotations.Nullable;
  * @param unit the currency sign or code beside it, or ""
  */
 public record WrittenAmount(@Nullable String withPoint, @Nullable String withComma, String unit) {
-  private static final String UNIT = "\\p{Sc}|[A-Z]{1,3}\\p{Sc}|[A-Z]{3}";
+  private static final String SIGN_OR_CODE = "\\p{Sc}|[A-Z]{1,3}\\p{Sc}|[A-Z]{3}";
+  private static final Pattern SURELY_A_UNIT = Pattern.compile(SIGN_OR_CODE);
+  private static final String UNIT = SIGN_OR_CODE + "|(?i:kr|rs)\\.|\\p{L}{1,5}";
   private static final Pattern DRESSED =
       Pattern.compile(
           "(?<open>\\()?(?<sign>[-+−])?\\h*(?:(?<before>"
               + UNIT
-              + ")\\h*(?<innerSign>[-+−])?)?"
+              + ")\\h*(?<innerSign>[-+−])?(?<innerOpen>\\()?)?"
               + "(?<digits>[.,]?\\d(?:[\\d.,'’\\h]*[\\d.])?)(?<exponent>[eE][-+]?\\d{1,4})?"
-              + "(?<trailingSign>-)?\\h*(?<after>"
+              + "(?<trailingSign>-)?(?<innerClose>\\))?\\h*(?<after>"
               + UNIT
               + ")?(?<close>\\))?");
+
+  /** Zero in a spreadsheet's format for accounts. A dash by itself is a missing value. */
+  private static final Pattern DASH =
+      Pattern.compile("(\\p{Sc}|[A-Z]{1,3}\\p{Sc})\\h*-|-\\h*(\\p{Sc}|[A-Z]{1,3}\\p{Sc})");
+
   private static final Pattern POINT_FORM = form("[,'’\\h]", "\\.");
   private static final Pattern COMMA_FORM = form("[.'’\\h]", ",");
   private static final Pattern NOT_DIGIT = Pattern.compile("\\D");
@@ -35,13 +43,22 @@ public record WrittenAmount(@Nullable String withPoint, @Nullable String withCom
 
   /** Null if the text is no amount, whichever mark it uses. */
   public static @Nullable WrittenAmount of(String text) {
-    Matcher parts = DRESSED.matcher(text.strip());
-    if (text.length() > MAX_CHARS
-        || !parts.matches()
-        || (parts.group("open") == null) != (parts.group("close") == null)) {
+    if (text.length() > MAX_CHARS) {
       return null;
     }
-    String signs = joined(parts, "open", "sign", "innerSign", "trailingSign");
+    Matcher parts = DRESSED.matcher(text.strip());
+    if (!parts.matches()) {
+      Matcher dash = DASH.matcher(text.strip());
+      return dash.matches()
+          ? new WrittenAmount("0", "0", dash.group(dash.group(1) == null ? 2 : 1))
+          : null;
+    }
+    if (joined(parts, "open", "innerOpen").length() != joined(parts, "innerClose", "close").length()
+        || !isUnit(parts.group("before"))
+        || !isUnit(parts.group("after"))) {
+      return null;
+    }
+    String signs = joined(parts, "open", "sign", "innerSign", "innerOpen", "trailingSign");
     String sign = signs.isEmpty() || signs.equals("+") ? "" : "-";
     String digits = parts.group("digits");
     String exponent = joined(parts, "exponent");
@@ -59,6 +76,21 @@ public record WrittenAmount(@Nullable String withPoint, @Nullable String withCom
     return signs.length() > 1 || unit == null || (point == null && comma == null)
         ? null
         : new WrittenAmount(point, comma, unit);
+  }
+
+  private static boolean isUnit(@Nullable String word) {
+    return word == null || SURELY_A_UNIT.matcher(word).matches() || Currencies.isUnit(word);
+  }
+
+  /** Whether the two may be one number, but for their signs. */
+  boolean isAsLargeAs(WrittenAmount other) {
+    return isAsLarge(withPoint, other.withPoint) || isAsLarge(withComma, other.withComma);
+  }
+
+  private static boolean isAsLarge(@Nullable String one, @Nullable String other) {
+    return one != null
+        && other != null
+        && new BigDecimal(one).abs().compareTo(new BigDecimal(other).abs()) == 0;
   }
 
   /** Whether {@link #of} would read it. */
