@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Graphs with several kinds of good partition, first nights and later ones. */
 class RivalDraftsTest {
@@ -64,21 +65,49 @@ class RivalDraftsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void closeTownsStayApart(int seed) {
+    assertCouplesStayApart(new Towns(8, 400, 10, 0, 0).build(seed), 0.05, 1, seed, 0.95);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void closeTownsAtTheirHomeBankStayApartAmongMoreNoise(int seed) {
+    assertCouplesStayApart(atHomeBanks(seed), 0.1, 1.5, seed, 0.9);
+  }
+
+  @Test
+  @KnownBug("close towns that are told apart may still fall just short of the grain")
+  void closeTownsAmongMoreNoiseHaveTheWholeGrain() {
+    assertCouplesStayApart(atHomeBanks(3), 0.1, 1.5, 3, 0.95);
+  }
+
+  private static Dataset atHomeBanks(int seed) {
+    Dataset towns = new Towns(8, 1000, 10, 0, 0).build(seed);
+    for (int account = 0; account < towns.accounts(); account++) {
+      towns.bankOf()[account] = (byte) (account / 2000 % 3);
+    }
+    return towns;
+  }
+
+  private void assertCouplesStayApart(
+      Dataset towns, double noise, double spread, int seed, double grain) {
+    int size = towns.accounts() / 8;
     Dataset couples =
         withOnly(
-            new Towns(8, 400, 10, 0, 0).build(seed),
+            towns,
             new Flow(
-                32_000,
+                80 * size,
                 (index, random, sink) -> {
                   int payer = (int) (index / 10);
                   double draw = random.nextDouble();
                   int town =
-                      draw < 0.15 ? payer / 400 ^ 1 : draw < 0.2 ? random.nextInt(8) : payer / 400;
-                  double amount = Amounts.logNormal(1, Double.POSITIVE_INFINITY).draw(random);
-                  sink.transfer(payer, 400 * town + random.nextInt(400), amount);
+                      draw < 0.15
+                          ? payer / size ^ 1
+                          : draw < 0.15 + noise ? random.nextInt(8) : payer / size;
+                  double amount = Amounts.logNormal(spread, Double.POSITIVE_INFINITY).draw(random);
+                  sink.transfer(payer, size * town + random.nextInt(size), amount);
                 }));
     try (Rounds rounds = new Rounds(couples, folder)) {
-      assertGrain(rounds, run(round(rounds, seed, 8, 1), 2), 8);
+      assertGrain(rounds, run(round(rounds, seed, 8, 1), 2), 8, grain);
     }
   }
 
@@ -267,10 +296,14 @@ class RivalDraftsTest {
   }
 
   private static void assertGrain(Rounds rounds, Result result, int k) {
+    assertGrain(rounds, result, k, 0.95);
+  }
+
+  private static void assertGrain(Rounds rounds, Result result, int k, double least) {
     Rounds.Labelled ours = rounds.labelled(result);
     Quality quality = new Quality(ours.graph(), k, ours.label());
     double ratio = quality.grain(ours.label()) / quality.grain(ours.planted());
-    assertTrue(ratio >= 0.95, "the grain is " + ratio + " times the towns'");
+    assertTrue(ratio >= least, "the grain is " + ratio + " times the towns'");
   }
 
   private static Dataset withOnly(Dataset accounts, Flow... flows) {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.spectral.refine.Bar;
 import org.crosscut.spectral.refine.ClusterTotals;
@@ -117,7 +118,7 @@ final class Contest {
       return new Winner(best, Bar.NONE, best);
     }
     // The whole graph may put a draft on the other side of either test.
-    double needed = Math.max(least, grainOfCommunities(TUNING.clearOnSample()));
+    double needed = Math.max(least, grainOfCommunities(clearOnSample(best)));
     double likely = TUNING.grainDoubt() * Math.min(finest, needed);
     List<Standing> central =
         good.stream()
@@ -145,6 +146,14 @@ final class Contest {
         && entry.grain() >= TUNING.grainDoubt() * grain
         && entry.merit.worth() >= TUNING.textbookShare() * entries.getFirst().merit.worth()
         && entries.add(entry);
+  }
+
+  /** A sample flatters the pieces of a community, and the less the larger they are. */
+  private static double clearOnSample(Entry entry) {
+    ClusterTotals totals = entry.standing.totals();
+    double size = IntStream.range(0, totals.k()).mapToDouble(totals::accounts).average().orElse(0);
+    double small = Math.min(1, TUNING.flatteredSize() / size);
+    return TUNING.clear() + (TUNING.clearOnSample() - TUNING.clear()) * small * small;
   }
 
   /** Any entry whose clusters are all so clear of noise may be the true communities. */

@@ -66,6 +66,7 @@ package org.crosscut.spectral.tuning;
  * @param textbookShare and the textbook run this share, or its bound is given up
  * @param clear each true community keeps this many times the votes of a cut through noise
  * @param clearOnSample the same on a sample, where pieces of a community look better than they are
+ * @param flatteredSize up to this mean size of the clusters
  * @param keptGrain the share of their grain that the winner must have, and a kept partition of its
  * @param keptRegularizedGrain the same of a regularized run's
  * @param regularizedOfFinest that run's grain as a share of the finest draft's, where it would cost
@@ -133,6 +134,7 @@ public record Tuning(
     double textbookShare,
     double clear,
     double clearOnSample,
+    double flatteredSize,
     double keptGrain,
     double keptRegularizedGrain,
     double regularizedOfFinest,
@@ -197,6 +199,7 @@ public record Tuning(
           /* textbookShare= */ 0.9,
           /* clear= */ 1.1,
           /* clearOnSample= */ 1.15,
+          /* flatteredSize= */ 400,
           /* keptGrain= */ 0.97,
           /* keptRegularizedGrain= */ 0.95,
           /* regularizedOfFinest= */ 0.84,
