@@ -66,6 +66,19 @@ class RoundSimulationTest {
   }
 
   @Test
+  @KnownBug("on a small graph, a long wait or many changes of leader use up the bound")
+  void aSmallRoundOutlastsManyChangesOfLeader() {
+    Simulation world = Simulation.calm(each -> each.vertices == 100);
+    world.hub.request();
+    for (int fault = 0; fault < 30; fault++) {
+      world.time.runFor(1_500);
+      world.hub.loseLeader(0, 500);
+    }
+    world.time.runFor(60_000);
+    assertNull(world.hub.state.ended().getLast().refusal());
+  }
+
+  @Test
   void aSeedReplaysItsScheduleAndStatesSurviveStorage() {
     Simulation simulation = run(7);
     HubState hub = simulation.hub.state;
