@@ -20,7 +20,7 @@ I read each promise against what the clients send and what the checker demands. 
 
 New kinds change every seed's schedule. A version in the seed would have kept each old table of shares for ever, so there is `--without`
 instead, and `ScheduleTest` pins one old schedule. Seeds from before this entry need
-`--without SLOW_WORKER,KILL_BUSY_WORKER,KILL_PORTER,PAUSE_PORTER`. Their clients now also make the new calls.
+`--without SLOW_WORKER,KILL_BUSY_WORKER,KILL_PORTER,PAUSE_PORTER`, and since 0.4 also `BROKEN_ROUTE,STALL_FOLLOWERS,SLOW_DISKS,CANCEL`. Their clients now also make the new calls.
 
 `--large` is off by default because a round takes either the large paths or the small ones, and most deployments take the small ones.
 

@@ -45,6 +45,18 @@ class NeverStuckTest {
   }
 
   @Test
+  void aLogThatSticksBeforeTheBanksLastBytesEndsItsRoundAndNotTheNext() {
+    runUntil(() -> bank.state.prepared() != null);
+    bank.logIsStuck = true;
+    assertRefused("bank0: it cannot write to its log");
+    bank.logIsStuck = false;
+    world.time.runFor(5_000);
+    world.hub.request();
+    world.time.runFor(20_000);
+    assertEquals(2, world.hub.state.latest().orElseThrow().manifest().id());
+  }
+
+  @Test
   void aBankThatOwesAnOutcomeWhichNobodyHasServesItsLabelsAndGoesOn() {
     runUntil(this::bankHasLoggedItsPart);
     bank.logIsStuck = true;
