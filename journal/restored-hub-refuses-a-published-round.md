@@ -9,8 +9,10 @@ and went on saying so after the banks were back and served that clustering. With
 
 **Fix.** A bank that serves a round proves that it was published, and that displaces any other ending.
 
-**Still open.** Until it hears such a bank, the hub says `refused`, and for good if a later round was published too. It cannot tell its backup from its own disk after a
-crash, where the refusal is right and is promised within 15 s. An overrule could tell it, but the log does not say which rounds were opened before one. That was not built.
-A backup that is taken between rounds is safe.
+That still left `refused` until the hub heard such a bank, and for good if a later round was published too. The hub cannot tell its backup from its own disk after a
+crash, where the refusal is right and is promised within 15 s. But a restore ends in an overrule. So a request is now logged with the log's latest overrule, and a
+round that is open from before another one has an unknown ending, which the hub takes from the banks.
 
-**Tests.** `RestoredDataTest`, which also has the open part as a known bug. **Cost.** None.
+**Tests.** `RestoredDataTest`, and `RestoredSitesTest.aHubRestoredInMidRoundDoesNotCallThatRoundRefused` on real processes.
+
+**Cost.** An overrule of the hub ends its running round, which answers 404 until all banks have been heard.

@@ -200,6 +200,42 @@ class RestoredSitesTest {
     }
   }
 
+  @Test
+  void aHubRestoredInMidRoundDoesNotCallThatRoundRefused() throws IOException {
+    try (TemporaryCluster temporary = new TemporaryCluster("-XX:TieredStopAtLevel=1")) {
+      LocalCluster cluster = temporary.cluster();
+      cluster.up(ClusterSpec.of(List.of("bank1"), 1).forSmallGraphs(), Reporter.SILENT);
+      Path dir = cluster.folder().path();
+      post(cluster, "kept", "bank1,p,bank1,q,5\nbank1,q,bank1,r,5\nbank1,r,bank1,s,5");
+      cluster.pause("bank1-1");
+      cluster.client().hub().send(Request.postJson("/v1/rounds", RoundRequest.of(2))).orFail();
+      cluster.pause("hub-1");
+      copy(cluster.data("hub-1"), scratch.resolve("backup"));
+      cluster.resume("bank1-1");
+      cluster.resume("hub-1");
+      cluster.client().awaitRound(1, Reporter.SILENT);
+
+      cluster.kill("hub-1", "bank1-1");
+      Folders.delete(cluster.data("hub-1"));
+      copy(scratch.resolve("backup"), cluster.data("hub-1"));
+      succeed("overrule", dir, "hub", "--accept-loss");
+      cluster.launch("hub-1");
+      assertTrue(
+          Tasks.await(Duration.ofSeconds(60), () -> firstRound(cluster).contains("has no record")));
+      cluster.launch("bank1-1");
+      assertTrue(
+          Tasks.await(Duration.ofSeconds(60), () -> firstRound(cluster).contains("published")));
+    }
+  }
+
+  private static String firstRound(LocalCluster cluster) {
+    try {
+      return cluster.client().hub().send(Request.get("/v1/rounds/1")).json().toString();
+    } catch (Failure notYet) {
+      return "";
+    }
+  }
+
   /** The hub restarts too, and the bank has more rows than it lost by the time that they talk. */
   private void restoreFromAfterTheLastCut(LocalCluster cluster) throws IOException {
     Path dir = cluster.folder().path();

@@ -107,6 +107,11 @@ final class HubErrands implements Coordinator.Errands {
     return juror.refusal(round).map(HubEvent.Refused::reason);
   }
 
+  @Override
+  public Optional<String> lastOverrule() {
+    return tenure.lastOverrule();
+  }
+
   private static long vertices(RoundSpec spec, Courier courier, int bank) {
     return spec.hasGroups()
         ? GroupNumbers.decode(courier.receive(bank, GroupNumbers.SIZES_TOPIC), 1)[0]

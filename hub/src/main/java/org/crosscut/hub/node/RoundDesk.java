@@ -148,8 +148,10 @@ final class RoundDesk {
       return new Answer(0, 503, voter.node().keys().whyUnreachable(unreachable));
     }
     jury.beganAfter(state.attempt().round());
+    String overrule = voter.log().lastOverrule().orElse(null);
     return opened(ask, state)
-        .orElseGet(() -> log(new HubEvent.Requested(spec, at, ask.by, tenure.get().id(), ask.key)));
+        .orElseGet(() ->
+            log(new HubEvent.Requested(spec, at, ask.by, tenure.get().id(), ask.key, overrule)));
   }
 
   private boolean awaitsBanks() {

@@ -59,6 +59,9 @@ public final class Coordinator implements Decider<HubState> {
      * Why the voters have given the round up while they could not write their log, if they have.
      */
     Optional<String> unloggedRefusal(long round);
+
+    /** Names the latest overrule, at which the hub's log may have lost entries. */
+    Optional<String> lastOverrule();
   }
 
   private final List<String> names;
@@ -129,7 +132,7 @@ public final class Coordinator implements Decider<HubState> {
   @Override
   public void step(HubState state, long nowMillis) {
     Current round = state.current();
-    Optional<HubEvent> event = banks.aheadOf(state, clock.instant());
+    Optional<HubEvent> event = banks.aheadOf(state, clock.instant()).or(() -> forgotten(state));
     Budget.Shares shares = Budget.Shares.NONE;
     if (round == null) {
       // Not at the commit: the outcome may still be on its way.
@@ -156,6 +159,15 @@ public final class Coordinator implements Decider<HubState> {
       state.latest().ifPresent(latest -> supply(latest, state.open().isPresent()));
     }
     fetches.clear();
+  }
+
+  /** A round that is open from before an overrule may have ended in the entries that were lost. */
+  private Optional<HubEvent> forgotten(HubState state) {
+    return state
+        .open()
+        .filter(round -> !Optional.ofNullable(round.overrule()).equals(errands.lastOverrule()))
+        .map(
+            _ -> new HubEvent.CaughtUp(state.version(), 0, state.attempt(), clock.instant(), null));
   }
 
   /** Only the outcome may be fetched. The hub's other file, for audits, is not for banks. */

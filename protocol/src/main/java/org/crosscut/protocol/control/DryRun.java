@@ -169,6 +169,11 @@ public final class DryRun {
     }
 
     @Override
+    public Optional<String> lastOverrule() {
+      return Optional.empty();
+    }
+
+    @Override
     public Optional<String> unloggedRefusal(long round) {
       return Optional.empty();
     }

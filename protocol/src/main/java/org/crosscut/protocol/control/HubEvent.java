@@ -24,11 +24,18 @@ public sealed interface HubEvent {
    * Opens a round, and claims its first attempt for a tenure.
    *
    * @param key by which a repeated request finds it
+   * @param overrule the log's latest by then, if it has had any
    */
-  record Requested(RoundSpec spec, Instant at, String by, long tenure, @Nullable String key)
+  record Requested(
+      RoundSpec spec,
+      Instant at,
+      String by,
+      long tenure,
+      @Nullable String key,
+      @Nullable String overrule)
       implements HubEvent {
     public Requested(RoundSpec spec, Instant at, String by, long tenure) {
-      this(spec, at, by, tenure, null);
+      this(spec, at, by, tenure, null, null);
     }
   }
 

@@ -70,6 +70,7 @@ public record HubState(
    *
    * @param tenure the one that may compute the hub's attempt
    * @param traffic as last logged, for a later tenure to count on from
+   * @param overrule the log's latest when the round was opened
    */
   public record Current(
       RoundSpec spec,
@@ -77,7 +78,8 @@ public record HubState(
       String requestedBy,
       long tenure,
       Traffic traffic,
-      @Nullable String key) {}
+      @Nullable String key,
+      @Nullable String overrule) {}
 
   /** A round that is over: published, unless it has a reason for its refusal. */
   public record Ended(
@@ -182,7 +184,8 @@ public record HubState(
     if (e.spec().round() != attempt.round() + 1) {
       return this;
     }
-    Current round = new Current(e.spec(), e.at(), e.by(), e.tenure(), Traffic.NONE, e.key());
+    Current round =
+        new Current(e.spec(), e.at(), e.by(), e.tenure(), Traffic.NONE, e.key(), e.overrule());
     return next(new AttemptId(e.spec().round(), 1), Attempts.together(1), round);
   }
 
@@ -237,7 +240,13 @@ public record HubState(
 
   private static Current claimed(Current round, long tenure, Traffic traffic) {
     return new Current(
-        round.spec, round.requestedAt, round.requestedBy, tenure, traffic, round.key);
+        round.spec,
+        round.requestedAt,
+        round.requestedBy,
+        tenure,
+        traffic,
+        round.key,
+        round.overrule);
   }
 
   private HubState next(AttemptId newest, Attempts bySite, Current round) {

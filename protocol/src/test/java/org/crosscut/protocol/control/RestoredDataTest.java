@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.crosscut.testing.KnownBug;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,7 +51,7 @@ class RestoredDataTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aHubRestoredInMidRoundTakesBackItsRefusalOnceABankServesThatRound(boolean newLeaders) {
-    Simulation world = restoredInMidRoundAndCutOff();
+    Simulation world = restoredInMidRoundAndCutOff(null);
     if (newLeaders) world.banks.forEach(bank -> bank.loseLeader(0, 500));
     Arrays.fill(world.cutSince, -1);
     world.time.runFor(10_000);
@@ -60,14 +61,16 @@ class RestoredDataTest {
   }
 
   @Test
-  @KnownBug("a hub restored in mid-round calls that round refused until it hears a bank")
   void aHubRestoredInMidRoundNeverCallsAPublishedRoundRefused() {
-    for (HubState.Ended round : restoredInMidRoundAndCutOff().hub.state.ended()) {
-      assertTrue(round.refusal() == null || round.forgotten());
-    }
+    Simulation world = restoredInMidRoundAndCutOff("as the runbook says");
+    assertTrue(world.hub.state.ended().getLast().forgotten());
+    Arrays.fill(world.cutSince, -1);
+    world.time.runFor(10_000);
+    assertNull(world.hub.state.ended().getLast().refusal());
+    assertPublishes(world, 2);
   }
 
-  private static Simulation restoredInMidRoundAndCutOff() {
+  private static Simulation restoredInMidRoundAndCutOff(@Nullable String overrule) {
     Simulation world = Simulation.calm(each -> each.banks.size() == 3);
     world.hub.request();
     world.time.runFor(500);
@@ -76,6 +79,7 @@ class RestoredDataTest {
     world.time.runFor(10_000);
     assertNull(world.hub.state.ended().getLast().refusal());
     Arrays.fill(world.cutSince, 0, world.banks.size(), world.time.now());
+    world.hub.overrule = overrule;
     world.hub.restore(backup);
     world.time.runFor(30_000);
     return world;

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Weighting;
 import org.crosscut.protocol.RoundSpec;
+import org.jspecify.annotations.Nullable;
 
 /** A hub whose result is the list of the uploads that it merged. */
 final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.Result> {
@@ -26,6 +27,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
   /** Outcomes that its disks have lost. */
   final Set<String> lost = new HashSet<>();
 
+  @Nullable String overrule;
   boolean losesNextResult;
   int piecesSupplied;
 
@@ -47,7 +49,8 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
       RoundSpec spec = spec(round, world.names);
       world.invariants.requested(round);
       leader.propose(
-          new HubEvent.Requested(spec, Instant.ofEpochMilli(time.now()), "test", leader.tenure));
+          new HubEvent.Requested(
+              spec, Instant.ofEpochMilli(time.now()), "test", leader.tenure, null, overrule));
     }
   }
 
@@ -124,6 +127,11 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     public Custody custody(AttemptId attempt, Stored files) {
       losesNextResult &= retries.isEmpty();
       return losesNextResult ? Custody.ABSENT : Custody.STORED;
+    }
+
+    @Override
+    public Optional<String> lastOverrule() {
+      return Optional.ofNullable(overrule);
     }
 
     @Override

@@ -47,6 +47,11 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
     return crew.picked();
   }
 
+  /** Names the latest overrule of the site's log. */
+  public Optional<String> lastOverrule() {
+    return voter.log().lastOverrule();
+  }
+
   /** The courier of the attempt that was started last, and has not been stopped. */
   public Courier courier() {
     return Objects.requireNonNull(job).courier();
