@@ -45,4 +45,4 @@ cannot fit now runs until it fails, where some were refused at once.
 **What is left.** Allocations inside the JDK and other libraries are seen only afterwards, so one that is larger than the free 6 to 9% would still end a node. None was
 seen. A leader with no room for a rank's result drops the connection, and the rank sends it again instead of refusing for memory.
 
-**Tests.** `RoomTest`, `AppetiteTest`, `OutgrownRoundTest`, `SmallHeapTest`. The audit's limit has none.
+**Tests.** `RoomTest`, `AppetiteTest`, `OutgrownRoundTest`, `SmallHeapTest`, and `MergedTest` for the audit's limit.

@@ -6,6 +6,7 @@ import static org.crosscut.cli.Commands.awaitRefusal;
 import static org.crosscut.cli.Commands.awaitSuccess;
 import static org.crosscut.cli.Commands.refuse;
 import static org.crosscut.cli.Commands.succeed;
+import static org.crosscut.testing.Trees.copy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -18,7 +19,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Reporter;
@@ -290,14 +290,6 @@ class RestoredSitesTest {
   private static void post(LocalCluster cluster, String key, String rows) {
     byte[] csv = (PlainLines.HEADER + "\n" + rows).getBytes(UTF_8);
     cluster.client().site("bank1").send(Request.transfers(key, csv)).orFail();
-  }
-
-  private static void copy(Path from, Path to) throws IOException {
-    try (Stream<Path> paths = Files.walk(from)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, to.resolve(from.relativize(path)));
-      }
-    }
   }
 
   private static Manifest.Cut cut(LocalCluster cluster, long id) {

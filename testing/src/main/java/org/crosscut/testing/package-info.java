@@ -1,2 +1,5 @@
-/** What the tests of all modules share: {@link org.crosscut.testing.KnownBug}. */
+/**
+ * What the tests of all modules share: {@link org.crosscut.testing.KnownBug} and {@link
+ * org.crosscut.testing.Trees}.
+ */
 package org.crosscut.testing;

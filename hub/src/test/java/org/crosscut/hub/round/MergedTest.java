@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +19,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
+import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.base.codec.WeightCode;
@@ -28,6 +31,7 @@ import org.crosscut.bsp.Team;
 import org.crosscut.graph.EdgeList;
 import org.crosscut.graph.Graph;
 import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.EdgeLayers;
 import org.crosscut.protocol.wire.EdgePage;
 import org.crosscut.protocol.wire.Roster;
@@ -151,6 +155,26 @@ class MergedTest {
     uploads.set(0, Sealed.of(0, header, inPages(none), pages));
     IntStream.range(0, BANKS).forEach(this::post);
     assertThrows(FormatException.class, () -> merge(Team.SOLO));
+  }
+
+  @Test
+  void anAuditOfMoreThanOneArrayHoldsIsRefused() {
+    byte[] part = new byte[10 << 20];
+    Courier large =
+        new Courier() {
+          @Override
+          public void send(int site, String topic, byte[] body) {}
+
+          @Override
+          public byte[] receive(int site, String topic) {
+            return part;
+          }
+        };
+    List<Upload> many = Collections.nCopies(210, Upload.open(uploads.getFirst().index(), 1, 0));
+    RoundSpec spec =
+        new RoundSpec(1, 2, 0.5, 1, Method.MULTILEVEL, 1, List.of("a"), true, Weighting.AMOUNT);
+    Refusal refusal = assertThrows(Refusal.class, () -> AuditGraph.encode(spec, many, large));
+    assertTrue(String.valueOf(refusal.getMessage()).contains("turn the audit off"));
   }
 
   @Test

@@ -32,6 +32,7 @@ import org.crosscut.lab.verify.Verifier;
 import org.crosscut.protocol.Manifest;
 import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Policy;
+import org.crosscut.testing.Trees;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -146,7 +147,7 @@ class ReleasedDataTest {
     scene.cluster().down();
     for (String node : scene.cluster().nodes()) {
       Folders.delete(scene.cluster().data(node));
-      unpack(zip.getPath("data", node), scene.cluster().data(node));
+      Trees.copy(zip.getPath("data", node), scene.cluster().data(node));
       Path secret = zip.getPath("secrets", node);
       if (Files.exists(secret)) {
         Folders.writePrivate(
@@ -215,19 +216,11 @@ class ReleasedDataTest {
   }
 
   private TransferInput input(FileSystem zip, String name) throws IOException {
-    unpack(zip.getPath(name), folder.resolve(name));
+    Trees.copy(zip.getPath(name), folder.resolve(name));
     return TransferInput.open(folder.resolve(name), InputOptions.DEFAULT, Scene.BANKS);
   }
 
   private static List<String> sortedLines(Path file) throws IOException {
     return Files.readAllLines(file).stream().sorted().toList();
-  }
-
-  private static void unpack(Path from, Path to) throws IOException {
-    for (Path file : Scene.files(from)) {
-      Path copy = to.resolve(from.relativize(file).toString());
-      Files.createDirectories(copy.getParent());
-      Files.copy(file, copy);
-    }
   }
 }
