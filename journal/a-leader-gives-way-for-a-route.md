@@ -11,6 +11,10 @@ ends the higher-numbered goes first, so the hub, which has no ingest; the other 
 has no witness, and gives way after 30 s. Each voter doubles its wait until all sites are reached. Having followers probe the other
 site would have been surer, but a relay or firewall accepts connections that lead nowhere.
 
-**Tests.** `BrokenLinksTest`, `StandDownTest`.
+**It made the hub lose three leaders in 15 s,** as the fault test showed with seed 662524, which had a request turned away with "the hub has no leader" while only a bank
+was struck. I had first put that down to a starved machine. A new leader inherits the silence, and so gave way after 2 s, before any witness could have noticed that the
+bank had died. Now only silence in its own tenure counts, and a request for a round waits up to 7 s for an election.
+
+**Tests.** `BrokenLinksTest`, `StandDownTest`, `ReadsTest.aRequestForARoundWaitsForAnElectionAtTheHub`.
 
 **Cost.** A site of several voters that is cut off for long holds an election every half minute at first, and then ever more seldom.

@@ -33,6 +33,10 @@ final class RoundDesk {
   /** A site that has just healed or elected a leader needs a moment to be heard again. */
   private static final Duration RECONNECTING = Duration.ofSeconds(3);
 
+  /** A change of leader is no reason to turn a request away. */
+  private static final Duration ELECTING = Duration.ofSeconds(7);
+
+  private static final Answer NO_LEADER = new Answer(0, 503, "the hub has no leader");
   private static final Duration LOOK = Duration.ofMillis(50);
   private static final Duration OPEN_LIMIT = Duration.ofSeconds(8);
 
@@ -84,16 +88,22 @@ final class RoundDesk {
     String digest =
         key == null ? null : Sha256.hexOf(Json.write(new Ask(request, by, key))).substring(0, 32);
     Ask ask = new Ask(request, by, digest);
-    Answer answer = voter.tenure().isPresent() ? answer(ask) : forward(ask);
+    long deadlineNanos = System.nanoTime() + ELECTING.toNanos();
+    Answer answer = askLeader(ask);
+    while (answer.equals(NO_LEADER) && System.nanoTime() < deadlineNanos) {
+      LockSupport.parkNanos(LOOK.toNanos());
+      answer = askLeader(ask);
+    }
     if (answer.round == 0) {
       throw new ApiError(answer.status, answer.detail);
     }
     return answer.round;
   }
 
-  private Answer forward(Ask ask) {
-    String leader =
-        voter.log().leader().orElseThrow(() -> new Unavailable("the hub has no leader"));
+  private Answer askLeader(Ask ask) {
+    if (voter.tenure().isPresent()) return answer(ask);
+    String leader = voter.log().leader().orElse(null);
+    if (leader == null) return NO_LEADER;
     try {
       byte[] reply = voter.node().rpc().call(leader, OPEN, Json.write(ask), OPEN_LIMIT).join();
       return Json.read(reply, Answer.class);
@@ -135,7 +145,7 @@ final class RoundDesk {
     var tenure = voter.tenure();
     Optional<Bulletin> told = voter.bulletin();
     if (tenure.isEmpty() || told.isEmpty()) {
-      return new Answer(0, 503, "the hub has no leader");
+      return NO_LEADER;
     }
     if (state.open().isPresent() && jury.verdict(state.attempt().round()).isPresent()) {
       return new Answer(0, 503, "the hub has yet to log its last refusal; see its status");

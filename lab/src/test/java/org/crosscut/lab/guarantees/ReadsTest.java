@@ -9,11 +9,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.client.Folders;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.http.Reply;
 import org.crosscut.client.http.Request;
+import org.crosscut.client.http.RoundRequest;
 import org.crosscut.client.http.SiteClient;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
@@ -162,6 +165,33 @@ class ReadsTest {
     cluster.launch(follower);
     assertTrue(Tasks.await(PATIENCE, () -> bank.status(follower).isPresent()));
     assertEquals(200, bank.ask(follower, CLUSTERS).status());
+  }
+
+  @Test
+  void aRequestForARoundWaitsForAnElectionAtTheHub() throws IOException {
+    SiteClient hub = scene.client().hub();
+    String leading = hub.findLeader().orElseThrow();
+    List<String> others = hub.nodes().stream().filter(node -> !node.equals(leading)).toList();
+    String asked = others.getFirst();
+    List<String> paused = List.of(leading, others.getLast());
+    paused.forEach(cluster::pause);
+    assertTrue(
+        Tasks.await(
+            PATIENCE,
+            () ->
+                hub.status(asked)
+                    .filter(status -> !status.log().startsWith("following"))
+                    .isPresent()));
+    long beganNanos = System.nanoTime();
+    CompletableFuture<Void> resumed =
+        CompletableFuture.runAsync(
+            () -> paused.forEach(cluster::resume),
+            CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+    Reply reply = hub.ask(asked, Request.postJson("/v1/rounds", RoundRequest.of(0)));
+    Duration waited = Duration.ofNanos(System.nanoTime() - beganNanos);
+    resumed.join();
+    // Only a leader looks at k. On a starved machine the election may outlast the wait.
+    assertTrue(reply.status() == 400 || waited.toSeconds() >= 7, reply.text());
   }
 
   private static long savedId(Path file) {

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.crosscut.protocol.control.Reach;
+import org.crosscut.protocol.control.Timing;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When a leader should give way because another voter may reach a site that it cannot. Only leaders
@@ -26,6 +28,7 @@ final class StandDown {
 
   private final IntPredicate goesFirst;
   private final Map<Integer, Long> sinceMillis = new HashMap<>();
+  private @Nullable Long leadingSinceMillis;
   private int tries;
 
   /** {@code goesFirst} says whether a site's leader gives way before this one. */
@@ -39,11 +42,17 @@ final class StandDown {
   }
 
   void tenureEnded() {
+    leadingSinceMillis = null;
     sinceMillis.clear();
   }
 
-  /** Whether to give way now. */
+  /**
+   * Whether to give way now. A leader inherits the silence of the one before, which says nothing of
+   * its own routes.
+   */
   boolean isDue(Reach reach, long nowMillis) {
+    if (leadingSinceMillis == null) leadingSinceMillis = nowMillis;
+    if (nowMillis - leadingSinceMillis < Timing.UNREACHABLE_MILLIS) return false;
     List<Integer> suspects = reach.isolated() ? List.of(EVERY_SITE) : reach.parted();
     sinceMillis.keySet().retainAll(suspects);
     suspects.forEach(site -> sinceMillis.putIfAbsent(site, nowMillis));

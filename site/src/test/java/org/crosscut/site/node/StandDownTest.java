@@ -1,15 +1,28 @@
 package org.crosscut.site.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.util.List;
 import java.util.stream.LongStream;
 import org.crosscut.protocol.control.Reach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class StandDownTest {
   private static final int GOES_FIRST = 2;
   private final StandDown standDown = new StandDown(site -> site == GOES_FIRST);
+
+  @BeforeEach
+  void leadForAWhile() {
+    assertFalse(standDown.isDue(new Reach(List.of(), false), -60_000));
+  }
+
+  @Test
+  void aNewLeaderGoesOnlyByTheSilenceOfItsOwnTenure() {
+    standDown.tenureEnded();
+    assertEquals(8, secondsDue(new Reach(List.of(1), false)).getFirst());
+  }
 
   @Test
   void itTriesLessAndLessOftenUntilAllSitesAreReached() {
@@ -17,6 +30,7 @@ class StandDownTest {
     assertEquals(List.of(2L, 7L, 16L, 33L), secondsDue(parted));
     standDown.tenureEnded();
     standDown.allReached();
+    leadForAWhile();
     assertEquals(2, secondsDue(parted).getFirst());
   }
 
