@@ -8,17 +8,18 @@ import static org.crosscut.client.ingest.Likeness.SURE;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.ingest.Overlap.Context;
-import org.crosscut.client.ingest.Overlap.Verdict;
 
 /**
  * Compares all rows of a file with what its banks have. It leaves out of each {@link Share} the
@@ -41,11 +42,16 @@ final class Comparison {
   private final Map<Overlap, Long> repeated = new LinkedHashMap<>();
   private String example = "";
 
+  /** The doubts that {@code --resume} does not settle, and their kinds. */
+  private final Map<Overlap, Long> ofOtherDays = new LinkedHashMap<>();
+
+  private final Set<Likeness> unsettled = EnumSet.noneOf(Likeness.class);
+
   Comparison(Source file, List<Share> shares, Doubts doubts) {
     this.file = file;
     this.shares = shares;
     this.doubts = doubts;
-    chance = new Chance(shares.stream().map(Share::prints).toList());
+    chance = new Chance(shares);
   }
 
   /**
@@ -69,8 +75,9 @@ final class Comparison {
       apply(shares.get(each), pairings.get(each));
     }
     String rewritten = doubts == Doubts.REFUSE ? rewritten() : "";
-    if (!inDoubt.isEmpty()) {
-      throw new Failure((refusal() + " " + rewritten).strip());
+    if (!inDoubt.isEmpty() || !ofOtherDays.isEmpty()) {
+      String refusal = ofOtherDays.isEmpty() ? refusal() : refusalOfOtherDays();
+      throw new Failure((refusal + " " + rewritten).strip());
     }
     if (!rewritten.isEmpty()) {
       throw new Failure(rewritten + " Then, or if they were only dropped, add --as-new.");
@@ -131,15 +138,23 @@ final class Comparison {
       Map<Likeness, Verdict> byKind = new EnumMap<>(Likeness.class);
       for (Likeness kind : Likeness.values()) {
         if (each.pairs(kind) > 0) {
-          byKind.put(kind, settle(each, kind, each.verdict(kind, context)));
+          byKind.put(kind, settle(each, kind, context));
         }
       }
       verdicts.put(each, byKind);
     }
   }
 
-  /** Brings in what the user has said. A job that names every load says nothing of overlaps. */
-  private Verdict settle(Overlap overlap, Likeness kind, Verdict found) {
+  /**
+   * Brings in what the user has said. A job that names every load says nothing of overlaps, and one
+   * that resumes every night says nothing of a standing order's next payment.
+   */
+  private Verdict settle(Overlap overlap, Likeness kind, Context context) {
+    Verdict found = overlap.verdict(kind, context);
+    boolean mayBeNext =
+        found == Verdict.IN_DOUBT
+            && kind.mayBeNextPayment()
+            && !overlap.isWrittenAnew(kind, context);
     Source earlier = overlap.earlier;
     boolean ordered = file.isOrderedBeside(earlier.loadId());
     boolean equal = found != Verdict.NEW || kind == BARE;
@@ -149,16 +164,21 @@ final class Comparison {
           earlier.loadId() != Source.NO_LOAD_ID && earlier.content() != file.content();
       verdict = byHabit && found == Verdict.SAVED ? Verdict.IN_DOUBT : Verdict.NEW;
     }
-    if (doubts == Doubts.SAVED && (verdict == Verdict.IN_DOUBT || (equal && !ordered))) {
+    if (doubts == Doubts.SAVED
+        && !mayBeNext
+        && (verdict == Verdict.IN_DOUBT || (equal && !ordered))) {
       verdict = Verdict.SAVED;
     } else if (doubts == Doubts.NEW && verdict == Verdict.IN_DOUBT) {
       verdict = Verdict.NEW;
+    }
+    if (verdict == Verdict.IN_DOUBT && mayBeNext) {
+      unsettled.add(kind);
     }
     if (equal) {
       Map<Overlap, Long> tally =
           switch (verdict) {
             case SAVED -> saved;
-            case IN_DOUBT -> inDoubt;
+            case IN_DOUBT -> mayBeNext ? ofOtherDays : inDoubt;
             case NEW -> repeated;
           };
       tally.merge(overlap, Math.max(1, overlap.transfers(kind)), Long::sum);
@@ -171,7 +191,9 @@ final class Comparison {
       Verdict verdict = Objects.requireNonNull(verdicts.get(overlap)).get(likeness);
       if (verdict == Verdict.SAVED) {
         share.leaveOut(row, row + 1, position);
-      } else if (verdict == Verdict.IN_DOUBT && example.isEmpty()) {
+      } else if (verdict == Verdict.IN_DOUBT
+          && example.isEmpty()
+          && (unsettled.isEmpty() || unsettled.contains(likeness))) {
         example = share.spool().show(row);
       }
     });
@@ -187,6 +209,16 @@ final class Comparison {
         .findFirst()
         .map(each -> finding.formatted(file.path(), each.description))
         .orElse("");
+  }
+
+  private String refusalOfOtherDays() {
+    String others =
+        inDoubt.isEmpty()
+            ? ""
+            : " It may also repeat %s. Leave out those that are saved too."
+                .formatted(list(inDoubt));
+    return "%s has saved transfers again with another date, time or code: %s. One is %s. %s%s"
+        .formatted(file.path(), list(ofOtherDays), example, Doubts.WAYS_ON_FOR_OTHER_DAYS, others);
   }
 
   private String refusal() {

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,21 @@ final class Group {
       this.marks = marks;
     }
 
+    /** That of its first date, or 0. */
+    int day() {
+      return source.dated() ? Dates.day(marks[0]) : 0;
+    }
+
+    /** What the payments of one order may have in common: codes, and a second date. */
+    IntStream codes() {
+      return IntStream.range(0, marks.length)
+          .filter(at -> {
+            Clue clue = source.clues().get(at);
+            return marks[at] != 0 && (clue.isCode() || (at > 0 && clue.kind() == Clue.Kind.DATE));
+          })
+          .map(at -> marks[at]);
+    }
+
     boolean isPaired() {
       return likeness != Likeness.APART;
     }
@@ -63,9 +79,13 @@ final class Group {
     }
   }
 
-  /** Pairs those of the file's rows that are still free, and tells of each and its saved row. */
-  void pairWith(List<Member> saved, BiConsumer<Member, Member> onPair) {
-    boolean recurs = keepsItsCode(rows) || keepsItsCode(saved);
+  /**
+   * Pairs those of the file's rows that are still free, and tells of each and its saved row.
+   *
+   * @param recurred whether other saved rows show that the transfer keeps its code from day to day
+   */
+  void pairWith(List<Member> saved, boolean recurred, BiConsumer<Member, Member> onPair) {
+    boolean recurs = recurred || keepsItsCode(rows) || keepsItsCode(saved);
     for (Likeness wanted : ORDER) {
       for (int each = 0; each < saved.size() && unpaired > 0; each++) {
         Member twin = saved.get(each);
@@ -141,14 +161,13 @@ final class Group {
     }
     Int2IntMap dayOfCode = new Int2IntOpenHashMap();
     for (Member member : members) {
-      int day = member.source.dated() ? Dates.day(member.marks[0]) : 0;
-      for (int clue = 0; clue < member.marks.length && day != 0; clue++) {
-        if (member.source.clues().get(clue).isCode() && member.marks[clue] != 0) {
-          int before = dayOfCode.put(member.marks[clue], day);
-          if (before != 0 && before != day) {
-            return true;
-          }
-        }
+      int day = member.day();
+      if (day != 0
+          && member
+              .codes()
+              .anyMatch(
+                  code -> dayOfCode.putIfAbsent(code, day) != 0 && dayOfCode.get(code) != day)) {
+        return true;
       }
     }
     return false;

@@ -2,6 +2,7 @@ package org.crosscut.client.ingest;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.crosscut.client.ingest.Clue.Kind;
 
 /**
@@ -37,9 +38,19 @@ final class Lens {
     }
   }
 
+  /**
+   * What two rows' codes say.
+   *
+   * @param byReference whether one that differs is called a reference
+   * @param sameId whether one that is equal names a single transfer
+   * @param otherId whether one that differs does, in every export
+   */
+  private record Codes(Answer answer, boolean byReference, boolean sameId, boolean otherId) {}
+
   private final List<Pair> dates = new ArrayList<>();
   private final List<Pair> codes = new ArrayList<>();
   private final List<Pair> rest = new ArrayList<>();
+  private final List<Pair> statements = new ArrayList<>();
   private final Span span;
   private final boolean sameJob;
   private final boolean peers;
@@ -56,7 +67,8 @@ final class Lens {
         if (pair.clue.isCode() && pair.other.isCode()) {
           codes.add(pair);
         } else if (pair.clue.kind() == pair.other.kind() && pair.isNamedAlike()) {
-          (pair.clue.kind() == Kind.DATE ? dates : rest).add(pair);
+          Kind kind = pair.clue.kind();
+          (kind == Kind.DATE ? dates : kind == Kind.STATEMENT ? statements : rest).add(pair);
         }
       }
     }
@@ -65,15 +77,21 @@ final class Lens {
     }
   }
 
-  /** False only if a saved row is {@link Likeness#APART} from all of the file's. */
+  /** If not, a saved row is {@link Likeness#APART} from all of the file's that lack its code. */
   boolean mayConcern(int[] saved) {
     return dates.size() != 1
         || dates.getFirst().mine != 0
         || span.mayConcern(saved[dates.getFirst().its]);
   }
 
+  /** Codes of another form, or in an undated file of another name, say no more than the rest. */
   boolean restDiffers(int[] row, int[] saved) {
-    return rest.stream().anyMatch(pair -> row[pair.mine] != saved[pair.its]);
+    Predicate<Pair> differs = pair -> row[pair.mine] != saved[pair.its];
+    Predicate<Pair> mayTell =
+        pair ->
+            row[pair.mine] != 0 && saved[pair.its] != 0 && (pair.isNamedAlike() || dates.isEmpty());
+    return rest.stream().anyMatch(differs)
+        || (!peers && codes.stream().anyMatch(mayTell) && codes(row, saved).answer == Answer.NONE);
   }
 
   /**
@@ -85,86 +103,152 @@ final class Lens {
     return sameJob && likeness.compareTo(Likeness.BARE) <= 0 ? Likeness.SURE : likeness;
   }
 
-  private Likeness judge(int[] row, int[] saved, boolean recurs) {
-    Answer code = Answer.NONE;
+  private Codes codes(int[] row, int[] saved) {
+    Answer answer = Answer.NONE;
     boolean byReference = false;
+    boolean sameId = false;
+    boolean otherId = false;
     for (Pair pair : codes) {
       boolean equal = row[pair.mine] == saved[pair.its];
       boolean comparable = pair.isNamedAlike() && pair.clue.odd() == pair.other.odd() && !peers;
       if (row[pair.mine] != 0 && saved[pair.its] != 0 && (equal || comparable)) {
-        code = code.and(equal);
+        answer = answer.and(equal);
         byReference |= !equal && pair.clue.kind() == Kind.REFERENCE;
+        sameId |= equal && pair.clue.namesOneTransfer();
+        otherId |= !equal && pair.clue.isLastingId();
       }
     }
+    return new Codes(answer, byReference, sameId, otherId);
+  }
+
+  private Likeness judge(int[] row, int[] saved, boolean recurs) {
+    Codes found = codes(row, saved);
+    Answer code = found.answer;
     Answer day = Answer.NONE;
     Pair first = null;
+    Pair last = null;
     for (Pair pair : dates) {
       if (row[pair.mine] != 0 && saved[pair.its] != 0) {
         day = day.and(Dates.day(row[pair.mine]) == Dates.day(saved[pair.its]));
         first = first == null ? pair : first;
+        last = pair;
       }
     }
-    if (first == null) {
-      return undated(code, byReference);
+    if (first == null || last == null) {
+      Likeness undated = undated(found);
+      return isRestated(row, saved, undated, found.sameId) ? Likeness.RESTATED : undated;
     }
     int mine = row[first.mine];
     int its = saved[first.its];
     if (day == Answer.EQUAL) {
-      return code == Answer.OTHER && byReference
-          ? Likeness.RENAMED
-          : sameDay(code, first, mine, its);
+      return sameDay(found, first, mine, its);
     }
-    if (code == Answer.OTHER || (code == Answer.MIXED && day == Answer.OTHER)) {
+    if (code == Answer.OTHER || found.otherId || (code == Answer.MIXED && day == Answer.OTHER)) {
       return Likeness.APART;
     }
-    if (day == Answer.MIXED) {
-      return code == Answer.EQUAL && !recurs ? Likeness.CORRECTED : Likeness.UNCLEAR;
+    if (Dates.day(mine) == Dates.day(its)) {
+      // The first date may be the order's, and the second that of its payments.
+      if (!found.sameId && Span.areOnSchedule(row[last.mine], saved[last.its], last.maySwap())) {
+        return Likeness.RECODED;
+      }
+      return code == Answer.EQUAL && !recurs ? recoded(found, first, its) : Likeness.UNCLEAR;
     }
-    if (first.maySwap() && Dates.swapped(Dates.day(mine)) == Dates.day(its)) {
+    // A second date that stays may be the order's, just as a reference may.
+    boolean kept = code == Answer.EQUAL || (code == Answer.NONE && day == Answer.MIXED);
+    return otherDay(first, mine, its, kept && !recurs, found.sameId);
+  }
+
+  /** {@code kept} says that the two have a code in common, which is not known to recur. */
+  private Likeness otherDay(Pair date, int mine, int its, boolean kept, boolean sameId) {
+    if (date.maySwap() && Dates.swapped(Dates.day(mine)) == Dates.day(its)) {
       return Likeness.SWAPPED;
     }
     boolean asRead = Span.areNear(Dates.day(mine), Dates.day(its));
     boolean swapped = Span.areNear(Dates.swapped(Dates.day(mine)), Dates.swapped(Dates.day(its)));
-    boolean monthFirst = first.clue.odd() && first.other.odd() && span.showsOrder();
-    boolean near = monthFirst ? swapped : asRead || (first.maySwap() && swapped);
-    boolean nearOnlyOneWay = first.maySwap() && !monthFirst && asRead != swapped;
+    boolean monthFirst = isMonthFirst(date);
+    boolean near = monthFirst ? swapped : asRead || (date.maySwap() && swapped);
+    boolean nearOnlyOneWay = date.maySwap() && !monthFirst && asRead != swapped;
     boolean rolledOut =
         span.beginsAfter(its, monthFirst)
-            && (monthFirst || !first.maySwap() || span.beginsAfter(its, true));
-    boolean missed = span.covers(its, first.maySwap()) || (near && !rolledOut);
-    Likeness apart = first.mine == 0 && missed ? Likeness.REPLACED : Likeness.APART;
-    if (near && code.someEqual() && !recurs) {
-      if (rolledOut) {
-        return Likeness.UNCLEAR;
-      }
+            && (monthFirst || !date.maySwap() || span.beginsAfter(its, true));
+    boolean lacking = span.hasWhole(its, monthFirst);
+    if (near && kept) {
       // 05/03 and 05/04 are a day or a month apart, so only a missing row shows a correction.
-      return nearOnlyOneWay && !span.covers(its, true) ? Likeness.SWAPPED : Likeness.CORRECTED;
+      if (!rolledOut && nearOnlyOneWay && !span.covers(its, true)) {
+        return Likeness.SWAPPED;
+      }
+      if (sameId) {
+        return rolledOut ? Likeness.UNCLEAR : Likeness.CORRECTED;
+      }
+      return lacking ? Likeness.CORRECTED : Likeness.MOVED;
     }
-    return near && !first.isNamedAlike() ? Likeness.UNCLEAR : apart;
+    if (near && !date.isNamedAlike()) {
+      return Likeness.UNCLEAR;
+    }
+    if (date.mine == 0 && (span.covers(its, date.maySwap()) || (near && !rolledOut))) {
+      return lacking || (kept && sameId) ? Likeness.REPLACED : Likeness.SHIFTED;
+    }
+    if (kept && sameId) {
+      return Likeness.UNCLEAR;
+    }
+    return kept && !Span.areOnSchedule(mine, its, date.maySwap())
+        ? Likeness.OFF_SCHEDULE
+        : Likeness.APART;
   }
 
-  private Likeness undated(Answer code, boolean byReference) {
-    return switch (code) {
+  private boolean isRestated(int[] row, int[] saved, Likeness undated, boolean sameId) {
+    return statements.stream()
+        .anyMatch(pair -> {
+          int mine = row[pair.mine];
+          int its = saved[pair.its];
+          boolean ofAnOrder =
+              undated == Likeness.SAME_REFERENCE
+                  && !sameId
+                  && Span.areOnSchedule(mine, its, pair.maySwap());
+          return mine != 0
+              && its != 0
+              && Dates.day(mine) != Dates.day(its)
+              && (undated == Likeness.BARE || ofAnOrder);
+        });
+  }
+
+  private Likeness undated(Codes found) {
+    return switch (found.answer) {
       case NONE -> peers && !resaved ? Likeness.UNCLEAR : Likeness.BARE;
       case EQUAL -> Likeness.SAME_REFERENCE;
-      case MIXED -> Likeness.CORRECTED;
-      case OTHER -> byReference ? Likeness.RENAMED : Likeness.RESTAMPED;
+      case MIXED -> found.otherId ? Likeness.RENAMED : Likeness.CORRECTED;
+      case OTHER -> found.byReference ? Likeness.RENAMED : Likeness.RESTAMPED;
     };
   }
 
   /** Two banks book a transfer at different times of day. */
-  private Likeness sameDay(Answer code, Pair date, int mine, int its) {
+  private Likeness sameDay(Codes found, Pair date, int mine, int its) {
     boolean retimed = date.isNamedAlike() && !peers && Dates.timesDiffer(mine, its);
-    return switch (code) {
-      case EQUAL -> retimed ? Likeness.CORRECTED : Likeness.SURE;
-      case MIXED -> Likeness.CORRECTED;
-      case OTHER -> Likeness.RESTAMPED;
-      case NONE ->
-          retimed
-              ? Likeness.RESTAMPED
-              : mine == its && Dates.hasTime(mine) && span.timesTell()
-                  ? Likeness.SURE
-                  : Likeness.SAME_DAY;
-    };
+    if (found.otherId || (found.answer == Answer.OTHER && found.byReference)) {
+      return Likeness.RENAMED;
+    }
+    if (found.answer.someEqual()) {
+      return retimed || found.answer == Answer.MIXED ? recoded(found, date, its) : Likeness.SURE;
+    }
+    if (retimed || found.answer == Answer.OTHER) {
+      return reaches(date, its) ? Likeness.RESTAMPED : Likeness.OUT_OF_REACH;
+    }
+    return mine == its && Dates.hasTime(mine) && span.timesTell()
+        ? Likeness.SURE
+        : Likeness.SAME_DAY;
+  }
+
+  private Likeness recoded(Codes found, Pair date, int its) {
+    return found.sameId || reaches(date, its) ? Likeness.CORRECTED : Likeness.RECODED;
+  }
+
+  /** Whether the file would have a saved row of one of its own days. */
+  private boolean reaches(Pair date, int its) {
+    return span.hasWhole(its, isMonthFirst(date))
+        || (Dates.hasTime(its) && span.timesTell() && !date.maySwap() && span.covers(its, false));
+  }
+
+  private boolean isMonthFirst(Pair date) {
+    return date.clue.odd() && date.other.odd() && span.showsOrder();
   }
 }

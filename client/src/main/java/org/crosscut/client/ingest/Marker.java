@@ -96,7 +96,7 @@ final class Marker {
         dates.add(date(name, field));
       } else if (DATE.test(name) || areCodes(values, REFERENCE.test(name))) {
         Kind kind = REFERENCE.test(name) && !DATE.test(name) ? Kind.REFERENCE : Kind.CODE;
-        boolean letters = values.stream().anyMatch(value -> hasLetter(code(value)));
+        boolean letters = mostHaveLetters(values);
         codes.add(new Column(new Clue(kind, name.hashCode(), letters), field, new Dates()));
       }
     }
@@ -121,6 +121,11 @@ final class Marker {
       int name = rest.stream().map(names::get).toList().hashCode();
       columns.add(new Column(new Clue(Kind.REST, name, false), -1, new Dates()));
     }
+    if (dates.isEmpty() && !statements.isEmpty()) {
+      Column first = statements.getFirst();
+      columns.add(
+          new Column(new Clue(Kind.STATEMENT, first.clue.name(), false), first.field, first.dates));
+    }
   }
 
   private static Column date(String name, int field) {
@@ -131,8 +136,8 @@ final class Marker {
   List<Clue> clues() {
     return columns.stream()
         .map(column ->
-            column.clue.kind() == Kind.DATE
-                ? new Clue(Kind.DATE, column.clue.name(), column.dates.maySwap())
+            column.clue.kind() == Kind.DATE || column.clue.kind() == Kind.STATEMENT
+                ? new Clue(column.clue.kind(), column.clue.name(), column.dates.maySwap())
                 : column.clue)
         .toList();
   }
@@ -148,7 +153,7 @@ final class Marker {
       Column column = columns.get(clue);
       marks[clue] =
           switch (column.clue.kind()) {
-            case DATE -> column.dates.mark(values[column.field]);
+            case DATE, STATEMENT -> column.dates.mark(values[column.field]);
             case REFERENCE, CODE -> hash(code(values[column.field]));
             case REST -> hashOfRest(values);
           };
@@ -187,8 +192,10 @@ final class Marker {
     return says ? code.toString().toUpperCase(Locale.ROOT) : "";
   }
 
-  private static boolean hasLetter(String code) {
-    return code.chars().anyMatch(Character::isLetter);
+  private static boolean mostHaveLetters(List<String> values) {
+    List<String> codes = values.stream().map(Marker::code).filter(code -> !code.isEmpty()).toList();
+    return 2 * codes.stream().filter(code -> code.chars().anyMatch(Character::isLetter)).count()
+        > codes.size();
   }
 
   private static boolean areRowNumbers(List<String> values) {

@@ -195,7 +195,7 @@ final class OldLoads {
   private void search(Share share, List<OldNote> notes, BitSet asked) {
     long until = notes.stream().mapToLong(note -> note.load().position()).max().orElseThrow();
     Map<String, Integer> found = new HashMap<>();
-    Chance chance = new Chance(List.of(share.prints()));
+    Chance chance = new Chance(List.of(share));
     IntSet equal = new IntOpenHashSet();
     Search search =
         new Search(

@@ -6,12 +6,17 @@ import static org.crosscut.client.ingest.Likeness.SAME_REFERENCE;
 import static org.crosscut.client.ingest.Likeness.SURE;
 
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /**
- * What a file shares with one earlier file, at all its banks, and what that says of each kind of
- * pair. Two rows alone seldom tell whether they are one transfer. But an export that has one saved
- * row again has most of its neighbours again too, and a payment that recurs comes by itself. No
- * I/O.
+ * What a file shares with one earlier file, at all its banks. Two rows alone seldom tell whether
+ * they are one transfer. But an export that has one saved row again has most of its neighbours
+ * again too, and a payment that recurs comes by itself. No I/O.
+ *
+ * <p>So there is one rule: a pair gets the verdict of its {@link Likeness} for the {@link Extent}
+ * to which the file repeats the load. The pairs of one kind can then move it by one step: from
+ * saved to doubt if their other columns contradict them, and from doubt to new if they come alone
+ * and as payments do that recur.
  */
 final class Overlap {
   /** Fewer equal rows may be payments made twice. */
@@ -20,10 +25,11 @@ final class Overlap {
   /** Payments that recur are commonly under one row in so many. */
   private static final int FEW = 10;
 
-  enum Verdict {
-    SAVED,
-    IN_DOUBT,
-    NEW
+  /** How much of the load the file has again. */
+  enum Extent {
+    ALONE,
+    MUCH,
+    ALL
   }
 
   /**
@@ -58,7 +64,10 @@ final class Overlap {
   private long leftOut;
   private long strangers;
   private long surplus;
-  private boolean atAnEnd;
+  private boolean isAtMyStart;
+  private boolean isAtMyEnd;
+  private boolean isAtItsStart;
+  private boolean isAtItsEnd;
   private boolean hasLaterTwin;
   private boolean reachesAll = true;
 
@@ -90,7 +99,10 @@ final class Overlap {
     transfers[likeness.ordinal()] += isCopy ? 0 : 1;
     rowsOfThoseDays[likeness.ordinal()] += rowsOfDay;
     differing[likeness.ordinal()] += differs ? 1 : 0;
-    atAnEnd |= file.endsIn(digest) || earlier.endsIn(digest);
+    isAtMyStart |= digest == file.firstRow();
+    isAtMyEnd |= digest == file.lastRow();
+    isAtItsStart |= digest == earlier.firstRow();
+    isAtItsEnd |= digest == earlier.lastRow();
   }
 
   /** Says that a saved row is paired with an earlier one, and so is not that order's last time. */
@@ -136,42 +148,75 @@ final class Overlap {
     return leftOut;
   }
 
-  Verdict verdict(Likeness likeness, Context context) {
-    boolean exportedAgain = isExportedAgain(context);
-    return switch (likeness) {
-      case SURE -> savedIf(exportedAgain || restAgrees(SURE) || file.isSameJob(earlier));
-      // A column that was not understood, such as a time of day, may tell them all apart.
-      case SAME_DAY -> savedIf(exportedAgain && restAgrees());
-      case CORRECTED -> savedIf(exportedAgain);
-      case SAME_REFERENCE -> savedIf(exportedAgain || isKeptInPlace() || isContained(context));
-      case UNCLEAR -> Verdict.IN_DOUBT;
-      case BARE ->
-          exportedAgain || isContained(context)
-              ? Verdict.SAVED
-              : doubtIf(
-                  atAnEnd
-                      || !Chance.isRare(context.bare, context.rows)
-                      || (pairs(BARE) > 0 && !chance.explains(pairs(BARE), saved)));
-      case SWAPPED -> doubtIf(exportedAgain || isMost(likeness));
-      case RESTAMPED ->
-          doubtIf(exportedAgain || areCorrections(likeness) || isWrittenAnew(likeness));
-      case REPLACED ->
-          areCorrections(likeness)
-              ? Verdict.SAVED
-              : doubtIf(
-                  exportedAgain
-                      || isWrittenAnew(Likeness.RESTAMPED)
-                      || (context.isOld && hasLaterTwin));
-      case RENAMED -> doubtIf(areCorrections(likeness) || areAllReferencesNew());
-      case APART -> Verdict.NEW;
+  Verdict verdict(Likeness kind, Context context) {
+    Extent extent = extent(kind, context);
+    return switch (kind.verdict(extent)) {
+      case SAVED -> isContradicted(kind, extent) ? Verdict.IN_DOUBT : Verdict.SAVED;
+      case IN_DOUBT ->
+          extent == Extent.ALONE && mayRecur(kind, context) ? Verdict.NEW : Verdict.IN_DOUBT;
+      case NEW -> isWrittenAnew(kind, context) ? Verdict.IN_DOUBT : Verdict.NEW;
     };
+  }
+
+  /** Dates show it. Without them, the file's place must. */
+  private Extent extent(Likeness kind, Context context) {
+    boolean byPlace =
+        (kind == SAME_REFERENCE && isKeptInPlace())
+            || ((kind == SAME_REFERENCE || kind == BARE) && isContained(context));
+    if (areCorrections(kind)) {
+      return Extent.ALL;
+    }
+    return byPlace || isExportedAgain(context) ? Extent.MUCH : Extent.ALONE;
+  }
+
+  /** A column that was not understood, such as a time of day, may tell such pairs apart. */
+  private boolean isContradicted(Likeness kind, Extent extent) {
+    return kind == SURE
+        ? extent == Extent.ALONE && !restAgrees(SURE) && !file.isSameJob(earlier)
+        : kind == SAME_DAY && !restAgrees();
+  }
+
+  /** An overlap is at the ends of files, and a row that is sent again has no company. */
+  private boolean mayRecur(Likeness kind, Context context) {
+    return switch (kind) {
+      case BARE ->
+          !isAtAnEnd()
+              && Chance.isRare(context.bare, context.rows)
+              && (pairs(BARE) == 0 || chance.explains(pairs(BARE), saved));
+      case RESTATED ->
+          !(isAtMyStart && isAtItsEnd)
+              && !(isAtMyEnd && isAtItsStart)
+              && 4 * pairs(kind) <= Math.min(saved, context.rows);
+      case OFF_SCHEDULE -> transfers(kind) >= ROWS_THAT_SHOW;
+      default -> false;
+    };
+  }
+
+  /** Whether the file is that load, or an older export, with a column that is written otherwise. */
+  boolean isWrittenAnew(Likeness kind, Context context) {
+    boolean restamped = areMost(Likeness.RESTAMPED, Likeness.OUT_OF_REACH);
+    return switch (kind) {
+      case SWAPPED -> isMost(kind);
+      case RECODED -> areMost(Likeness.CORRECTED, kind);
+      case MOVED -> areMost(Likeness.CORRECTED, Likeness.RECODED);
+      case RESTAMPED, OUT_OF_REACH -> restamped;
+      case REPLACED, SHIFTED -> restamped || (context.isOld && hasLaterTwin);
+      // A few references may be kept by chance, as numbers are that begin again.
+      case RENAMED ->
+          file.dated() && earlier.dated() && areMost(kind) && 4 * pairs(SURE) < pairs(kind);
+      default -> false;
+    };
+  }
+
+  private boolean isAtAnEnd() {
+    return isAtMyStart || isAtMyEnd || isAtItsStart || isAtItsEnd;
   }
 
   /**
    * Whether an undated file has all the rows of the earlier one, in its place or as its copy. A few
    * may be payments that recur after a quiet day, unless the file has plainly grown from them.
    */
-  boolean isContained(Context context) {
+  private boolean isContained(Context context) {
     return hasAll()
         && (FEW * context.paired >= context.rows
             || (reachesAll && context.mayGrow)
@@ -191,27 +236,25 @@ final class Overlap {
         context.sameDay == pairs(SURE, SAME_DAY) && transfers(SURE) + transfers(SAME_DAY) < 2;
     return lone
         ? context.sameDay == saved
-            && atAnEnd
+            && isAtAnEnd()
             && (file.rows() > 1 || file.isAt(earlier.path()) || file.isResaved(earlier))
         : isMost(SURE, SAME_DAY);
   }
 
   /** Whether the file has all that was saved but a few rows, and such a twin for each of those. */
   private boolean areCorrections(Likeness kind) {
-    return pairs(SURE, SAME_DAY, SAME_REFERENCE, Likeness.CORRECTED, kind) == saved
-        && 4 * pairs(kind) <= saved;
+    Likeness[] changed =
+        Stream.of(kind, Likeness.REPLACED, Likeness.SHIFTED, Likeness.RECODED, Likeness.MOVED)
+            .distinct()
+            .toArray(Likeness[]::new);
+    return kind.compareTo(Likeness.UNCLEAR) > 0
+        && pairs(SURE, SAME_DAY, SAME_REFERENCE, Likeness.CORRECTED) + pairs(changed) == saved
+        && 4 * pairs(changed) <= saved
+        && (reachesAll || (kind != Likeness.RECODED && kind != Likeness.MOVED));
   }
 
-  private boolean isWrittenAnew(Likeness kind) {
-    return transfers(kind) >= ROWS_THAT_SHOW && isMost(kind);
-  }
-
-  /** A few that are kept may be so by chance, as numbers are that begin again. */
-  private boolean areAllReferencesNew() {
-    return file.dated()
-        && earlier.dated()
-        && isWrittenAnew(Likeness.RENAMED)
-        && 4 * pairs(SURE) < pairs(Likeness.RENAMED);
+  private boolean areMost(Likeness... kinds) {
+    return Arrays.stream(kinds).mapToLong(this::transfers).sum() >= ROWS_THAT_SHOW && isMost(kinds);
   }
 
   private boolean isKeptInPlace() {
@@ -235,13 +278,5 @@ final class Overlap {
     long distinct = Arrays.stream(kinds).mapToLong(this::transfers).sum();
     return count > 0
         && (2 * count >= saved || (distinct >= ROWS_THAT_SHOW && 2 * count >= ofThoseDays));
-  }
-
-  private static Verdict savedIf(boolean shown) {
-    return shown ? Verdict.SAVED : Verdict.IN_DOUBT;
-  }
-
-  private static Verdict doubtIf(boolean suspect) {
-    return suspect ? Verdict.IN_DOUBT : Verdict.NEW;
   }
 }

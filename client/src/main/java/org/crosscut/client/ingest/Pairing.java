@@ -2,8 +2,6 @@ package org.crosscut.client.ingest;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -146,27 +144,34 @@ final class Pairing {
   private void pairSlice(long[] rows) {
     long[] digests = Arrays.stream(rows).map(row -> share.prints().digest((int) row)).toArray();
     LongArrays.radixSort(digests, rows);
-    Long2ObjectMap<List<Member>> twins = fetch(new LongOpenHashSet(digests).toLongArray());
+    Candidates twins = new Candidates();
+    for (int at = 0; at < rows.length && file.dated(); at++) {
+      twins.expect(digests[at], member(rows[at]));
+    }
+    fetch(new LongOpenHashSet(digests).toLongArray(), twins);
     int end = 0;
     while (end < rows.length) {
       int start = end;
       while (end < rows.length && digests[end] == digests[start]) {
         end++;
       }
-      List<Member> saved = twins.remove(digests[start]);
-      if (saved != null) {
+      List<Member> saved = twins.take(digests[start]);
+      if (!saved.isEmpty()) {
         List<Member> mine = new ArrayList<>(end - start);
         for (int at = start; at < end; at++) {
-          mine.add(new Member((int) rows[at], file, share.prints().marks((int) rows[at])));
+          mine.add(member(rows[at]));
         }
-        pairGroup(digests[start], mine, saved);
+        pairGroup(digests[start], mine, saved, twins.recurs(digests[start]));
       }
     }
   }
 
+  private Member member(long row) {
+    return new Member((int) row, file, share.prints().marks((int) row));
+  }
+
   /** Loads that are newer than the holdings are left out: the bank will ask to compare again. */
-  private Long2ObjectMap<List<Member>> fetch(long[] digests) {
-    Long2ObjectMap<List<Member>> twins = new Long2ObjectOpenHashMap<>();
+  private void fetch(long[] digests, Candidates twins) {
     long after = 0;
     do {
       Twins page = share.bank().twins(Twins.Question.of(after, digests));
@@ -178,28 +183,24 @@ final class Pairing {
               new ByteReader(Arrays.copyOf(bytes, Integer.BYTES * source.clues().size()));
           int[] marks = new int[source.clues().size()];
           Arrays.setAll(marks, _ -> in.readInt());
-          if (lenses.get(number).mayConcern(marks)) {
-            twins
-                .computeIfAbsent(digest, _ -> new ArrayList<>(1))
-                .add(new Member(number, source, marks));
-          }
+          twins.add(
+              digest, new Member(number, source, marks), lenses.get(number).mayConcern(marks));
         }
       });
       after = page.next();
     } while (after != 0);
-    return twins;
   }
 
   /** Rows that a {@code --load-id} orders to be saved once more come last, to be counted. */
-  private void pairGroup(long digest, List<Member> mine, List<Member> saved) {
+  private void pairGroup(long digest, List<Member> mine, List<Member> saved, boolean recurs) {
     saved.sort(Comparator.comparingInt(twin -> twin.number));
     Group group = new Group(mine, lenses);
     if (file.loadId() != Source.NO_LOAD_ID) {
       List<Member> own =
           saved.stream().filter(twin -> twin.source.loadId() == file.loadId()).toList();
-      group.pairWith(own, (row, twin) -> record(digest, row, twin));
+      group.pairWith(own, recurs, (row, twin) -> record(digest, row, twin));
     }
-    group.pairWith(saved, (row, twin) -> record(digest, row, twin));
+    group.pairWith(saved, recurs, (row, twin) -> record(digest, row, twin));
     for (Member twin : saved) {
       if (!twin.isPaired()) {
         earlier.get(twin.number).overlap.addSurplus();
@@ -211,7 +212,8 @@ final class Pairing {
     int pair = twin.number * KINDS.length + row.likeness.ordinal() + 1;
     pairs[row.number] = pair;
     int day = day(row.marks);
-    if (row.likeness == Likeness.REPLACED && day < Dates.day(twin.marks[0])) {
+    if ((row.likeness == Likeness.REPLACED || row.likeness == Likeness.SHIFTED)
+        && day < Dates.day(twin.marks[0])) {
       earlier.get(twin.number).overlap.addLaterTwin();
     }
     boolean firstOfDay = daysSeen.add((long) pair << Integer.SIZE | day);

@@ -1,5 +1,6 @@
 package org.crosscut.client.ingest;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 
@@ -8,18 +9,36 @@ final class Span {
   /** A booking moves by a long weekend at most, and a weekly order comes later than that. */
   private static final int NEAR_DAYS = 4;
 
-  private final IntSet days = new IntOpenHashSet();
+  private static final int WEEK_DAYS = 7;
+  private static final double MONTH_DAYS = 365.25 / 12;
+
+  private final Int2IntOpenHashMap days = new Int2IntOpenHashMap();
   private final IntSet close = new IntOpenHashSet();
   private long first = Long.MAX_VALUE;
   private long last;
   private int firstSwapped = Integer.MAX_VALUE;
   private final IntSet sampledMarks = new IntOpenHashSet();
+  private int lastSwapped;
+  private long rows;
   private int sampled;
   private boolean hasBlanks;
   private boolean showsOrder;
 
   static boolean areNear(int day, int other) {
     return Math.abs(day - other) <= NEAR_DAYS;
+  }
+
+  /** Whether two marks are whole weeks apart, or about whole months. */
+  static boolean areOnSchedule(int mark, int other, boolean maySwap) {
+    int day = Dates.day(mark);
+    int otherDay = Dates.day(other);
+    return isPeriod(Math.abs(day - otherDay))
+        || (maySwap && isPeriod(Math.abs(Dates.swapped(day) - Dates.swapped(otherDay))));
+  }
+
+  private static boolean isPeriod(int days) {
+    return days > NEAR_DAYS
+        && (days % WEEK_DAYS == 0 || Math.abs(Math.IEEEremainder(days, MONTH_DAYS)) <= NEAR_DAYS);
   }
 
   /** Whether some day is after the 12th, and so shows which of day and month comes first. */
@@ -39,7 +58,9 @@ final class Span {
       sampledMarks.add(mark);
     }
     int day = Dates.day(mark);
-    if (days.add(day)) {
+    rows++;
+    if (days.addTo(day, 1) == 0) {
+      lastSwapped = Math.max(lastSwapped, Dates.swapped(day));
       firstSwapped = Math.min(firstSwapped, Dates.swapped(day));
       showsOrder |= Dates.isAfterTheTwelfth(day);
       close.add(Dates.swapped(day));
@@ -53,7 +74,20 @@ final class Span {
   /** Whether the file would have a row of that date. Days that may be swapped have no order. */
   boolean covers(int mark, boolean maySwap) {
     long time = Integer.toUnsignedLong(mark);
-    return first <= time && time <= last && (!maySwap || days.contains(Dates.day(mark)));
+    return first <= time && time <= last && (!maySwap || days.containsKey(Dates.day(mark)));
+  }
+
+  /**
+   * Whether the file has the whole of that day, for all that can be seen. An export may begin or
+   * end within a day, and has late rows of days that have rolled out.
+   */
+  boolean hasWhole(int mark, boolean monthFirst) {
+    int day = Dates.day(mark);
+    boolean inside =
+        monthFirst
+            ? firstSwapped < Dates.swapped(day) && Dates.swapped(day) < lastSwapped
+            : Dates.day((int) first) < day && day < Dates.day((int) last);
+    return inside && 2L * days.get(day) * days.size() >= rows;
   }
 
   /** Whether the date is before all of the file's, so that its row may have rolled out. */

@@ -27,7 +27,13 @@ final class Exports {
     DAY,
     TIME,
     REFERENCE,
-    NONE
+    NONE,
+    /** A reference that each payment of a standing order repeats. */
+    DAY_AND_MANDATE;
+
+    boolean hasDates() {
+      return this != REFERENCE && this != NONE;
+    }
   }
 
   enum Order {
@@ -53,6 +59,10 @@ final class Exports {
       this.night = night;
       this.day = day;
       this.second = second;
+    }
+
+    boolean isOrder() {
+      return !ends.contains(",q");
     }
 
     boolean isAt(int bank) {
@@ -105,6 +115,9 @@ final class Exports {
       if (left == 9 && night % 7 == 0) {
         add("b,member,b,club", 1500, night);
       }
+      if (left == 9 && night % 3 == 0 && columns == Columns.DAY_AND_MANDATE) {
+        add("a,saver,a,fund", 2500, night);
+      }
     }
     boolean showsAMove = columns == Columns.DAY_AND_REFERENCE || reach == Reach.GROWING;
     if (night > 0 && showsAMove && random.nextInt(6) == 0) {
@@ -134,6 +147,7 @@ final class Exports {
           case DAY, TIME -> ",booked,status\n";
           case REFERENCE -> ",reference,status\n";
           case NONE -> "\n";
+          case DAY_AND_MANDATE -> ",date,status,reference\n";
         });
     int line = 0;
     for (Payment row : rows) {
@@ -150,6 +164,8 @@ final class Exports {
             case TIME -> "," + date(row.day) + time + status;
             case REFERENCE -> "," + row.reference + status;
             case NONE -> "";
+            case DAY_AND_MANDATE ->
+                "," + date(row.day) + status + (row.isOrder() ? ",SO1" : ",T" + row.reference);
           });
       text.append('\n');
     }

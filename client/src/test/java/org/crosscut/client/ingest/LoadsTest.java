@@ -1,7 +1,6 @@
 package org.crosscut.client.ingest;
 
 import static java.util.stream.Collectors.joining;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -82,7 +81,7 @@ class LoadsTest extends SmallLoads {
     }
     assertSaved(15);
     Path next = write("next.csv", ",day,ref", rows(0, 5, row -> ",2027-03-02,M" + row));
-    refuse(next, "");
+    refuseEvenIfResumed(next, Doubts.WAYS_ON_FOR_OTHER_DAYS);
     banks.ingest(next, InputOptions.DEFAULT, "", Doubts.NEW);
     load(write("third.csv", ",day,ref", rows(0, 5, row -> ",2027-03-03,M" + row)));
     assertSaved(25);
@@ -152,9 +151,9 @@ class LoadsTest extends SmallLoads {
   }
 
   @Test
-  void rowsWithNoClueAreEqualByChanceOnlyIfFewAndAtNoEnd() throws IOException {
+  void rowsWithNoClueAreInDoubtWhereNothingIsEqualByChance() throws IOException {
     load(write("1.csv", "", rows(0, 1000, _ -> "")));
-    load(
+    loadAsNew(
         write(
             "2.csv",
             "",
@@ -208,19 +207,36 @@ class LoadsTest extends SmallLoads {
   }
 
   @Test
-  @KnownBug("an undated overlap of a few rows, at no end of either file, counts twice")
   void aTinyOverlapWithNoCluesCountsOnce() throws IOException {
     load(write("1.csv", "", rows(0, 1000, _ -> "")));
-    try {
-      load(
-          write(
-              "2.csv",
-              "",
-              rows(1000, 1500, _ -> "") + rows(500, 503, _ -> "") + rows(1500, 2000, _ -> "")));
-    } catch (Failure refused) {
-      return;
-    }
+    Path next =
+        write(
+            "2.csv",
+            "",
+            rows(1000, 1500, _ -> "") + rows(500, 501, _ -> "") + rows(1500, 2000, _ -> ""));
+    refuse(next, "");
+    resume(next);
     assertSaved(2000);
+  }
+
+  @Test
+  void aNightTooSmallToRepeatItselfMayMeetALargeLoadByChance() throws IOException {
+    Random random = new Random(1);
+    IntFunction<String> payment =
+        _ -> "a,p%d,a,q,%d\n".formatted(random.nextInt(3000), 1 + random.nextInt(3000));
+    load(write("1.csv", "", IntStream.range(0, 100_000).mapToObj(payment).collect(joining())));
+    load(write("2.csv", "", IntStream.range(0, 400).mapToObj(payment).collect(joining())));
+    assertSaved(100_400);
+    assertTrue(banks.notes.getLast().contains("payments that recur"), banks.notes.getLast());
+  }
+
+  @Test
+  @KnownBug("an undated overlap counts twice if it is no larger than the file's coincidences")
+  void anOverlapThatHidesAmongCoincidencesCountsOnce() throws IOException {
+    load(write("1.csv", "", rows(0, 2000, _ -> "")));
+    String repeats = rows(2000, 2500, _ -> "") + rows(2490, 2500, _ -> "");
+    Path next = write("2.csv", "", repeats + rows(500, 503, _ -> "") + rows(2500, 4000, _ -> ""));
+    assertThrows(Failure.class, () -> load(next));
   }
 
   @Test
@@ -289,14 +305,6 @@ class LoadsTest extends SmallLoads {
     String rows = rows(0, 5, _ -> "");
     banks.post(0, "feed", PlainLines.HEADER + "\n" + rows, null);
     assertThrows(Failure.class, () -> load(write("1.csv", "", rows)));
-  }
-
-  @Test
-  @KnownBug("standing orders are refused if the only date is named like one of the export")
-  void standingOrdersLoadUnderAStatementsDate() throws IOException {
-    load(write("1.csv", ",statement_date", rows(0, 100, _ -> ",2027-01-25")));
-    Path next = write("2.csv", ",statement_date", rows(90, 200, _ -> ",2027-02-25"));
-    assertDoesNotThrow(() -> load(next));
   }
 
   private void killHalfWay(Path file) {

@@ -35,7 +35,7 @@ class LookalikesTest extends SmallLoads {
             "1.csv",
             dates + ",ref",
             rows(0, 20, row -> ",2027-01-15,2026-03-14 09:12:55,SO" + row)));
-    loadAsNew(
+    load(
         write(
             "2.csv",
             dates + ",ref",
@@ -115,7 +115,8 @@ class LookalikesTest extends SmallLoads {
     if (code == null) {
       load(next);
     } else {
-      loadAsNew(next);
+      refuseEvenIfResumed(next, Doubts.WAYS_ON_FOR_OTHER_DAYS);
+      addAsNew(next);
     }
     assertSaved(410);
   }

@@ -171,7 +171,7 @@ class NightsModelTest {
         tally(true);
         assertHeld(null);
         assertTrue(String.valueOf(refused.getMessage()).contains("--as-new"), refused.getMessage());
-        if (!leadsToTheTruth(export, Doubts.SAVED) && !leadsToTheTruth(export, Doubts.NEW)) {
+        if (!resumesToTheTruth(export, refused) && !leadsToTheTruth(export, Doubts.NEW)) {
           leaveOutByHand(export);
         }
       }
@@ -179,11 +179,32 @@ class NightsModelTest {
       learn(export);
     }
 
+    /** With dates, a job may resume by habit: that is refused again, or it loses no payment. */
+    boolean resumesToTheTruth(Export export, Failure refusal) throws IOException {
+      if (String.valueOf(refusal.getMessage()).contains("--resume")) {
+        return leadsToTheTruth(export, Doubts.SAVED);
+      }
+      try {
+        return leadsToTheTruth(export, Doubts.SAVED);
+      } catch (Failure again) {
+        assertHeld(null);
+        return false;
+      }
+    }
+
     /** The user knows which the rows are; the test finds out by trying. */
     boolean leadsToTheTruth(Export export, Doubts answer) throws IOException {
       List<LocalBanks.Backup> before = List.of(banks.backUp(0), banks.backUp(1));
       banks.ingest(export.path, export.options, "", answer);
       boolean right = expected(export).equals(held());
+      if (answer == Doubts.SAVED && exports.columns.hasDates()) {
+        for (int bank = 0; bank < 2; bank++) {
+          List<String> lacking = new ArrayList<>(expected(export).get(bank));
+          lacking.removeIf(new ArrayList<>(banks.rows(bank))::remove);
+          lacking.removeIf(row -> row.contains(",q"));
+          assertEquals(List.of(), lacking, place + ": orders that --resume left out");
+        }
+      }
       if (!right) {
         before.forEach(banks::restore);
       }

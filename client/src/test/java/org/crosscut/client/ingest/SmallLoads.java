@@ -47,15 +47,32 @@ abstract class SmallLoads {
   /** As the refusal advises. */
   void loadAsNew(Path file) {
     refuse(file, "");
-    banks.ingest(file, InputOptions.DEFAULT, "", Doubts.NEW);
+    addAsNew(file);
   }
 
   void refuse(Path file, String loadId) {
+    refuse(file, loadId, Doubts.REFUSE, Doubts.WAYS_ON);
+  }
+
+  /** For a doubt that {@code --resume} must not settle. */
+  void refuseEvenIfResumed(Path file, String advice) {
+    refuse(file, "", Doubts.REFUSE, advice);
+    refuse(file, "", Doubts.SAVED, advice);
+  }
+
+  void resume(Path file) {
+    banks.ingest(file, InputOptions.DEFAULT, "", Doubts.SAVED);
+  }
+
+  void addAsNew(Path file) {
+    banks.ingest(file, InputOptions.DEFAULT, "", Doubts.NEW);
+  }
+
+  private void refuse(Path file, String loadId, Doubts doubts, String advice) {
     long before = banks.ownedRows(0);
     Failure refusal =
-        assertThrows(
-            Failure.class, () -> banks.ingest(file, InputOptions.DEFAULT, loadId, Doubts.REFUSE));
-    assertTrue(String.valueOf(refusal.getMessage()).contains(Doubts.WAYS_ON), refusal.getMessage());
+        assertThrows(Failure.class, () -> banks.ingest(file, InputOptions.DEFAULT, loadId, doubts));
+    assertTrue(String.valueOf(refusal.getMessage()).contains(advice), refusal.getMessage());
     assertSaved(before);
   }
 

@@ -1,0 +1,165 @@
+package org.crosscut.client.ingest;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An order's next payment, and a saved row that comes again with another date. */
+class StandingOrdersTest extends SmallLoads {
+  StandingOrdersTest(@TempDir Path folder) {
+    super(folder);
+  }
+
+  /** A hundred payments of a day in March, after so many orders. {@code #} is a row's number. */
+  private static String day(int day, int orders, String more) {
+    IntFunction<String> columns =
+        row -> ",2027-03-%02d%s".formatted(day, more).replace("#", "" + row);
+    return rows(0, orders, columns) + rows(100 * day, 100 * day + 100, columns);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {",day,ref; ,R#", ",day; ''"})
+  void anOrderIsNotResumedAwayWhereAnExportBeginsWithinADay(String columns, String more)
+      throws IOException {
+    load(write("a.csv", columns, day(15, 5, more)));
+    String overlap = day(15, 5, more).lines().skip(25).reduce("", (all, row) -> all + row + "\n");
+    Path next = write("a.csv", columns, overlap + day(16, 5, more));
+    refuseEvenIfResumed(next, Doubts.WAYS_ON_FOR_OTHER_DAYS);
+    addAsNew(next);
+    assertSaved(210);
+  }
+
+  @Test
+  void anOlderExportDoesNotTakeItsOrderForTheNewerOnes() throws IOException {
+    String shared = day(14, 0, ",R#") + day(15, 0, ",R#");
+    load(write("2.csv", ",day,ref", shared + day(16, 5, ",R#")));
+    Path older = write("1.csv", ",day,ref", day(13, 5, ",R#") + shared);
+    refuseEvenIfResumed(older, Doubts.WAYS_ON_FOR_OTHER_DAYS);
+    addAsNew(older);
+    assertSaved(410);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {"1; ,ref; ,R#", "3; ,ref; ,R#", "4; ,ref; ,R#", "1; ,created_at; ,2026-05-05"})
+  void aFrequentOrderIsInDoubtOnlyOnce(int every, String column, String more) throws IOException {
+    for (int payment = 0; payment < 5; payment++) {
+      Path file = write(payment + ".csv", ",date" + column, day(1 + every * payment, 5, more));
+      if (payment == 1) {
+        refuseEvenIfResumed(file, Doubts.WAYS_ON_FOR_OTHER_DAYS);
+        addAsNew(file);
+      } else {
+        load(file);
+      }
+    }
+    assertSaved(525);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8,true", "15,true", "29,true", "31,true", "6,false", "11,false", "20,false"})
+  void aLoneRowUnderItsOldReferenceIsAnOrderOnlyOnASchedule(int day, boolean isOrder)
+      throws IOException {
+    load(write("1.csv", ",day,ref", day(1, 1, ",R#")));
+    Path next = write("2.csv", ",day,ref", day(day, 1, ",R#"));
+    if (isOrder) {
+      load(next);
+      assertSaved(202);
+    } else {
+      refuseEvenIfResumed(next, Doubts.WAYS_ON_FOR_OTHER_DAYS);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 8, 11, 29})
+  void rowsUnderTheirOwnIdsAreNoOrdersOnAnyDay(int day) throws IOException {
+    load(write("1.csv", ",day,transaction_id", day(1, 5, ",T#")));
+    Path next = write("2.csv", ",day,transaction_id", day(day, 5, ",T#"));
+    refuse(next, "");
+    resume(next);
+    assertSaved(205);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {"2; ''; ''", "31; ''; ''", "31; ,ref; ,R#"})
+  void ordersLoadUnderAStatementsDate(int day, String column, String more) throws IOException {
+    load(write("1.csv", ",statement_date" + column, day(1, 10, more)));
+    load(write("2.csv", ",statement_date" + column, day(day, 10, more)));
+    assertSaved(220);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {",transaction_id,ref; ,T#,R@; true", "''; ''; true", ",ref; ,R@; false"})
+  void aPaymentOfTheSameDayIsNotTakenForOneThatHasRolledOut(
+      String columns, String more, boolean isTold) throws IOException {
+    IntFunction<String> minute =
+        at -> {
+          int transfer = at == 170 ? 10 : at;
+          String codes = more.replace("#", "" + at).replace("@", "" + transfer);
+          String time = ",2027-03-15 %02d:%02d:07".formatted(9 + at / 60, at % 60);
+          return rows(transfer, transfer + 1, _ -> time + codes);
+        };
+    load(
+        write(
+            "a.csv",
+            ",booked_at" + columns,
+            IntStream.range(0, 120).mapToObj(minute).collect(joining())));
+    Path next =
+        write(
+            "a.csv",
+            ",booked_at" + columns,
+            IntStream.range(60, 180).mapToObj(minute).collect(joining()));
+    if (isTold) {
+      load(next);
+    } else {
+      refuseEvenIfResumed(next, Doubts.WAYS_ON_FOR_OTHER_DAYS);
+      addAsNew(next);
+    }
+    assertSaved(180);
+  }
+
+  @Test
+  void anOrderThatKeepsASecondDateLoadsInARollingExport() throws IOException {
+    String more = ",2026-05-05,R#";
+    load(write("a.csv", ",date,created_at,ref", day(1, 5, more) + day(10, 0, more)));
+    load(write("a.csv", ",date,created_at,ref", day(10, 0, more) + day(15, 5, more)));
+    assertSaved(310);
+  }
+
+  @Test
+  void theFormOfReferencesHidesNoNewOnes() throws IOException {
+    load(write("a.csv", ",ref", rows(0, 30, row -> "," + (7000 + row))));
+    load(write("a.csv", ",ref", rows(0, 100, row -> (row == 77 ? ",M" : ",") + (8000 + row))));
+    assertSaved(130);
+    loadAsNew(write("a.csv", ",ref", rows(0, 150, row -> ",M" + (9000 + row))));
+    assertSaved(280);
+  }
+
+  @Test
+  void aStatementsDateMayBeThatOfAnExportThatOverlaps() throws IOException {
+    String columns = ",statement_date";
+    load(write("1.csv", columns, rows(0, 100, _ -> ",2027-01-25")));
+    refuse(write("2.csv", columns, rows(90, 200, _ -> ",2027-02-25")), "");
+    IntFunction<String> later = _ -> ",2027-01-26";
+    Path resorted =
+        write(
+            "2.csv", columns, rows(100, 150, later) + rows(20, 80, later) + rows(150, 200, later));
+    refuse(resorted, "");
+    resume(resorted);
+    assertSaved(200);
+  }
+}
