@@ -15,6 +15,7 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.base.files.ContentName;
+import org.crosscut.ledger.marks.RowDigest;
 import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.CurrencyColumns;
 import org.crosscut.ledger.rows.Digests;
@@ -36,6 +37,11 @@ final class BatchParser {
   private static final int TO_BANK = 2;
   private static final int TO_ACCOUNT = 3;
   private static final int AMOUNT = 4;
+
+  /**
+   * Under the log's limit for an entry. Only a full batch of the tiniest rows goes without marks.
+   */
+  private static final int MAX_ENCODED_BYTES = 8_000_000;
 
   private static final class Tally {
     final Decimal sum = new Decimal();
@@ -61,6 +67,8 @@ final class BatchParser {
   private int headerFields;
   private int neededFields;
   private int currencyField;
+  private int[] markedFields = new int[0];
+  private FeedMarker marker = new FeedMarker(List.of());
 
   /** An account's id, as a range of an array. */
   private static final class Name {
@@ -77,6 +85,10 @@ final class BatchParser {
     /** False if either end is anything that may be padding, or begins a guard. */
     boolean isBare() {
       return from < to && bytes[from] > ' ' && bytes[from] != '=' && bytes[to - 1] > ' ';
+    }
+
+    String text() {
+      return new String(bytes, from, to - from, UTF_8);
     }
 
     boolean is(Name other) {
@@ -131,12 +143,15 @@ final class BatchParser {
     } catch (Misread misread) {
       throw new BadBatch(misread.line(), misread.getMessage() + remedy(misread.doubt()));
     }
-    return new Batch(
-        keyDigest(key),
-        bodyDigest(csv),
-        parser.totals(),
-        parser.rows.toArray(),
-        parser.origin().encode());
+    Batch batch =
+        new Batch(
+            keyDigest(key),
+            bodyDigest(csv),
+            parser.totals(),
+            parser.rows.toArray(),
+            parser.origin().encode());
+    byte[] marks = parser.marker.finish();
+    return marks.length + batch.rows().length > MAX_ENCODED_BYTES ? batch : batch.withMarks(marks);
   }
 
   private static String remedy(Doubt doubt) {
@@ -165,6 +180,8 @@ final class BatchParser {
     int[] unused = readHeader(header, headerLine);
     CurrencyColumns currencyColumns = new CurrencyColumns(header, unused, fieldOf[AMOUNT]);
     currencyField = currencyColumns.taken();
+    markedFields = IntStream.of(unused).filter(at -> at != currencyColumns.named()).toArray();
+    marker = new FeedMarker(IntStream.of(markedFields).mapToObj(header::get).toList());
     RowShape shape =
         new RowShape(
             ',',
@@ -248,6 +265,9 @@ final class BatchParser {
       currencies.see(row.text(currencyField), row.line());
     }
 
+    if (marker.wantsRows()) {
+      mark(payerBank, payeeBank);
+    }
     Tally tally = owned ? ownedToward[payeeBank] : mirroredFrom[payerBank];
     tally.rows++;
     tally.sum.add(amount);
@@ -265,6 +285,16 @@ final class BatchParser {
       Batch.writeAccount(rows, payeeBank, payee.bytes, payee.from, payee.to - payee.from);
       amount.write(rows, false);
     }
+  }
+
+  private void mark(int payerBank, int payeeBank) {
+    String[] values = new String[markedFields.length];
+    Arrays.setAll(values, at -> markedFields[at] < row.fields() ? row.text(markedFields[at]) : "");
+    List<String> banks = members.names();
+    marker.add(
+        RowDigest.ends(banks.get(payerBank), payer.text(), banks.get(payeeBank), payee.text()),
+        amount.toBigDecimal().toPlainString(),
+        values);
   }
 
   private int readBank(int column) {

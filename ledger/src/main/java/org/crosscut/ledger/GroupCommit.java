@@ -21,7 +21,7 @@ import org.crosscut.base.codec.ByteReader;
 final class GroupCommit {
   static final int MAX_ENTRIES_IN_FLIGHT = 4;
 
-  /** Under the log's limit for an entry, and over the largest batch. */
+  /** Under the log's limit for an entry. A batch that its marks make larger goes alone. */
   private static final int MAX_GROUP_BYTES = 4_100_000;
 
   /** For a batch's turn and its entry together. */
@@ -94,7 +94,8 @@ final class GroupCommit {
   private List<Waiter> takeGroup() {
     List<Waiter> group = new ArrayList<>();
     int bytes = 0;
-    while (!queue.isEmpty() && bytes + queue.element().batch.length <= MAX_GROUP_BYTES) {
+    while (!queue.isEmpty()
+        && (group.isEmpty() || bytes + queue.element().batch.length <= MAX_GROUP_BYTES)) {
       group.add(queue.remove());
       group.getLast().taken = true;
       bytes += group.getLast().batch.length;

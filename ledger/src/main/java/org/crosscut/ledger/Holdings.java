@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param oldKeys of the keys asked about, those that have saved a batch; null if none has and the
  *     bank has no key from release 0.2
  * @param basis changes with each batch that is saved with {@link Marks}
+ * @param feeds null if no row was posted with a date or a code
  */
 public record Holdings(
-    String currency, List<Load> loads, @Nullable List<String> oldKeys, String basis) {}
+    String currency,
+    List<Load> loads,
+    @Nullable List<String> oldKeys,
+    String basis,
+    @Nullable List<Feed> feeds) {}

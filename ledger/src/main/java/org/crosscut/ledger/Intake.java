@@ -144,7 +144,8 @@ public final class Intake {
     try {
       Batch batch;
       try {
-        batch = BatchParser.parse(members, key, csv, terms, storedBefore).withMarks(marks);
+        batch = BatchParser.parse(members, key, csv, terms, storedBefore);
+        batch = marks.length == 0 ? batch : batch.withMarks(marks);
       } catch (BadBatch bad) {
         catchUp.run();
         Batch unread = BatchParser.unread(key, csv, terms);

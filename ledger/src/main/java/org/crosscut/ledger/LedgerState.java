@@ -32,23 +32,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All that a {@link Ledger} holds, so that a restore can replace it in one step. A checkpoint is
- * the file {@code ledger.manifest}, version 5, beside the pages and segments that it names:
+ * the file {@code ledger.manifest}, version 6, beside the pages and segments that it names:
  *
  * <pre>
  * Manifest = Envelope(members:string totals:List Window accounts:Dictionary KeyTable Store
  *                     Upgrade count:varint Cut{count} Ages spelledAsSent:varint
- *                     Watermark LongLog RowTable)
+ *                     Watermark LongLog RowTable PostedRows)
  * Upgrade  = upgradedAt:varint formerAccounts:varint respelled:varint
  * </pre>
  *
  * <p>Version 1 ends before {@code Ages}, and version 2 before {@code Watermark}. Version 3 has a
  * second store in place of the {@link LoadedRows}, which is dropped. Version 4 ends before {@code
- * RowTable}. No version before 5 has {@code Upgrade}.
+ * RowTable}. Version 5 ends before {@code PostedRows}. No version before 5 has {@code Upgrade}.
  */
 final class LedgerState implements AutoCloseable {
   private static final String MANIFEST_FILE = "ledger.manifest";
   private static final String FORMAT = "crosscut.ledger";
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   private static final long NOT_YET = Long.MAX_VALUE;
 
@@ -70,6 +70,7 @@ final class LedgerState implements AutoCloseable {
   private final PairStore pairs;
   private final LongLog loadedRows;
   private final RowTable markedRows;
+  private final PostedRows postedRows;
   private final RowLoader loader;
   private final Map<Long, Cut> cuts = new ConcurrentSkipListMap<>();
   private volatile List<PeerTotals> totals;
@@ -90,6 +91,7 @@ final class LedgerState implements AutoCloseable {
     pairs = new PairStore(scratch, memtableRows);
     loadedRows = new LongLog(scratch, memtableRows);
     markedRows = new RowTable(scratch, memtableRows);
+    postedRows = new PostedRows(scratch, memtableRows);
     loader = new RowLoader(members.self(), accounts, pairs);
     totals = IntStream.range(0, members.names().size()).mapToObj(PeerTotals::zero).toList();
   }
@@ -111,7 +113,9 @@ final class LedgerState implements AutoCloseable {
     }
     Origin origin = Origin.of(batch);
     Load.Part part = origin.part();
-    Marks marks = batch.marks().length == 0 ? null : Marks.decode(batch.marks());
+    Marks given = batch.marks().length == 0 ? null : Marks.decode(batch.marks());
+    Marks marks = given == null || given.areOfFeed() ? null : given;
+    int rows = batch.ownedRows() + batch.mirroredRows();
     Load holder = provenance.holder(origin);
     if (part != null && holder == null && !provenance.admits(part, marks)) {
       return Verdict.refusal(LoadsChanged.WHY);
@@ -131,6 +135,9 @@ final class LedgerState implements AutoCloseable {
       }
       provenance.add(origin, position, stamp.dateMillis());
       verdict = save(position, stamp, batch);
+      if (given != null && given.areOfFeed()) {
+        postedRows.add(given, rows, position);
+      }
       if (part != null) {
         LoadedRows.add(
             loadedRows, position, part.id(), new OwnedRows(batch.rows(), members.self()));
@@ -146,7 +153,8 @@ final class LedgerState implements AutoCloseable {
     }
     if (part != null && marks != null && holder == null) {
       provenance.mark(part, marks);
-      markedRows.add(marks.rows(), marks.width(), position);
+      markedRows.add(marks.withoutKeys(rows), marks.width(), position);
+      markedRows.add(marks.keys(rows), 0, position);
     }
     return verdict;
   }
@@ -198,15 +206,34 @@ final class LedgerState implements AutoCloseable {
   }
 
   Holdings holdings(List<String> asked) throws IOException {
+    List<Feed> feeds = postedRows.feeds();
     return new Holdings(
-        provenance.currency(), provenance.loads(), keys.usedAmong(asked), provenance.basis());
+        provenance.currency(),
+        provenance.loads(),
+        keys.usedAmong(asked),
+        provenance.basis(),
+        feeds.isEmpty() ? null : feeds);
   }
 
-  /** A search among the rows with marks that are saved by now, for any thread to run. */
+  /**
+   * A search among the rows with marks that are saved by now, for any thread to run. Among posted
+   * rows, {@code after} is the complement of a position.
+   */
   Supplier<Twins> twins(LongSet digests, long after) {
+    if (after < 0) {
+      Supplier<Twins> posted = postedRows.twins(digests, ~after);
+      return () -> {
+        Twins page = posted.get();
+        return page.next() == 0 ? page : page.withNext(~page.next());
+      };
+    }
     RowTable.Reading reading = markedRows.reading(digests, after);
     NavigableMap<Long, String> loads = provenance.markedByPosition();
-    return () -> Twins.find(reading, loads);
+    long afterLoads = postedRows.feeds().isEmpty() ? 0 : ~0L;
+    return () -> {
+      Twins page = Twins.find(reading, loads);
+      return page.next() == 0 ? page.withNext(afterLoads) : page;
+    };
   }
 
   /** The same, for the batch's rows in the loads that had ended by a position. */
@@ -286,6 +313,7 @@ final class LedgerState implements AutoCloseable {
     Window.View view = window.cut(round, position, stamp, windowDays, clocks);
     pairs.keepEpochs(window.epochIds());
     loadedRows.forgetBefore(window.erasedBefore());
+    postedRows.forgetBefore(provenance.horizon(window.erasedBefore()));
     markedRows.forgetUpTo(provenance.forgetBefore(window.erasedBefore()));
     pairs.pin(round, view.start());
     Cut.Header header =
@@ -354,6 +382,7 @@ final class LedgerState implements AutoCloseable {
     manifest.writeVarInt(formerSpellings.covered());
     loadedRows.checkpoint(folder, watermark.write(manifest));
     markedRows.checkpoint(folder, manifest);
+    postedRows.checkpoint(folder, manifest);
     provenance.checkpoint(folder);
     Files.write(folder.resolve(MANIFEST_FILE), Envelope.seal(FORMAT, VERSION, manifest.toArray()));
   }
@@ -406,6 +435,9 @@ final class LedgerState implements AutoCloseable {
     if (version > 4) {
       markedRows.restore(folder, manifest);
     }
+    if (version > 5) {
+      postedRows.restore(folder, manifest);
+    }
     manifest.expectEnd();
     measureHeap();
   }
@@ -415,6 +447,7 @@ final class LedgerState implements AutoCloseable {
     pairs.close();
     loadedRows.forgetBefore(Long.MAX_VALUE);
     markedRows.forgetUpTo(Long.MAX_VALUE);
+    postedRows.forgetBefore(Long.MAX_VALUE);
     keys.close();
   }
 

@@ -154,12 +154,8 @@ public final class Provenance {
    * @return the position up to which no marks are needed
    */
   synchronized long forgetBefore(long position) {
-    Set<Long> reliedOn =
-        marked.entrySet().stream()
-            .filter(load -> load.getValue() > 0 && positionOf(load.getKey()) >= position)
-            .map(Map.Entry::getValue)
-            .collect(Collectors.toSet());
-    long horizon = reliedOn.stream().reduce(position, Math::min);
+    Set<Long> reliedOn = reliedOnFrom(position);
+    long horizon = horizon(position);
     long needless = 0;
     while (!marked.isEmpty() && positionOf(marked.firstEntry().getKey()) < horizon) {
       needless = positionOf(marked.pollFirstEntry().getKey());
@@ -172,6 +168,18 @@ public final class Provenance {
                 && !reliedOn.contains(load.position()));
     measureNotes();
     return needless;
+  }
+
+  /** A position, or the oldest that a load from there on relies on. */
+  synchronized long horizon(long position) {
+    return reliedOnFrom(position).stream().reduce(position, Math::min);
+  }
+
+  private Set<Long> reliedOnFrom(long position) {
+    return marked.entrySet().stream()
+        .filter(load -> load.getValue() > 0 && positionOf(load.getKey()) >= position)
+        .map(Map.Entry::getValue)
+        .collect(Collectors.toSet());
   }
 
   private long positionOf(String id) {

@@ -20,7 +20,9 @@ import org.crosscut.ledger.store.RowTable;
  * rows = (digest:u64 load:varint mark:bytes)*   load is an index into loads
  * </pre>
  *
- * @param loads ids
+ * <p>The pages of posted rows come last. The mark of each ends with its position:u64 in the log.
+ *
+ * @param loads ids, of loads or of {@link Feed}s
  * @param next 0 if this is the last page
  */
 public record Twins(List<String> loads, byte[] rows, long next) {
@@ -51,20 +53,34 @@ public record Twins(List<String> loads, byte[] rows, long next) {
     }
   }
 
+  /** Collects one. */
+  static final class Page {
+    private final List<String> ids = new ArrayList<>();
+    private final Map<String, Integer> places = new HashMap<>();
+    private final ByteWriter rows = new ByteWriter();
+
+    void add(long digest, String id, byte[] mark) {
+      if (places.putIfAbsent(id, ids.size()) == null) {
+        ids.add(id);
+      }
+      rows.writeLong(digest).writeVarInt(places.getOrDefault(id, 0)).writeBytes(mark);
+    }
+
+    Twins finish(long next) {
+      return new Twins(ids, rows.toArray(), next);
+    }
+  }
+
   /** {@code loads} are the ids of those with marks, by the position of their last batch. */
   static Twins find(RowTable.Reading table, NavigableMap<Long, String> loads) {
-    List<String> ids = new ArrayList<>();
-    Map<String, Integer> places = new HashMap<>();
-    ByteWriter rows = new ByteWriter();
-    long next =
-        table.read((digest, position, mark) -> {
-          String id = loads.ceilingEntry(position).getValue();
-          if (places.putIfAbsent(id, ids.size()) == null) {
-            ids.add(id);
-          }
-          rows.writeLong(digest).writeVarInt(places.getOrDefault(id, 0)).writeBytes(mark);
-        });
-    return new Twins(ids, rows.toArray(), next);
+    Page page = new Page();
+    return page.finish(
+        table.read((digest, position, mark) ->
+            page.add(digest, loads.ceilingEntry(position).getValue(), mark)));
+  }
+
+  Twins withNext(long other) {
+    return new Twins(loads, rows, other);
   }
 
   public void forEach(Visitor visitor) {

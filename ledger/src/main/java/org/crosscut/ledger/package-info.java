@@ -20,9 +20,10 @@
  *
  * <p><b>Before a load.</b> A sender asks for the {@link org.crosscut.ledger.Twins} of its rows,
  * among those saved with {@link org.crosscut.ledger.Marks}, and hears {@link
- * org.crosscut.ledger.LoadsChanged} if another load comes between. For rows without marks it asks
- * for {@link org.crosscut.ledger.Sightings} of its {@code OwnedRows}, which come from {@code
- * LoadedRows} and {@code OldPairs}.
+ * org.crosscut.ledger.LoadsChanged} if another load comes between. A {@code FeedMarker} marks the
+ * rows that a {@link org.crosscut.ledger.Feed} posts, for {@code PostedRows}. For rows without
+ * marks it asks for {@link org.crosscut.ledger.Sightings} of its {@code OwnedRows}, which come from
+ * {@code LoadedRows} and {@code OldPairs}.
  *
  * <p><b>In a round.</b> A {@link org.crosscut.ledger.Snapshot} is the ledger at one cut: {@link
  * org.crosscut.ledger.Accounts}, which a worker reads by {@link org.crosscut.ledger.NamePage}, and

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.Load.Rows;
+import org.crosscut.ledger.marks.RowDigest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,6 +93,41 @@ class MarksTest {
       assertThrows(BadBatch.class, () -> bank.intake.submit("key", csv, terms, cut));
     }
     assertThrows(BadBatch.class, () -> bank.ledger.twins(new Twins.Question(0, new byte[3])));
+  }
+
+  @Test
+  void postedRowsAreFoundOnceAcrossPagesUntilNoLoadReliesOnThem() throws IOException {
+    long digest = new RowDigest().of("a,x,a,y", "1");
+    long last = 0;
+    for (int batch = 0; batch < 10; batch++) {
+      byte[] csv = dated("a,x,a,y,1.00,2027-01-04\n".repeat(50));
+      last = bank.intake.submit("feed " + batch, csv).position();
+      assertTrue(bank.intake.submit("feed " + batch, csv).replayed());
+    }
+    bank.restart();
+    assertEquals(500, twins(digest).size());
+    passDays(8);
+    submit("file", basis(), last, 1, 3);
+    passDays(8);
+    assertEquals(50, twins(digest).size());
+    passDays(8);
+    assertEquals(List.of(), twins(digest));
+  }
+
+  @Test
+  void aFullBatchIsSavedThoughItsMarksMakeItLarger() {
+    int rows = 150_000;
+    StringBuilder text = new StringBuilder(Replica.HEADER.strip()).append(",day,ref\n");
+    for (int row = 0; row < rows; row++) {
+      text.append("a,x,a,y,1,20270104,").append(100_000 + row).append('\n');
+    }
+    bank.intake.submit("full", text.toString().getBytes(UTF_8));
+    assertTrue(bank.entries.getLast().length > Intake.MAX_BATCH_BYTES);
+    assertEquals(rows, twins(new RowDigest().of("a,x,a,y", "1")).size());
+  }
+
+  private static byte[] dated(String rows) {
+    return (Replica.HEADER.strip() + ",day\n" + rows).getBytes(UTF_8);
   }
 
   private String basis() {

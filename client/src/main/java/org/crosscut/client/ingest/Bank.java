@@ -14,6 +14,16 @@ interface Bank {
 
   Twins twins(Twins.Question question);
 
+  /** Goes through all pages. */
+  default void forEachTwin(long[] digests, Twins.Visitor visitor) {
+    long after = 0;
+    do {
+      Twins page = twins(Twins.Question.of(after, digests));
+      page.forEach(visitor);
+      after = page.next();
+    } while (after != 0);
+  }
+
   /** Among the loads that had ended by a position, and the sums of release 0.2. */
   Sightings search(byte[] csv, long until);
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import org.crosscut.base.Hashing;
 import org.crosscut.client.ingest.Group.Member;
+import org.crosscut.ledger.marks.Dates;
 
 /**
  * The saved rows that may be some of a file's. A transfer may have recurred for years, so of those

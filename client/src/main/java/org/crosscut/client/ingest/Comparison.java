@@ -85,6 +85,14 @@ final class Comparison {
     if (doubts != Doubts.NEW) {
       old.refuseIfRestIsSaved();
       OldSums.refuseIfSaved(file, shares);
+      if (file.loadId() == Source.NO_LOAD_ID) {
+        Tasks.map(
+            shares,
+            share -> {
+              Amendments.refuseIfAny(share);
+              return share;
+            });
+      }
     }
     if (!saved.isEmpty() && shares.stream().anyMatch(share -> share.unsavedRows() > 0)) {
       remarks.add("%s has %s. Only its other rows are added.".formatted(file.path(), list(saved)));
@@ -119,12 +127,13 @@ final class Comparison {
                 .filter(each -> file.isAt(each.earlier.path()))
                 .limit(1)
                 .allMatch(Overlap::hasAll);
+    boolean allDiffer = overlaps.values().stream().allMatch(each -> each.differsInAll(SURE));
     long bare = 0;
     Map<Overlap, Long> shownBefore = new HashMap<>();
     for (Overlap each :
         overlaps.values().stream().sorted(Comparator.comparingLong(Overlap::leftOut)).toList()) {
       shownBefore.put(each, shown);
-      Context context = new Context(rows, sameDay, 0, shown, isOld, paired, mayGrow);
+      Context context = new Context(rows, sameDay, 0, shown, isOld, paired, mayGrow, allDiffer);
       for (Likeness kind : List.of(SURE, SAME_DAY, SAME_REFERENCE, BARE)) {
         boolean isSaved = each.verdict(kind, context) == Verdict.SAVED;
         shown += isSaved ? each.pairs(kind) : 0;
@@ -134,7 +143,14 @@ final class Comparison {
     for (Overlap each : overlaps.values()) {
       Context context =
           new Context(
-              rows, sameDay, bare, shownBefore.getOrDefault(each, 0L), isOld, paired, mayGrow);
+              rows,
+              sameDay,
+              bare,
+              shownBefore.getOrDefault(each, 0L),
+              isOld,
+              paired,
+              mayGrow,
+              allDiffer);
       Map<Likeness, Verdict> byKind = new EnumMap<>(Likeness.class);
       for (Likeness kind : Likeness.values()) {
         if (each.pairs(kind) > 0) {

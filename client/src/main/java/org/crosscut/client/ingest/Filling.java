@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -25,6 +26,11 @@ import org.crosscut.client.Failure;
 import org.crosscut.client.ingest.Batcher.Batch;
 import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.Transfer;
+import org.crosscut.ledger.marks.Clue;
+import org.crosscut.ledger.marks.Dates;
+import org.crosscut.ledger.marks.Marker;
+import org.crosscut.ledger.marks.ReferenceKey;
+import org.crosscut.ledger.marks.RowDigest;
 import org.crosscut.ledger.rows.Digests;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +69,7 @@ final class Filling implements AutoCloseable {
   private final List<Read> sample = new ArrayList<>();
 
   private @Nullable Marker marker;
+  private ReferenceKey keys = new ReferenceKey(List.of());
   private String path = "";
   private List<String> otherColumns = List.of();
   private boolean dated;
@@ -92,7 +99,7 @@ final class Filling implements AutoCloseable {
     this.banks = banks;
     this.spools = spools;
     content = new Sha256().add(loadId);
-    digest = new RowDigest(banks);
+    digest = new RowDigest();
     batchers =
         spools.stream()
             .map(spool -> new Batcher(banks, batch -> keep(batch, spool, onRows)))
@@ -132,23 +139,25 @@ final class Filling implements AutoCloseable {
     for (String value : row.otherValues) {
       others = Hashing.mix(others, digestOf(value));
     }
-    spell(
-        digestOf(
-            String.join(
-                ",",
-                banks.get(transfer.fromBank()),
-                transfer.fromAccount(),
-                banks.get(transfer.toBank()),
-                transfer.toAccount(),
-                transfer.unconverted())));
+    spell(digestOf(transfer.ends(banks) + "," + transfer.unconverted()));
+    String ends = transfer.canonical().ends(banks);
+    int[] marks = marker.marks(row.otherValues);
+    if (file.hasRates()) {
+      marks = Arrays.copyOf(marks, marks.length + 1);
+      marks[marks.length - 1] = Lens.markOfCurrency(transfer.foreign());
+    }
+    long key = keys.exists() ? keys.of(digest.ofEnds(ends), marks) : ReferenceKey.NONE;
     if (transfer.unconverted().startsWith("-")) {
-      reversed.add(digest.of(transfer.canonical(), transfer.unconverted().substring(1)));
+      reversed.add(digest.of(ends, transfer.unconverted().substring(1)));
+      reversed.add(key);
+      key = ReferenceKey.NONE;
     }
     count(
         transfer.fromBank(),
         transfer.toBank(),
-        digest.of(transfer.canonical(), transfer.unconverted()),
-        marker.marks(row.otherValues));
+        digest.of(ends, transfer.unconverted()),
+        marks,
+        key);
     if (file.owns(transfer)) {
       batchers.get(transfer.fromBank()).add(transfer);
     }
@@ -161,6 +170,7 @@ final class Filling implements AutoCloseable {
     if (marker == null) {
       marker = new Marker(otherColumns, sample.stream().map(Read::otherValues).toList());
       dated = marker.clues().stream().anyMatch(clue -> clue.kind() == Clue.Kind.DATE);
+      keys = new ReferenceKey(marker.clues());
       sample.forEach(this::add);
       sample.clear();
     }
@@ -173,7 +183,7 @@ final class Filling implements AutoCloseable {
         canonical == null
             ? digest.ofLine(text, from, to)
             : digest.ofLine(canonical, 0, canonical.length);
-    count(fromBank, toBank, row, NO_MARKS);
+    count(fromBank, toBank, row, NO_MARKS, ReferenceKey.NONE);
     if (file.owns(fromBank)) {
       batchers.get(fromBank).addLine(text, from, to);
     }
@@ -191,7 +201,7 @@ final class Filling implements AutoCloseable {
     spelling = Hashing.mix(spelling, line);
   }
 
-  private void count(int fromBank, int toBank, long row, int[] marks) {
+  private void count(int fromBank, int toBank, long row, int[] marks, long key) {
     firstRow = rows++ == 0 ? row : firstRow;
     lastRow = row;
     order = Hashing.mix(order, row);
@@ -202,10 +212,14 @@ final class Filling implements AutoCloseable {
     }
     if (file.owns(fromBank)) {
       owned++;
-      prints.computeIfAbsent(fromBank, _ -> new Prints()).add(row, marks, day, true);
+      prints
+          .computeIfAbsent(fromBank, _ -> new Prints(keys.exists()))
+          .add(row, marks, key, day, true);
     }
     if (file.mirrors(fromBank, toBank)) {
-      prints.computeIfAbsent(toBank, _ -> new Prints()).add(row, marks, day, false);
+      prints
+          .computeIfAbsent(toBank, _ -> new Prints(keys.exists()))
+          .add(row, marks, key, day, false);
     }
     inEveryRow &= 1L << fromBank | 1L << toBank;
     paidByOthers |= fromBank == toBank ? 0 : 1L << toBank;
@@ -282,7 +296,7 @@ final class Filling implements AutoCloseable {
     }
   }
 
-  /** Whether a file with further columns has the reversal of such a transfer. */
+  /** Whether a file with further columns has a reversal with this digest, or with this key. */
   boolean reverses(long transfer) {
     return reversed.contains(transfer);
   }
@@ -320,7 +334,15 @@ final class Filling implements AutoCloseable {
         lastRow,
         guessed ? inEveryRow : own,
         guessed,
-        marker == null ? List.of() : marker.clues());
+        clues());
+  }
+
+  private List<Clue> clues() {
+    List<Clue> clues = new ArrayList<>(marker == null ? List.of() : marker.clues());
+    if (marker != null && file.hasRates()) {
+      clues.add(Clue.CURRENCY);
+    }
+    return List.copyOf(clues);
   }
 
   Span span() {
@@ -365,7 +387,8 @@ final class Filling implements AutoCloseable {
         .readAsWritten((transfer, otherValues) -> {
           old.add(transfer, otherValues);
           orderNow[0] =
-              Hashing.mix(orderNow[0], digest.of(transfer.canonical(), transfer.unconverted()));
+              Hashing.mix(
+                  orderNow[0], digest.of(transfer.canonical().ends(banks), transfer.unconverted()));
         });
     if (orderNow[0] != order) {
       throw new Failure(file.path() + " changed while it was being read. Run this again.");

@@ -7,10 +7,14 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.ledger.marks.Clue;
+import org.crosscut.ledger.marks.Dates;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +39,24 @@ final class Group {
     final int[] marks;
     Likeness likeness = Likeness.APART;
 
+    /** In the log, if it was posted. */
+    long position = Long.MAX_VALUE;
+
     Member(int number, Source source, int[] marks) {
       this.number = number;
       this.source = source;
       this.marks = marks;
+    }
+
+    /** From its mark among {@link org.crosscut.ledger.Twins}. */
+    static Member read(int number, Source source, byte[] mark) {
+      int[] marks = new int[source.clues().size()];
+      int width = Integer.BYTES * marks.length;
+      ByteReader in = new ByteReader(Arrays.copyOf(mark, Math.max(width, mark.length)));
+      Arrays.setAll(marks, _ -> in.readInt());
+      Member saved = new Member(number, source, marks);
+      saved.position = in.remaining() == Long.BYTES ? in.readLong() : saved.position;
+      return saved;
     }
 
     /** That of its first date, or 0. */
@@ -139,7 +157,7 @@ final class Group {
     for (int clue = member.marks.length - 1; clue >= 0; clue--) {
       int mark = member.marks[clue];
       Clue.Kind kind = member.source.clues().get(clue).kind();
-      if (mark != 0 && kind != Clue.Kind.REST) {
+      if (mark != 0 && kind != Clue.Kind.REST && kind != Clue.Kind.CURRENCY) {
         keys.add(mark);
       }
       if (mark != 0 && kind == Clue.Kind.DATE) {

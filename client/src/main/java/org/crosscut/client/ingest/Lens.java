@@ -3,13 +3,19 @@ package org.crosscut.client.ingest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import org.crosscut.client.ingest.Clue.Kind;
+import org.crosscut.ledger.marks.Clue;
+import org.crosscut.ledger.marks.Clue.Kind;
+import org.crosscut.ledger.marks.Dates;
+import org.crosscut.ledger.rows.Currencies;
 
 /**
  * Compares the marks of a file's rows with those of an earlier file's, each column with the one of
  * its name. No I/O.
  */
 final class Lens {
+  /** The mark of a sign that several currencies share. */
+  private static final int SOME_FOREIGN = 1;
+
   /** A column's place in this file's marks and in the other's. */
   private record Pair(int mine, int its, Clue clue, Clue other) {
     boolean isNamedAlike() {
@@ -51,6 +57,8 @@ final class Lens {
   private final List<Pair> codes = new ArrayList<>();
   private final List<Pair> rest = new ArrayList<>();
   private final List<Pair> statements = new ArrayList<>();
+  private final int myCurrency;
+  private final int itsCurrency;
   private final Span span;
   private final boolean sameJob;
   private final boolean peers;
@@ -58,6 +66,8 @@ final class Lens {
 
   Lens(Source file, Span span, Source earlier) {
     this.span = span;
+    myCurrency = file.clues().indexOf(Clue.CURRENCY);
+    itsCurrency = earlier.clues().indexOf(Clue.CURRENCY);
     sameJob = file.isSameJob(earlier);
     peers = file.isPeerOf(earlier);
     resaved = file.isResaved(earlier);
@@ -66,7 +76,9 @@ final class Lens {
         Pair pair = new Pair(mine, its, file.clues().get(mine), earlier.clues().get(its));
         if (pair.clue.isCode() && pair.other.isCode()) {
           codes.add(pair);
-        } else if (pair.clue.kind() == pair.other.kind() && pair.isNamedAlike()) {
+        } else if (pair.clue.kind() == pair.other.kind()
+            && pair.isNamedAlike()
+            && pair.clue.kind() != Kind.CURRENCY) {
           Kind kind = pair.clue.kind();
           (kind == Kind.DATE ? dates : kind == Kind.STATEMENT ? statements : rest).add(pair);
         }
@@ -77,11 +89,19 @@ final class Lens {
     }
   }
 
+  static int markOfCurrency(String foreign) {
+    return foreign.isEmpty() ? 0 : Currencies.isCode(foreign) ? foreign.hashCode() : SOME_FOREIGN;
+  }
+
   /** If not, a saved row is {@link Likeness#APART} from all of the file's that lack its code. */
   boolean mayConcern(int[] saved) {
     return dates.size() != 1
         || dates.getFirst().mine != 0
         || span.mayConcern(saved[dates.getFirst().its]);
+  }
+
+  boolean haveOneId(int[] row, int[] saved) {
+    return codes(row, saved).sameId;
   }
 
   /** Codes of another form, or in an undated file of another name, say no more than the rest. */
@@ -100,7 +120,21 @@ final class Lens {
    */
   Likeness compare(int[] row, int[] saved, boolean recurs) {
     Likeness likeness = judge(row, saved, recurs);
-    return sameJob && likeness.compareTo(Likeness.BARE) <= 0 ? Likeness.SURE : likeness;
+    if (sameJob) {
+      return likeness.compareTo(Likeness.BARE) <= 0 ? Likeness.SURE : likeness;
+    }
+    int mine = myCurrency < 0 ? 0 : row[myCurrency];
+    int its = itsCurrency < 0 ? 0 : saved[itsCurrency];
+    if (mine == its || (mine != 0 && its != 0 && (mine == SOME_FOREIGN || its == SOME_FOREIGN))) {
+      return likeness;
+    }
+    // A file that was not converted may have named no currency.
+    boolean mayBeOne = myCurrency < 0 || itsCurrency < 0 || codes(row, saved).answer.someEqual();
+    if (!mayBeOne) {
+      return Likeness.APART;
+    }
+    boolean stands = likeness == Likeness.SURE && itsCurrency < 0;
+    return stands || likeness.compareTo(Likeness.UNCLEAR) > 0 ? likeness : Likeness.UNCLEAR;
   }
 
   private Codes codes(int[] row, int[] saved) {
@@ -182,7 +216,8 @@ final class Lens {
       }
       return lacking ? Likeness.CORRECTED : Likeness.MOVED;
     }
-    if (near && !date.isNamedAlike()) {
+    boolean offSchedule = kept && !Span.areOnSchedule(mine, its, date.maySwap());
+    if ((near || offSchedule) && !date.isNamedAlike()) {
       return Likeness.UNCLEAR;
     }
     if (date.mine == 0 && (span.covers(its, date.maySwap()) || (near && !rolledOut))) {
@@ -191,9 +226,7 @@ final class Lens {
     if (kept && sameId) {
       return Likeness.UNCLEAR;
     }
-    return kept && !Span.areOnSchedule(mine, its, date.maySwap())
-        ? Likeness.OFF_SCHEDULE
-        : Likeness.APART;
+    return offSchedule ? Likeness.OFF_SCHEDULE : Likeness.APART;
   }
 
   private boolean isRestated(int[] row, int[] saved, Likeness undated, boolean sameId) {
@@ -224,6 +257,10 @@ final class Lens {
   /** Two banks book a transfer at different times of day. */
   private Likeness sameDay(Codes found, Pair date, int mine, int its) {
     boolean retimed = date.isNamedAlike() && !peers && Dates.timesDiffer(mine, its);
+    boolean sameSecond = mine == its && Dates.hasTime(mine) && span.timesTell();
+    if (sameSecond && found.answer == Answer.OTHER) {
+      return Likeness.UNCLEAR;
+    }
     if (found.otherId || (found.answer == Answer.OTHER && found.byReference)) {
       return Likeness.RENAMED;
     }
@@ -233,9 +270,7 @@ final class Lens {
     if (retimed || found.answer == Answer.OTHER) {
       return reaches(date, its) ? Likeness.RESTAMPED : Likeness.OUT_OF_REACH;
     }
-    return mine == its && Dates.hasTime(mine) && span.timesTell()
-        ? Likeness.SURE
-        : Likeness.SAME_DAY;
+    return sameSecond ? Likeness.SURE : Likeness.SAME_DAY;
   }
 
   private Likeness recoded(Codes found, Pair date, int its) {

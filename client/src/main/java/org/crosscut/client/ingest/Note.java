@@ -2,15 +2,14 @@ package org.crosscut.client.ingest;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.Base64;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.ledger.Load;
+import org.crosscut.ledger.marks.Clue;
 
 /**
  * What {@code ingest} leaves at a bank with each {@link Load}.
@@ -18,7 +17,7 @@ import org.crosscut.ledger.Load;
  * <pre>
  * Note   = "file3:" base64url(Source leftOut:varint firstDate:u32 lastDate:u32)
  * Source = path:string loadId:u64 content:u64 spelling:u64 rows:varint firstRow:u64 lastRow:u64
- *          exporters:u64 guessed:u8 count:varint (kind:u8 name:u32 odd:u8){count}
+ *          exporters:u64 guessed:u8 Clues
  * </pre>
  *
  * @param leftOut how many of the file's rows for this bank it had before
@@ -67,10 +66,7 @@ record Note(Source source, long leftOut, int firstDate, int lastDate) {
     out.writeLong(source.content()).writeLong(source.spelling()).writeVarLong(source.rows());
     out.writeLong(source.firstRow()).writeLong(source.lastRow());
     out.writeLong(source.exporters()).writeBoolean(source.guessed());
-    out.writeVarInt(source.clues().size());
-    for (Clue clue : source.clues()) {
-      out.writeByte(clue.kind().ordinal()).writeInt(clue.name()).writeBoolean(clue.odd());
-    }
+    Clue.write(source.clues(), out);
     out.writeVarLong(leftOut).writeInt(firstDate).writeInt(lastDate);
     return PREFIX + Base64.getUrlEncoder().encodeToString(out.toArray());
   }
@@ -87,15 +83,7 @@ record Note(Source source, long leftOut, int firstDate, int lastDate) {
             in.readLong(),
             in.readLong(),
             in.readBoolean(),
-            readClues(in));
+            Clue.read(in));
     return new Note(source, in.readVarLong(), in.readInt(), in.readInt());
-  }
-
-  private static List<Clue> readClues(ByteReader in) {
-    List<Clue> clues = new ArrayList<>();
-    for (int left = in.readVarInt(); left > 0; left--) {
-      clues.add(new Clue(Clue.Kind.values()[in.readByte()], in.readInt(), in.readBoolean()));
-    }
-    return List.copyOf(clues);
   }
 }

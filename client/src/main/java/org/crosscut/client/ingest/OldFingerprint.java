@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.crosscut.base.Hashing;
 import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.Transfer;
+import org.crosscut.ledger.marks.RowDigest;
 import org.crosscut.ledger.rows.Digests;
 
 /** A file as release 0.3 knew it, to find that release's loads at its start or end. */
@@ -38,6 +39,7 @@ final class OldFingerprint {
   record Sums(long rows, long transfers, long order, long others) {}
 
   private final InputFile file;
+  private final List<String> banks;
   private final RowDigest digest;
   private final Digests digests = new Digests();
   private final LongSet stops = new LongOpenHashSet();
@@ -58,7 +60,8 @@ final class OldFingerprint {
   /** For a file that will turn out to have so many rows. */
   OldFingerprint(InputFile file, List<String> banks, long fileRows, Collection<OldNote> loads) {
     this.file = file;
-    digest = new RowDigest(banks);
+    this.banks = banks;
+    digest = new RowDigest();
     days = banks.stream().<IntList>map(_ -> new IntArrayList()).toList();
     for (OldNote load : loads) {
       stops.add(load.sums().rows());
@@ -103,7 +106,7 @@ final class OldFingerprint {
   }
 
   long digest(Transfer written) {
-    return digest.of(written.asRelease03(), written.amount());
+    return digest.of(written.asRelease03().ends(banks), written.amount());
   }
 
   Sums sums() {

@@ -11,6 +11,7 @@ import org.crosscut.base.Hashing;
 import org.crosscut.client.Failure;
 import org.crosscut.client.input.Transfer;
 import org.crosscut.ledger.Sightings;
+import org.crosscut.ledger.marks.Dates;
 
 /**
  * Tells whether release 0.2 may have saved some of a file, from all that it kept: each pair's count

@@ -42,6 +42,7 @@ final class Overlap {
    * @param isOld whether it repeats saved days, and has no row without a pair
    * @param paired its rows that have a pair, of any file
    * @param mayGrow false if the user calls rows new, or it lacks rows of the last load at its path
+   * @param allDiffer whether another column differs in each of its {@code SURE} pairs, of any file
    */
   record Context(
       long rows,
@@ -50,7 +51,8 @@ final class Overlap {
       long shown,
       boolean isOld,
       long paired,
-      boolean mayGrow) {}
+      boolean mayGrow,
+      boolean allDiffer) {}
 
   final Source earlier;
   final String description;
@@ -144,6 +146,10 @@ final class Overlap {
     return transfers[kind.ordinal()];
   }
 
+  boolean differsInAll(Likeness kind) {
+    return differing[kind.ordinal()] == pairs(kind);
+  }
+
   long leftOut() {
     return leftOut;
   }
@@ -151,7 +157,7 @@ final class Overlap {
   Verdict verdict(Likeness kind, Context context) {
     Extent extent = extent(kind, context);
     return switch (kind.verdict(extent)) {
-      case SAVED -> isContradicted(kind, extent) ? Verdict.IN_DOUBT : Verdict.SAVED;
+      case SAVED -> isContradicted(kind, extent, context) ? Verdict.IN_DOUBT : Verdict.SAVED;
       case IN_DOUBT ->
           extent == Extent.ALONE && mayRecur(kind, context) ? Verdict.NEW : Verdict.IN_DOUBT;
       case NEW -> isWrittenAnew(kind, context) ? Verdict.IN_DOUBT : Verdict.NEW;
@@ -170,9 +176,11 @@ final class Overlap {
   }
 
   /** A column that was not understood, such as a time of day, may tell such pairs apart. */
-  private boolean isContradicted(Likeness kind, Extent extent) {
+  private boolean isContradicted(Likeness kind, Extent extent, Context context) {
     return kind == SURE
-        ? extent == Extent.ALONE && !restAgrees(SURE) && !file.isSameJob(earlier)
+        ? (extent == Extent.ALONE || context.allDiffer)
+            && !restAgrees(SURE)
+            && !file.isSameJob(earlier)
         : kind == SAME_DAY && !restAgrees();
   }
 

@@ -15,10 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
-import org.crosscut.base.codec.ByteReader;
 import org.crosscut.client.ingest.Group.Member;
+import org.crosscut.ledger.Feed;
 import org.crosscut.ledger.Load;
 import org.crosscut.ledger.Twins;
+import org.crosscut.ledger.marks.Dates;
 
 /**
  * Pairs each of a file's rows for one bank with a row that the bank has saved, if it has an equal
@@ -35,8 +36,18 @@ final class Pairing {
     void visit(int row, Overlap overlap, Likeness likeness, long oldestPosition);
   }
 
-  /** One bank's loads of one earlier file. */
-  private record Earlier(Overlap overlap, long oldestPosition) {}
+  /** One bank's loads of one earlier file, or a feed. */
+  private static final class Earlier {
+    final Overlap overlap;
+
+    /** Of a feed, that of its oldest row that has a pair. */
+    long oldestPosition;
+
+    Earlier(Overlap overlap, long oldestPosition) {
+      this.overlap = overlap;
+      this.oldestPosition = oldestPosition;
+    }
+  }
 
   private final Share share;
   private final Source file;
@@ -73,6 +84,14 @@ final class Pairing {
           loads.stream().flatMap(load -> Note.of(load).stream()).allMatch(this::reaches));
       loads.forEach(load -> numbers.put(load.id(), earlier.size()));
       earlier.add(new Earlier(overlap, loads.getLast().position()));
+      lenses.add(new Lens(file, share.file().span(), source));
+    }
+    for (Feed feed : share.feeds()) {
+      Source source = Source.of(feed);
+      Overlap overlap = overlaps.apply(source, "batches that were posted to " + share.name());
+      overlap.addBank(feed.rows(), 0, false);
+      numbers.put(feed.id(), earlier.size());
+      earlier.add(new Earlier(overlap, Long.MAX_VALUE));
       lenses.add(new Lens(file, share.file().span(), source));
     }
   }
@@ -172,23 +191,17 @@ final class Pairing {
 
   /** Loads that are newer than the holdings are left out: the bank will ask to compare again. */
   private void fetch(long[] digests, Candidates twins) {
-    long after = 0;
-    do {
-      Twins page = share.bank().twins(Twins.Question.of(after, digests));
-      page.forEach((digest, load, bytes) -> {
-        Integer number = numbers.get(load);
-        if (number != null) {
-          Source source = earlier.get(number).overlap.earlier;
-          ByteReader in =
-              new ByteReader(Arrays.copyOf(bytes, Integer.BYTES * source.clues().size()));
-          int[] marks = new int[source.clues().size()];
-          Arrays.setAll(marks, _ -> in.readInt());
-          twins.add(
-              digest, new Member(number, source, marks), lenses.get(number).mayConcern(marks));
-        }
-      });
-      after = page.next();
-    } while (after != 0);
+    share
+        .bank()
+        .forEachTwin(
+            digests,
+            (digest, load, bytes) -> {
+              Integer number = numbers.get(load);
+              if (number != null) {
+                Member saved = Member.read(number, earlier.get(number).overlap.earlier, bytes);
+                twins.add(digest, saved, lenses.get(number).mayConcern(saved.marks));
+              }
+            });
   }
 
   /** Rows that a {@code --load-id} orders to be saved once more come last, to be counted. */
@@ -211,23 +224,24 @@ final class Pairing {
   private void record(long digest, Member row, Member twin) {
     int pair = twin.number * KINDS.length + row.likeness.ordinal() + 1;
     pairs[row.number] = pair;
+    Earlier other = earlier.get(twin.number);
+    other.oldestPosition = Math.min(other.oldestPosition, twin.position);
     int day = day(row.marks);
     if ((row.likeness == Likeness.REPLACED || row.likeness == Likeness.SHIFTED)
         && day < Dates.day(twin.marks[0])) {
-      earlier.get(twin.number).overlap.addLaterTwin();
+      other.overlap.addLaterTwin();
     }
     boolean firstOfDay = daysSeen.add((long) pair << Integer.SIZE | day);
     // A payment that is reversed may have been booked again, just as it was.
+    Lens lens = lenses.get(twin.number);
     boolean differs =
-        lenses.get(twin.number).restDiffers(row.marks, twin.marks) || share.file().reverses(digest);
-    earlier
-        .get(twin.number)
-        .overlap
-        .addPair(
-            row.likeness,
-            digest,
-            share.file().isForAllBanks() && !owned.get(row.number),
-            differs,
-            firstOfDay ? share.prints().rowsOn(day) : 0);
+        (lens.restDiffers(row.marks, twin.marks) && !lens.haveOneId(row.marks, twin.marks))
+            || share.file().reverses(digest);
+    other.overlap.addPair(
+        row.likeness,
+        digest,
+        share.file().isForAllBanks() && !owned.get(row.number),
+        differs,
+        firstOfDay ? share.prints().rowsOn(day) : 0);
   }
 }

@@ -14,10 +14,11 @@ import java.nio.channels.FileChannel;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteWriter;
+import org.crosscut.ledger.marks.ReferenceKey;
 
 /**
- * The digest and marks of each row of a file that goes to one bank, in a temporary file. Rows are
- * numbered from 0. One thread fills it; once it is sealed, any may read it.
+ * The digest, marks and key of each row of a file that goes to one bank, in a temporary file. Rows
+ * are numbered from 0. One thread fills it; once it is sealed, any may read it.
  */
 final class Prints implements AutoCloseable {
   private final FileChannel file = Spool.namelessFile();
@@ -25,19 +26,27 @@ final class Prints implements AutoCloseable {
   private final Arena arena = Arena.ofShared();
   private final BitSet owned = new BitSet();
   private final Int2IntMap rowsByDay = new Int2IntOpenHashMap();
+  private final int keyBytes;
   private MemorySegment sealed = MemorySegment.NULL;
   private int rows;
   private int width;
 
+  Prints(boolean hasKeys) {
+    keyBytes = hasKeys ? Long.BYTES : 0;
+  }
+
   /** All rows have as many marks. {@code day} is that of its first date, or 0. */
-  void add(long digest, int[] marks, int day, boolean isOwned) {
+  void add(long digest, int[] marks, long key, int day, boolean isOwned) {
     width = Integer.BYTES * marks.length;
-    if (pending.remaining() < Long.BYTES + width) {
+    if (pending.remaining() < bytesARow()) {
       flush();
     }
     pending.putLong(digest);
     for (int mark : marks) {
       pending.putInt(mark);
+    }
+    if (hasKeys()) {
+      pending.putLong(key);
     }
     rowsByDay.mergeInt(day, 1, Integer::sum);
     owned.set(rows, isOwned);
@@ -60,6 +69,20 @@ final class Prints implements AutoCloseable {
   /** The bytes of a row's marks. */
   int width() {
     return width;
+  }
+
+  int bytesARow() {
+    return Long.BYTES + width + keyBytes;
+  }
+
+  boolean hasKeys() {
+    return keyBytes > 0;
+  }
+
+  long key(int row) {
+    return hasKeys()
+        ? sealed.get(ValueLayout.JAVA_LONG_UNALIGNED, start(row) + Long.BYTES + width)
+        : ReferenceKey.NONE;
   }
 
   int rowsOn(int day) {
@@ -98,7 +121,7 @@ final class Prints implements AutoCloseable {
   }
 
   private long start(int row) {
-    return (long) row * (Long.BYTES + width);
+    return (long) row * bytesARow();
   }
 
   private void flush() {

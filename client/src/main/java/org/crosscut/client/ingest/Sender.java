@@ -19,6 +19,7 @@ import org.crosscut.ledger.Load;
 import org.crosscut.ledger.Load.Rows;
 import org.crosscut.ledger.LoadsChanged;
 import org.crosscut.ledger.Marks;
+import org.crosscut.ledger.marks.ReferenceKey;
 
 /**
  * Sends one bank the rows that it lacks, as one new load, several batches at a time. A load with no
@@ -90,7 +91,7 @@ final class Sender {
     for (int batch = 0; batch < share.spool().batches(); batch++) {
       Rows rows = share.spool().rowsOf(batch);
       int room = Intake.MAX_BATCH_BYTES - MARKS_HEADER_BYTES - share.spool().bytesOf(batch);
-      int most = room / (Long.BYTES + share.prints().width());
+      int most = room / share.prints().bytesARow();
       for (int from = (int) rows.first() - 1; from < rows.last(); from += most) {
         int to = (int) Math.min(rows.last(), (long) from + most);
         int count = unsaved.get(from, to).cardinality();
@@ -122,6 +123,11 @@ final class Sender {
     for (int row = piece.from; row < piece.to; row++) {
       if (unsaved.get(row)) {
         share.prints().write(row, rows);
+      }
+    }
+    for (int row = piece.from; row < piece.to && share.prints().hasKeys(); row++) {
+      if (unsaved.get(row) && share.prints().key(row) != ReferenceKey.NONE) {
+        rows.writeLong(share.prints().key(row));
       }
     }
     return share

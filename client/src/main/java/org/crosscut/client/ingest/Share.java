@@ -2,6 +2,8 @@ package org.crosscut.client.ingest;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import org.crosscut.ledger.Feed;
 import org.crosscut.ledger.Holdings;
 
 /** A file's rows for one bank, and which of them the bank is found to have. */
@@ -48,6 +50,10 @@ final class Share {
 
   Holdings holdings() {
     return holdings;
+  }
+
+  List<Feed> feeds() {
+    return Objects.requireNonNullElse(holdings.feeds(), List.of());
   }
 
   Spool spool() {

@@ -1,6 +1,10 @@
 package org.crosscut.client.ingest;
 
 import java.util.List;
+import org.crosscut.base.codec.ByteReader;
+import org.crosscut.ledger.Feed;
+import org.crosscut.ledger.marks.Clue;
+import org.crosscut.ledger.marks.RowDigest;
 
 /**
  * A file, as the loads that came from it remember it.
@@ -25,6 +29,12 @@ record Source(
     boolean guessed,
     List<Clue> clues) {
   static final long NO_LOAD_ID = RowDigest.ofText("");
+
+  /** Posted rows, which are at no path and have no ends. */
+  static Source of(Feed feed) {
+    return new Source(
+        "", NO_LOAD_ID, 0, 0, 0, 0, 0, 0, false, Clue.read(new ByteReader(feed.clues())));
+  }
 
   /** Compressing a file, or saving it in another format, does not move it. */
   boolean isAt(String other) {

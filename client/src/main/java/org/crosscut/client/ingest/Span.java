@@ -3,6 +3,8 @@ package org.crosscut.client.ingest;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import org.crosscut.ledger.marks.Dates;
+import org.crosscut.ledger.marks.Marker;
 
 /** The days of a file's first column of dates. */
 final class Span {

@@ -3,15 +3,15 @@
  *
  * <p><b>Reading.</b> {@link org.crosscut.client.ingest.Ingest} first checks every row. Each file's
  * {@code Filling} has a {@code Batcher} cut each bank's rows into its {@code Spool}, and keeps
- * their {@code Prints}: a {@code RowDigest}, and a mark for each {@code Clue} that the {@code
- * Marker} finds among the further columns, such as {@code Dates}. The file as a whole is a {@code
- * Source} with a {@code Span} of days.
+ * their {@code Prints}, which are of {@link org.crosscut.ledger.marks}. The file as a whole is a
+ * {@code Source} with a {@code Span} of days.
  *
  * <p><b>Comparing.</b> For each {@code Bank}'s {@code Share} of the file, a {@code Pairing} fetches
- * the saved rows with equal digests. A {@code Group} pairs them one to one, by the {@code Likeness}
- * that a {@code Lens} sees in their marks. The {@code Overlap} with each earlier file, known by its
- * {@code Note}, says which pairs are one transfer, and the {@code Comparison} leaves those out, or
- * refuses what the user's {@link org.crosscut.client.ingest.Doubts} do not settle.
+ * the saved rows with equal digests. A {@code Group} pairs those {@code Candidates} one to one, by
+ * the {@code Likeness} that a {@code Lens} sees in their marks. The {@code Overlap} with each
+ * earlier file, known by its {@code Note}, or with a feed, gives each pair its {@code Verdict}, and
+ * the {@code Comparison} leaves those out, or refuses what the user's {@link
+ * org.crosscut.client.ingest.Doubts} do not settle, and any {@code Amendments}.
  *
  * <p><b>Sending.</b> Only then does a {@code Sender} for each bank begin. If another load comes
  * between, the bank says so, and all is compared again.

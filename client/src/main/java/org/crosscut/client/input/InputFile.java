@@ -67,6 +67,11 @@ public final class InputFile {
     return path;
   }
 
+  /** Whether its amounts are converted. */
+  public boolean hasRates() {
+    return !options.rates().isEmpty();
+  }
+
   /** The bank whose own file this is; empty if it is one file for all banks. */
   public OptionalInt holder() {
     return holderName == null ? OptionalInt.empty() : OptionalInt.of(holder);
@@ -182,6 +187,9 @@ public final class InputFile {
 
   Summary read(ToIntFunction<String> bankIndex, BiConsumer<Transfer, String[]> sink) {
     try (Table table = Table.open(path, options, holderName != null)) {
+      if (topLevelOnly) {
+        table.readAsRelease03();
+      }
       if (asRelease02) {
         table.readAsRelease02();
       }

@@ -7,6 +7,8 @@ import blue.strategic.parquet.ParquetReader;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.temporal.JulianFields;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -22,6 +24,7 @@ import org.apache.parquet.column.impl.ColumnReadStoreImpl;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.DummyRecordConverter;
+import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
@@ -51,6 +54,7 @@ final class ParquetTable implements Table {
   private final List<String> names = new ArrayList<>();
   private final boolean literalIds;
   private boolean unmarkedAsHex;
+  private boolean timesAsHex;
   private List<ColumnReader> columns = List.of();
   private long leftInGroup;
   private long row;
@@ -126,7 +130,8 @@ final class ParquetTable implements Table {
     boolean floating =
         List.of(PrimitiveTypeName.FLOAT, PrimitiveTypeName.DOUBLE)
             .contains(type.getPrimitiveTypeName());
-    if (floating && column != Column.AMOUNT) {
+    // Pandas gives this type to a column with no values, and to flags with gaps.
+    if (floating && !List.of(Column.AMOUNT, Column.CURRENCY, Column.DIRECTION).contains(column)) {
       throw new BadInput(
           "column "
               + nameOf(column)
@@ -148,6 +153,11 @@ final class ParquetTable implements Table {
     PrimitiveType type = typeOf(Column.AMOUNT);
     return type.getPrimitiveTypeName().javaType != Binary.class
         || type.getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation;
+  }
+
+  @Override
+  public void readAsRelease03() {
+    timesAsHex = true;
   }
 
   @Override
@@ -253,12 +263,23 @@ final class ParquetTable implements Table {
           Double.isFinite(value.getDouble())
               ? BigDecimal.valueOf(value.getDouble()).toString()
               : String.valueOf(value.getDouble());
-      case INT96 -> type.stringifier().stringify(value.getBinary());
+      case INT96 ->
+          timesAsHex ? type.stringifier().stringify(value.getBinary()) : timeOf(value.getBinary());
       case BINARY, FIXED_LEN_BYTE_ARRAY ->
           type.getLogicalTypeAnnotation() == null && !unmarkedAsHex
               ? textOf(value.getBinary().getBytes())
               : type.stringifier().stringify(value.getBinary());
     };
+  }
+
+  /** Spark and Impala write a time as the nanoseconds of a Julian day. */
+  private static String timeOf(Binary bytes) {
+    NanoTime time = NanoTime.fromBinary(bytes);
+    return LocalDate.EPOCH
+        .with(JulianFields.JULIAN_DAY, time.getJulianDay())
+        .atStartOfDay()
+        .plusNanos(time.getTimeOfDayNanos())
+        .toString();
   }
 
   /**

@@ -47,6 +47,9 @@ final class RowReader {
   /** Whether the user has said what to do with credits, and there is a column that marks them. */
   private final boolean knowsCredits;
 
+  /** The last row's {@link Transfer#foreign}. */
+  private String foreign = "";
+
   /**
    * @param bankIndex a member's index, or {@link #OUTSIDER}
    */
@@ -148,8 +151,8 @@ final class RowReader {
       value = negated(value);
     }
     return credit && (signed || options.credits() == Credits.INCOMING)
-        ? new Transfer(to, payee, from, payer, value, written)
-        : new Transfer(from, payer, to, payee, value, written);
+        ? new Transfer(to, payee, from, payer, value, written, foreign)
+        : new Transfer(from, payer, to, payee, value, written, foreign);
   }
 
   private static String negated(String amount) {
@@ -290,6 +293,7 @@ final class RowReader {
               ? "the row names no currency for --rates. Give its column: --columns currency=NAME."
               : "there is no rate for %s. Add '%s=RATE' to --rates.".formatted(show(named), named));
     }
+    foreign = BigDecimal.ONE.compareTo(rate) == 0 ? "" : Currencies.canonical(named);
     return new BigDecimal(amount).multiply(rate).stripTrailingZeros().toPlainString();
   }
 

@@ -16,6 +16,9 @@ interface Table extends Closeable {
 
   Layout layout();
 
+  /** Gives other fields from now on as that release and earlier ones digested them. */
+  default void readAsRelease03() {}
+
   /** Reads on as release 0.2 would, and says whether that may give other account ids. */
   default boolean readAsRelease02() {
     return false;

@@ -1,5 +1,7 @@
 package org.crosscut.client.input;
 
+import java.util.List;
+import org.crosscut.ledger.marks.RowDigest;
 import org.crosscut.ledger.rows.Ids;
 
 /**
@@ -10,6 +12,7 @@ import org.crosscut.ledger.rows.Ids;
  * @param amount exact, with a decimal point and no grouping, as {@link java.math.BigDecimal} and
  *     {@link Double#parseDouble} read it
  * @param unconverted the amount before any rate, in the same form and with the same sign
+ * @param foreign the currency of that amount if its rate is not 1, and otherwise ""
  */
 public record Transfer(
     int fromBank,
@@ -17,11 +20,17 @@ public record Transfer(
     int toBank,
     String toAccount,
     String amount,
-    String unconverted) {
+    String unconverted,
+    String foreign) {
 
   /** A transfer to which no rate was applied. */
   public Transfer(int fromBank, String fromAccount, int toBank, String toAccount, String amount) {
-    this(fromBank, fromAccount, toBank, toAccount, amount, amount);
+    this(fromBank, fromAccount, toBank, toAccount, amount, amount, "");
+  }
+
+  /** Its banks and ids as they stand, for a {@link RowDigest}. */
+  public String ends(List<String> banks) {
+    return RowDigest.ends(banks.get(fromBank), fromAccount, banks.get(toBank), toAccount);
   }
 
   /** The same transfer, between the ids under which banks keep its accounts. */
@@ -32,7 +41,8 @@ public record Transfer(
         toBank,
         Ids.canonical(toAccount),
         amount,
-        unconverted);
+        unconverted,
+        foreign);
   }
 
   /** The same, between the ids that release 0.3 would have stored and digested. */
@@ -43,6 +53,7 @@ public record Transfer(
         toBank,
         Ids.asRelease03(toAccount),
         amount,
-        unconverted);
+        unconverted,
+        foreign);
   }
 }

@@ -18,6 +18,7 @@ import org.crosscut.client.Tasks;
 import org.crosscut.client.input.InputOptions;
 import org.crosscut.client.input.PlainLines;
 import org.crosscut.ledger.Load;
+import org.crosscut.ledger.marks.Dates;
 import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -198,15 +199,6 @@ class LoadsTest extends SmallLoads {
   }
 
   @Test
-  @KnownBug("a row that a later file has alone with a corrected amount is added beside the old one")
-  void aRowSentAgainWithAnotherAmountCountsOnce() throws IOException {
-    load(write("1.csv", ",day,ref", rows(0, 20, row -> ",2027-01-04,R" + row)));
-    String corrected = rows(13, 14, row -> ",2027-01-04,R" + row).replace(",13.5,", ",31.5,");
-    Path next = write("2.csv", ",day,ref", corrected + rows(20, 40, row -> ",2027-01-05,R" + row));
-    assertThrows(Failure.class, () -> load(next));
-  }
-
-  @Test
   void aTinyOverlapWithNoCluesCountsOnce() throws IOException {
     load(write("1.csv", "", rows(0, 1000, _ -> "")));
     Path next =
@@ -300,8 +292,8 @@ class LoadsTest extends SmallLoads {
   }
 
   @Test
-  @KnownBug("rows that a feed has posted count twice if a file has them too")
-  void rowsThatAFeedPostedAreNotSavedAgain() throws IOException {
+  @KnownBug("rows that a feed has posted with no date or code count twice if a file has them too")
+  void bareRowsThatAFeedPostedAreNotSavedAgain() throws IOException {
     String rows = rows(0, 5, _ -> "");
     banks.post(0, "feed", PlainLines.HEADER + "\n" + rows, null);
     assertThrows(Failure.class, () -> load(write("1.csv", "", rows)));

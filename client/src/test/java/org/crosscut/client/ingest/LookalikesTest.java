@@ -59,6 +59,37 @@ class LookalikesTest extends SmallLoads {
     assertSaved(201);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          ,date,time; ,2027-01-14,06:00:00; ,2027-01-14,15:00:00
+          ,date,payment_plan_date; ,2027-01-14,2026-03-01; ,2027-02-14,2026-03-01
+          ,value_date,due,id2,id3,day3; ,2027-01-14,2027-01-14,A#,B#,2027-01-01; ,2027-01-14,2027-01-14,A#,B#,2027-02-01
+          """)
+  void aFileIsNotLeftOutIfAColumnDiffersInEveryRow(String columns, String early, String late)
+      throws IOException {
+    load(
+        write(
+            "1.csv", ",ref" + columns, rows(0, 40, row -> (",R#" + early).replace("#", "" + row))));
+    loadAsNew(
+        write(
+            "2.csv", ",ref" + columns, rows(0, 40, row -> (",R#" + late).replace("#", "" + row))));
+    assertSaved(80);
+  }
+
+  @Test
+  void rowsOfTheSameSecondAreInDoubtUnderOtherCodes() throws IOException {
+    IntFunction<String> time = row -> ",2027-01-14 %02d:%02d:07".formatted(row / 60, row % 60);
+    load(write("1.csv", ",booked,record", rows(0, 500, row -> time.apply(row) + ",a" + row)));
+    Path next =
+        write("2.csv", ",booked,record", rows(460, 1000, row -> time.apply(row) + ",b" + row));
+    refuse(next, "");
+    resume(next);
+    assertSaved(1000);
+  }
+
   @Test
   void aPaymentThatIsReversedAndBookedAgainIsNotLeftOut() throws IOException {
     IntFunction<String> more = row -> ",2027-01-14,I" + row;

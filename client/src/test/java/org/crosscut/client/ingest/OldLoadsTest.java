@@ -90,8 +90,9 @@ class OldLoadsTest {
     assertEquals(20, banks.ownedRows(0));
   }
 
+  /** That release, too, sent only the five columns. */
   private void saveAsRelease03(int from, int to) {
-    String csv = PlainLines.HEADER + ",booked,reference\n" + rows(from, to, 4);
+    String csv = PlainLines.HEADER + "\n" + rows(from, to, 4).replaceAll(",2027.*", "");
     banks.post(0, "key", csv, new Load.Part("old", new Load.Rows(from + 1, to), NOTE));
   }
 

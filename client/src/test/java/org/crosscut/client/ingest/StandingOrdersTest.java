@@ -103,7 +103,12 @@ class StandingOrdersTest extends SmallLoads {
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
-      value = {",transaction_id,ref; ,T#,R@; true", "''; ''; true", ",ref; ,R@; false"})
+      value = {
+        ",transaction_id,ref; ,T#,R@; true",
+        "''; ''; true",
+        ",time; ''; true",
+        ",ref; ,R@; false"
+      })
   void aPaymentOfTheSameDayIsNotTakenForOneThatHasRolledOut(
       String columns, String more, boolean isTold) throws IOException {
     IntFunction<String> minute =
@@ -111,7 +116,8 @@ class StandingOrdersTest extends SmallLoads {
           int transfer = at == 170 ? 10 : at;
           String codes = more.replace("#", "" + at).replace("@", "" + transfer);
           String time = ",2027-03-15 %02d:%02d:07".formatted(9 + at / 60, at % 60);
-          return rows(transfer, transfer + 1, _ -> time + codes);
+          String written = columns.equals(",time") ? time.replace(' ', ',') : time;
+          return rows(transfer, transfer + 1, _ -> written + codes);
         };
     load(
         write(

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
@@ -97,6 +98,29 @@ class ParquetTableTest {
     assertTrue(String.valueOf(refusal.getMessage()).contains("padding"), refusal.getMessage());
   }
 
+  @Test
+  void sparksTimesAreDatesAndAnEmptyColumnOfPandasIsNoCurrency(@TempDir Path folder)
+      throws IOException {
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            """
+            message row {
+              required binary from_bank; required binary from_account; required binary to_bank;
+              required binary to_account; required int64 amount;
+              required int96 booked; required double original_currency;
+            }\
+            """);
+    Group row = new SimpleGroup(schema);
+    row.append("from_bank", "a").append("from_account", "x").append("to_bank", "b");
+    row.append("to_account", "y").append("amount", 5L).append("original_currency", Double.NaN);
+    row.append("booked", new NanoTime(2_461_420, 3_723_000_000_000L));
+    InputFile file = file(write(folder, schema, List.of(row)));
+    List<String> times = new ArrayList<>();
+    assertEquals("", file.readAsWritten((_, others) -> times.add(others[0])).currency());
+    file.asRelease03().readAsWritten((_, others) -> times.add(others[0].substring(0, 2)));
+    assertEquals(List.of("2027-01-14T01:02:03", "0x"), times);
+  }
+
   /** One row for each currency, with typed numbers as its payer and amount. */
   private static Path write(Path folder, int idScale, String... currencies) throws IOException {
     MessageType schema =
@@ -110,17 +134,25 @@ class ParquetTableTest {
             }\
             """
                 .formatted(idScale));
+    List<Group> rows = new ArrayList<>();
+    for (String currency : currencies) {
+      Group row = new SimpleGroup(schema);
+      row.append("from_bank", "a").append("from_account", 101L).append("to_bank", "b");
+      row.append("to_account", "x").append("amount", 12_500L);
+      row.addGroup("money").append("code", currency).append("tags", 1).append("tags", 2);
+      rows.add(row);
+    }
+    return write(folder, schema, rows);
+  }
+
+  private static Path write(Path folder, MessageType schema, List<Group> rows) throws IOException {
     Path path = Files.createTempDirectory(folder, "").resolve("all.parquet");
     try (ParquetWriter<Group> writer =
         ExampleParquetWriter.builder(new LocalOutputFile(path))
             .withConf(new PlainParquetConfiguration())
             .withType(schema)
             .build()) {
-      for (String currency : currencies) {
-        Group row = new SimpleGroup(schema);
-        row.append("from_bank", "a").append("from_account", 101L).append("to_bank", "b");
-        row.append("to_account", "x").append("amount", 12_500L);
-        row.addGroup("money").append("code", currency).append("tags", 1).append("tags", 2);
+      for (Group row : rows) {
         writer.write(row);
       }
     }

@@ -103,6 +103,13 @@ public final class RowTable {
     }
   }
 
+  /** Forgets the oldest rows, so that there are no more files than this. */
+  public void keepFiles(int most) {
+    if (files.size() > most) {
+      forgetUpTo(files.get(files.size() - most - 1).lastPosition);
+    }
+  }
+
   /** Of the rows after a position. It may skip what is forgotten meanwhile. */
   public Reading reading(LongSet digests, long after) {
     long floor = Math.max(after, forgotten);

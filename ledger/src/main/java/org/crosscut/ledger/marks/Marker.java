@@ -1,4 +1,4 @@
-package org.crosscut.client.ingest;
+package org.crosscut.ledger.marks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,7 +9,7 @@ import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.crosscut.base.Hashing;
-import org.crosscut.client.ingest.Clue.Kind;
+import org.crosscut.ledger.marks.Clue.Kind;
 import org.crosscut.ledger.rows.Digests;
 import org.crosscut.ledger.rows.Row;
 
@@ -18,9 +18,9 @@ import org.crosscut.ledger.rows.Row;
  * marks. Banks store the marks, so they must never change. A column that is missed only leaves more
  * in doubt. It belongs to one thread.
  */
-final class Marker {
+public final class Marker {
   /** Columns are judged by so many rows. */
-  static final int SAMPLE_ROWS = 4096;
+  public static final int SAMPLE_ROWS = 4096;
 
   private static final int MOST_OF_A_KIND = 2;
 
@@ -70,8 +70,11 @@ final class Marker {
   private final List<Integer> rest = new ArrayList<>();
   private final Digests digests = new Digests();
 
+  /** A column with the first date's time of day, if there is one. */
+  private int timeField = -1;
+
   /** {@code sample} has the further values of the file's first rows. */
-  Marker(List<String> header, List<String[]> sample) {
+  public Marker(List<String> header, List<String[]> sample) {
     List<String> names = header.stream().map(Row::simplify).toList();
     List<Column> dates = new ArrayList<>();
     List<Column> statements = new ArrayList<>();
@@ -92,6 +95,9 @@ final class Marker {
       if (OF_THE_EXPORT.test(name) || OF_THE_PARTIES.test(name) || SUMS.test(name)) {
         continue;
       }
+      if (timeField < 0 && !OF_THE_ORDER.test(name) && areTimes(values)) {
+        timeField = field;
+      }
       if ((!REFERENCE.test(name) || name.contains("date")) && areDates(values)) {
         dates.add(date(name, field));
       } else if (DATE.test(name) || areCodes(values, REFERENCE.test(name))) {
@@ -109,7 +115,9 @@ final class Marker {
       dates.addAll(statements);
     }
     dates.sort(Comparator.comparing(ofTheOrder::test));
-    codes.sort(Comparator.comparing(code -> code.clue.kind()));
+    codes.sort(
+        Comparator.comparing((Column code) -> code.clue.kind())
+            .thenComparing(code -> !code.clue.isLastingId()));
     dates.stream().limit(MOST_OF_A_KIND).forEach(columns::add);
     codes.stream().limit(MOST_OF_A_KIND).forEach(columns::add);
     columns.forEach(column -> rest.remove((Integer) column.field));
@@ -117,7 +125,7 @@ final class Marker {
     if (!dates.isEmpty()) {
       rest.removeIf(field -> OF_THE_EXPORT.test(names.get(field)));
     }
-    if (!rest.isEmpty() && columns.size() < 2 * MOST_OF_A_KIND) {
+    if (!rest.isEmpty()) {
       int name = rest.stream().map(names::get).toList().hashCode();
       columns.add(new Column(new Clue(Kind.REST, name, false), -1, new Dates()));
     }
@@ -133,7 +141,7 @@ final class Marker {
   }
 
   /** Dates come first. They are final once all rows are marked. */
-  List<Clue> clues() {
+  public List<Clue> clues() {
     return columns.stream()
         .map(column ->
             column.clue.kind() == Kind.DATE || column.clue.kind() == Kind.STATEMENT
@@ -142,12 +150,12 @@ final class Marker {
         .toList();
   }
 
-  boolean takesAsDate(int field) {
+  public boolean takesAsDate(int field) {
     return columns.stream()
         .anyMatch(column -> column.field == field && column.clue.kind() == Kind.DATE);
   }
 
-  int[] marks(String[] values) {
+  public int[] marks(String[] values) {
     int[] marks = new int[columns.size()];
     for (int clue = 0; clue < marks.length; clue++) {
       Column column = columns.get(clue);
@@ -156,7 +164,11 @@ final class Marker {
             case DATE, STATEMENT -> column.dates.mark(values[column.field]);
             case REFERENCE, CODE -> hash(code(values[column.field]));
             case REST -> hashOfRest(values);
+            case CURRENCY -> throw new IllegalStateException("a currency is no further column");
           };
+    }
+    if (timeField >= 0 && columns.getFirst().clue.kind() == Kind.DATE) {
+      marks[0] = Dates.at(marks[0], values[timeField]);
     }
     return marks;
   }
@@ -202,6 +214,11 @@ final class Marker {
     return values.stream().allMatch(value -> value.matches("\\d{1,9}"))
         && values.stream().distinct().count() == values.size()
         && values.stream().anyMatch(value -> Integer.parseInt(value) <= 2);
+  }
+
+  /** One that all rows share may be the export's. */
+  private static boolean areTimes(List<String> values) {
+    return values.stream().allMatch(Dates::isTime) && values.stream().distinct().count() > 1;
   }
 
   private static boolean areDates(List<String> values) {

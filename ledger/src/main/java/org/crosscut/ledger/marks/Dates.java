@@ -1,4 +1,4 @@
-package org.crosscut.client.ingest;
+package org.crosscut.ledger.marks;
 
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
  *
  * <p>01/02/2027 is always read day first, so that equal texts have equal marks in any file.
  */
-final class Dates {
+public final class Dates {
   private static final int SECOND_BITS = 17;
   private static final int DAY_MASK = (1 << 15) - 1;
   private static final long FIRST_DAY = LocalDate.of(1980, 1, 1).toEpochDay();
@@ -41,6 +41,9 @@ final class Dates {
           form("(?<d>\\d{1,2})[-/. ]*(?<m>[A-Z]{3,9})[-/. ]*(?<y>\\d{4}|\\d\\d)(?!\\d)"),
           form("(?<m>[A-Z]{3,9})\\.? (?<d>\\d{1,2}),? (?<y>\\d{4})(?!\\d)"));
 
+  private static final Pattern TIME_ALONE =
+      Pattern.compile("(?=\\d\\d?:\\d\\d)" + TIME, Pattern.CASE_INSENSITIVE);
+
   private final List<Matcher> matchers = FORMS.stream().map(form -> form.matcher("")).toList();
   private String lastText = "";
   private int lastMark;
@@ -51,7 +54,7 @@ final class Dates {
     return Pattern.compile(date + TIME, Pattern.CASE_INSENSITIVE);
   }
 
-  int mark(String text) {
+  public int mark(String text) {
     if (!text.equals(lastText)) {
       lastText = text;
       lastMark = 0;
@@ -66,33 +69,45 @@ final class Dates {
   }
 
   /** Whether, for all that was read, the month may come first. */
-  boolean maySwap() {
+  public boolean maySwap() {
     return eitherOrder && !dayFirst;
   }
 
-  static int day(int mark) {
+  static boolean isTime(String text) {
+    return TIME_ALONE.matcher(text).matches();
+  }
+
+  /** A date's mark with the time of day from another column, if it has none of its own. */
+  static int at(int mark, String time) {
+    Matcher parts = TIME_ALONE.matcher(time.strip());
+    return mark == 0 || hasTime(mark) || !parts.matches()
+        ? mark
+        : mark | Math.max(0, secondOf(parts));
+  }
+
+  public static int day(int mark) {
     return mark >>> SECOND_BITS;
   }
 
-  static boolean hasTime(int mark) {
+  public static boolean hasTime(int mark) {
     return second(mark) > 0;
   }
 
   /** Of two marks of one day. A spreadsheet drops the seconds. */
-  static boolean timesDiffer(int one, int other) {
+  public static boolean timesDiffer(int one, int other) {
     int unit = second(one) % 60 == 0 || second(other) % 60 == 0 ? 60 : 1;
     return hasTime(one) && hasTime(other) && second(one) / unit != second(other) / unit;
   }
 
   /** The day with its day and month exchanged, if there is one. */
-  static int swapped(int day) {
+  public static int swapped(int day) {
     LocalDate date = LocalDate.ofEpochDay(FIRST_DAY + day);
     return isAfterTheTwelfth(day)
         ? day
         : dayOf(date.getYear(), date.getDayOfMonth(), date.getMonthValue());
   }
 
-  static boolean isAfterTheTwelfth(int day) {
+  public static boolean isAfterTheTwelfth(int day) {
     return LocalDate.ofEpochDay(FIRST_DAY + day).getDayOfMonth() > MONTHS.size();
   }
 
@@ -109,11 +124,8 @@ final class Dates {
     String name = date.group("m").toLowerCase(Locale.ROOT);
     int month = name.length() > 2 ? MONTHS.indexOf(name.substring(0, 3)) + 1 : number(date, "m");
     int day = number(date, "d");
-    int hour = number(date, "h");
-    if (date.group("half") != null) {
-      hour = hour % 12 + (date.group("half").equalsIgnoreCase("PM") ? 12 : 0);
-    }
-    if (hour > 24 || number(date, "min") > 59 || number(date, "s") > 60) {
+    int second = secondOf(date);
+    if (second < 0) {
       return 0;
     }
     boolean numeric = date.pattern() == NUMERIC;
@@ -122,10 +134,21 @@ final class Dates {
     try {
       int days =
           numeric && month > MONTHS.size() ? dayOf(year, day, month) : dayOf(year, month, day);
-      return days << SECOND_BITS | 3600 * hour + 60 * number(date, "min") + number(date, "s");
+      return days << SECOND_BITS | second;
     } catch (DateTimeException _) {
       return 0;
     }
+  }
+
+  /** Negative if there is no such time. */
+  private static int secondOf(Matcher time) {
+    int hour = number(time, "h");
+    if (time.group("half") != null) {
+      hour = hour % 12 + (time.group("half").equalsIgnoreCase("PM") ? 12 : 0);
+    }
+    return hour > 24 || number(time, "min") > 59 || number(time, "s") > 60
+        ? -1
+        : 3600 * hour + 60 * number(time, "min") + number(time, "s");
   }
 
   private static int number(Matcher date, String group) {
