@@ -26,6 +26,14 @@ In `CurrencyColumns` only a plain name settles it. Any other is a guess that the
 another amount counts only where the two amounts are equal. Ignoring such columns outright was dropped: fees in several currencies suggest amounts
 in several, so that is refused. `SameRulesTest` and `AsMeantTest` show it. Numbers under a name that says nothing are still not taken for currencies.
 
+A later tester of clients found more, which the same tests show:
+
+| Showed as | Cause | Fix |
+|---|---|---|
+| `AmountUSD`, `amount_try` and a column of `RUB` were added to euros | Headings were not split into words, and codes that are also words counted only under a known name | Only the few that are mostly words are left out. Five rows of one such code, and nothing else, name it. |
+| One row with `0.05` in both amounts made USD the cluster's currency | Each equal row counted | A currency counts if most of its rows are equal |
+| `is_foreign_currency` and `amount_in_base_currency` were refused | Their names end in "currency" | They go by their values |
+
 ## Cost
 
 A cluster's first batch that names a currency needs the hub, and waits for it for up to 5 s at a time. Each bank sends the hub a few dozen bytes every 3 s.

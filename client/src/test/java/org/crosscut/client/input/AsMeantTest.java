@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
 import org.crosscut.client.Failure;
 import org.crosscut.client.input.InputOptions.Credits;
 import org.crosscut.client.input.InputOptions.Skip;
+import org.crosscut.ledger.rows.Currencies;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -143,6 +144,55 @@ class AsMeantTest {
     assertRefused("debits are positive", told, header, "a,1,b,2,500,D");
     assertRefused(
         "credits are negative", credits(Credits.INCOMING, Map.of()), header, "a,1,b,2,-5,C");
+  }
+
+  @Test
+  void whereOnlyCreditsAreMarkedAnEmptyCellIsADebit() throws IOException {
+    InputOptions told = credits(Credits.REVERSALS, Map.of());
+    String header = HEADER + ",dc";
+    assertEquals(List.of("10", "-5"), amounts(told, header, "a,1,b,2,10,", "a,1,b,2,5,CR"));
+    assertRefused("neither a debit nor a credit", told, header, "a,1,b,2,10,", "a,1,b,2,5,D");
+  }
+
+  @Test
+  void aSignedFolderHasNoFileWhoseMinusMayMeanEither() throws IOException {
+    Path input = Files.createDirectory(folder.resolve("input"));
+    Files.writeString(input.resolve("a.csv"), HEADER + ",dc\na,1,b,2,-5,D\n");
+    Files.writeString(input.resolve("b.csv"), HEADER + "\nb,1,b,2,-5\n");
+    InputFile unmarked =
+        TransferInput.open(input, credits(Credits.SIGNED, Map.of())).files().getLast();
+    Failure refusal = assertThrows(Failure.class, () -> unmarked.read(_ -> {}));
+    assertTrue(String.valueOf(refusal.getMessage()).contains("no column marks its debits"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "AmountUSD, USD",
+    "amountUsd, USD",
+    "USDAMOUNT, USD",
+    "amount_try, TRY",
+    "Amount RON, RON",
+    "amount_all, ''"
+  })
+  void aHeadingNamesItsCurrencyHoweverItIsJoined(String heading, String currency) {
+    assertEquals(currency, Currencies.inHeading(heading));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "unit | RON | RON | RON",
+        "country | ESP | ESP | ''",
+        "original_amount,original_currency | 8,USD | 7,USD | ''",
+        "original_amount,original_currency | 8,USD | 7,EUR | EUR"
+      })
+  void aColumnNamesTheCurrencyByAllItsRows(
+      String columns, String most, String last, String currency) throws IOException {
+    String rows = ("a,1,b,2,7," + most + "\n").repeat(9) + "a,1,b,2,7," + last + "\n";
+    Files.writeString(path(), HEADER + "," + columns + "\n" + rows);
+    assertEquals(
+        currency, TransferInput.open(path(), NONE).files().getFirst().read(_ -> {}).currency());
   }
 
   @Test

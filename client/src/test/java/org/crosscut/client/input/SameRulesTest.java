@@ -79,6 +79,15 @@ class SameRulesTest {
           ,type    | a,1,b,2,7,CR                                      | 2 | as a credit
           ,is_credit | a,1,b,2,7,false / a,1,b,2,7,true                | 3 | as a credit
           ,Debit   | a,1,b,2,7,Y / a,1,b,2,7,N                         | 3 | as a credit
+          ,D/H     | a,1,b,2,7,D / a,1,b,2,7,H                         | 3 | as a credit
+          ,x       | a,1,b,2,7,D / a,1,b,2,7,H                         | 3 | as a credit
+          ,is_credit | a,1,b,2,7,0.0 / a,1,b,2,7,1.0                   | 3 | as a credit
+          ,is_debit | a,1,b,2,7,X / a,1,b,2,7,                         | 3 | as a credit
+          ,Soll/Haben-Kennzeichen | a,1,b,2,7,H                        | 2 | as a credit
+          ,Debit_Credit_Ind_Cd | a,1,b,2,7,CR                          | 2 | as a credit
+          ,x       | a,1,b,2,7,- / a,1,b,2,7,+                         | 3 | as a credit
+          ,x       | a,1,b,2,7,Withdrawal / a,1,b,2,7,Deposit          | 3 | as a credit
+          ,Döviz   | a,1,b,2,7,TRY / a,1,b,2,7,RUB                     | 3 | in "RUB"
           ,note    | a,1,b,2,7.50,x / a,1,b,2,12~                      | 3 | cut short
           """)
   void bothRefuse(String columns, String rows, int line, String cause) throws IOException {
@@ -122,6 +131,11 @@ class SameRulesTest {
           ,title   | a,1,b,2,7,Dr. / a,1,b,2,7,Ms.
           ,residence | a,1,b,2,7,IN / a,1,b,2,7,CR
           ,is_credit | a,1,b,2,7,false
+          ,is_debit | a,1,b,2,7,
+          ,type    | a,1,b,2,7,I / a,1,b,2,7,I
+          ,type    | a,1,b,2,7,deposit / a,1,b,2,7,transfer / a,1,b,2,7,withdrawal
+          ,is_foreign_currency | a,1,b,2,7,true / a,1,b,2,7,false
+          amount,amount_in_base_currency | a,1,b,2,7,6.50 / a,1,b,2,8,7.20
           ,credit  | a,1,b,2,7,1 / a,1,b,2,7,250.00
           ,ccy     | a,1,b,2,7,R$ / a,1,b,2,7,BRL
           ,note    | a,1,b,2,7.50 / a,1,b,2,7,x~

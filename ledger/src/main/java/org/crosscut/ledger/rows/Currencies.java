@@ -47,6 +47,15 @@ public final class Currencies {
 
   private static final Pattern WORD_OR_SIGN =
       Pattern.compile("(?<!\\p{L})[A-Z]{1,3}\\p{Sc}|\\p{Sc}|\\p{L}{3,}");
+
+  /** Those that can well fill a column, or stand beside "amount", and mean something else. */
+  static final Set<String> MOSTLY_WORDS =
+      Set.of("ALL", "CHE", "DEM", "ESP", "TOP", "XXX", "KR", "RS");
+
+  /** Where two words meet with no space, as in "amountUsd" and "USDAMOUNT". */
+  private static final Pattern JOINT =
+      Pattern.compile("(?<=\\p{Ll})(?=\\p{Lu})|(?i:(?<=amount)|(?=amount))");
+
   private static final Map<String, String> OTHER_NAMES = otherNames();
 
   private String lastSeen = "";
@@ -134,14 +143,19 @@ public final class Currencies {
   public static String inHeading(String heading) {
     List<String> named =
         WORD_OR_SIGN
-            .matcher(heading)
+            .matcher(apart(heading))
             .results()
             .map(word -> canonical(word.group()))
             .filter(name ->
-                isKnown(name) && (!ALSO_WORDS.contains(name) || heading.contains("(" + name + ")")))
+                isKnown(name)
+                    && (!MOSTLY_WORDS.contains(name) || heading.contains("(" + name + ")")))
             .distinct()
             .toList();
     return named.size() == 1 ? named.getFirst() : "";
+  }
+
+  static String apart(String heading) {
+    return JOINT.matcher(heading).replaceAll(" ");
   }
 
   /** Whether a word beside a number, such as kr or zł, is a currency and unlikely to be more. */

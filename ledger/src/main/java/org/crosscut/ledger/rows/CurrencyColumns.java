@@ -20,11 +20,11 @@ public final class CurrencyColumns {
   private static final Predicate<String> READ_BY_NAME =
       Pattern.compile("(currency|ccy)(code)?$").asPredicate();
   private static final String CODE =
-      "(?:code|cd|iso|4217|num|number|numeric|no|nr|id|key|alpha|name|symbol|schl(?:ü|ue)ssel){0,3}";
+      "(?:code|cd|iso|4217|num|number|numeric|no|nr|id|key|alpha|name|desc|description|symbol|schl(?:ü|ue)ssel){0,3}";
   private static final Pattern NAME =
       Pattern.compile(
           "(?:code|iso)?(?<before>.*?)(?:(?<english>currency|ccy|crncy)|(?<!re|oc|in|con)curr?|devise|w(?:ä|ae?)hrungs?"
-              + "|valuta|waluta|moneda|moeda|divisa|munt)"
+              + "|valuta|waluta|moneda|moeda|divisa|munt|d[öo]viz|parabirimi|валюта|币种|货币|通貨)"
               + CODE
               + "(?:of)?(?<after>(?<=of).*|txn?|trans.*|orig.*|fees?|)");
   private static final Pattern AMOUNT = Pattern.compile("amount|amt|value|betrag|montant");
@@ -32,6 +32,11 @@ public final class CurrencyColumns {
       Pattern.compile(
               "^(orig(inal)?|foreign|instructed|instd|fx|fremd|ursprungs)(trans.*|txn?|payment)?$")
           .asPredicate();
+
+  /** Such as "is_foreign_currency" and "amount_in_base_currency". */
+  private static final Predicate<String> ONLY_SPEAKS_OF_ONE =
+      Pattern.compile("(?i)(^(is|has)|[\\W_]in)[\\W_].*(currency|ccy)$").asPredicate();
+
   private static final Predicate<String> A_COST =
       Pattern.compile("(fee|charge|commission|tax|geb(ü|ue)hr)(s|en)?$").asPredicate();
 
@@ -155,7 +160,8 @@ public final class CurrencyColumns {
   }
 
   private String name(int field) {
-    return Row.simplify(header.get(field));
+    String name = header.get(field);
+    return ONLY_SPEAKS_OF_ONE.test(Currencies.apart(name)) ? "" : Row.simplify(name);
   }
 
   private int[] where(IntPredicate test) {

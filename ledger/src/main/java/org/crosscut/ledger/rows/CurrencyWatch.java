@@ -1,5 +1,7 @@
 package org.crosscut.ledger.rows;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,16 @@ final class CurrencyWatch implements OtherColumns.Watch {
   private static final String UNREADABLE = "\uFFFD";
 
   private static final int ROWS_BEFORE_GIVING_UP = 64;
+  private static final int MOST_NAMES = 1000;
+
+  /** So many rows of a word such as TRY, and of nothing else, are a currency. */
+  private static final int ROWS_OF_ONE_WORD = 5;
+
+  /** By how many a name's rows with equal amounts outnumber its others. */
+  private static final class Unconverted {
+    long lead;
+    long firstLine;
+  }
 
   private enum Kind {
     NOTHING,
@@ -34,6 +46,7 @@ final class CurrencyWatch implements OtherColumns.Watch {
   private final boolean byName;
   private final int amount;
   private final int ownAmount;
+  private final Map<String, Unconverted> unconverted = new LinkedHashMap<>();
   private String firstName = "";
   private boolean varies;
   private String last = "";
@@ -46,7 +59,8 @@ final class CurrencyWatch implements OtherColumns.Watch {
 
   /**
    * @param ownAmount the field of another amount that this column belongs to, if there is one. The
-   *     column then counts only in rows where the two are equal, and so nothing was converted.
+   *     column then counts only for names with which the two are mostly equal, and so nothing was
+   *     converted.
    */
   CurrencyWatch(int field, Hint hint, int amount, int ownAmount) {
     this.field = field;
@@ -59,17 +73,32 @@ final class CurrencyWatch implements OtherColumns.Watch {
   @Override
   public boolean see(Row row, int sign) {
     String text = OtherColumns.textOf(row, field);
-    if (ownAmount != Currencies.NO_COLUMN && (text.isEmpty() || sign == 0 || isConverted(row))) {
-      return true;
+    if (ownAmount == Currencies.NO_COLUMN) {
+      count(text, row.line());
+    } else if (!text.isEmpty() && sign != 0 && unconverted.size() < MOST_NAMES) {
+      Unconverted rows = unconverted.computeIfAbsent(text, _ -> new Unconverted());
+      boolean converted = isConverted(row);
+      rows.lead += converted ? -1 : 1;
+      rows.firstLine = rows.firstLine == 0 && !converted ? row.line() : rows.firstLine;
     }
+    return byName || texts <= ROWS_BEFORE_GIVING_UP + currencies;
+  }
+
+  /** After the last row. Two amounts may be equal by chance in a currency that is converted. */
+  void finish() {
+    unconverted.forEach((text, rows) -> {
+      if (rows.lead > 0) count(text, rows.firstLine);
+    });
+  }
+
+  private void count(String text, long line) {
     if (!text.equals(last)) {
       last = text;
-      lastKind = judge(text, row.line());
+      lastKind = judge(text, line);
     }
     currencies += lastKind == Kind.CURRENCY ? 1 : 0;
     unknownCodes += lastKind == Kind.UNKNOWN_CODE ? 1 : 0;
     texts += lastKind == Kind.TEXT ? 1 : 0;
-    return byName || texts <= ROWS_BEFORE_GIVING_UP + currencies;
   }
 
   private boolean isConverted(Row row) {
@@ -104,8 +133,14 @@ final class CurrencyWatch implements OtherColumns.Watch {
 
   /** After the last row. */
   boolean namesCurrencies() {
+    boolean oneWord =
+        !varies
+            && currencies >= ROWS_OF_ONE_WORD
+            && last.equals(firstName)
+            && !Currencies.MOSTLY_WORDS.contains(last);
     // A bank's own numbers for currencies are in no list, but two of them are two currencies.
-    return (hint == Hint.PLAIN && varies)
+    return oneWord
+        || (hint == Hint.PLAIN && varies)
         || (certain && (byName || (currencies >= unknownCodes && currencies >= 3 * texts)));
   }
 

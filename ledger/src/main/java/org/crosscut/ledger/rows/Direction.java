@@ -23,32 +23,38 @@ public enum Direction {
               "d dr db dbit debit debet débit débito debito",
               "c k cr crdt credit kredit crédit crédito credito"),
           List.of("s soll", "h haben"),
+          List.of("d debe", "h haber"),
+          List.of("dare", "avere"),
           List.of("af", "bij"),
           List.of("out outgoing outbound", "in incoming inbound"));
 
+  /** Each a debit's mark and a credit's, but with other common meanings. */
+  private static final List<String> FAINT =
+      List.of("-", "+", "o", "i", "withdrawal", "deposit", "lastschrift", "gutschrift");
+
   private static final Map<String, Mark> MARKS = marks();
-  private static final String SUFFIX = "(ind|indicator|flag|code|mark|type)?";
+  private static final String SUFFIX = "(ind|indicator|flag|code|cd|mark|type|kennzeichen|kz){0,2}";
   private static final Predicate<String> PLAIN_COLUMN =
       Pattern.compile(
-              "(debit(or)?credit|credit(or)?debit|cdtdbt|drcr|crdr|sollhaben|afbij|direction)"
+              "(debit(or)?credit|credit(or)?debit|cdtdbt|drcr|crdr|sollhaben|debehaber|dareavere|afbij|direction)"
                   + SUFFIX)
           .asMatchPredicate();
   private static final Predicate<String> SHORT_COLUMN =
-      Pattern.compile("(dc|cd|sh)" + SUFFIX).asMatchPredicate();
+      Pattern.compile("(dc|cd|sh|dh)" + SUFFIX).asMatchPredicate();
 
   private static final Pattern FLAG_COLUMN =
       Pattern.compile("(?:is)?(?<mark>.{2,}?)(?:flag|ind|indicator|yn)?");
-  private static final Set<String> YES = Set.of("true", "t", "yes", "y", "1", "x");
-  private static final Set<String> NO = Set.of("false", "f", "no", "n", "0");
+  private static final Set<String> YES = Set.of("true", "t", "yes", "y", "1", "1.0", "x");
+  private static final Set<String> NO = Set.of("false", "f", "no", "n", "0", "0.0");
 
   /** MT940's marks for the reversal of a debit, and of a credit. */
   private static final Set<String> REVERSALS = Set.of("rd", "rc");
 
   /**
-   * @param pair the same for marks that are used together
+   * @param pairs shares a bit with the marks that it is used with; none if it is faint
    * @param spelledOut whether it is a word that means little else
    */
-  record Mark(Direction direction, int pair, boolean spelledOut) {}
+  record Mark(Direction direction, int pairs, boolean spelledOut) {}
 
   private static Map<String, Mark> marks() {
     Map<String, Mark> marks = new HashMap<>();
@@ -56,7 +62,8 @@ public enum Direction {
       for (Direction direction : List.of(DEBIT, CREDIT)) {
         for (String word : PAIRS.get(pair).get(direction == DEBIT ? 0 : 1).split(" ")) {
           boolean spelledOut = word.length() > 3;
-          marks.put(word, new Mark(direction, pair, spelledOut));
+          int others = marks.containsKey(word) ? marks.get(word).pairs : 0;
+          marks.put(word, new Mark(direction, others | 1 << pair, spelledOut));
         }
       }
     }
@@ -88,15 +95,22 @@ public enum Direction {
    */
   public static Direction of(String text, Direction yes) {
     Mark mark = mark(text, yes);
-    return mark == null ? NEITHER : mark.direction;
+    return mark != null ? mark.direction : text.isBlank() ? ofBlank(yes) : NEITHER;
+  }
+
+  /** What an empty cell means in a column that marks only the other side. */
+  static Direction ofBlank(Direction yes) {
+    return yes == DEBIT ? CREDIT : DEBIT;
   }
 
   static @Nullable Mark mark(String text, Direction yes) {
     String word = word(text);
     if (yes != NEITHER && (YES.contains(word) || NO.contains(word))) {
-      return new Mark(YES.contains(word) == (yes == CREDIT) ? CREDIT : DEBIT, PAIRS.size(), false);
+      return new Mark(
+          YES.contains(word) == (yes == CREDIT) ? CREDIT : DEBIT, 1 << PAIRS.size(), false);
     }
-    return MARKS.get(word);
+    int faint = FAINT.indexOf(word);
+    return faint < 0 ? MARKS.get(word) : new Mark(faint % 2 == 0 ? DEBIT : CREDIT, 0, false);
   }
 
   static boolean isReversal(String text) {

@@ -26,8 +26,15 @@ final class DirectionWatch implements OtherColumns.Watch {
   private final String name;
   private final int field;
   private final OtherColumns.Told told;
-  private final Side debits = new Side();
-  private final Side credits = new Side();
+  private Side debits = new Side();
+  private Side credits = new Side();
+  private final Side blanks = new Side();
+
+  /** Marks that count only under a telling name, or where the column has nothing else. */
+  private final Side faintDebits = new Side();
+
+  private final Side faintCredits = new Side();
+  private final boolean named;
   private final Set<String> others = new HashSet<>();
   private final Direction meaningOfYes;
   private long reversalRows;
@@ -45,9 +52,13 @@ final class DirectionWatch implements OtherColumns.Watch {
     long firstPositiveLine;
 
     void add(Mark mark, long line, int sign) {
-      firstLine = rows++ == 0 ? line : firstLine;
-      pairs |= 1 << mark.pair();
+      pairs |= mark.pairs();
       spelledOut |= mark.spelledOut();
+      add(line, sign);
+    }
+
+    void add(long line, int sign) {
+      firstLine = rows++ == 0 ? line : firstLine;
       sumOfSigns += sign;
       firstNegativeLine = firstNegativeLine == 0 && sign < 0 ? line : firstNegativeLine;
       firstPositiveLine = firstPositiveLine == 0 && sign > 0 ? line : firstPositiveLine;
@@ -59,15 +70,21 @@ final class DirectionWatch implements OtherColumns.Watch {
     this.field = field;
     this.told = told;
     meaningOfYes = Direction.flaggedBy(name);
+    named = field == told.field() || Direction.isColumn(name);
   }
 
   @Override
   public boolean see(Row row, int sign) {
     String text = OtherColumns.textOf(row, field);
     @Nullable Mark mark = Direction.mark(text, meaningOfYes);
-    if (mark != null) {
+    if (mark != null && (named || mark.pairs() != 0)) {
       (mark.direction() == Direction.DEBIT ? debits : credits).add(mark, row.line(), sign);
-    } else if (!text.isEmpty()) {
+    } else if (text.isEmpty()) {
+      blanks.add(row.line(), sign);
+    } else {
+      if (mark != null) {
+        (mark.direction() == Direction.DEBIT ? faintDebits : faintCredits).add(row.line(), sign);
+      }
       reversalRows += Direction.isReversal(text) ? 1 : 0;
       // In a column with no telling name, only a reversal is held against the rows.
       if (otherRows++ == 0 || (reversalRows == 1 && Direction.isReversal(text))) {
@@ -78,17 +95,19 @@ final class DirectionWatch implements OtherColumns.Watch {
         others.add(text);
       }
     }
-    return others.size() <= MOST_OTHER_VALUES
-        || isNamed()
-        || debits.rows + credits.rows > otherRows;
+    return others.size() <= MOST_OTHER_VALUES || named || debits.rows + credits.rows > otherRows;
   }
 
   void finish() {
-    if (!isNamed() && !holdsDirections()) {
+    if (hasOnlyFaintMarks()) {
+      debits = faintDebits;
+      credits = faintCredits;
+    } else if (!named && !holdsDirections()) {
       return;
     }
     String column = "column " + Misread.show(name);
     boolean explained = told.explains(field);
+    settleBlanks(column);
     if (credits.rows > 0 && !explained) {
       throw new Misread(
           Doubt.CREDIT,
@@ -99,7 +118,7 @@ final class DirectionWatch implements OtherColumns.Watch {
         field == told.field() && told.chosen()
             || Direction.isPlainlyColumn(name)
             || debits.rows > 0;
-    if (((otherRows > 0 && isNamed() && onlyDirections) || reversalRows > 0) && !explained) {
+    if (((otherRows > 0 && named && onlyDirections) || reversalRows > 0) && !explained) {
       throw new Misread(
           Doubt.CREDIT,
           firstOtherLine,
@@ -112,7 +131,37 @@ final class DirectionWatch implements OtherColumns.Watch {
           : signs(debits.firstNegativeLine, column, "debits are negative");
     }
     if (credits.sumOfSigns < 0 && told.swapsCredits()) {
-      throw signs(credits.firstNegativeLine, column, "credits are negative");
+      throw new Misread(
+          Doubt.SHAPE,
+          credits.firstNegativeLine,
+          ("by %s, most credits are negative, and would be saved as reversals of incoming money. If they reverse payments, use --credits reversals; if they are incoming, save them without the minus")
+              .formatted(column));
+    }
+  }
+
+  private boolean hasOnlyFaintMarks() {
+    return faintDebits.rows > 0
+        && faintCredits.rows > 0
+        && others.size() == 2
+        && debits.rows + credits.rows == 0;
+  }
+
+  /** Where only one side is marked, the empty cells are the other. */
+  private void settleBlanks(String column) {
+    boolean areCredits = Direction.ofBlank(meaningOfYes) == Direction.CREDIT;
+    if ((areCredits ? credits : debits).rows > 0) {
+      if (blanks.rows > 0
+          && told.explains(field)
+          && told.meaning() != OtherColumns.Meaning.PAYMENTS) {
+        throw new Misread(
+            Doubt.SHAPE,
+            blanks.firstLine,
+            column + " is empty, which is neither a debit nor a credit");
+      }
+    } else if (areCredits && debits.rows > 0) {
+      credits = blanks;
+    } else if (!areCredits && credits.rows > 0) {
+      debits = blanks;
     }
   }
 
@@ -121,10 +170,6 @@ final class DirectionWatch implements OtherColumns.Watch {
         Doubt.SIGN,
         line,
         "by %s, most %s, and would be saved as reversals".formatted(column, found));
-  }
-
-  private boolean isNamed() {
-    return field == told.field() || Direction.isColumn(name);
   }
 
   /** By its values alone. All "C" may as well mean "completed", and a memo may say "credit". */

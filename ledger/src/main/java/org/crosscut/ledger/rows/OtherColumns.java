@@ -3,6 +3,7 @@ package org.crosscut.ledger.rows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.crosscut.ledger.rows.Misread.Doubt;
 
 /**
  * Watches one text's unused columns for those that change what an amount means: a currency, or a
@@ -53,6 +54,7 @@ public final class OtherColumns {
 
   private final List<String> header;
   private final CurrencyColumns columns;
+  private final Told told;
   private final List<CurrencyWatch> currencies;
   private final List<CurrencyWatch> currenciesOfOthers;
   private final List<DirectionWatch> directions = new ArrayList<>();
@@ -62,6 +64,7 @@ public final class OtherColumns {
       List<String> header, CurrencyColumns columns, int[] directionFields, Told told) {
     this.header = header;
     this.columns = columns;
+    this.told = told;
     currencies = new ArrayList<>(columns.watches());
     currenciesOfOthers = new ArrayList<>(columns.watchesOfOthers());
     IntStream.of(directionFields)
@@ -73,6 +76,12 @@ public final class OtherColumns {
     see(currencies, row, sign);
     see(currenciesOfOthers, row, sign);
     see(directions, row, sign);
+    if (sign < 0 && told.signed() && told.field() < 0) {
+      throw new Misread(
+          Doubt.SHAPE,
+          row.line(),
+          "no column marks its debits, so under --credits signed this minus may be a payment or a reversal. Load this file by itself");
+    }
   }
 
   private static void see(List<? extends Watch> watches, Row row, int sign) {
@@ -86,6 +95,7 @@ public final class OtherColumns {
   /** After the last row: gives the verdict, and tells {@code into} any currency that was found. */
   public void finish(Currencies into) {
     directions.forEach(DirectionWatch::finish);
+    currencies.forEach(CurrencyWatch::finish);
     List<CurrencyWatch> found = currencies.stream().filter(CurrencyWatch::namesCurrencies).toList();
     if (found.isEmpty()) {
       List<CurrencyWatch> mixed =
