@@ -41,6 +41,8 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [`export` found no clustering after the hub had lost its data](export-after-a-lost-hub.md)
 - [A restored hub skipped the night that it had missed](restored-hub-skips-a-night.md)
 - [A hub restored in mid-round called a published round refused](restored-hub-refuses-a-published-round.md)
+- [After a restore from several backups, a returning disk erased the site](old-disk-after-several-backups.md)
+- [Another cluster's folder at the hub made a sound bank report a loss](foreign-folder-spreads-watermarks.md)
 - [A restore founded a new log, and a foreign folder erased a site](restore-founds-a-new-log.md)
 - [A restored bank has lost data until it proves otherwise (K2, O2)](a-restored-bank-is-in-doubt.md)
 - [A retired node kept its session](retired-node-keeps-its-session.md)

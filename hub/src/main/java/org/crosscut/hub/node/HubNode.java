@@ -21,10 +21,10 @@ public final class HubNode {
     Worker worker = new Worker(node, HubRole::computation);
     if (config.self().voter()) {
       MarkBook marks = new MarkBook(node.path("watermarks"));
-      marks.start(node);
       Diary diary = new Diary(node.path("jury"), Instant.now());
       HubRole role = new HubRole(config, marks, new Juror(diary, InstantSource.system()));
       var voter = Voter.start(node, worker, role);
+      marks.start(node, () -> !voter.log().identity().isEmpty());
       voter.recallSilence(diary.outages(Instant.now()));
       Jury jury = role.convene(voter);
       Api api = new Api(voter);

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
@@ -57,10 +58,19 @@ final class MarkBook implements Witness.Book {
     saved = encode();
   }
 
-  /** Shares the book with the other voters, and saves it, until the node closes. */
-  void start(Node node) {
-    node.rpc().handle(METHOD, (_, _) -> encode());
-    node.repeat("watermarks-copy", PAUSE, () -> copyFromOthers(node));
+  /**
+   * Shares the book with the other voters, and saves it, until the node closes.
+   *
+   * @param isAdmitted whether the log has shown that this folder is no other site's
+   */
+  void start(Node node, BooleanSupplier isAdmitted) {
+    node.rpc().handle(METHOD, (_, _) -> offer(isAdmitted.getAsBoolean()));
+    node.repeat(
+        "watermarks-copy",
+        PAUSE,
+        () -> {
+          if (isAdmitted.getAsBoolean()) copyFromOthers(node);
+        });
     node.repeat("watermarks-save", PAUSE, this::save);
   }
 
@@ -72,6 +82,11 @@ final class MarkBook implements Witness.Book {
   @Override
   public synchronized String kept(int bank) {
     return marks.getOrDefault(bank, new Kept(0, "")).sealed;
+  }
+
+  /** What the other voters get. */
+  byte[] offer(boolean isAdmitted) {
+    return isAdmitted ? encode() : Envelope.seal(FORMAT, 1, new byte[0]);
   }
 
   synchronized byte[] encode() {

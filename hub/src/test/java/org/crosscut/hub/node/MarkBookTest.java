@@ -28,6 +28,17 @@ class MarkBookTest {
   }
 
   @Test
+  void aFolderThatMayBeAnotherSitesSpreadsNoMark() {
+    MarkBook foreign = new MarkBook(folder.resolve("foreign"));
+    MarkBook sound = new MarkBook(folder.resolve("sound"));
+    foreign.keep(0, "theirs");
+    sound.merge(foreign.offer(false));
+    assertEquals("", sound.kept(0));
+    sound.merge(foreign.offer(true));
+    assertEquals("theirs", sound.kept(0));
+  }
+
+  @Test
   void aDamagedBookIsAnEmptyOne() throws IOException {
     assertEquals("", new MarkBook(Files.writeString(folder.resolve("book"), "torn")).kept(0));
   }

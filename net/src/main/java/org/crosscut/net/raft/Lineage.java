@@ -1,5 +1,7 @@
 package org.crosscut.net.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -11,7 +13,8 @@ import org.crosscut.base.codec.ByteWriter;
 /**
  * Which log a disk holds. Raft takes two entries of one term and index to be equal, which is false
  * for another site's log, and for one that went on where an overrule later cut it. So a log gets a
- * random id when it is founded, and another at each overrule.
+ * random id when it is founded, and another at each overrule, and whenever all voters start at
+ * once, since their disks may all be old ones.
  *
  * <pre>
  * Lineage    = count:varint Generation{count} Traits          oldest first
@@ -29,8 +32,18 @@ record Lineage(List<Generation> generations, Traits past) {
 
   /** With a new generation, which no other call can draw again. */
   Lineage continued(TermIndex after, boolean overruled) {
+    return with(new Generation(UUID.randomUUID().toString(), after, overruled));
+  }
+
+  /** With a new generation, which is the same at all voters that have heard the same nonces. */
+  Lineage restarted(TermIndex after, List<Long> nonces) {
+    UUID id = UUID.nameUUIDFromBytes((lastId() + after + nonces).getBytes(UTF_8));
+    return with(new Generation(id.toString(), after, false));
+  }
+
+  private Lineage with(Generation next) {
     List<Generation> longer = new ArrayList<>(generations);
-    longer.add(new Generation(UUID.randomUUID().toString(), after, overruled));
+    longer.add(next);
     return new Lineage(List.copyOf(longer), past);
   }
 

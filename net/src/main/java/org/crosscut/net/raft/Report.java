@@ -7,19 +7,25 @@ import org.crosscut.base.codec.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a voter holds, as told to one that wants to rejoin. Version 3:
+ * What a voter holds, as told to one that wants to rejoin. Version 4:
  *
  * <pre>
  * Report   = Envelope("voter-report") of term:varlong last:Position floor:Position standing:u8
- *            known:u8 [Lineage]
+ *            known:u8 [Lineage] nonce:u64
  * Position = term:varlong index:signed-varlong       (0, -1) for an empty log
  * </pre>
  *
  * @param floor bounds what it had acknowledged when it was last admitted; NONE if that is unknown
  * @param lineage null if its record is damaged; the log is then taken to be the site's
+ * @param nonce drawn anew whenever the voter stops voting
  */
 record Report(
-    long term, TermIndex last, TermIndex floor, Standing standing, @Nullable Lineage lineage) {
+    long term,
+    TermIndex last,
+    TermIndex floor,
+    Standing standing,
+    @Nullable Lineage lineage,
+    long nonce) {
   static final Report LOADING = new Report(0, Positions.NONE, Standing.LOADING, null);
 
   enum Standing {
@@ -37,6 +43,19 @@ record Report(
 
   Report(long term, TermIndex last, Standing standing, @Nullable Lineage lineage) {
     this(term, last, Positions.NONE, standing, lineage);
+  }
+
+  Report(long term, TermIndex last, TermIndex floor, Standing standing, @Nullable Lineage lineage) {
+    this(term, last, floor, standing, lineage, 0);
+  }
+
+  Report withNonce(long drawn) {
+    return new Report(term, last, floor, standing, lineage, drawn);
+  }
+
+  /** Whether it holds all that it may have acknowledged. */
+  boolean isWhole() {
+    return standing == Standing.WHOLE || standing == Standing.LEADING;
   }
 
   static Report empty(long term) {
@@ -62,16 +81,17 @@ record Report(
     ByteWriter out = Positions.write(new ByteWriter().writeVarLong(term), last);
     Positions.write(out, floor).writeByte(standing.ordinal()).writeByte(lineage == null ? 0 : 1);
     if (lineage != null) lineage.write(out);
-    return Envelope.seal("voter-report", 3, out.toArray());
+    return Envelope.seal("voter-report", 4, out.writeLong(nonce).toArray());
   }
 
   static Report decode(byte[] bytes) {
-    ByteReader in = Envelope.read("voter-report", 3, bytes);
+    ByteReader in = Envelope.read("voter-report", 4, bytes);
     return new Report(
         in.readVarLong(),
         Positions.read(in),
         Positions.read(in),
         Standing.values()[in.readByte()],
-        in.readByte() == 0 ? null : Lineage.read(in));
+        in.readByte() == 0 ? null : Lineage.read(in),
+        in.readLong());
   }
 }

@@ -137,8 +137,9 @@ record Survey(
     List<String> silent = voters.stream().filter(name -> !hasAnswered(name)).toList();
     List<String> lost = lost(site, floor);
     boolean heardEnough = silent.isEmpty() || hasLiveQuorum(members, term);
-    // A site's only voter has nobody to show it an old disk, so there an order always counts.
-    boolean doubted = voters.size() == 1 && order != Order.NONE && !floor.equals(Positions.NONE);
+    // Then nobody can show that the disks are not all old, so an order always counts.
+    boolean cold = silent.isEmpty() && members.stream().noneMatch(Report::isWhole);
+    boolean doubted = cold && order != Order.NONE && !floor.equals(Positions.NONE);
     boolean proved = heardEnough && lost.size() < majority() && !doubted;
     Optional<Lineage> begun =
         lineages()
@@ -156,7 +157,10 @@ record Survey(
               : "waiting to compare logs with " + names(silent));
     }
     if (begun.isPresent()) return new Admit(term, floor, begun.get());
-    if (proved && !site.equals(Lineage.NONE)) return new Admit(term, floor, site);
+    if (proved && !site.equals(Lineage.NONE)) {
+      boolean mayFork = cold && voters.size() > 1 && members.size() == voters.size();
+      return new Admit(term, floor, mayFork ? site.restarted(floor, nonces()) : site);
+    }
     String source =
         those(each -> each.belongsTo(site) && each.last().equals(floor)).stream()
             .min(Comparator.naturalOrder())
@@ -204,11 +208,7 @@ record Survey(
    * leader is sure to have the entries that this voter acknowledged and that are not yet committed.
    */
   private boolean hasLiveQuorum(Collection<Report> members, long term) {
-    List<Report> whole =
-        members.stream()
-            .filter(
-                each -> each.standing() == Standing.WHOLE || each.standing() == Standing.LEADING)
-            .toList();
+    List<Report> whole = members.stream().filter(Report::isWhole).toList();
     return settled
         && whole.size() > voters.size() - majority()
         && whole.stream()
@@ -247,6 +247,10 @@ record Survey(
         || (report.lineage() != null
             && report.lineage().generations().isEmpty()
             && !site.equals(Lineage.NONE));
+  }
+
+  private List<Long> nonces() {
+    return voters.stream().sorted().map(name -> reportOf(name).nonce()).toList();
   }
 
   private Report reportOf(String name) {

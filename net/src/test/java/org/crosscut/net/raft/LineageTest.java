@@ -98,22 +98,26 @@ class LineageTest {
     }
   }
 
-  @Test
-  void aLostDiskThatTurnsUpAfterARestoreNeitherErasesNorIsErased() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "2, false"})
+  void aLostDiskThatTurnsUpAfterARestoreNeitherErasesNorIsErased(int backups, boolean overruled)
+      throws IOException {
     try (TestSite site = TestSite.started(folder, 3)) {
       Node restored = site.nodes.getFirst();
       Node lost = site.nodes.getLast();
       site.append(restored, 10, 100);
       site.assertNothingLost();
-      restored.backUp();
+      for (Node node : site.nodes.subList(0, backups)) node.backUp();
       for (int i = 0; i < 2; i++) site.startAll().leaderFirst().getFirst().stop();
       site.startAll();
       lost.backUp();
       for (Node node : site.nodes) node.wipe();
-      restored.restoreBackup();
-      for (Node node : site.nodes) ReplicatedLog.overrule(node.config.folder());
+      for (Node node : site.nodes.subList(0, backups)) node.restoreBackup();
+      for (Node node : overruled ? site.nodes : List.<Node>of())
+        ReplicatedLog.overrule(node.config.folder());
       site.startAll().append(restored, 10, 100);
       site.assertNothingLost();
+      assertEquals(overruled, restored.log().lastOverrule().isPresent());
       site.nodes.forEach(Node::stop);
       lost.restoreBackup();
       assertStaysOut(site, lost);

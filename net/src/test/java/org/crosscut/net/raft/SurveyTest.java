@@ -91,6 +91,27 @@ class SurveyTest {
   }
 
   @Test
+  void soDoesItWhereAllVotersStartAtOnce() {
+    Report intact = report(3, Standing.UNPROVEN);
+    Admit overruled = admitted(verdict(THREE, false, Order.FRESH, intact, intact, intact));
+    assertTrue(overruled.lineage().lastOverrule().isPresent());
+    Report leader = report(3, Standing.LEADING);
+    assertEquals(
+        SITE, admitted(verdict(THREE, false, Order.FRESH, intact, leader, intact)).lineage());
+  }
+
+  @Test
+  void eachStartOfAllVotersBeginsAGenerationOfItsOwn() {
+    Report intact = report(3, Standing.UNPROVEN);
+    Lineage first = admitted(unordered(THREE, intact, intact, EMPTY.withNonce(1))).lineage();
+    assertTrue(first.continues(SITE, intact.last()));
+    assertEquals(Optional.empty(), first.lastOverrule());
+    assertEquals(first, admitted(unordered(THREE, intact, intact, EMPTY.withNonce(1))).lineage());
+    assertNotEquals(
+        first, admitted(unordered(THREE, intact, intact, EMPTY.withNonce(2))).lineage());
+  }
+
+  @Test
   void anOrderPassesOverNoVoterThatLoadsItsDiskOrMayBeStarting() {
     Report old = report(2, Standing.UNPROVEN);
     assertInstanceOf(Wait.class, verdict(FIVE, true, Order.FRESH, old, EMPTY, EMPTY, EMPTY));
@@ -175,7 +196,10 @@ class SurveyTest {
 
     Report elected = new Report(4, TermIndex.valueOf(4, 51), Standing.UNPROVEN, begun);
     Report copying = new Report(4, Positions.NONE, cut, Standing.UNPROVEN, begun);
-    assertEquals(new Admit(4, elected.last(), begun), unordered(THREE, elected, copying, copying));
+    Admit goesOn = admitted(unordered(THREE, elected, copying, copying));
+    assertEquals(new Admit(4, elected.last(), goesOn.lineage()), goesOn);
+    assertTrue(goesOn.lineage().continues(begun, elected.last()));
+    assertEquals(begun.lastOverrule(), goesOn.lineage().lastOverrule());
     assertInstanceOf(Wait.class, unordered(THREE, elected, EMPTY, EMPTY));
     assertInstanceOf(Wait.class, unordered(THREE, EMPTY, copying, copying));
   }

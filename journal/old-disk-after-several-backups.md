@@ -1,0 +1,22 @@
+# After a restore from several backups, a returning disk erased the site
+
+**Found by** a tester of the core.
+
+**How it showed.** Two of three voters got their own backups, the site was overruled, and it saved and published 7,200 rows. Then the third voter's disk from before
+the restore came back, with a higher term. It was elected, and all three had 2,200. With all three disks rolled back, the overrule did not stop rounds either.
+
+**Cause.** With most disks intact, the survey took the site for proved, and spent the order without drawing a generation. So two histories had one `Lineage`.
+
+**Fix.** When all voters start at once, none can show that their disks are not all old. So an order then always counts. Without an order they still begin a new
+generation, and a disk that went on elsewhere stays out.
+
+| Option | Verdict |
+|---|---|
+| Only let the order count | A restore that was started before its overrule, or never got one, could still be erased |
+| The voter with the longest log draws, as after an overrule | If its disk is full, the other two would wait for it |
+| Derive the id from the log's end | The history that was given up may have restarted at that same entry |
+| **Derive it from a nonce of each voter** | Chosen. All compute the same id, and none waits. |
+
+**Tests.** `LineageTest.aLostDiskThatTurnsUpAfterARestoreNeitherErasesNorIsErased`, `SurveyTest`. One case of the latter asserted an unchanged lineage after such a start, and now asserts its continuation.
+
+**Cost.** About 45 bytes in the lineage for each restart of a whole site. An overrule that proves needless, because the last voter came back after all, may ask for `accept-loss`.
