@@ -8,13 +8,16 @@
 
 **Fix.** A leader that has had nothing from a site for 8 s, while third sites hear it, gives way (`Reach`, `StandDown`). Of the two
 ends the higher-numbered goes first, so the hub, which has no ingest; the other follows 12 s later. A leader that hears no site at all
-has no witness, and gives way after 30 s. Each voter doubles its wait until all sites are reached. Having followers probe the other
+has no witness, and gives way after 40 s. Each voter doubles its wait until all sites are reached. Having followers probe the other
 site would have been surer, but a relay or firewall accepts connections that lead nowhere.
 
 **It made the hub lose three leaders in 15 s,** as the fault test showed with seed 662524, which had a request turned away with "the hub has no leader" while only a bank
 was struck. I had first put that down to a starved machine. A new leader inherits the silence, and so gave way after 2 s, before any witness could have noticed that the
 bank had died. Now only silence in its own tenure counts, and a request for a round waits up to 7 s for an election.
 
+**A restored bank took up to 100 s to be heard,** as a tester of the core noticed. Its leader gave way after 30 s, just as the other sites were about to believe its low
+term, and so did the next. Hence the 40 s.
+
 **Tests.** `BrokenLinksTest`, `StandDownTest`, `ReadsTest.aRequestForARoundWaitsForAnElectionAtTheHub`.
 
-**Cost.** A site of several voters that is cut off for long holds an election every half minute at first, and then ever more seldom.
+**Cost.** A site of several voters that is cut off for long holds an election every 40 s at first, and then ever more seldom.

@@ -20,8 +20,11 @@ final class StandDown {
   /** For the other end to try first. */
   private static final long SECOND_MILLIS = 14_000;
 
-  /** Most often the whole site is cut off, and an election only holds up its clients. */
-  private static final long ISOLATED_MILLIS = 24_000;
+  /**
+   * Most often the whole site is cut off, and an election only holds up its clients. Or it has been
+   * restored, and the others take 30 s to believe a leader with so low a term.
+   */
+  private static final long ISOLATED_MILLIS = 34_000;
 
   private static final int MOST_DOUBLINGS = 8;
   private static final int EVERY_SITE = -1;

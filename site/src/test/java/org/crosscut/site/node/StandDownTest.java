@@ -40,9 +40,9 @@ class StandDownTest {
   }
 
   @Test
-  void aLeaderThatHearsNobodyGivesWayOnlyOnceAnyRoundHasBeenRefused() {
+  void aLeaderThatHearsNobodyGivesWayOnlyOnceARestoredOneWouldHaveBeenBelieved() {
     assertEquals(List.of(), secondsDue(new Reach(List.of(), false)));
-    assertEquals(List.of(24L), secondsDue(new Reach(List.of(), true)));
+    assertEquals(List.of(34L), secondsDue(new Reach(List.of(), true)));
   }
 
   private List<Long> secondsDue(Reach reach) {
