@@ -3,9 +3,10 @@ package org.crosscut.ledger;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Weighting;
@@ -101,20 +102,39 @@ public final class Shards {
     return totals;
   }
 
-  /** Reads a shard through, so that the pairs that a few accounts pay are then found at once. */
-  public static Function<int[], List<Total>> index(byte[] bytes) {
-    ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
-    int shard = in.readVarInt();
-    List<RunIndex> runs = Segments.read(in).stream().map(RunIndex::new).toList();
-    return accounts -> {
+  /** A shard that has been read through. */
+  public static final class Index {
+    private final int shard;
+    private final List<RunIndex> runs;
+
+    public Index(byte[] bytes) {
+      ByteReader in = Envelope.read(FORMAT, VERSION, bytes);
+      shard = in.readVarInt();
+      runs = Segments.read(in).stream().map(RunIndex::new).toList();
+    }
+
+    /** Finds at once the pairs that a few accounts pay. */
+    public List<Total> paidBy(int[] accounts) {
       int[] lines =
           Arrays.stream(accounts)
               .filter(a -> a % COUNT == shard)
               .map(a -> a / COUNT)
               .sorted()
               .toArray();
-      return paidBy(encode(shard, runs.stream().map(run -> run.select(lines)).toList()), _ -> true);
-    };
+      List<byte[]> selected = runs.stream().map(run -> run.select(lines)).toList();
+      return Shards.paidBy(encode(shard, selected), _ -> true);
+    }
+
+    /** By payee, the pairs with a positive sum that go to some accounts. This reads all pairs. */
+    public Map<Integer, Ring.Sum> paidTo(IntPredicate payees) {
+      Map<Integer, Ring.Sum> paid = new HashMap<>();
+      for (Sums sums = new Sums(runs.stream().map(RunIndex::whole).toList()); sums.next(); ) {
+        if (payees.test(Run.minor(sums.key())) && sums.amount().signum() > 0) {
+          paid.merge(Run.minor(sums.key()), Ring.Sum.of(sums), Ring.Sum::plus);
+        }
+      }
+      return paid;
+    }
   }
 
   /** What some accounts received from each bank, by the shard's mirrors. */

@@ -71,6 +71,7 @@ class PrivacyTest {
           "tokens",
           "names",
           "ghost-classes",
+          "credits",
           "label-changes");
   private static final Set<String> TO_THE_HUB =
       Set.of(

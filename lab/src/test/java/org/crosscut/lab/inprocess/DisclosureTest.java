@@ -34,6 +34,7 @@ import org.crosscut.node.inprocess.Switchboard.Message;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.Assignment;
+import org.crosscut.protocol.wire.Credits;
 import org.crosscut.protocol.wire.GhostLabels;
 import org.crosscut.protocol.wire.LabelChanges;
 import org.crosscut.protocol.wire.Topics;
@@ -126,7 +127,7 @@ class DisclosureTest extends Rounds {
     Switchboard links = new Switchboard();
     int[] label = labels(PAYMENTS, round(PAYMENTS, true, 1).attempt(links, _ -> 2));
     assertEquals(
-        Set.of("align", "ghost-classes", GhostLabels.TOPIC, LabelChanges.TOPIC),
+        Set.of("align", "ghost-classes", GhostLabels.TOPIC, LabelChanges.TOPIC, Credits.TOPIC),
         links.messages().stream()
             .filter(message -> message.from() != HUB && message.to() != HUB)
             .map(Message::kind)

@@ -28,7 +28,6 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
-import org.crosscut.testing.KnownBug;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What rounds say of rings, against graphs whose answers are known. Account n is at bank n % 3. */
@@ -149,15 +149,27 @@ class RingAnswersTest {
     }
   }
 
-  @Test
-  @KnownBug("income from abroad is too low if only some of it was mirrored")
-  void incomeThatIsPartlyMirroredIsWholeOrUnknown() {
+  @ParameterizedTest
+  @CsvSource({"500, 1", "1, 1", "-500, 1", "500, 2"})
+  void incomeThatIsPartlyMirroredIsUnknown(int unmirrored, int groupSize) {
     ringBesideTowns();
     mirrors = false;
-    pay(RING, RING + 1, 500);
-    round(3, 1);
-    Sum received = flow(RING + 1, 0).received();
-    assertTrue(received.equals(Sum.UNKNOWN) || received.equals(flow(RING, 1).paid()));
+    pay(RING, RING + 1, unmirrored);
+    round(3, groupSize);
+    assertEquals(Sum.UNKNOWN, flow(RING + 1, 0).received());
+    assertEquals(new Sum(BigDecimal.valueOf(9000), 1), flow(RING + 2, 1).received());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void whereAllIsMirroredAllIncomeIsKnown(int groupSize) {
+    towns(12, 200, 10, 0.02, 0.1);
+    List<Ring.Flow> flows =
+        round(12, groupSize).candidates().stream()
+            .flatMap(each -> tables.stream().flatMap(t -> t.ring(each.group()).flows().stream()))
+            .toList();
+    assertTrue(flows.size() > 1000, flows.size() + " flows");
+    assertFalse(flows.stream().anyMatch(flow -> flow.received().equals(Sum.UNKNOWN)));
   }
 
   @Test

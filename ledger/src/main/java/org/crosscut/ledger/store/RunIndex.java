@@ -29,6 +29,10 @@ public final class RunIndex {
     }
   }
 
+  public byte[] whole() {
+    return run;
+  }
+
   /** A run of the sums whose keys have one of these majors, which ascend. */
   public byte[] select(int[] majors) {
     Run.Writer selected = new Run.Writer(majors.length);

@@ -13,6 +13,7 @@
  *       org.crosscut.protocol.wire.GhostLabels}: hub to bank; the latter may go bank to bank.
  *   <li>{@link org.crosscut.protocol.wire.Watchlist}: hub to bank.
  *   <li>{@link org.crosscut.protocol.wire.LabelChanges}: bank to bank and to hub.
+ *   <li>{@link org.crosscut.protocol.wire.Credits}: bank to bank.
  *   <li>{@link org.crosscut.protocol.wire.TallySums} and {@link
  *       org.crosscut.protocol.wire.RingOverlaps}: bank to hub.
  *   <li>{@link org.crosscut.protocol.wire.ClusterSums}: bank to hub.

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param vertexOfPlace for each owned place, its vertex, or -1 if it has no edge
  * @param foundBlocks this rank's file of {@link KeptBlocks}, unless it used an earlier round's.
  */
-public record BuiltShare(Share share, int[] vertexOfPlace, byte @Nullable [] foundBlocks) {
+public record BuiltShare(
+    Share share, Places places, int[] vertexOfPlace, byte @Nullable [] foundBlocks) {
   /**
    * Collective.
    *
@@ -28,7 +29,8 @@ public record BuiltShare(Share share, int[] vertexOfPlace, byte @Nullable [] fou
     long expected = beside + balance.bytes()[team.rank()];
     source.numbered(payments.payer(), Math.max(0, roomBytes - expected));
     Graph graph = Graph.build(team, balance.partition(), List.of(payments.edges()));
-    return new BuiltShare(new Share(graph, numbered.runs), payments.payer(), numbered.foundBlocks);
+    return new BuiltShare(
+        new Share(graph, numbered.runs), places, payments.payer(), numbered.foundBlocks);
   }
 
   /** All that outlives the numbering. Its halo and labels are let go before the rows are sorted. */

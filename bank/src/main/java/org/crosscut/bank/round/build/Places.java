@@ -62,6 +62,11 @@ public final class Places {
     return id % Snapshot.SHARDS * perShard() + id / Snapshot.SHARDS;
   }
 
+  /** The id at one of this rank's places, counted from its first. */
+  public int idAt(int owned) {
+    return owned % perShard * Snapshot.SHARDS + readers.first(team.rank()) + owned / perShard;
+  }
+
   /** Writes the places of the first ids, from {@code into[first]} on. */
   void of(int[] ids, int count, int[] into, int first) {
     Hoist.arrays(ids, into);

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.Brief;
@@ -94,12 +93,15 @@ public record Closing(
       Refining refining = new Refining(built.share(), post, hub, assigned);
       Watchlist list = hub.receiveWatchlist();
       table.label(refining.labels(), RingScoring.candidateOfRow(list, map.seats().rows()));
-      Supplier<LabelIndex.Rings> rings = evidence.of(table.members());
+      Function<RingIncome.Judge, LabelIndex.Rings> rings = evidence.of(table.members());
+      RingIncome income = new RingIncome(built, post);
+      income.tell(list, evidence.pairs());
       RingScoring.answer(built, post, list);
       post.tellHub(RingOverlaps.TOPIC, table.ringOverlaps(since)::encode);
+      RingIncome.Judge judge = income.hear();
       refining.sendSums();
       progress.stage("score at hub");
-      return rings.get();
+      return rings.apply(judge);
     }
   }
 }

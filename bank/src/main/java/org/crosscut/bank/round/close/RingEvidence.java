@@ -5,11 +5,12 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.crosscut.bank.round.Voters;
 import org.crosscut.base.Aside;
 import org.crosscut.base.Parallel;
@@ -48,12 +49,24 @@ final class RingEvidence implements AutoCloseable {
 
   private record Evidence(List<Pair> pairs, List<Flow> flows) {}
 
-  private record Shard(int number, Function<int[], List<Total>> paidBy, byte[] mirrors) {}
+  private record Shard(int number, Shards.Index pairs, byte[] mirrors) {}
 
   private record Found(List<Total> owned, List<Received> mirrored) {}
 
-  /** A bank that pays the member in this row, as that bank said in the round. */
-  record Payer(int row, int bank) {}
+  /** A bank that pays the member in this row, which has this place among that bank's ghosts. */
+  record Payer(int row, int bank, int place) {
+    private Flow none() {
+      return new Flow(row, bank, Sum.ZERO, Sum.ZERO);
+    }
+
+    private void write(ByteWriter out) {
+      out.writeVarInt(row).writeVarInt(bank).writeVarInt(place);
+    }
+
+    private static Payer read(ByteReader in) {
+      return new Payer(in.readVarInt(), in.readVarInt(), in.readVarInt());
+    }
+  }
 
   /** One rank's part of each list. Members are numbered by row. */
   record Members(List<Member> accounts, List<Payer> payers) {}
@@ -71,38 +84,46 @@ final class RingEvidence implements AutoCloseable {
   }
 
   private Shard fetch(int number) {
-    return new Shard(number, Shards.index(voters.shard(number)), voters.mirrors(number));
+    return new Shard(number, new Shards.Index(voters.shard(number)), voters.mirrors(number));
+  }
+
+  /** This rank's shards of the bank's own pairs. */
+  List<Shards.Index> pairs() {
+    return shards.await().stream().map(Shard::pairs).toList();
   }
 
   /**
-   * Starts to search. The result waits for that, and has at rank 0 all ranks' members with their
-   * payments. Both are collective.
+   * Starts to search. The result is given the peers' credits, waits for the search, and has at rank
+   * 0 all ranks' members with their payments. Both are collective.
    */
-  Supplier<Rings> of(Members own) {
+  Function<RingIncome.Judge, Rings> of(Members own) {
     List<Member> members = own.accounts;
     Int2IntMap memberOfAccount = numbers(members);
     Aside<Evidence> begun = new Aside<>("ring-evidence", () -> search(memberOfAccount));
     search = begun;
-    return () ->
+    return judge ->
         new Rings(
             Gathering.atFirstRank(team, members, RingEvidence::write, RingEvidence::read),
             Gathering.atFirstRank(
                 team, begun.await().pairs, Pair::write, in -> Pair.read(in, true)),
-            flows(begun.await().flows, own.payers));
+            flows(begun.await().flows, own.payers, judge));
   }
 
-  /** At rank 0, all ranks' flows. What a bank pays with no mirror here is unknown. Collective. */
-  private List<Flow> flows(List<Flow> found, List<Payer> payers) {
+  /** At rank 0, all ranks' flows. Income whose mirrors do not fit is unknown. Collective. */
+  private List<Flow> flows(List<Flow> found, List<Payer> payers, RingIncome.Judge judge) {
     Map<Long, Flow> flows = new TreeMap<>();
     Gathering.atFirstRank(team, found, Flow::write, Flow::read).forEach(flow -> add(flows, flow));
-    List<Flow> unknown =
-        payers.stream().map(p -> new Flow(p.row, p.bank, Sum.ZERO, Sum.UNKNOWN)).toList();
-    for (Flow flow : Gathering.atFirstRank(team, unknown, Flow::write, Flow::read)) {
-      Flow known = flows.get(key(flow));
-      if (known == null || known.received().equals(Sum.ZERO)) {
-        add(flows, flow);
-      }
+    Map<Payer, Sum> mirrored = new HashMap<>();
+    for (Payer payer : Gathering.atFirstRank(team, payers, Payer::write, Payer::read)) {
+      mirrored.put(payer, flows.computeIfAbsent(key(payer.none()), _ -> payer.none()).received());
     }
+    Set<Payer> confirmed = judge.confirmed(mirrored);
+    Map<Long, Boolean> fits = new HashMap<>();
+    mirrored.keySet().forEach(payer -> fits.put(key(payer.none()), confirmed.contains(payer)));
+    flows.replaceAll((key, flow) ->
+        fits.getOrDefault(key, flow.received().equals(Sum.ZERO))
+            ? flow
+            : new Flow(flow.member(), flow.bank(), flow.paid(), Sum.UNKNOWN));
     return List.copyOf(flows.values());
   }
 
@@ -120,7 +141,7 @@ final class RingEvidence implements AutoCloseable {
             own.size(),
             i ->
                 new Found(
-                    own.get(i).paidBy.apply(accounts),
+                    own.get(i).pairs.paidBy(accounts),
                     Shards.mirroredTo(own.get(i).mirrors, memberOfAccount::containsKey)));
 
     List<Total> paid = found.stream().flatMap(shard -> shard.owned.stream()).toList();

@@ -149,9 +149,10 @@ public final class TableDraft implements AutoCloseable {
     int[] rowAsPaid = map.toPaid(bySeat);
     List<RingEvidence.Payer> payers = new ArrayList<>();
     for (Pieces.Piece piece : map.paid().ofPeers()) {
-      Arrays.stream(rowAsPaid, piece.from(), piece.to())
-          .filter(candidates::containsKey)
-          .forEach(row -> payers.add(new RingEvidence.Payer(row, piece.peer())));
+      int before = map.paid().first() - map.paid().start(piece.peer());
+      IntStream.range(piece.from(), piece.to())
+          .filter(i -> candidates.containsKey(rowAsPaid[i]))
+          .forEach(i -> payers.add(new RingEvidence.Payer(rowAsPaid[i], piece.peer(), before + i)));
     }
     return new RingEvidence.Members(members, payers);
   }
