@@ -73,31 +73,26 @@ class DamageTest {
 
   @Test
   void aFileThatGoesBadInUseIsReportedByWhoeverReadsIt() throws IOException {
-    try (Replica bank = new Replica(folder, 100)) {
-      bank.submit("key", "a,x,a,y,1.5");
-      Snapshot snapshot = bank.cut(1, 0);
-      List<Throwable> reported = new CopyOnWriteArrayList<>();
-      bank.ledger.onDamage(reported::add);
-      for (Path file : Disk.list(bank.checkpoint())) {
-        try (RandomAccessFile inPlace = new RandomAccessFile(file.toFile(), "rw")) {
-          int first = inPlace.read();
-          inPlace.seek(0);
-          inPlace.write(first ^ 16);
-        }
-      }
-      for (Executable read :
-          List.<Executable>of(snapshot::pairs, () -> bank.ledger.holdings(List.of("key")))) {
-        reported.clear();
-        assertThrows(Unavailable.class, read);
-        assertFalse(reported.isEmpty());
-      }
-    }
+    assertReadsReport((_, inPlace) -> {
+      int first = inPlace.read();
+      inPlace.seek(0);
+      inPlace.write(first ^ 16);
+    });
   }
 
   /** As on a bad sector, reading a mapping then faults, and a plain read fails. */
   @ParameterizedTest
   @ValueSource(ints = {0, 128})
   void aFileThatCanNoLongerBeReadIsReportedToo(int bytesLeft) throws IOException {
+    assertReadsReport(
+        (file, inPlace) -> inPlace.setLength(file.toString().endsWith(".digests") ? bytesLeft : 0));
+  }
+
+  private interface Harm {
+    void to(Path file, RandomAccessFile inPlace) throws IOException;
+  }
+
+  private void assertReadsReport(Harm harm) throws IOException {
     try (Replica bank = new Replica(folder, 100)) {
       bank.submit("key", "a,x,a,y,1.5");
       Snapshot snapshot = bank.cut(1, 0);
@@ -105,7 +100,7 @@ class DamageTest {
       bank.ledger.onDamage(reported::add);
       for (Path file : Disk.list(bank.checkpoint())) {
         try (RandomAccessFile inPlace = new RandomAccessFile(file.toFile(), "rw")) {
-          inPlace.setLength(file.toString().endsWith(".digests") ? bytesLeft : 0);
+          harm.to(file, inPlace);
         }
       }
       for (Executable read :
