@@ -93,6 +93,10 @@ public final class HubRound {
             : Shortlist.of(graph, accounts, banks, solution.label(), limit);
     RingPost rings = new RingPost(merged, accounts, shortlist);
     rings.send(courier);
+    boolean cutShort =
+        spec.hasGroups()
+            && team.rank() == 0
+            && !Turns.pace(spec, courier, solved.uploads(), sizes.total());
     int[] refined = post.receiveChanges(courier, k);
     Supplier<Overlaps> overlaps =
         spec.hasGroups()
@@ -115,7 +119,9 @@ public final class HubRound {
         spec.hasGroups() ? receiveSums(courier, GroupNumbers.SUMS_TOPIC, limit) : table;
     Promises.checkClusters(spec, sizes.total(), checked, kept);
     if (spec.hasGroups()) {
-      Promises.checkGroups(spec, table, fromEachBank(courier, GroupNumbers.STRAYS_TOPIC));
+      List<byte[]> strays = fromEachBank(courier, GroupNumbers.STRAYS_TOPIC);
+      long weak = Turns.receiveVotes(spec, courier).weakClusters();
+      Promises.checkGroups(spec, table, strays, weak, cutShort);
     }
     List<Candidate> candidates = rings.receive(courier, k, table);
     List<Trail> trails =

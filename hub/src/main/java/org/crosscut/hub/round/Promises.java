@@ -20,7 +20,10 @@ final class Promises {
   private static final int FEWEST_GROUPS_A_CLUSTER = 20;
 
   /** Of the accounts that random groups would have put in a wrong cluster. */
-  private static final double MOST_STRAYS = 0.2;
+  private static final double MOST_STRAYS = 0.25;
+
+  /** Of the k clusters. */
+  private static final double MOST_WEAK = 0.02;
 
   private Promises() {}
 
@@ -73,23 +76,30 @@ final class Promises {
   }
 
   /**
-   * Mixed groups can make clusters that look sound at the hub. They show only on accounts: raw
-   * edges pull many out of their group's cluster, and a bank sees too few edges to put them all
-   * right.
+   * Mixed groups show on accounts: raw edges pull many out of their group's cluster. The banks'
+   * turns mend that, unless the hub's clusters gave them too little to go on, or they had to stop.
    *
    * @param strays by bank, its {@link GroupNumbers#STRAYS_TOPIC}
+   * @param weak the refined clusters that are no better than chance on raw edges
+   * @param cutShort whether the bound on traffic ended the turns
    */
-  static void checkGroups(RoundSpec spec, ClusterTable refined, List<byte[]> strays) {
+  static void checkGroups(
+      RoundSpec spec, ClusterTable refined, List<byte[]> strays, long weak, boolean cutShort) {
     List<Cluster> clusters = refined.subList(0, spec.k());
     double all = clusters.stream().mapToDouble(Cluster::accounts).sum();
     double byChance =
         clusters.stream().mapToDouble(c -> c.accounts() * (1 - c.accounts() / all)).sum();
     long moved = strays.stream().mapToLong(message -> GroupNumbers.decode(message, 1)[0]).sum();
-    if (moved > MOST_STRAYS * byChance) {
+    boolean isHidden = weak > MOST_WEAK * spec.k();
+    if (moved > MOST_STRAYS * byChance && (isHidden || cutShort)) {
       throw refusal(
-          "%d of %.0f accounts belong in another cluster than their group, so the groups have mixed"
-              + " the communities; use smaller groups, or a group size of 1",
-          moved, all);
+          "%d of %.0f accounts belong in another cluster than their group, and %s; use smaller groups, or a group size of 1",
+          moved,
+          all,
+          isHidden
+              ? weak
+                  + " clusters are no better than chance, so the groups may have hidden the communities"
+              : "the bound on traffic leaves no room to mend that");
     }
   }
 

@@ -60,9 +60,7 @@ class RoundTest extends Rounds {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void listsOfManyPiecesReachTheirRanks(int groupSize) {
-    // So sparse a graph needs clearer communities with groups, or the round is refused.
-    double mixing = groupSize == 1 ? 0.2 : 0.1;
-    Dataset data = new Payments(500_000, 1_300_000, K, 1).banks(2).away(0.5).mixing(mixing).build();
+    Dataset data = new Payments(500_000, 1_300_000, K, 1).banks(2).away(0.5).build();
     List<Snapshot> snapshots = snapshots(data, groupSize == 1);
     RoundSpec spec =
         new RoundSpec(

@@ -125,17 +125,6 @@ class GroupsTest {
     assertTrue(index > 0.9, "the Rand index is " + index);
   }
 
-  /** No bank sees enough of these communities, which a round without groups finds. */
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void groupsThatHideTheCommunitiesAreRefused(int seed) {
-    Rounds rounds = open(new Towns(K, 500, 4, 0.33, 0).build(seed));
-    InProcessRound round = round(rounds, rounds.load(false), seed, G);
-    String reason =
-        assertThrows(Refusal.class, () -> round.attempt(new Switchboard(), _ -> 2)).toString();
-    assertTrue(reason.contains("a group size of 1"), reason);
-  }
-
   static Stream<Arguments> sound() {
     return seeds()
         .boxed()

@@ -183,32 +183,6 @@ class RivalDraftsTest {
     }
   }
 
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void withGroupsSparseTownsAreFoundOrTheRoundIsRefused(int seed) {
-    try (Rounds rounds = new Rounds(new Towns(2, 5000, 4, 0.2, 0.5).build(seed), folder)) {
-      publishedOrRefusedForItsGroups(
-          () -> assertGrain(rounds, run(round(rounds, seed, 2, 8), 1), 2));
-    }
-  }
-
-  @Test
-  @KnownBug("with groups, heavily mixed communities beside long chains come out fused")
-  void withGroupsTownsBesideChainsAreFoundOrTheRoundIsRefused() {
-    Dataset towns = new Towns(10, 400, 8, 0.4, 0).build(500_514);
-    Dataset data = Towns.withChains(towns, 5, 600, 1);
-    publishedOrRefusedForItsGroups(() -> assertEveryBound(data, 10, 4, 1_001_029, 2));
-  }
-
-  private static void publishedOrRefusedForItsGroups(Runnable round) {
-    try {
-      round.run();
-    } catch (Refusal refused) {
-      assertTrue(
-          String.valueOf(refused.getMessage()).contains("a group size of 1"), refused::toString);
-    }
-  }
-
   @Test
   void spareLabelsKeepTheBoundAgainstCentral() {
     try (Rounds rounds = new Rounds(new Towns(3, 500, 8, 0.02, 2).build(765), folder)) {

@@ -28,6 +28,14 @@ public final class GroupNumbers {
   /** Bank to hub: the number of its accounts that refinement took out of their group's cluster. */
   public static final String STRAYS_TOPIC = "group-strays";
 
+  /**
+   * Bank to hub, as {@link Assignment#encodeTotals} makes them: the final clusters' votes, and
+   * under {@link #SQUARES_TOPIC} the sum of their squares.
+   */
+  public static final String VOTES_TOPIC = "group-votes";
+
+  public static final String SQUARES_TOPIC = "group-squares";
+
   private static final String NAME = "group-numbers";
 
   private GroupNumbers() {}

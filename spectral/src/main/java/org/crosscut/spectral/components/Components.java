@@ -30,7 +30,7 @@ public record Components(int[] root, int giant) {
   }
 
   /** Collective. */
-  static Components find(Graph graph) {
+  public static Components find(Graph graph) {
     Components own = withinRank(graph);
     return graph.team().size() == 1
         ? own

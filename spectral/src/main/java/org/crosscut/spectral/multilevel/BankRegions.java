@@ -5,9 +5,13 @@ import static org.crosscut.spectral.tuning.Tuning.TUNING;
 
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
 import org.crosscut.spectral.components.Components;
+import org.crosscut.spectral.refine.ClusterTotals;
+import org.crosscut.spectral.sketch.Cells;
+import org.crosscut.spectral.sketch.Sketch;
 
 /**
  * The hub's aggregation, run on one bank's share. Ghosts take part, since accounts that pay the
@@ -18,8 +22,14 @@ public final class BankRegions {
   private static final double MOST_SEED_SHARE = 0.5;
   private static final int MOST_ADOPTING_TURNS = 8;
 
+  /** A sketch is cut into no more cells than leave so many in each. */
+  private static final int GROUPS_A_CELL = 2;
+
   /** Of a region's weight, what its groups may be expected to hold inside. */
   private static final double MOST_HIDDEN_SHARE = 0.25;
+
+  /** The sketch's regions are taken with this share of the others', which noise flatters more. */
+  private static final double LEAST_MODULARITY = 0.9;
 
   private BankRegions() {}
 
@@ -37,17 +47,68 @@ public final class BankRegions {
       return label;
     }
     int[] ones = Vertices.map(share.owned(), _ -> 1);
-    Graph votes = Votes.of(share, Votes.sharedDegrees(share, share.degrees()), ones, k).graph();
-    Regions regions = new Regions(votes, label, 0, vertices, k, seed);
+    Votes votes = Votes.of(share, Votes.sharedDegrees(share, share.degrees()), ones, k);
+    Regions regions = new Regions(votes.graph(), label, 0, vertices, k, seed);
     regions.grow(Math.min(MOST_SEED_SHARE, (double) TUNING.seedsACluster() * k / vertices));
     // Each component keeps a region, which must not be made up for by fusing communities. Any more
     // would be smaller than a group at a small bank, and would join at random.
-    int[] root = Components.of(share);
-    long components = Vertices.sum(share, v -> root[v] == share.globalId(v) ? 1 : 0);
+    Components parts = Components.find(share);
+    long components = Vertices.sum(share, v -> parts.root()[v] == share.globalId(v) ? 1 : 0);
     regions.merge(UnaryOperator.identity(), ones, Math.toIntExact(components));
     regions.purify();
-    int[] region = withoutSmall(votes, label, regions.count(), isOwn, least, seed);
-    return withoutTight(share, region, regions.count(), isOwn, least);
+    Covering seeded = new Covering(label, regions.count());
+    int[] inGiant =
+        Vertices.map(
+            share.slots(),
+            v ->
+                v < share.owned() && parts.root()[v] == parts.giant() && !votes.inChain()[v]
+                    ? FREE
+                    : Regions.OUT);
+    share.refresh(inGiant);
+    Covering sketched = sketched(votes.graph(), seeded, inGiant, isOwn, least, k, seed);
+    boolean isSound =
+        sketched.modularity(votes.graph()) > LEAST_MODULARITY * seeded.modularity(votes.graph());
+    Covering best = isSound ? sketched : seeded;
+    int[] region = withoutSmall(votes.graph(), best.region, best.count, isOwn, least, seed);
+    return withoutTight(share, region, best.count, isOwn, least);
+  }
+
+  /** Each slot's region, which is below the count. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Covering(int[] region, int count) {
+    /** The share of the votes that stays inside the regions, beyond what would by chance. */
+    double modularity(Graph votes) {
+      ClusterTotals totals =
+          ClusterTotals.measure(votes, Vertices.map(votes.owned(), _ -> 1), region, count);
+      double all = IntStream.range(0, count).mapToDouble(totals::volume).sum();
+      return IntStream.range(0, count)
+          .mapToDouble(r -> (totals.volume(r) * (1 - totals.volume(r) / all) - totals.cut(r)) / all)
+          .sum();
+    }
+  }
+
+  /**
+   * Makes the regions of the free slots again, from a sketch. A share has only some of each
+   * account's edges, often too few for votes that start from random seeds.
+   *
+   * @param label by slot, {@link Regions#FREE} within one component or else out; overwritten
+   */
+  private static Covering sketched(
+      Graph votes, Covering seeded, int[] label, IntPredicate isOwn, int least, int k, long seed) {
+    long own = Vertices.sum(votes, v -> label[v] == FREE && isOwn.test(v) ? 1 : 0);
+    int cells = (int) Math.min(own / (GROUPS_A_CELL * least), (long) TUNING.cellsACluster() * k);
+    if (cells < 2) {
+      return seeded;
+    }
+    long free = Vertices.sum(votes, v -> label[v] == FREE ? 1 : 0);
+    Regions regions = new Regions(votes, label, 0, free, k, seed);
+    regions.growFrom(
+        takesPart -> Cells.of(votes, Sketch.of(votes, takesPart, k, seed), cells, seed));
+    regions.merge(UnaryOperator.identity(), Vertices.map(votes.owned(), _ -> 1), 0);
+    regions.purify();
+    return new Covering(
+        Vertices.map(label.length, v -> label[v] < 0 ? seeded.region[v] : seeded.count + label[v]),
+        seeded.count + regions.count());
   }
 
   /**

@@ -93,8 +93,13 @@ record Votes(Graph graph, int[] kind, boolean[] inChain, double noiseRetention) 
           addSquares(start, from, to, vote, sums);
         };
     double[] sums = Collectives.sum(graph.team(), Parallel.sums(graph.owned(), GRAIN, 2, quiet));
-    double spectralEdge = Math.min(1, 2 * Math.sqrt(sums[1] / sums[0]));
-    return new Votes(graph.withWeights(vote), kind, inChain, BISECTION_SHARE * spectralEdge);
+    return new Votes(graph.withWeights(vote), kind, inChain, noiseRetention(sums[1], sums[0]));
+  }
+
+  /** {@code usual} adds up, over the rows, the squares of their votes over their sum. */
+  static double noiseRetention(double usual, double allVotes) {
+    double spectralEdge = Math.min(1, 2 * Math.sqrt(usual / allVotes));
+    return BISECTION_SHARE * spectralEdge;
   }
 
   /** By slot. Unlike the kinds, these fit the cache. */

@@ -117,6 +117,14 @@ public final class ClusterTotals {
     return new ClusterTotals(sum);
   }
 
+  /** Those of two banks' shares add. */
+  public ClusterTotals plus(ClusterTotals other) {
+    if (other.k() != k()) {
+      throw new FormatException("totals for " + other.k() + " clusters, expected " + k());
+    }
+    return plus(other.values);
+  }
+
   public byte[] encode() {
     ByteWriter out = new ByteWriter().writeByte(VERSION).writeVarInt(k());
     for (double value : values) {

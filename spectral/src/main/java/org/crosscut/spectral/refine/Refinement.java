@@ -15,6 +15,7 @@ import org.crosscut.base.Indices;
 import org.crosscut.base.Parallel;
 import org.crosscut.bsp.Collectives;
 import org.crosscut.graph.Graph;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves single vertices between clusters to lower the sum of cut / volume.
@@ -59,7 +60,7 @@ public final class Refinement {
   private static final int QUIET = Integer.MIN_VALUE;
 
   /** What a processor's edges count for: only those follow it who pay little else. */
-  private static final float QUIET_SHARE = 0.04f;
+  static final float QUIET_SHARE = 0.04f;
 
   /** As evidence, a one-off large payment is cut down as a vote is, but by no more than this. */
   private static final float MOST_DAMPING = 4;
@@ -82,6 +83,7 @@ public final class Refinement {
   private final double meanAccounts;
   private final Tally.Pool tallies;
   private ClusterTotals totals;
+  private @Nullable Pulls pulls;
 
   /** A vertex's move, with its degree and its weight to the cluster left and the one joined. */
   private record Move(int vertex, int to, double degree, double weightLeft, double weightJoined) {}
@@ -132,6 +134,12 @@ public final class Refinement {
   /** How far a cluster's cut / volume falls when both change. */
   public static double gain(double cut, double volume, double moreCut, double moreVolume) {
     return (cut / volume * moreVolume - moreCut) / (volume + moreVolume);
+  }
+
+  /** Counts these beside the graph's own edges. */
+  Refinement hearing(Pulls unseen) {
+    pulls = unseen;
+    return this;
   }
 
   int[] run(int sweeps, long seed) {
@@ -271,6 +279,12 @@ public final class Refinement {
         all += weight[e];
         inside += ClusterTotals.ifSame(own, heard[e], weight[e]);
       }
+      if (pulls != null) {
+        for (int p = pulls.start()[v]; p < pulls.start()[v + 1]; p++) {
+          all += pulls.weight()[p];
+          inside += ClusterTotals.ifSame(own, pulls.label()[p], pulls.weight()[p]);
+        }
+      }
       firm[v] = inside >= FIRM_SHARE * all;
       return inside < SETTLED_SHARE * all;
     }
@@ -314,14 +328,30 @@ public final class Refinement {
       for (int e = from; e < to; e++) {
         all += neighbours.weights()[e];
       }
+      if (pulls != null) {
+        for (int p = pulls.start()[v]; p < pulls.start()[v + 1]; p++) {
+          all += pulls.weight()[p];
+        }
+        for (int p = pulls.start()[v]; p < pulls.start()[v + 1]; p++) {
+          int payers = pulls.payers()[p];
+          add(
+              pulls.label()[p],
+              pulls.weight()[p],
+              payers * evidenceOf(pulls.weight()[p] / payers, all));
+        }
+      }
       for (int e = from; e < to; e++) {
         boolean quiet = heard[e] < QUIET + k;
         float weight = neighbours.weights()[e] * (quiet ? QUIET_SHARE : 1);
-        float limit = Math.max(TUNING.dampedShare() * (all - weight), weight / MOST_DAMPING);
-        add(quiet ? heard[e] - QUIET : heard[e], weight, Math.sqrt(Math.min(weight, limit)));
+        add(quiet ? heard[e] - QUIET : heard[e], weight, evidenceOf(weight, all));
       }
       double unseen = Holds.ratio(hold[v]);
       add(firstLabel[v], unseen * degree, unseen * allEvidence);
+    }
+
+    private static double evidenceOf(float weight, float all) {
+      float limit = Math.max(TUNING.dampedShare() * (all - weight), weight / MOST_DAMPING);
+      return Math.sqrt(Math.min(weight, limit));
     }
 
     private void add(int cluster, double weight, double itsEvidence) {

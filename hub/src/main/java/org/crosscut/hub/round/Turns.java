@@ -1,0 +1,91 @@
+package org.crosscut.hub.round;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.crosscut.protocol.Courier;
+import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.wire.Assignment;
+import org.crosscut.protocol.wire.GroupNumbers;
+import org.crosscut.protocol.wire.Topics;
+import org.crosscut.protocol.wire.TurnReport;
+import org.crosscut.protocol.wire.Upload;
+import org.crosscut.spectral.multilevel.ShareVotes;
+import org.crosscut.spectral.refine.ClusterTotals;
+
+/**
+ * Paces the banks' refinement in a round with groups. The hub has seen no single account's edges
+ * then, so the banks mend what the groups have mixed: in turns, until the accounts have settled.
+ */
+final class Turns {
+  private static final int MOST_TURNS = 12;
+
+  /** The accounts have settled once a turn moves no more than this share of them. */
+  private static final double SETTLED_SHARE = 0.005;
+
+  /** Of what the bound on traffic leaves, which faults and waiting need too. */
+  private static final double SHARE_OF_SPARE_BYTES = 1.0 / 3;
+
+  /** About what the rest of the round takes between banks. */
+  private static final int BYTES_A_GHOST = 3;
+
+  /** What the hub and one bank say in a turn, both ways, beside the totals. */
+  private static final int HUB_BYTES_A_BANK = 512;
+
+  private static final int TOTALS_BYTES_A_CLUSTER = 12;
+
+  private Turns() {}
+
+  /**
+   * Runs at rank 0, until the banks have been told to stop.
+   *
+   * @return false if the bound on traffic stopped them early
+   */
+  static boolean pace(RoundSpec spec, Courier courier, List<Upload> uploads, int accounts) {
+    long spare = spec.boundBytes(accounts) - uploads.stream().mapToLong(Upload::bytes).sum();
+    long spent = 0;
+    boolean goOn = true;
+    boolean fits = true;
+    for (int turn = 0; goOn; turn++) {
+      String topic = Topics.piece(TurnReport.TOPIC, turn);
+      List<TurnReport> reports =
+          IntStream.range(0, spec.hub())
+              .mapToObj(bank -> TurnReport.decode(courier.receive(bank, topic)))
+              .toList();
+      long moved = reports.stream().mapToLong(TurnReport::moved).sum();
+      long ghosts = reports.stream().mapToLong(TurnReport::ghosts).sum();
+      spent += reports.stream().mapToLong(TurnReport::nextBytes).sum();
+      spent += spec.hub() * (HUB_BYTES_A_BANK + (long) TOTALS_BYTES_A_CLUSTER * spec.k());
+      boolean isNeeded = turn < MOST_TURNS && moved > SETTLED_SHARE * accounts;
+      fits = !isNeeded || spent <= SHARE_OF_SPARE_BYTES * (spare - BYTES_A_GHOST * ghosts);
+      goOn = isNeeded && fits;
+      for (int bank = 0; bank < spec.hub(); bank++) {
+        courier.send(bank, topic, TurnReport.encodeAnswer(goOn));
+      }
+      if (goOn) {
+        addTotals(spec, courier, Topics.piece(TurnReport.TOTALS_TOPIC, turn));
+      }
+    }
+    return fits;
+  }
+
+  /** The votes on raw edges under the final labels. */
+  static ShareVotes receiveVotes(RoundSpec spec, Courier courier) {
+    return new ShareVotes(
+        sumOfTotals(spec, courier, GroupNumbers.VOTES_TOPIC),
+        sumOfTotals(spec, courier, GroupNumbers.SQUARES_TOPIC));
+  }
+
+  private static ClusterTotals sumOfTotals(RoundSpec spec, Courier courier, String topic) {
+    return IntStream.range(0, spec.hub())
+        .mapToObj(bank -> Assignment.decodeTotals(courier.receive(bank, topic)))
+        .map(ClusterTotals::decode)
+        .reduce(ClusterTotals::plus)
+        .orElseThrow();
+  }
+
+  /** On stale totals, the banks together would drain one half of a community into the other. */
+  private static void addTotals(RoundSpec spec, Courier courier, String topic) {
+    byte[] body = Assignment.encodeTotals(sumOfTotals(spec, courier, topic).encode());
+    IntStream.range(0, spec.hub()).forEach(bank -> courier.send(bank, topic, body));
+  }
+}
