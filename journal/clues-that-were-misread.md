@@ -11,7 +11,7 @@
 
 **What failed.** The last rule first refused 20,000 equal fees of which half were new. It now asks that hardly any reference is kept.
 
-**Still open.** Files that 0.3 loaded are refused until `--as-new` if their standing orders have only a `statement_date`, or keep a `created_at` beside a new date, or recur daily under one reference.
-Nothing is saved wrongly. A rule that let them through would also let a second export through, and none that tells them apart has been found.
+Standing orders with only a `statement_date`, with an unchanged `created_at`, or daily under one reference were still refused. [A later fix](next-payment-left-out.md)
+lets most of them through.
 
 **Cost.** Four more bytes a row for dated files with further columns. **Test.** `LoadsTest`.

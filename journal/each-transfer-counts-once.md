@@ -40,7 +40,7 @@ One case is a guess. Rows with no date and no reference that equal saved ones ar
 chance explains them. Refusing them all was considered: nearly every large second file in the five plain columns has such a row by chance.
 At first any share under 1% passed for chance, which let 60 re-sorted rows among 20,000 count twice. Now the file's own repeats give the rate
 (`Chance`), and a file with none may share nine rows with one of its size. Below that, an overlap and a few repeated payments are the same
-bytes, so such an overlap still counts twice (`LoadsTest.aTinyOverlapWithNoCluesCountsOnce`). Undated standing orders now need `--as-new`.
+bytes, so such an overlap still counted twice, until [a later fix](rows-sent-again.md). Undated standing orders now need `--as-new`.
 
 ## Wrong guesses
 

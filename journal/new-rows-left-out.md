@@ -15,7 +15,6 @@
 **What failed.** The last rule first refused older exports after a restore, which lack rows and replace none. It also refused the resumption of a killed load,
 but that was the test: its kill interrupted the bank's own thread, which then had a load's range without its rows. So those two tests had been checking less than they seemed to.
 
-**Still open.** Rows that a feed has posted are not compared, as in 0.3. Banks keep no digest of them. Keeping one would give no date or reference, so every
-file after a feed with recurring payments would be refused (`LoadsTest.rowsThatAFeedPostedAreNotSavedAgain`).
+Rows that a feed has posted were [compared later](rows-sent-again.md).
 
 **Cost.** The model's shares of refusals moved by under one point. The client keeps 16 bytes for each negative row. **Test.** `LookalikesTest`.

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.ledger.marks.Clue;
@@ -64,14 +65,19 @@ final class Group {
       return source.dated() ? Dates.day(marks[0]) : 0;
     }
 
-    /** What the payments of one order may have in common: codes, and a second date. */
+    /**
+     * What the payments of one order may have in common: codes, and a second date. Beside an id of
+     * the transfer, it says nothing that the others recur.
+     */
     IntStream codes() {
-      return IntStream.range(0, marks.length)
-          .filter(at -> {
-            Clue clue = source.clues().get(at);
-            return marks[at] != 0 && (clue.isCode() || (at > 0 && clue.kind() == Clue.Kind.DATE));
-          })
-          .map(at -> marks[at]);
+      List<Clue> clues = source.clues();
+      IntPredicate isId = at -> marks[at] != 0 && clues.get(at).namesOneTransfer();
+      IntPredicate mayStay =
+          at ->
+              marks[at] != 0
+                  && (clues.get(at).isCode() || (at > 0 && clues.get(at).kind() == Clue.Kind.DATE));
+      boolean hasId = IntStream.range(0, marks.length).anyMatch(isId);
+      return IntStream.range(0, marks.length).filter(hasId ? isId : mayStay).map(at -> marks[at]);
     }
 
     boolean isPaired() {

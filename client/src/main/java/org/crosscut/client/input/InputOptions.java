@@ -77,6 +77,7 @@ public record InputOptions(
         && bankNames.isEmpty()
         && decimalMark != DecimalMark.COMMA
         && rates.isEmpty()
+        && credits != Credits.SIGNED
         && encoding.equals(StandardCharsets.UTF_8);
   }
 }

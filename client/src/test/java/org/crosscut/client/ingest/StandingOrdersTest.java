@@ -1,11 +1,15 @@
 package org.crosscut.client.ingest;
 
 import static java.util.stream.Collectors.joining;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.crosscut.client.Failure;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,6 +148,34 @@ class StandingOrdersTest extends SmallLoads {
     load(write("a.csv", ",date,created_at,ref", day(1, 5, more) + day(10, 0, more)));
     load(write("a.csv", ",date,created_at,ref", day(10, 0, more) + day(15, 5, more)));
     assertSaved(310);
+  }
+
+  @Test
+  void anOrdersPaymentIsStillKnownByItsOwnId() throws IOException {
+    String columns = ",day,ref,transaction_id";
+    for (int day = 1; day <= 3; day++) {
+      load(write(day + ".csv", columns, day(day, 1, ",R#,T#x" + day)));
+    }
+    Path again = write("4.csv", columns, rows(0, 1, _ -> ",2027-03-04,R0,T0x3"));
+    refuse(again, "");
+    resume(again);
+    assertSaved(303);
+  }
+
+  @Test
+  @KnownBug("a row whose date is corrected by whole weeks or months passes for a standing order")
+  void aRowSentAgainAWeekLaterCountsOnce() throws IOException {
+    load(write("1.csv", ",day,ref", day(1, 1, ",R#")));
+    Path corrected = write("2.csv", ",day,ref", rows(0, 1, _ -> ",2027-03-08,R0"));
+    assertThrows(Failure.class, () -> load(corrected));
+  }
+
+  @Test
+  @KnownBug("the second payment of a daily order under one reference needs --as-new")
+  void aDailyOrderLoadsFromItsStart() throws IOException {
+    load(write("1.csv", ",day,ref", day(1, 5, ",R#")));
+    Path next = write("2.csv", ",day,ref", day(2, 5, ",R#"));
+    assertDoesNotThrow(() -> load(next));
   }
 
   @Test

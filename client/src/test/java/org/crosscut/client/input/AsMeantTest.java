@@ -161,6 +161,7 @@ class AsMeantTest {
     Files.writeString(input.resolve("b.csv"), HEADER + "\nb,1,b,2,-5\n");
     InputFile unmarked =
         TransferInput.open(input, credits(Credits.SIGNED, Map.of())).files().getLast();
+    assertTrue(unmarked.readIfPlain((_, _, _, _, _, _) -> {}).isEmpty());
     Failure refusal = assertThrows(Failure.class, () -> unmarked.read(_ -> {}));
     assertTrue(String.valueOf(refusal.getMessage()).contains("no column marks its debits"));
   }

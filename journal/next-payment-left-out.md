@@ -1,0 +1,31 @@
+# An order's next payment passed for a saved row
+
+**Found by** two testers of clients, in the [new comparison](each-transfer-counts-once.md). The first row and the last two were known issues.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An order rolled out of an export as its next payment rolled in. The file was refused, and the advised `--resume` dropped the payment. | `--resume` settled every doubt, but a job gives it for the overlap, and says nothing of such a row | It settles none where the file may not reach the saved row. The refusal says so. |
+| With exit code 0, so vanished a second payment of the same day, and one that kept its `created_at` | Only other days were tested for having rolled out | Times and codes are too, and a second date that stays counts as a reference |
+| One reference with a letter hid all new ones | Codes of two forms were not compared, and counted for nothing | The form is that of most. Codes that cannot be compared count against the pair. |
+| A whole new file was "already saved" | Neighbours outweighed a column that differed in every row. Times in a column of their own, Spark's INT96 times and a fifth telling column were not read. | All of these count |
+| 100 dollars passed for a saved 100 euros | Digests are of amounts before `--rates` | A converted row's currency is a clue |
+| Monthly orders were refused beside an unchanged second date, or under a `statement_date` | Either could be a second export | Whole weeks or months apart, the first is an order. So is the second, for a few rows that do not join the files' ends. |
+| An order that recurs every three or four days was refused each time | Only saved rows of close days showed that it recurs | All do (`Candidates`) |
+
+## One rule
+
+Each kind of pair had its own condition in `Overlap`. Now `Likeness` is a table of verdicts by how much of the load the file repeats, and three tests can move a
+verdict by one step. That is easier to check, but not smaller: there are four more kinds, and those tests still have a case for several.
+
+## What cannot be known
+
+A payment on Friday and an equal one on Monday under one reference, in an export that begins on Saturday, are an order or a booking that was moved. Letting `--resume` add such rows
+was considered, and would double the second kind every week. So they are refused until `--as-new`, once for each order. A column that is called an id settles it.
+
+**Wrong guesses.** Two months' orders first passed for two days', because day and month were exchanged in dates that cannot be. A known order's reference also hid that
+one of its payments had come again under its own id.
+
+**Cost.** The model's shares of refusals are as before. Its new habit, orders under one reference, has 3% of steps refused in growing exports and 17 to 21% in others, over nine nights.
+It now also checks that `--resume` drops no dated order. A row whose date really was moved out of the file must be left out by hand, unless it has an id.
+
+**Tests.** `StandingOrdersTest`, `LookalikesTest`, `SentAgainTest`, `ParquetTableTest` and `NightsModelTest`.

@@ -1,0 +1,31 @@
+# Rows counted twice after a feed, a correction or a small overlap (K11)
+
+**Found by** testers of clients. All but the last were known issues.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Posted rows were saved again from a file | Banks kept nothing of single posted rows | A bank marks those that have a date or a code, with the client's own `Marker`. A feed is then one more load. |
+| A row came again alone with a corrected amount | Rows were found only by all five fields | A second digest leaves the amount out (`ReferenceKey`, `Amendments`) |
+| Or with another date | Beyond four days, an equal reference was a standing order's | Only on a schedule, or in company, and never under an id |
+| Up to nine undated rows passed for chance | A file with no equal rows was given one | The rate is measured, and may be zero |
+| Rows of the same second came again under codes of the export's own | The code was looked at first | They are in doubt |
+
+## What lost
+
+- Refusing every undated row that equals a saved one. Two generated nights of 300,000 payments had three such rows, each at a bank whose files had none among their own. So
+  equal rows are too rare to give the rate. Equal accounts and equal amounts are not, and `Chance` multiplies those.
+- Marking posted rows that have only the five columns. Nothing would tell them from payments that recur, so every feed would pay for refusals alone.
+- Keeping all posted rows' marks. At full size a bank would gain over 4,000 files a day, which each checkpoint names. It keeps 1,024.
+- Searching the stored marks for a reference. They have 32 bits, so a large night would meet hundreds by chance.
+
+## Still open
+
+An overlap within the measured chance, a date that moves by whole weeks or months under a mere reference, and posted rows with no clue each have the same bytes as new payments.
+`LoadsTest` and `StandingOrdersTest` show them. A batch is still saved whatever files had, as its key alone decides.
+
+## Cost
+
+A file's row with a reference takes about 13 more bytes of disk, and the bank reads its table a second time. A posted row with a date or a code takes 20 to 55 bytes, and about as many through the log. Neither was timed.
+Batches with only the five columns cost nothing more. The ledger's checkpoint is version 6, and older ones are read.
+
+**Tests.** `SentAgainTest`, `StandingOrdersTest`, `LookalikesTest`, `LoadsTest` and `MarksTest`.
