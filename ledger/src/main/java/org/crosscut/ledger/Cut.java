@@ -1,6 +1,7 @@
 package org.crosscut.ledger;
 
 import java.math.BigDecimal;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.crosscut.base.codec.ByteReader;
@@ -96,6 +97,11 @@ final class Cut implements Snapshot {
       pairsEstimate = Math.min(transfers(), Shards.estimatePairs(pairs, round()));
     }
     return pairsEstimate;
+  }
+
+  @Override
+  public BitSet someVertices() {
+    return Shards.someEnds(pairs, round());
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.crosscut.ledger;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,9 @@ public final class Shards {
   private static final String FORMAT = "crosscut.shard";
   private static final int VERSION = 1;
   private static final int COUNT = Snapshot.SHARDS;
+
+  /** Read in some milliseconds. The bound on traffic for their ends lets a round wait for long. */
+  private static final int SOME_PAIRS = 1 << 17;
 
   private Shards() {}
 
@@ -168,6 +172,20 @@ public final class Shards {
               return count;
             });
     return COUNT * counts.stream().sorted().toList().get(1);
+  }
+
+  static BitSet someEnds(PairStore pairs, long pin) {
+    BitSet ends = new BitSet();
+    int left = SOME_PAIRS;
+    for (int shard = 0; shard < COUNT && left > 0; shard++) {
+      for (Sums sums = new Sums(pairs.runs(pin, shard)); left > 0 && sums.next(); ) {
+        if (sums.amount().signum() <= 0) continue;
+        ends.set(Run.major(sums.key()) * COUNT + shard);
+        ends.set(Run.minor(sums.key()));
+        left--;
+      }
+    }
+    return ends;
   }
 
   static byte[] encodeMirrors(PairStore pairs, long pin, int shard) {

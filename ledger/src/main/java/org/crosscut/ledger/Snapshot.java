@@ -1,6 +1,7 @@
 package org.crosscut.ledger;
 
 import java.math.BigDecimal;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -27,6 +28,9 @@ public interface Snapshot {
 
   /** About how many owned pairs have a positive sum, judged by a few shards. */
   long pairs();
+
+  /** The accounts at the ends of the first few pairs with a positive sum, or of all, if few. */
+  BitSet someVertices();
 
   /**
    * The owned pairs whose payer's number is {@code shard} modulo {@link #SHARDS}, for {@link

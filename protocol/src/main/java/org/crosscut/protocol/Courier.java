@@ -35,6 +35,12 @@ public interface Courier {
    */
   byte[] receive(int site, String topic);
 
+  /**
+   * Says how many of the bank's accounts this rank has found to be vertices so far, of those that
+   * no other rank counts. Messages leave only as far as such counts raise the bound on traffic.
+   */
+  default void vouch(long vertices) {}
+
   /** As {@link #receive}, for several at once. */
   default List<byte[]> receiveAll(List<From> messages) {
     List<Aside<List<byte[]>>> lanes = new ArrayList<>();

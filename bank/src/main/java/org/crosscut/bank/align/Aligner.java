@@ -1,6 +1,7 @@
 package org.crosscut.bank.align;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.FormatException;
@@ -38,12 +40,17 @@ public record Aligner(Courier courier, int bank, List<Greeting> sent, List<Greet
       courier.send(ghosts.bank(), Tally.topic(ghosts.number()), offers.get(i));
     }
     List<Slice> own = slices.stream().filter(slice -> slice.bank() == bank).toList();
-    List<List<PayeeSide>> payees = own.stream().map(this::guess).toList();
-    converse(payees.stream().flatMap(List::stream).toList(), payers);
+    List<Census> counts = Parallel.map(own.size(), i -> new Census(own.get(i)));
+    Runnable vouch = () -> courier.vouch(counts.stream().mapToLong(Census::vertices).sum());
+    vouch.run();
+    List<List<PayeeSide>> payees =
+        IntStream.range(0, own.size()).mapToObj(i -> guess(own.get(i), counts.get(i))).toList();
+    vouch.run();
+    converse(payees.stream().flatMap(List::stream).toList(), payers, vouch);
     return Parallel.map(own.size(), i -> combine(own.get(i), payees.get(i)));
   }
 
-  private List<PayeeSide> guess(Slice slice) {
+  private List<PayeeSide> guess(Slice slice, Census census) {
     int[] peers = IntStream.range(0, heard.size()).filter(peer -> peer != bank).toArray();
     List<Tally> offers =
         Arrays.stream(peers)
@@ -54,10 +61,16 @@ public record Aligner(Courier courier, int bank, List<Greeting> sent, List<Greet
         peers.length,
         i ->
             new PayeeSide(
-                slice, heard.get(bank), peers[i], heard.get(peers[i]), offers.get(i), unknown));
+                slice,
+                heard.get(bank),
+                peers[i],
+                heard.get(peers[i]),
+                offers.get(i),
+                unknown,
+                census));
   }
 
-  private void converse(List<PayeeSide> allPayees, List<PayerSide> allPayers) {
+  private void converse(List<PayeeSide> allPayees, List<PayerSide> allPayers, Runnable vouch) {
     List<PayeeSide> payees = allPayees;
     List<PayerSide> payers = allPayers;
     for (int step = 0; !payees.isEmpty() || !payers.isEmpty(); step++) {
@@ -66,7 +79,7 @@ public record Aligner(Courier courier, int bank, List<Greeting> sent, List<Greet
       }
       payees = ask(step, payees);
       payers = answer(step, payers);
-      hear(step, payees);
+      hear(step, payees, vouch);
     }
   }
 
@@ -100,13 +113,18 @@ public record Aligner(Courier courier, int bank, List<Greeting> sent, List<Greet
     return asked;
   }
 
-  private void hear(int step, List<PayeeSide> payees) {
-    List<byte[]> replies =
-        payees.stream()
-            .map(payee ->
-                courier.receive(payee.peer(), Request.replyTopic(step, payee.slice().number())))
-            .toList();
-    Parallel.forEach(payees.size(), i -> payees.get(i).hear(replies.get(i)));
+  /** Peer by peer, since the next one's lists may fit the bound only once these have raised it. */
+  private void hear(int step, List<PayeeSide> payees, Runnable vouch) {
+    for (List<PayeeSide> sides :
+        payees.stream().collect(groupingBy(PayeeSide::peer, TreeMap::new, toList())).values()) {
+      List<byte[]> replies =
+          sides.stream()
+              .map(side ->
+                  courier.receive(side.peer(), Request.replyTopic(step, side.slice().number())))
+              .toList();
+      Parallel.forEach(sides.size(), i -> sides.get(i).hear(replies.get(i)));
+      vouch.run();
+    }
     List<List<PayeeSide>> bySlice =
         List.copyOf(payees.stream().collect(groupingBy(payee -> payee.slice().number())).values());
     Parallel.forEach(bySlice.size(), i -> bySlice.get(i).forEach(PayeeSide::settle));

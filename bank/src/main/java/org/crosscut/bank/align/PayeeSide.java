@@ -36,6 +36,7 @@ final class PayeeSide {
   private final Greeting payer;
   private final Tally wanted;
   private final Unknown unknown;
+  private final Census census;
   private final BitSet known = new BitSet();
 
   /** The names that the dictionary lacks. They may be all of a large bank's, so they lie flat. */
@@ -48,19 +49,29 @@ final class PayeeSide {
   private long @Nullable [] missing;
 
   /** {@code own} is this bank's greeting, and {@code payer} and {@code wanted} are the peer's. */
-  PayeeSide(Slice slice, Greeting own, int peer, Greeting payer, Tally wanted, Unknown unknown) {
+  PayeeSide(
+      Slice slice,
+      Greeting own,
+      int peer,
+      Greeting payer,
+      Tally wanted,
+      Unknown unknown,
+      Census census) {
     this.slice = slice;
     this.own = own;
     this.peer = peer;
     this.payer = payer;
     this.wanted = wanted;
     this.unknown = unknown;
+    this.census = census;
     Arrays.stream(slice.paidBy(peer)).forEach(known::set);
     Tally guessed = tally();
     request =
         guessed.matches(wanted)
             ? new Request.Done()
             : Remedies.any(wanted.size(), wanted.distance(guessed), slice.size(), list());
+    census.offered(wanted.size());
+    count();
   }
 
   Slice slice() {
@@ -94,6 +105,13 @@ final class PayeeSide {
       }
       request = new Request.Done();
     }
+    count();
+  }
+
+  /** A guess counts once it has matched, or has been mended but for the names that are missing. */
+  private void count() {
+    if (request instanceof Request.Done || missing != null) census.add(known);
+    if (missing != null) Arrays.stream(missing).forEach(census::add);
   }
 
   /** Asks for the names that are missing, or takes them from whichever peer has sent them. */
@@ -166,6 +184,7 @@ final class PayeeSide {
     int account = slice.find(name, hash);
     if (account < 0) {
       lacking.writeBytes(name);
+      census.add(Unknown.key(Tokens.of(hash), unknown.bits()));
     } else {
       known.set(account);
     }

@@ -14,7 +14,7 @@
  *   <li>{@link org.crosscut.bank.align.Aligner} runs the exchange for one rank's slices.
  *   <li>{@code PayerSide} and {@code PayeeSide} are the two ends for one set, and {@code Remedies}
  *       picks the cheapest way to mend a guess. {@code Unknown} has each id that is lacking sent
- *       once.
+ *       once, and a {@code Census} counts the vertices as they show.
  *   <li>{@code Tally}, {@code Request}, {@code Sketch}, {@code TokenList} and {@code NameList} are
  *       the messages. The first compares two sets, and {@code DifferenceTable} finds where they
  *       differ.

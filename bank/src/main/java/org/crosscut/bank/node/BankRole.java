@@ -5,6 +5,7 @@ import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -200,6 +201,15 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
       // The round has just ended, or a damaged file is being mended.
     }
     return Math.min(ledger.ownedRows(), PAIRS_AN_ACCOUNT * accounts);
+  }
+
+  @Override
+  public Vertices sureVertices(long round) {
+    Snapshot cut = ledger.snapshot(round);
+    BitSet ends = cut.someVertices();
+    int bank = config.siteNumber();
+    return new Vertices(
+        ends.cardinality(), ends.stream().filter(id -> cut.accounts().bank(id) == bank).count());
   }
 
   @Override

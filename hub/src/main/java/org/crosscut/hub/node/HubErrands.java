@@ -96,6 +96,7 @@ final class HubErrands implements Coordinator.Errands {
         long vertices =
             IntStream.range(0, spec.hub()).mapToLong(bank -> vertices(spec, courier, bank)).sum();
         tenure.tally().limitVertices(spec.round(), vertices);
+        tenure.tally().vouch(spec.round(), vertices);
       } catch (Aborted e) {
         LOG.debug("the attempt ended before all banks had counted: {}", e.getMessage());
       }

@@ -33,8 +33,8 @@ public sealed interface BankEvent {
     }
   }
 
-  /** A leader's process may send so many bytes in the round, in all. */
-  record Spending(long round, long process, long bytes) implements BankEvent {}
+  /** A leader's process may send so many bytes in all, in a round of at least these vertices. */
+  record Spending(long round, long process, long bytes, long vertices) implements BankEvent {}
 
   /** The attempt's labels are stored. */
   record Prepared(AttemptId attempt, Participant.Result result) implements BankEvent {}

@@ -135,7 +135,7 @@ public record BankState(
               prepared,
               clusterings,
               loss,
-              reserved.with(e.round(), e.process(), e.bytes()));
+              reserved.with(e.round(), e.process(), e.bytes(), e.vertices()));
       case BankEvent.Closed e when open && e.round() == attempt.round() && !owes(e.published()) ->
           closed(clusterings);
       case BankEvent.Missed e when missed(e.round()) ->

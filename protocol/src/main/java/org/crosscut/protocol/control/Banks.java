@@ -84,13 +84,14 @@ final class Banks {
         : OptionalLong.of(cut.stream().mapToLong(Report::accounts).sum());
   }
 
-  /** For each bank in the round, the bytes that it has sent or queued. */
-  Map<Integer, Long> wantedBytes(long round) {
-    Map<Integer, Long> wanted = new TreeMap<>();
-    newest.forEach((bank, report) -> {
-      if (report.attempt().round() == round) wanted.put(bank, report.wantedBytes());
-    });
-    return wanted;
+  /** The reports of the banks that have joined the round and count its bytes, by bank. */
+  Map<Integer, Report> counting(long round) {
+    Map<Integer, Report> counting = new TreeMap<>(newest);
+    counting
+        .values()
+        .removeIf(
+            r -> r.attempt().round() != round || r.count() == null || r.count().round() != round);
+    return counting;
   }
 
   boolean allHeard() {

@@ -12,7 +12,8 @@ import org.crosscut.protocol.RoundSpec;
 /**
  * The hub's account of a round's bytes. A commit cannot be taken back, so it must leave room for
  * the bytes that follow it. Nor can bytes be taken back, so each site sends only what it is
- * allowed, and a round whose queued messages do not fit is refused before they leave.
+ * allowed, under the bound for the vertices that are sure, and a round whose queued messages do not
+ * fit is refused before they leave.
  */
 record Budget(List<String> banks, Tally tally) {
   /** For the signals between a bank and the hub after the commit, but for what they list. */
@@ -31,25 +32,6 @@ record Budget(List<String> banks, Tally tally) {
 
   /** News of a round takes this long at most to cross a working link, so counts begin so early. */
   private static final long HEAD_START_MILLIS = 250;
-
-  /**
-   * How the room that is left is dealt out.
-   *
-   * @param wanted by site, the bytes that it has sent or queued
-   * @param spare what each may send beyond that
-   * @param excess why the round cannot be published, if so
-   */
-  record Shares(long bound, Map<Integer, Long> wanted, long spare, Optional<String> excess) {
-    static final Shares NONE = new Shares(0, Map.of(), 0, Optional.empty());
-
-    Shares withheld() {
-      return new Shares(0, wanted, -1, excess);
-    }
-
-    long allowance(int site) {
-      return spare < 0 ? 0 : wanted.getOrDefault(site, 0L) + spare;
-    }
-  }
 
   /**
    * How long ago the count of the current round began. None reaches back into the last round. The
@@ -73,22 +55,32 @@ record Budget(List<String> banks, Tally tally) {
     return excess(needed, spec.boundBytes(vertices));
   }
 
-  /** Until the vertices have an upper bound, only the bound's fixed part is dealt out. */
-  Shares share(RoundSpec spec, Map<Integer, Long> wanted) {
-    Traffic traffic = tally.traffic();
-    long needed = commitBytes() + ELECTION_BYTES_A_BANK * banks.size();
-    for (int site = 0; site <= banks.size(); site++) {
-      needed += Math.max(traffic.sentBy(site), wanted.getOrDefault(site, 0L));
-    }
-    Long vertices = tally.mostVertices(spec.round());
-    long bound = spec.boundBytes(vertices == null ? 0 : vertices);
-    long spare = Math.floorDiv(bound - needed, banks.size() + 1);
-    return new Shares(
-        bound, wanted, spare, vertices != null ? excess(needed, bound) : Optional.empty());
+  /** What all sites may send before the commit, going by the vertices that are sure. */
+  long room(RoundSpec spec) {
+    return spec.boundBytes(tally.leastVertices(spec.round())) - keptBytes();
   }
 
-  long sentBy(int site) {
-    return tally.traffic().sentBy(site);
+  /**
+   * Why the round must end before more is sent, if so. While more vertices may yet be found, what
+   * is queued and does not fit only waits.
+   *
+   * @param wanted what all sites have sent or queued
+   * @param waiting whether it is of any use to wait
+   */
+  Optional<String> overdraft(RoundSpec spec, long wanted, boolean waiting) {
+    long needed = wanted + keptBytes();
+    long least = tally.leastVertices(spec.round());
+    Long most = tally.mostVertices(spec.round());
+    if (most != null && needed >= spec.boundBytes(most)) {
+      return excess(needed, spec.boundBytes(most));
+    }
+    return excess(needed, spec.boundBytes(least))
+        .filter(_ -> !waiting || tally.traffic().total() >= room(spec))
+        .map(why -> why + " for the " + least + " vertices that the banks have counted so far");
+  }
+
+  private long keptBytes() {
+    return commitBytes() + ELECTION_BYTES_A_BANK * banks.size();
   }
 
   /** Whether a round is committed, and has no room for another election or fetch. */

@@ -1,6 +1,7 @@
 package org.crosscut.protocol.control;
 
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +83,8 @@ public final class Coordinator implements Decider<HubState> {
   private final Spell allPrepared = new Spell();
   private final Spell allWaiting = new Spell();
   private Witness.@Nullable Book book;
+  private Grants grants;
+  private long grantedRound;
   private long seenVersion = -1;
   private long versionSeenMillis;
 
@@ -104,6 +107,7 @@ public final class Coordinator implements Decider<HubState> {
     this.clock = clock;
     this.banks = new Banks(names.size(), effects::millisSinceData, nowMillis);
     this.budget = new Budget(names, effects.tally());
+    this.grants = new Grants(hub + 1);
     this.purse = new Purse<>(hub, hub, effects, HubEvent.Spending::new);
     this.umpire = new CurrencyUmpire(names.size(), nowMillis);
     this.directives = new Directives(names.size(), banks, effects);
@@ -133,18 +137,17 @@ public final class Coordinator implements Decider<HubState> {
   public void step(HubState state, long nowMillis) {
     Current round = state.current();
     Optional<HubEvent> event = banks.aheadOf(state, clock.instant()).or(() -> forgotten(state));
-    Budget.Shares shares = Budget.Shares.NONE;
+    if (state.open().isEmpty()) grants = new Grants(hub + 1);
     if (round == null) {
       // Not at the commit: the outcome may still be on its way.
       effects.stop();
     } else if (event.isEmpty() && state.open().isPresent()) {
       follow(state, round, nowMillis);
-      shares = budget.share(round.spec(), wanted(round.spec().round()));
-      boolean firstLeader = state.attempt().number() == 1 && round.tenure() == tenure;
-      // Only a bank itself is sure to know what its earlier leaders sent.
-      if (!firstLeader && shares.wanted().size() <= hub) shares = shares.withheld();
-      purse.spend(state, shares.allowance(hub), nowMillis);
-      event = advance(state, round, shares, nowMillis);
+      Optional<List<Grants.Need>> needs = needs(state, round);
+      needs.ifPresent(bySite -> grants.deal(budget.room(round.spec()), bySite));
+      purse.spend(state, grants.allowance(hub), nowMillis);
+      Optional<Long> wanted = needs.map(all -> all.stream().mapToLong(Grants.Need::wanted).sum());
+      event = advance(state, round, wanted, nowMillis);
     } else if (event.isEmpty()) {
       follow(state, round, nowMillis);
       purse.spend(state, Long.MAX_VALUE, nowMillis);
@@ -154,7 +157,7 @@ public final class Coordinator implements Decider<HubState> {
       effects.propose(event.get());
     }
     Tally.Count count = round == null ? null : count(state, round, Traffic.NONE, nowMillis);
-    directives.send(state, health(state, nowMillis), count, shares, nowMillis);
+    directives.send(state, health(state, nowMillis), count, grants::allowance, nowMillis);
     if (!budget.isSpent(state)) {
       state.latest().ifPresent(latest -> supply(latest, state.open().isPresent()));
     }
@@ -229,6 +232,13 @@ public final class Coordinator implements Decider<HubState> {
     effects.tally().learn(count(state, round, round.traffic(), nowMillis), nowMillis);
     purse.count(state);
     banks.accounts(id).ifPresent(accounts -> effects.tally().limitVertices(id, accounts));
+    effects
+        .tally()
+        .vouch(id, banks.counting(id).values().stream().mapToLong(Report::vertices).sum());
+    if (id != grantedRound) {
+      grantedRound = id;
+      grants = new Grants(hub + 1);
+    }
     if (state.version() != seenVersion) {
       seenVersion = state.version();
       versionSeenMillis = nowMillis;
@@ -238,18 +248,29 @@ public final class Coordinator implements Decider<HubState> {
   private Tally.Count count(HubState state, Current round, Traffic traffic, long nowMillis) {
     long ageMillis = budget.ageMillis(state, round, clock.instant(), nowMillis);
     long id = round.spec().round();
-    return new Tally.Count(id, ageMillis, traffic, effects.tally().mostVertices(id));
+    Tally tally = effects.tally();
+    return new Tally.Count(id, ageMillis, traffic, tally.mostVertices(id), tally.leastVertices(id));
   }
 
-  /** By site: the bytes that it has sent or queued. */
-  private Map<Integer, Long> wanted(long round) {
-    Map<Integer, Long> wanted = banks.wantedBytes(round);
-    wanted.put(hub, budget.sentBy(hub) + effects.unsentBytes());
-    return wanted;
+  /** By site, unless a bank has yet to tell what its earlier leaders sent, as only it can. */
+  private Optional<List<Grants.Need>> needs(HubState state, Current round) {
+    Map<Integer, Report> told = banks.counting(round.spec().round());
+    boolean firstLeader = state.attempt().number() == 1 && round.tenure() == tenure;
+    if (!firstLeader && told.size() < hub) return Optional.empty();
+    Traffic traffic = effects.tally().traffic();
+    List<Grants.Need> needs = new ArrayList<>();
+    for (int bank = 0; bank < hub; bank++) {
+      needs.add(Grants.Need.of(traffic.sentBy(bank), told.get(bank)));
+    }
+    long sent = traffic.sentBy(hub);
+    needs.add(
+        new Grants.Need(
+            sent, sent + effects.unsentBytes(), OptionalLong.of(grants.allowance(hub))));
+    return Optional.of(needs);
   }
 
   private Optional<HubEvent> advance(
-      HubState state, Current round, Budget.Shares shares, long nowMillis) {
+      HubState state, Current round, Optional<Long> wanted, long nowMillis) {
     AttemptId own = state.attemptAt(hub);
     Map<Integer, Report> joined = banks.in(state::attemptAt);
     Work<Result> work = effects.work(own);
@@ -262,15 +283,17 @@ public final class Coordinator implements Decider<HubState> {
             : Standing.ORPHANED);
     Survey survey = new Survey(siteNames, state.attempts(), standings);
     Optional<Setback> unconfirmed = unconfirmed(state, survey, nowMillis);
+    Optional<String> deadlock = deadlock(survey, nowMillis);
     Optional<String> refusal =
         errands
             .unloggedRefusal(own.round())
             .or(() -> blame(banks.out(nowMillis), "cannot reach %s"))
             .or(survey::refusal)
-            .or(shares::excess)
+            .or(() ->
+                wanted.flatMap(bytes -> budget.overdraft(round.spec(), bytes, deadlock.isEmpty())))
             .or(() -> Optional.of("the hub cannot write to its log").filter(_ -> purse.isStuck()))
             .or(() -> laggards(survey, nowMillis))
-            .or(() -> deadlock(survey, nowMillis));
+            .or(() -> deadlock);
     if (refusal.isPresent()) {
       return refuse(own, refusal.get());
     }

@@ -2,6 +2,7 @@ package org.crosscut.protocol.control;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,22 +24,20 @@ final class Directives {
       HubState state,
       Health health,
       Tally.@Nullable Count count,
-      Budget.Shares shares,
+      IntToLongFunction allowance,
       long nowMillis) {
     Silence silence = banks.silence(nowMillis);
     long lastCut = Math.max(state.latestAttempt().round(), banks.newestServed());
     List<Integer> silent = banks.silent(nowMillis);
     for (int bank = 0; bank < pacers.size(); bank++) {
       Optional<Report> report = banks.report(bank);
-      long heldAt = report.filter(Report::held).map(Report::wantedBytes).orElse(0L);
       long deafMillis = Hearing.unusual(silence.millisBySite().getOrDefault(bank, 0L));
       boolean deaf = deafMillis > 0;
       Object gist =
           List.of(
               state.version(),
               health.unreachable(),
-              shares.bound(),
-              heldAt,
+              allowance.applyAsLong(bank),
               deaf,
               silent,
               report.map(Report::tenure));
@@ -52,7 +51,7 @@ final class Directives {
                 state.open().map(HubState.Current::spec).orElse(null),
                 state.open().map(HubState.Current::requestedAt).orElse(null),
                 count,
-                shares.allowance(bank),
+                allowance.applyAsLong(bank),
                 state.publishedAt(bank),
                 lastCut,
                 report.flatMap(has -> commitFor(has, state)).orElse(null),

@@ -54,8 +54,8 @@ public sealed interface HubEvent {
       Traffic traffic)
       implements HubEvent {}
 
-  /** A leader's process may send so many bytes in the round, in all. */
-  record Spending(long round, long process, long bytes) implements HubEvent {}
+  /** A leader's process may send so many bytes in all, in a round of at least these vertices. */
+  record Spending(long round, long process, long bytes, long vertices) implements HubEvent {}
 
   /** The commit point. */
   record Published(Clustering clustering, int kept, Traffic traffic) implements HubEvent {}

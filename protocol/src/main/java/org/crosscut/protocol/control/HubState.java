@@ -171,7 +171,7 @@ public record HubState(
               ended,
               clusterings,
               publishedBy,
-              reserved.with(e.round(), e.process(), e.bytes()));
+              reserved.with(e.round(), e.process(), e.bytes(), e.vertices()));
       case HubEvent.Refused e when open && e.round() == attempt.round() ->
           end(round, e.at(), e.reason(), clusterings);
       case HubEvent.Finished e when !open && e.manifest().id() == attempt.round() ->

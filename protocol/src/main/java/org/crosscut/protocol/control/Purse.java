@@ -22,7 +22,7 @@ final class Purse<E> {
 
   /** Makes a site's event. */
   interface Entry<E> {
-    E of(long round, long process, long bytes);
+    E of(long round, long process, long bytes, long vertices);
   }
 
   private final int site;
@@ -44,7 +44,7 @@ final class Purse<E> {
     this.entry = entry;
   }
 
-  /** Puts into the tally all that the site may have sent in its newest round. */
+  /** Puts into the tally what the log says of the newest round: its bytes and its vertices. */
   void count(SiteState state) {
     if (state.attempt().round() != round) {
       round = state.attempt().round();
@@ -59,6 +59,7 @@ final class Purse<E> {
     used = Math.max(used + nowTaken - taken, own);
     taken = nowTaken;
     tally.sentAtLeast(round, site, byOthers(state) + own);
+    tally.vouch(round, state.reserved().verticesOf(round));
   }
 
   /**
@@ -86,7 +87,7 @@ final class Purse<E> {
       long ahead = Math.min(due, step);
       proposed = used + ahead + ahead / FRAMING + 2 * kept;
       proposedMillis = nowMillis;
-      effects.propose(entry.of(round, tally.process(), proposed));
+      effects.propose(entry.of(round, tally.process(), proposed, count.leastVertices()));
     }
   }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param hubVersion of the newest directive that the tenure has heard
  * @param attempt the newest that the bank has joined
  * @param accounts how many accounts, its own and its payees, the bank knows at the cut
+ * @param vertices how many of its own accounts have proved to be vertices of the round counted
  * @param cut once prepared; its amount is rounded
  * @param latest the round of the newest clustering in its log
  * @param served the attempt that made the newest clustering that all its live voters serve
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param silentMillis for each bank that it cannot hear, for how long
  * @param deafMillis for how long it has had nothing from the hub
  * @param wantedBytes what it has sent in the round, and what it has queued
- * @param held whether that is more than its allowance
+ * @param allowance the one that it goes by
  * @param count of the round's bytes; between steps of the round, only the bank's own total
  */
 public record Report(
@@ -28,6 +29,7 @@ public record Report(
     AttemptId attempt,
     Standing standing,
     long accounts,
+    long vertices,
     Manifest.@Nullable Cut cut,
     long latest,
     AttemptId served,
@@ -35,7 +37,7 @@ public record Report(
     Map<Integer, Long> silentMillis,
     long deafMillis,
     long wantedBytes,
-    boolean held,
+    long allowance,
     Tally.@Nullable Count count)
     implements Signal {
   /** Tells it from the other reports of the last seconds, whichever tenure's they are. */

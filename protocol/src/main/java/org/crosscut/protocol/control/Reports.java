@@ -55,7 +55,10 @@ final class Reports {
     Traffic traffic = effects.tally().traffic();
     long unsentBytes = effects.unsentBytes();
     long wantedBytes = traffic.sentBy(bank) + unsentBytes;
-    boolean held = unsentBytes > 0 && heard != null && wantedBytes > heard.allowance();
+    long allowance = heard == null ? 0 : heard.allowance();
+    boolean held = unsentBytes > 0 && heard != null && wantedBytes > allowance;
+    Tally.Count count = effects.tally().count(nowMillis);
+    long vertices = count == null ? 0 : effects.tally().ownVertices(count.round());
     // The hub is about to close its count, so a new leader's handshakes cannot wait.
     long lateBytes = state.open() ? 0 : traffic.total();
     Object gist =
@@ -66,6 +69,7 @@ final class Reports {
             silent.keySet(),
             deafMillis > 0,
             held ? unsentBytes : 0,
+            count == null ? -1 : Long.highestOneBit(vertices),
             lateBytes / NEWSWORTHY_BYTES);
     if (!pacer.due(gist, nowMillis)) {
       return;
@@ -79,6 +83,7 @@ final class Reports {
             state.attempt(),
             standing,
             state.open() ? accountsAtCut.applyAsLong(state.attempt().round()) : 0,
+            vertices,
             state.prepared() == null ? null : state.prepared().cut().rounded(),
             state.latestAttempt().round(),
             shared.latestAttempt(),
@@ -86,8 +91,8 @@ final class Reports {
             silent,
             deafMillis,
             wantedBytes,
-            held,
-            countToTell(List.of(state.version(), hubVersion), nowMillis));
+            allowance,
+            count == null ? null : toTell(count, List.of(state.version(), hubVersion)));
     sentMillisByStamp.values().removeIf(sent -> nowMillis - sent > Timing.UNREACHABLE_MILLIS);
     sentMillisByStamp.put(report.stamp(), nowMillis);
     effects.signal(hub, report);
@@ -115,16 +120,13 @@ final class Reports {
   }
 
   /** The bank's own total is all that the hub needs. Each session is told at the round's steps. */
-  private Tally.@Nullable Count countToTell(List<Long> step, long nowMillis) {
-    Tally.Count count = effects.tally().count(nowMillis);
-    if (count == null) {
-      return null;
-    }
+  private Tally.Count toTell(Tally.Count count, List<Long> step) {
     Traffic told =
         !step.equals(reportedStep)
             ? count.traffic()
             : Traffic.atLeast(bank, count.traffic().sentBy(bank));
     reportedStep = step;
-    return new Tally.Count(count.round(), count.ageMillis(), told, count.mostVertices());
+    return new Tally.Count(
+        count.round(), count.ageMillis(), told, count.mostVertices(), count.leastVertices());
   }
 }

@@ -14,8 +14,14 @@ public final class Tally {
    *
    * @param ageMillis how long ago the count began, so that no two clocks need to agree
    * @param mostVertices the least upper bound on the round's vertices that is known, if any is
+   * @param leastVertices how many it is sure to have
    */
-  public record Count(long round, long ageMillis, Traffic traffic, @Nullable Long mostVertices) {}
+  public record Count(
+      long round,
+      long ageMillis,
+      Traffic traffic,
+      @Nullable Long mostVertices,
+      long leastVertices) {}
 
   private final LongFunction<Traffic> meter;
   private final long process;
@@ -24,6 +30,8 @@ public final class Tally {
   private long beganMillis;
   private Traffic known = Traffic.NONE;
   private @Nullable Long mostVertices;
+  private long leastVertices;
+  private long ownVertices;
 
   /** {@code meter} gives the bytes through this voter's own gateway since a moment. */
   public Tally(LongFunction<Traffic> meter) {
@@ -58,14 +66,36 @@ public final class Tally {
       beganMillis = Long.MAX_VALUE;
       known = Traffic.NONE;
       mostVertices = null;
+      leastVertices = 0;
+      ownVertices = 0;
     }
     // A message that was held up makes the round look younger than it is.
     beganMillis = Math.min(beganMillis, nowMillis - heard.ageMillis);
     known = known.with(heard.traffic);
     if (heard.mostVertices != null) limitVertices(round, heard.mostVertices);
+    vouch(round, heard.leastVertices);
   }
 
-  /** Notes that the round has at most so many vertices, which set the bound on its bytes. */
+  /** Notes that the round has at least so many vertices, which set the bound on its bytes. */
+  public synchronized void vouch(long ofRound, long vertices) {
+    if (ofRound == round) leastVertices = Math.max(leastVertices, vertices);
+  }
+
+  /** The same, of this bank's own accounts. The hub adds those up. */
+  public synchronized void vouchOwn(long ofRound, long vertices) {
+    if (ofRound == round) ownVertices = Math.max(ownVertices, vertices);
+  }
+
+  synchronized long ownVertices(long ofRound) {
+    return ofRound == round ? ownVertices : 0;
+  }
+
+  synchronized long leastVertices(long ofRound) {
+    if (ofRound != round) return 0;
+    return mostVertices == null ? leastVertices : Math.min(leastVertices, mostVertices);
+  }
+
+  /** Notes that the round has at most so many vertices, so that one which cannot fit ends soon. */
   public synchronized void limitVertices(long ofRound, long vertices) {
     if (ofRound == round && (mostVertices == null || vertices < mostVertices)) {
       mostVertices = vertices;
@@ -85,7 +115,7 @@ public final class Tally {
   public synchronized @Nullable Count count(long nowMillis) {
     return round <= over
         ? null
-        : new Count(round, nowMillis - beganMillis, traffic(), mostVertices);
+        : new Count(round, nowMillis - beganMillis, traffic(), mostVertices, leastVertices(round));
   }
 
   synchronized Traffic traffic() {

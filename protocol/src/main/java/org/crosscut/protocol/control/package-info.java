@@ -9,7 +9,8 @@
  * org.crosscut.protocol.control.Report}. Neither describes a change, so loss, repetition and
  * reordering cost only time. So it is with a round's bytes: each voter has a {@link
  * org.crosscut.protocol.control.Tally} of its {@link org.crosscut.protocol.control.Traffic}, which
- * the hub holds to a {@code Budget}. A leader's {@code Purse} logs bytes before it lets them go.
+ * the hub holds to a {@code Budget} by its {@code Grants}. A leader's {@code Purse} logs bytes
+ * before it lets them go.
  *
  * <p>A site that fails begins a new attempt alone ({@link org.crosscut.protocol.control.Attempts}),
  * and reads its {@link org.crosscut.protocol.control.Letters} again. The hub's {@code Survey} of

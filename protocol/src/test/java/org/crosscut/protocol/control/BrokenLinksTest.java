@@ -110,7 +110,7 @@ class BrokenLinksTest {
         var flow = new Traffic.Flow(-election, 0, small.hub.site, 0, 12_000L * small.banks.size());
         leader
             .tally()
-            .learn(new Tally.Count(1, 0, new Traffic(List.of(flow)), null), small.time.now());
+            .learn(new Tally.Count(1, 0, new Traffic(List.of(flow)), null, 0), small.time.now());
       }
       small.time.runFor(1_000);
     }

@@ -19,7 +19,7 @@ class BudgetTest {
     long vertices = 1000;
     long used = spec(1).boundBytes(vertices) - BANKS.size() * 24L * 1024;
     Tally tally = new Tally(_ -> new Traffic(List.of(new Traffic.Flow(1, 0, 2, used, 0))));
-    tally.learn(new Tally.Count(1, 0, Traffic.NONE, null), 0);
+    tally.learn(new Tally.Count(1, 0, Traffic.NONE, null, 0), 0);
     Budget budget = new Budget(BANKS, tally);
     assertTrue(budget.excess(spec(1), vertices, budget.recoveryBytes(0)).isEmpty());
     assertTrue(budget.excess(spec(1), vertices, budget.recoveryBytes(0) * 4 / 3).isPresent());
@@ -44,7 +44,7 @@ class BudgetTest {
   void aJumpOfTheClockDoesNotMoveTheStartOfARunningCount() {
     HubState state = HubState.EMPTY.apply(new HubEvent.Requested(spec(1), START, "test", 1));
     Tally tally = new Tally(_ -> Traffic.NONE);
-    tally.learn(new Tally.Count(1, 250, Traffic.NONE, null), 1000);
+    tally.learn(new Tally.Count(1, 250, Traffic.NONE, null, 0), 1000);
     Instant jumped = START.plusSeconds(86_400);
     assertEquals(
         750, new Budget(BANKS, tally).ageMillis(state, state.open().orElseThrow(), jumped, 1500));

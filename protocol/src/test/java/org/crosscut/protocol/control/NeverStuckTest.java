@@ -46,10 +46,13 @@ class NeverStuckTest {
 
   @Test
   void aLogThatSticksBeforeTheBanksLastBytesEndsItsRoundAndNotTheNext() {
+    runUntil(() -> world.hub.leaders.getFirst().isAt("labelled"));
+    bank.losesSpending = true;
     runUntil(() -> bank.state.prepared() != null);
     bank.logIsStuck = true;
     assertRefused("bank0: it cannot write to its log");
     bank.logIsStuck = false;
+    bank.losesSpending = false;
     world.time.runFor(5_000);
     world.hub.request();
     world.time.runFor(20_000);

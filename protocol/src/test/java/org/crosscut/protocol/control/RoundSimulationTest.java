@@ -52,7 +52,6 @@ class RoundSimulationTest {
   }
 
   @Test
-  @KnownBug("a round whose attempts all fail before the vertices are counted can pass its bound")
   void aRoundThatNeverCountsItsVerticesKeepsItsBound() {
     Simulation world = Simulation.calm(each -> each.vertices == 100);
     world.forgottenTopic = SimulatedSite.ROW_COUNT;

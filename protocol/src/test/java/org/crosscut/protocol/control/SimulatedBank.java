@@ -17,6 +17,7 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
 
   final Map<Long, Long> cuts = new HashMap<>();
   boolean logIsStuck;
+  boolean losesSpending;
 
   /** What it has acknowledged, oldest first, if the hub is to be its witness. */
   @Nullable List<String> history;
@@ -41,7 +42,7 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
 
   @Override
   void commit(BankEvent event) {
-    if (logIsStuck) return;
+    if (logIsStuck || (losesSpending && event instanceof BankEvent.Spending)) return;
     BankState before = state;
     state = before.apply(event, world.names.get(site));
     position++;
@@ -94,6 +95,7 @@ final class SimulatedBank extends SimulatedSite<BankState, BankEvent, Participan
       int hub = world.names.size();
       if (isAt("begun")) {
         work = new Work.Running<>("classified");
+        tally().vouchOwn(computing.round(), world.vertices / hub / 2);
         send(hub, ROW_COUNT, "");
         for (int peer = 0; peer < hub; peer++) {
           if (peer != site) send(peer, "classes", "c" + team / 2);

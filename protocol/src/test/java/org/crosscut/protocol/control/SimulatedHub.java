@@ -99,6 +99,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     void compute() {
       if (isAt("begun") && receiveFromBanks(ROW_COUNT).isPresent()) {
         tally().limitVertices(computing.round(), world.vertices);
+        tally().vouch(computing.round(), world.vertices);
         receiveFromBanks("upload")
             .ifPresent(uploads -> {
               work = new Work.Running<>("labelled");

@@ -12,10 +12,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Background;
+import org.crosscut.base.NoRoom;
 import org.crosscut.base.Refusal;
+import org.crosscut.base.Room;
 import org.crosscut.base.Unavailable;
 import org.crosscut.net.gateway.AttemptCourier;
 import org.crosscut.net.mesh.Seat;
+import org.crosscut.net.socket.Threads;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.AttemptId;
@@ -109,6 +112,7 @@ final class Job<R> {
 
   private List<byte[]> runTeam(String desk, RoundSpec spec, Crew crew, long accounts)
       throws InterruptedException {
+    Threads.POOL.execute(() -> vouchFromData(spec));
     Roll roll = crew.roll();
     Needs needs = voter.role().needs(accounts);
     Staffing staffing = new Staffing(voter.node(), roll, spec.round(), needs);
@@ -149,12 +153,25 @@ final class Job<R> {
     };
   }
 
+  /** So that a large round whose team is slow to form, or keeps failing, has bytes to wait with. */
+  private void vouchFromData(RoundSpec spec) {
+    try {
+      Role.Vertices sure = Room.bounded(() -> voter.role().sureVertices(spec.round()));
+      voter.tally().vouch(spec.round(), sure.all());
+      voter.tally().vouchOwn(spec.round(), sure.own());
+      voter.wake();
+    } catch (Aborted | Unavailable | NoRoom e) {
+      LOG.debug("attempt {} leaves the count of vertices to its ranks: {}", attempt, e.toString());
+    }
+  }
+
   /** A team at work. The roll's monitor guards it. */
   private final class Running {
     private final Roll roll;
     private final Supervisor supervisor;
     private final Map<Integer, byte[]> results = new TreeMap<>();
     private final Set<Ending> reported = new HashSet<>();
+    private final Map<Integer, Long> vouched = new TreeMap<>();
     private Plan plan;
 
     Running(Roll roll, Supervisor supervisor, Plan plan) {
@@ -165,8 +182,20 @@ final class Job<R> {
       CourierRelay.serve(desk, courier);
       desk.serve(Liaison.BRIEF, (rank, _) -> brief(plan.spec(), Integer.parseInt(rank)));
       desk.serve(Liaison.STAGE, (name, _) -> stage(name));
+      desk.serve(Liaison.VOUCH, (told, _) -> vouch(told.split(" ", 2)));
       desk.serve(Liaison.ENDED, (told, result) -> ended(told.split(" ", 2), result));
       roll.follow(plan);
+    }
+
+    private byte[] vouch(String[] rankAndCount) {
+      synchronized (roll) {
+        vouched.merge(
+            Integer.parseInt(rankAndCount[0]), Long.parseLong(rankAndCount[1]), Math::max);
+        long own = vouched.values().stream().mapToLong(Long::longValue).sum();
+        voter.tally().vouchOwn(attempt.round(), own);
+      }
+      voter.wake();
+      return NOTHING;
     }
 
     private byte[] ended(String[] seatAndEnding, byte[] result) {

@@ -35,12 +35,14 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * site.brief   rank                            replies with the brief
  * site.stage   name                            from rank 0
+ * site.vouch   rank, space, vertices           as in {@link Courier#vouch}
  * site.ended   seat, space, Ending as JSON     the rank's result
  * </pre>
  */
 final class Liaison implements Courier {
   static final String BRIEF = "site.brief";
   static final String STAGE = "site.stage";
+  static final String VOUCH = "site.vouch";
   static final String ENDED = "site.ended";
 
   private final Rpc rpc;
@@ -57,6 +59,7 @@ final class Liaison implements Courier {
   private final Map<String, Ticket> received = new LinkedHashMap<>();
   private byte @Nullable [] brief;
   private @Nullable String stage;
+  private long vouched;
   private Consumer<Line> ending = _ -> {};
 
   private volatile Line line;
@@ -90,6 +93,10 @@ final class Liaison implements Courier {
             if (!same.test(now)) throw new Aborted(what + " changed with the site's leader");
           })
           .whenCompleteAsync((_, failure) -> failed(failure), Threads.POOL);
+    }
+
+    void vouch(long vertices) {
+      var _ = calls.start(VOUCH, seat.rank() + " " + vertices, TeamCalls.NOTHING);
     }
 
     void report(Ending end, byte[] result) {
@@ -127,6 +134,7 @@ final class Liaison implements Courier {
     received.forEach((key, ticket) ->
         inputs.add(next.confirm(next.relay.locate(key), ticket::namesSameBody, "a message")));
     next.confirmed = CompletableFuture.allOf(inputs.toArray(CompletableFuture[]::new));
+    if (vouched > 0) next.vouch(vouched);
     sent.forEach(next.relay::send);
     if (stage != null) {
       var _ = next.calls.start(STAGE, stage, TeamCalls.NOTHING);
@@ -149,6 +157,13 @@ final class Liaison implements Courier {
     String key = CourierRelay.key(site, topic);
     sent.put(key, body);
     line.relay.send(key, body);
+  }
+
+  @Override
+  public synchronized void vouch(long vertices) {
+    if (vertices <= vouched) return;
+    vouched = vertices;
+    line.vouch(vertices);
   }
 
   @Override

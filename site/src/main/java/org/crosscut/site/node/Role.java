@@ -21,6 +21,9 @@ import org.crosscut.site.team.Needs;
  * @param <R> what the site's computation yields
  */
 public interface Role<S extends SiteState, E, R> extends Machine {
+  /** Accounts that are sure to be vertices: those of any bank, and the site's own among them. */
+  record Vertices(long all, long own) {}
+
   RoundState<S> rounds();
 
   @Override
@@ -46,6 +49,11 @@ public interface Role<S extends SiteState, E, R> extends Machine {
 
   /** What a round on this many accounts asks of the site. It must be quick. */
   Needs needs(long accounts);
+
+  /** What a quick look at the site's data shows of an open round's graph, with no team. */
+  default Vertices sureVertices(long round) {
+    return new Vertices(0, 0);
+  }
 
   /** The heap that this voter keeps for itself, and so cannot give a rank. It must not block. */
   long heldBytes();
