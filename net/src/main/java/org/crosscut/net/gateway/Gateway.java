@@ -17,6 +17,7 @@ import org.crosscut.base.Aborted;
 import org.crosscut.base.Periodic;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.protocol.control.AttemptId;
+import org.crosscut.protocol.control.Timing;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,8 @@ public final class Gateway implements AutoCloseable {
   private final ExecutorService dispatcher;
   private final List<Periodic> clocks;
   private volatile SignalListener signalListener = (_, _) -> {};
+
+  private volatile long beatMillis = Timing.HEARTBEAT_MILLIS;
 
   private boolean active;
   private boolean banksAdmitted = true;
@@ -88,7 +91,7 @@ public final class Gateway implements AutoCloseable {
         () -> {
           for (Peer peer : peers.values()) {
             peer.turnAway(node -> credentials.isRevoked(peer.site(), node));
-            peer.tick();
+            peer.tick(beatMillis);
           }
         };
     Consumer<Throwable> note = e -> LOG.error("a tick of the gateway failed", e);
@@ -137,6 +140,11 @@ public final class Gateway implements AutoCloseable {
     term = nowTerm;
     peers.values().forEach(peer -> peer.setActive(nowActive, nowTerm));
     admitBanks(banksAdmitted);
+  }
+
+  /** Says how often other sites send signals, so that those that keep to it are not probed. */
+  public void expectSignalsEvery(long millis) {
+    beatMillis = millis;
   }
 
   /** Says whether this node, while active, opens new sessions with banks. At first it does. */

@@ -25,8 +25,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Peer {
   static final int TICK_MILLIS = 250;
-  private static final int PROBE_AFTER_TICKS = 2_500 / TICK_MILLIS;
-  private static final int CLOSE_AFTER_TICKS = 5_000 / TICK_MILLIS;
+
+  /** Both count from when a signal was due. */
+  private static final int PROBE_AFTER_TICKS = 1_500 / TICK_MILLIS;
+
+  private static final int CLOSE_AFTER_TICKS = 4_000 / TICK_MILLIS;
 
   /** A call waits for its voter to lead, unless the site has had no leader for this long. */
   private static final int CALL_AGAIN_AFTER_TICKS = 10_000 / TICK_MILLIS;
@@ -183,11 +186,11 @@ final class Peer {
    * Probes the leader when it has been silent, or every voter when none is known to lead. Other
    * sessions and unanswered calls carry nothing, and are left to TCP's keep-alive.
    */
-  synchronized void tick() {
+  synchronized void tick(long beatMillis) {
     if (!active) return;
     porters.forEach(PorterLane::tick);
     for (Session session : leader != null ? List.of(leader) : List.copyOf(voters.keySet())) {
-      int silence = session.tick();
+      long silence = session.tick() - beatMillis / TICK_MILLIS;
       if (silence == PROBE_AFTER_TICKS) sendState(session, true);
       if (silence >= CLOSE_AFTER_TICKS) forget(session);
     }

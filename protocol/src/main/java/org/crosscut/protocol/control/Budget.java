@@ -24,6 +24,12 @@ record Budget(List<String> banks, Tally tally) {
 
   private static final long PING_BYTES = 54;
 
+  /** A report and a directive. */
+  private static final long BEAT_BYTES = 160;
+
+  /** Heartbeats keep their usual pace until they have used one of these. */
+  private static final long FREE_PARTS_A_BOUND = 32;
+
   /**
    * For the handshakes of two new leaders. One of the hub's needs up to 6 KiB a bank, and a bank's
    * as much in all.
@@ -77,6 +83,15 @@ record Budget(List<String> banks, Tally tally) {
     return excess(needed, spec.boundBytes(least))
         .filter(_ -> !waiting || tally.traffic().total() >= room(spec))
         .map(why -> why + " for the " + least + " vertices that the banks have counted so far");
+  }
+
+  /** Whether the round has lasted so long, for its size, that heartbeats must come less often. */
+  boolean isSparing(RoundSpec spec, Tally.Count count) {
+    int size = banks.size();
+    long pings = count.ageMillis() / Timing.pingMillis(size) * (size - 1);
+    long beats = count.ageMillis() / Timing.HEARTBEAT_MILLIS;
+    long waitingBytes = size * (PING_BYTES * pings + BEAT_BYTES * beats);
+    return waitingBytes > spec.boundBytes(count.leastVertices()) / FREE_PARTS_A_BOUND;
   }
 
   private long keptBytes() {

@@ -85,6 +85,7 @@ public final class Coordinator implements Decider<HubState> {
   private Witness.@Nullable Book book;
   private Grants grants;
   private long grantedRound;
+  private boolean sparing;
   private long seenVersion = -1;
   private long versionSeenMillis;
 
@@ -157,7 +158,8 @@ public final class Coordinator implements Decider<HubState> {
       effects.propose(event.get());
     }
     Tally.Count count = round == null ? null : count(state, round, Traffic.NONE, nowMillis);
-    directives.send(state, health(state, nowMillis), count, grants::allowance, nowMillis);
+    sparing = round != null && count != null && budget.isSparing(round.spec(), count);
+    directives.send(state, health(state, nowMillis), count, grants::allowance, sparing, nowMillis);
     if (!budget.isSpent(state)) {
       state.latest().ifPresent(latest -> supply(latest, state.open().isPresent()));
     }
@@ -186,6 +188,11 @@ public final class Coordinator implements Decider<HubState> {
   @Override
   public boolean admitsBanks(HubState state) {
     return !budget.isSpent(state);
+  }
+
+  @Override
+  public long beatMillis() {
+    return Timing.beatMillis(sparing);
   }
 
   @Override

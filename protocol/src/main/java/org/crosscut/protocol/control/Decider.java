@@ -16,6 +16,9 @@ public interface Decider<S extends SiteState> {
     return true;
   }
 
+  /** How often sites that have no news now repeat themselves. */
+  long beatMillis();
+
   /** What its successor should {@link #inherit}. */
   Silence silence(long nowMillis);
 

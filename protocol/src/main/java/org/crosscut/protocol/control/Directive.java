@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param commit of that clustering, unless the bank is known to have it
  * @param deafMillis for how long the hub has had nothing from the bank
  * @param silent the banks from which the hub itself has had nothing for long, if there are any
+ * @param sparing whether heartbeats are to come {@linkplain Timing#SPARING_MILLIS less often}
  * @param echo the {@linkplain Report#stamp stamp} of the bank's newest report, which dates this
  */
 public record Directive(
@@ -38,6 +39,7 @@ public record Directive(
     List<Integer> unreachable,
     long deafMillis,
     @Nullable List<Integer> silent,
+    boolean sparing,
     int echo)
     implements Signal {
 

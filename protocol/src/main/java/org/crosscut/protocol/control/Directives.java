@@ -10,12 +10,17 @@ import org.jspecify.annotations.Nullable;
  * Tells each bank what the hub wants of it: at once if that is news, and otherwise as a heartbeat.
  */
 final class Directives {
+  /** By then a sparing bank's report is overdue. */
+  private static final long UNASKED_MILLIS = Timing.SPARING_MILLIS + Timing.HEARTBEAT_MILLIS / 2;
+
   private final Banks banks;
   private final Effects<HubEvent, ?> effects;
   private final List<Pacer> pacers;
+  private final int[] echoed;
 
   Directives(int count, Banks banks, Effects<HubEvent, ?> effects) {
     this.banks = banks;
+    this.echoed = new int[count];
     this.effects = effects;
     this.pacers = Stream.generate(() -> new Pacer(Timing.HEARTBEAT_MILLIS)).limit(count).toList();
   }
@@ -25,13 +30,14 @@ final class Directives {
       Health health,
       Tally.@Nullable Count count,
       IntToLongFunction allowance,
+      boolean sparing,
       long nowMillis) {
     Silence silence = banks.silence(nowMillis);
     long lastCut = Math.max(state.latestAttempt().round(), banks.newestServed());
     List<Integer> silent = banks.silent(nowMillis);
     for (int bank = 0; bank < pacers.size(); bank++) {
       Optional<Report> report = banks.report(bank);
-      long deafMillis = Hearing.unusual(silence.millisBySite().getOrDefault(bank, 0L));
+      long deafMillis = Hearing.unusual(silence.millisBySite().getOrDefault(bank, 0L), sparing);
       boolean deaf = deafMillis > 0;
       Object gist =
           List.of(
@@ -40,8 +46,13 @@ final class Directives {
               allowance.applyAsLong(bank),
               deaf,
               silent,
+              sparing,
               report.map(Report::tenure));
-      if (pacers.get(bank).due(gist, nowMillis)) {
+      int echo = report.map(Report::stamp).orElse(0);
+      // A directive dates itself by its echo, so a rare one follows a report at once.
+      long restMillis = sparing && !deaf && echo == echoed[bank] ? UNASKED_MILLIS : 0;
+      if (pacers.get(bank).due(gist, restMillis, nowMillis)) {
+        echoed[bank] = echo;
         effects.signal(
             bank,
             new Directive(
@@ -59,7 +70,8 @@ final class Directives {
                 health.unreachable(),
                 deafMillis,
                 silent.isEmpty() ? null : silent,
-                report.map(Report::stamp).orElse(0)));
+                sparing,
+                echo));
       }
     }
   }

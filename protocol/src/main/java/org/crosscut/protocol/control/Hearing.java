@@ -11,9 +11,6 @@ import java.util.stream.IntStream;
  * counts as unreachable.
  */
 final class Hearing {
-  /** A site that hears well may still have had nothing for a heartbeat or two. */
-  static final long USUAL_DEAFNESS_MILLIS = 2 * Timing.HEARTBEAT_MILLIS;
-
   private final long[] lastMillis;
   private final long[] deafMillis;
   private final boolean[] heard;
@@ -42,13 +39,16 @@ final class Hearing {
       beganMillis = nowMillis;
     }
     lastMillis[site] = nowMillis;
-    this.deafMillis[site] = unusual(deafMillis);
+    this.deafMillis[site] = deafMillis;
     heard[site] = true;
   }
 
-  /** A usual deafness is told as none, since a number that keeps changing costs bytes. */
-  static long unusual(long deafMillis) {
-    return deafMillis > USUAL_DEAFNESS_MILLIS ? deafMillis : 0;
+  /**
+   * A site that hears well may still have had nothing for a beat and a second. That is told as no
+   * deafness, since a number that keeps changing costs bytes.
+   */
+  static long unusual(long deafMillis, boolean sparing) {
+    return deafMillis > Timing.beatMillis(sparing) + Timing.HEARTBEAT_MILLIS ? deafMillis : 0;
   }
 
   /** Goes on from an earlier leader's count. */

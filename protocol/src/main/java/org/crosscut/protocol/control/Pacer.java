@@ -14,7 +14,12 @@ final class Pacer {
 
   /** Whether to speak now. Equal gists are the same news. */
   boolean due(Object gist, long nowMillis) {
-    if (gist.equals(last) && nowMillis - lastMillis < intervalMillis) {
+    return due(gist, 0, nowMillis);
+  }
+
+  /** The same, but repeats nothing within {@code restMillis} either. */
+  boolean due(Object gist, long restMillis, long nowMillis) {
+    if (gist.equals(last) && nowMillis - lastMillis < Math.max(intervalMillis, restMillis)) {
       return false;
     }
     last = gist;

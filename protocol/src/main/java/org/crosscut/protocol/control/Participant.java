@@ -153,7 +153,13 @@ public final class Participant implements Decider<BankState> {
       Signal.Claim claim = new Signal.Claim(currency.own(), currency.wanted());
       // It is news to a hub that has just been reached, and one that waits asks more often.
       long again = claim.wanted() == null ? 0 : nowMillis / Timing.HEARTBEAT_MILLIS;
-      if (claims.due(List.of(claim, directive == null, again), nowMillis)) {
+      // A new leader of the hub either lacks some bank, or begins a new attempt.
+      long settled =
+          directive != null && directive.sparing() && directive.unreachable().isEmpty()
+              ? directive.version()
+              : -1;
+      long restMillis = settled < 0 ? 0 : Timing.STORING_MILLIS;
+      if (claims.due(List.of(claim, directive == null, again, settled), restMillis, nowMillis)) {
         effects.signal(hub, claim);
       }
     }
@@ -161,7 +167,7 @@ public final class Participant implements Decider<BankState> {
         new Signal.Ping(
             currency == null ? null : currency.own(),
             hearing.unreachable(hub, nowMillis) ? true : null);
-    if (pings.due(ping, nowMillis)) {
+    if (pings.due(ping, beatMillis(), nowMillis)) {
       for (int peer = 0; peer < hub; peer++) {
         if (peer != bank) {
           effects.signal(peer, ping);
@@ -179,6 +185,11 @@ public final class Participant implements Decider<BankState> {
     boolean mayBeCommitted =
         state.publishing() || (state.prepared() != null && state.tenure() != tenure);
     return !mayBeCommitted || (directive != null && directive.count() == null);
+  }
+
+  @Override
+  public long beatMillis() {
+    return Timing.beatMillis(directive != null && directive.sparing());
   }
 
   @Override

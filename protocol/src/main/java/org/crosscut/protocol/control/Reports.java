@@ -21,6 +21,7 @@ final class Reports {
   private final Pacer pacer = new Pacer(Timing.HEARTBEAT_MILLIS);
   private final Map<Integer, Long> sentMillisByStamp = new HashMap<>();
   private long sequence;
+  private long toldAllowance;
   private List<Long> reportedStep = List.of();
 
   /** The newest state that each of the bank's voters serves, or knows itself to lack. */
@@ -51,7 +52,9 @@ final class Reports {
     if (!hearing.hasListened(nowMillis)) {
       silent.replaceAll((_, millis) -> Math.min(millis, Timing.OUTAGE_MILLIS));
     }
-    long deafMillis = Hearing.unusual(hearing.silence(hub, effects::millisSinceData, nowMillis));
+    boolean sparing = heard != null && heard.sparing();
+    long deafMillis =
+        Hearing.unusual(hearing.silence(hub, effects::millisSinceData, nowMillis), sparing);
     Traffic traffic = effects.tally().traffic();
     long unsentBytes = effects.unsentBytes();
     long wantedBytes = traffic.sentBy(bank) + unsentBytes;
@@ -71,9 +74,12 @@ final class Reports {
             held ? unsentBytes : 0,
             count == null ? -1 : Long.highestOneBit(vertices),
             lateBytes / NEWSWORTHY_BYTES);
-    if (!pacer.due(gist, nowMillis)) {
+    // Trouble is timed by reports, and a hub that takes an allowance back waits for one.
+    boolean calm = silent.isEmpty() && deafMillis == 0 && !held && allowance == toldAllowance;
+    if (!pacer.due(gist, Timing.beatMillis(sparing && calm), nowMillis)) {
       return;
     }
+    toldAllowance = allowance;
     long hubVersion = heard == null ? 0 : heard.version();
     Report report =
         new Report(

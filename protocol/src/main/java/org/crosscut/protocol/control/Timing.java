@@ -5,6 +5,12 @@ public final class Timing {
   /** How often a site repeats itself when nothing changes. */
   public static final long HEARTBEAT_MILLIS = 1000;
 
+  /**
+   * The same, in a round whose heartbeats have begun to weigh on its bound. The limits below count
+   * from the last signal, so none is reached later, but a shorter stall reaches them.
+   */
+  static final long SPARING_MILLIS = 3000;
+
   /** Silence that marks clusterings stale. The news needs the rest of the promised 10 s. */
   public static final long UNREACHABLE_MILLIS = 6000;
 
@@ -37,6 +43,10 @@ public final class Timing {
 
   /** How long every site may be starved at once: time for any message to be sent once more. */
   static final long DEADLOCK_MILLIS = 30_000;
+
+  static long beatMillis(boolean sparing) {
+    return sparing ? SPARING_MILLIS : HEARTBEAT_MILLIS;
+  }
 
   /** How often banks ping each other. Pairs outgrow the bytes that a round allows each bank. */
   static long pingMillis(int banks) {

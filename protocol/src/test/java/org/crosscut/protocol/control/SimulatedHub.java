@@ -28,6 +28,10 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
   final Set<String> lost = new HashSet<>();
 
   @Nullable String overrule;
+
+  /** Whether its solver is still at work, and so neither ends nor waits for a bank. */
+  boolean computesOn;
+
   boolean losesNextResult;
   int piecesSupplied;
 
@@ -97,6 +101,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
 
     @Override
     void compute() {
+      if (computesOn) return;
       if (isAt("begun") && receiveFromBanks(ROW_COUNT).isPresent()) {
         tally().limitVertices(computing.round(), world.vertices);
         tally().vouch(computing.round(), world.vertices);
@@ -109,6 +114,11 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
       } else if (isAt("labelled")) {
         receiveFromBanks("sums").ifPresent(this::conclude);
       }
+    }
+
+    @Override
+    public Basis basis(AttemptId attempt) {
+      return computesOn ? Basis.NONE : super.basis(attempt);
     }
 
     @Override

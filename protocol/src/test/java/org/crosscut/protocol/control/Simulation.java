@@ -52,6 +52,7 @@ final class Simulation {
   String forgottenTopic = "";
 
   long tenures;
+  long signals;
   private final List<SimulatedSite<?, ?, ?>> all = new ArrayList<>();
   private boolean stormy = true;
 
@@ -164,6 +165,7 @@ final class Simulation {
 
   void signal(int from, int to, Signal message) {
     invariants.sent(message);
+    signals++;
     if (to == paused) inSocket.add(new Unread(from, message));
     for (int copies = linked(from, to) && from != muted && to != deaf ? copies() : 0;
         copies > 0;

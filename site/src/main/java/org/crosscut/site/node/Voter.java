@@ -349,6 +349,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
         log.giveWay("another voter may reach the sites that this one cannot");
       }
       gateway.admitBanks(leader.decider.admitsBanks(state));
+      gateway.expectSignalsEvery(leader.decider.beatMillis());
       gateway.setActive(true, leader.tenure.term());
       List<String> down = leader.tenure.rollCall();
       Bulletin bulletin =
