@@ -275,6 +275,21 @@ class LedgerTest {
   }
 
   @Test
+  void aCutVouchesOnlyForAccountsWithAnEdge() throws IOException {
+    try (Replica bank = new Replica(folder, 100)) {
+      bank.add("a,x,a,y,5", "a,x,b,z,5", "a,self,a,self,5", "b,z,a,mirrored,5");
+      bank.add("a,u,a,v,5", "a,u,a,v,-5", "a,w,a,x,-5");
+      Snapshot cut = bank.cut(1, 0);
+      assertEquals(
+          List.of("x", "y", "z"),
+          cut.someVertices().stream()
+              .mapToObj(id -> new String(cut.accounts().name(id), UTF_8))
+              .sorted()
+              .toList());
+    }
+  }
+
+  @Test
   void aCutCountsItsPairsAndNotItsRowsOrOneBusyPayer() throws IOException {
     try (Replica bank = new Replica(folder, 30_000)) {
       bank.add(rows(10_000, row -> "a,busy,b," + row + ",1"));

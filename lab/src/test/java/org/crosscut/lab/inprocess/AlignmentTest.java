@@ -208,12 +208,21 @@ class AlignmentTest {
                   .filter(peer -> peer != bank)
                   .forEach(peer -> sent.get(peer).send(courier, peer));
               List<Greeting> heard = Greeting.receiveAll(courier, bank, sent);
-              Aligner aligner = new Aligner(courier, bank, sent, heard);
               BitSet live = live(snapshot.accounts(), ends);
               int ranks = slices == 1 ? 1 : new int[] {7, 1, 2}[bank];
-              return named(
-                  LocalTeams.run(ranks, rank -> align(rank, aligner, snapshot, live)),
-                  snapshot.accounts());
+              long[] vouched = new long[ranks];
+              List<Alignment> aligned =
+                  LocalTeams.run(
+                      ranks,
+                      rank -> {
+                        Courier counting = counting(courier, vouched, rank.rank());
+                        return align(
+                            rank, new Aligner(counting, bank, sent, heard), snapshot, live);
+                      });
+              Named named = named(aligned, snapshot.accounts());
+              assertEquals(
+                  named.own().size(), Arrays.stream(vouched).sum(), "vertices vouched for");
+              return named;
             } catch (RuntimeException e) {
               // As on real nodes, one bank's failure calls the attempt off for those that wait.
               failures.add(e);
@@ -224,6 +233,26 @@ class AlignmentTest {
     } finally {
       board.abort();
     }
+  }
+
+  /** Notes the most vertices that the rank ever vouches for. */
+  private static Courier counting(Courier courier, long[] vouched, int rank) {
+    return new Courier() {
+      @Override
+      public void send(int site, String topic, byte[] body) {
+        courier.send(site, topic, body);
+      }
+
+      @Override
+      public byte[] receive(int site, String topic) {
+        return courier.receive(site, topic);
+      }
+
+      @Override
+      public void vouch(long vertices) {
+        vouched[rank] = Math.max(vouched[rank], vertices);
+      }
+    };
   }
 
   /** Adds the rows in an order that differs by world, and returns the ends of the owned ones. */

@@ -39,10 +39,11 @@ final class Directives {
       Optional<Report> report = banks.report(bank);
       long deafMillis = Hearing.unusual(silence.millisBySite().getOrDefault(bank, 0L), sparing);
       boolean deaf = deafMillis > 0;
+      // That the mark is due is news. For which sites is not, or B banks would cost B² signals.
       Object gist =
           List.of(
               state.version(),
-              health.unreachable(),
+              health.unreachable().isEmpty(),
               allowance.applyAsLong(bank),
               deaf,
               silent,

@@ -154,12 +154,12 @@ public final class Participant implements Decider<BankState> {
       // It is news to a hub that has just been reached, and one that waits asks more often.
       long again = claim.wanted() == null ? 0 : nowMillis / Timing.HEARTBEAT_MILLIS;
       // A new leader of the hub either lacks some bank, or begins a new attempt.
-      long settled =
-          directive != null && directive.sparing() && directive.unreachable().isEmpty()
-              ? directive.version()
-              : -1;
-      long restMillis = settled < 0 ? 0 : Timing.STORING_MILLIS;
-      if (claims.due(List.of(claim, directive == null, again, settled), restMillis, nowMillis)) {
+      Directive sparing = directive != null && directive.sparing() ? directive : null;
+      long restMillis =
+          sparing != null && sparing.unreachable().isEmpty() ? Timing.STORING_MILLIS : 0;
+      Object gist =
+          List.of(claim, directive == null, again, sparing == null ? 0 : sparing.version());
+      if (claims.due(gist, restMillis, nowMillis)) {
         effects.signal(hub, claim);
       }
     }

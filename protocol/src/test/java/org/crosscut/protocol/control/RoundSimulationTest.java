@@ -65,6 +65,22 @@ class RoundSimulationTest {
   }
 
   @Test
+  void theVerticesThatAllowedTheBytesOutliveEverySite() {
+    Simulation world = Simulation.calm(each -> each.vertices > 100 && each.banks.size() == 2);
+    world.forgottenTopic = SimulatedSite.ROW_COUNT;
+    world.hub.request();
+    for (int fault = 0; fault < 20; fault++) {
+      world.time.runFor(4_000);
+      world.hub.loseLeader(0, 500);
+    }
+    world.banks.forEach(bank -> bank.restore(bank.state));
+    world.hub.restore(world.hub.state);
+    world.forgottenTopic = "";
+    world.time.runFor(60_000);
+    assertNull(world.hub.state.ended().getLast().refusal());
+  }
+
+  @Test
   @KnownBug("on a small graph, a long wait or many changes of leader use up the bound")
   void aSmallRoundOutlastsManyChangesOfLeader() {
     Simulation world = Simulation.calm(each -> each.vertices == 100);
