@@ -147,8 +147,7 @@ public final class Coordinator implements Decider<HubState> {
       Optional<List<Grants.Need>> needs = needs(state, round);
       needs.ifPresent(bySite -> grants.deal(budget.room(round.spec()), bySite));
       purse.spend(state, grants.allowance(hub), nowMillis);
-      Optional<Long> wanted = needs.map(all -> all.stream().mapToLong(Grants.Need::wanted).sum());
-      event = advance(state, round, wanted, nowMillis);
+      event = advance(state, round, wanted(needs, round), nowMillis);
     } else if (event.isEmpty()) {
       follow(state, round, nowMillis);
       purse.spend(state, Long.MAX_VALUE, nowMillis);
@@ -274,6 +273,14 @@ public final class Coordinator implements Decider<HubState> {
         new Grants.Need(
             sent, sent + effects.unsentBytes(), OptionalLong.of(grants.allowance(hub))));
     return Optional.of(needs);
+  }
+
+  /** What all sites have sent or queued, once some bank has told for which vertices it did. */
+  private Optional<Long> wanted(Optional<List<Grants.Need>> needs, Current round) {
+    if (needs.isEmpty() && !banks.counting(round.spec().round()).isEmpty()) {
+      return Optional.of(effects.tally().traffic().total());
+    }
+    return needs.map(all -> all.stream().mapToLong(Grants.Need::wanted).sum());
   }
 
   private Optional<HubEvent> advance(
