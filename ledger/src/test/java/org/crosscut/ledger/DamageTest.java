@@ -1,5 +1,8 @@
 package org.crosscut.ledger;
 
+import org.crosscut.ledger.store.RowTable;
+import org.crosscut.ledger.store.LongLog;
+import org.crosscut.ledger.store.Scratch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -61,13 +64,37 @@ class DamageTest {
               Disk.write(file, bytes);
               bank.ledger.restore(checkpoint);
             });
+        refusesDamage(
+            kind + " before it is sealed",
+            whole,
+            bytes -> Scratch.verify(Files.write(folder.resolve("unsealed." + kind), bytes)));
         Disk.write(file, whole);
+        Scratch.verify(file);
       }
       assertEquals(Set.of("digests", "manifest", "page", "segment", "provenance"), kinds);
       bank.ledger.restore(checkpoint);
       assertEquals(
           Map.of("x>a:y", 1.5f, "x>b:y", 1e20f),
           Replica.edges(bank.ledger.snapshot(1), Weighting.AMOUNT));
+    }
+  }
+
+  @Test
+  void theFilesOfLoadsAreVerifiedToo() throws IOException {
+    Scratch scratch = new Scratch(folder.resolve("scratch"));
+    LongLog longs = new LongLog(scratch, 1);
+    longs.add(7, 1);
+    RowTable rows = new RowTable(scratch, 1);
+    rows.add(new byte[Long.BYTES], 0, 1);
+    rows.add(new byte[Long.BYTES], 0, 2);
+    List<Path> files = Disk.list(folder.resolve("scratch"));
+    assertEquals(2, files.size());
+    for (Path file : files) {
+      Scratch.verify(file);
+      refusesDamage(
+          file.toString(),
+          Files.readAllBytes(file),
+          bytes -> Scratch.verify(Files.write(file, bytes)));
     }
   }
 

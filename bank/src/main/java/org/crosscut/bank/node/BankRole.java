@@ -1,5 +1,6 @@
 package org.crosscut.bank.node;
 
+import org.crosscut.ledger.store.Scratch;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
@@ -119,6 +120,11 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   public void checkpoint(Path emptyFolder) throws IOException {
     ledger.checkpoint(emptyFolder);
     rounds.checkpoint(emptyFolder);
+  }
+
+  @Override
+  public void verify(Path file) throws IOException {
+    Scratch.verify(file);
   }
 
   @Override

@@ -27,11 +27,8 @@ public final class Envelope {
 
   /** A reader of the payload, once the checksum, name and version have been checked. */
   public static ByteReader read(String name, int version, byte[] sealed) {
-    int end = sealed.length - Integer.BYTES;
-    if (end < 0 || Packed.view(sealed).getInt(end) != checksum(sealed, end)) {
-      throw new FormatException(name + " is damaged or cut short: its checksum does not match");
-    }
-    ByteReader reader = new ByteReader(sealed, 0, end);
+    check(name, sealed);
+    ByteReader reader = new ByteReader(sealed, 0, sealed.length - Integer.BYTES);
     String foundName = reader.readString();
     int foundVersion = reader.readVarInt();
     if (!foundName.equals(name) || foundVersion != version) {
@@ -40,6 +37,14 @@ public final class Envelope {
               .formatted(name, version, foundName, foundVersion));
     }
     return reader;
+  }
+
+  /** Checks the checksum alone, of an envelope of any format. {@code what} is for the message. */
+  public static void check(String what, byte[] sealed) {
+    int end = sealed.length - Integer.BYTES;
+    if (end < 0 || Packed.view(sealed).getInt(end) != checksum(sealed, end)) {
+      throw new FormatException(what + " is damaged or cut short: its checksum does not match");
+    }
   }
 
   /** The version that it claims, for a reader of several. {@link #read} checks the claim. */

@@ -104,6 +104,16 @@ public final class BlockFile {
     }
   }
 
+  /** Checks every block of a file. */
+  static void verify(String name, int version, Path file) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      BlockFile blocks = new BlockFile(name, version, map(file, arena));
+      for (int number = 0; number < blocks.count(); number++) {
+        blocks.block(number);
+      }
+    }
+  }
+
   public int count() {
     return checksums.length;
   }

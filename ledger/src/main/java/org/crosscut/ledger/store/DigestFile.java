@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class DigestFile {
+  static final String EXTENSION = "digests";
+
   private static final String FORMAT = "crosscut.digests";
   private static final int VERSION = 1;
   private static final int ENDING_BYTES = ending(0, 0, 0).length;
@@ -58,7 +60,7 @@ final class DigestFile {
   private final long records;
   private final long lastPosition;
 
-  @SuppressWarnings("MustBeClosedChecker") // delete() closes the arena.
+  @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
   private DigestFile(Path file) throws IOException {
     this.file = file;
     arena = Arena.ofShared();
@@ -88,7 +90,7 @@ final class DigestFile {
   /** Saves at most {@code most} records, which come in order. A failure leaves no file. */
   static DigestFile write(Iterator<DigestRecord> sorted, long most, Scratch scratch)
       throws IOException {
-    Path file = scratch.newFile("digests");
+    Path file = scratch.newFile(EXTENSION);
     int buckets = Math.toIntExact(most / RECORDS_A_BUCKET + 1);
     try {
       try (OutputStream slots = streamAt(file, 0);
@@ -141,9 +143,13 @@ final class DigestFile {
         .iterator();
   }
 
-  void delete() throws IOException {
+  void close() throws IOException {
     arena.close();
     reader.close();
+  }
+
+  void delete() throws IOException {
+    close();
     Files.deleteIfExists(file);
   }
 

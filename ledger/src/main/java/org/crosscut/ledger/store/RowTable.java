@@ -34,6 +34,8 @@ import org.crosscut.base.codec.ByteWriter;
 public final class RowTable {
   public static final int BLOCKS = 256;
 
+  static final String EXTENSION = "rows";
+
   private static final String FORMAT = "crosscut.rows";
 
   /** A reading ends with the file in which it has found so many rows, or read so many bytes. */
@@ -151,12 +153,7 @@ public final class RowTable {
     forgotten = manifest.readVarLong();
     for (int left = manifest.readVarInt(); left > 0; left--) {
       files.add(new Saved(scratch.adopt(folder, manifest.readString()), manifest.readVarLong()));
-      try (Arena arena = Arena.ofConfined()) {
-        BlockFile file = open(files.getLast().file, arena);
-        for (int block = 0; block < BLOCKS; block++) {
-          file.block(block);
-        }
-      }
+      verify(files.getLast().file);
     }
     lastPosition = manifest.readVarLong();
     newestRows = manifest.readVarInt();
@@ -166,9 +163,13 @@ public final class RowTable {
     }
   }
 
+  static void verify(Path file) throws IOException {
+    BlockFile.verify(FORMAT, 1, file);
+  }
+
   /** After a failure the rows stay in the heap, and are tried again with the next file's. */
   private void save() throws IOException {
-    Path file = scratch.newFile("rows");
+    Path file = scratch.newFile(EXTENSION);
     try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file), 1 << 16)) {
       BlockFile.write(FORMAT, 1, BLOCKS, block -> newest[block].toArray(), out);
     } catch (IOException e) {

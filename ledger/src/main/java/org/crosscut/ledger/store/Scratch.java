@@ -1,5 +1,6 @@
 package org.crosscut.ledger.store;
 
+import org.crosscut.base.codec.Envelope;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.FileSystemException;
@@ -89,6 +90,21 @@ public final class Scratch {
   /** Links a checkpoint's file in, so that it survives the checkpoint's deletion. */
   Path adopt(Path checkpoint, String name) throws IOException {
     return Files.createLink(folder.resolve(name), checkpoint.resolve(name));
+  }
+
+  /**
+   * Reads all of a checkpoint's file, and checks it by its own checksums. Any thread may call this.
+   *
+   * @throws FormatException if it is damaged
+   */
+  public static void verify(Path file) throws IOException {
+    String name = file.getFileName().toString();
+    switch (name.substring(name.lastIndexOf('.') + 1)) {
+      case Segment.EXTENSION -> Segment.verify(file);
+      case RowTable.EXTENSION -> RowTable.verify(file);
+      case DigestFile.EXTENSION -> DigestFile.open(file).close();
+      default -> Envelope.check("the file", Files.readAllBytes(file));
+    }
   }
 
   /** Links a file into a checkpoint and returns its name there. */

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * full disk loses nothing.
  */
 final class Segment {
+  static final String EXTENSION = "segment";
+
   private static final String FORMAT = "crosscut.segment";
   private static final int VERSION = 1;
   private static final int WRITE_BUFFER_BYTES = 1 << 18;
@@ -47,7 +49,7 @@ final class Segment {
   }
 
   static Segment of(Memtable rows, Scratch scratch) {
-    Segment segment = new Segment(scratch.newFile("segment"), scratch);
+    Segment segment = new Segment(scratch.newFile(EXTENSION), scratch);
     segment.unsorted = rows;
     segment.size = rows.size();
     return segment;
@@ -55,7 +57,7 @@ final class Segment {
 
   /** Saves the runs, taking them one at a time. */
   static Segment write(IntFunction<byte[]> runs, Scratch scratch) throws IOException {
-    Segment segment = new Segment(scratch.newFile("segment"), scratch);
+    Segment segment = new Segment(scratch.newFile(EXTENSION), scratch);
     segment.runs = runs;
     segment.save();
     return segment;
@@ -65,6 +67,10 @@ final class Segment {
     Segment segment = new Segment(file, scratch);
     segment.map();
     return segment;
+  }
+
+  static void verify(Path file) throws IOException {
+    BlockFile.verify(FORMAT, VERSION, file);
   }
 
   /** One partition's run from each segment. */

@@ -89,7 +89,7 @@ final class Applier extends BaseStateMachine {
     } finally {
       machineLock.unlock();
     }
-    Checkpoint taken = checkpoints.describeDraft(position);
+    Checkpoint taken = checkpoints.describeDraft(position, machine);
     checkpoints.publishDraft(taken);
     checkpoint = taken;
   }

@@ -1,5 +1,6 @@
 package org.crosscut.net.raft;
 
+import org.crosscut.base.codec.FormatException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,8 +79,11 @@ final class Checkpoints {
     return Files.createDirectories(draft.resolve("files"));
   }
 
-  /** The manifest of the draft. Files linked from the latest checkpoint are not read again. */
-  Checkpoint describeDraft(TermIndex position) throws IOException {
+  /**
+   * The manifest of the draft, once the machine has vouched for each new file. Files linked from
+   * the latest checkpoint are not read again.
+   */
+  Checkpoint describeDraft(TermIndex position, Machine machine) throws IOException {
     Map<Path, String> known = new HashMap<>();
     Checkpoint previous = latest;
     Path files = draft.resolve("files");
@@ -94,10 +98,21 @@ final class Checkpoints {
     List<Checkpoint.Part> parts = new ArrayList<>();
     for (Path file : tree(files)) {
       if (Files.isDirectory(file)) continue;
-      String name = known.containsKey(file) ? known.get(file) : ContentName.of(file);
+      String name = known.containsKey(file) ? known.get(file) : nameIfSound(file, machine);
       parts.add(new Checkpoint.Part(files.relativize(file).toString(), Files.size(file), name));
     }
     return new Checkpoint(position, List.copyOf(parts));
+  }
+
+  /** The name is taken first, so that damage at any moment fails one check or the other. */
+  private static String nameIfSound(Path file, Machine machine) throws IOException {
+    String name = ContentName.of(file);
+    try {
+      machine.verify(file);
+    } catch (FormatException e) {
+      throw new IOException(file + " cannot go into a checkpoint: " + e.getMessage(), e);
+    }
+    return name;
   }
 
   /** Makes the draft durable, and then the latest checkpoint. */

@@ -24,6 +24,13 @@ public interface Machine {
   void checkpoint(Path emptyFolder) throws IOException;
 
   /**
+   * Throws if a file that {@link #checkpoint} gave has gone bad since it was written. The log's own
+   * checksum would vouch for the damage, and the entries that could mend it would be deleted.
+   * Called while entries are applied.
+   */
+  default void verify(Path file) throws IOException {}
+
+  /**
    * Replaces all state by a checkpoint's, or by the empty state for null. This comes first, and may
    * come again at any time. The folder is deleted later, so hard-link the files that are kept.
    */

@@ -1,5 +1,6 @@
 package org.crosscut.net.raft;
 
+import org.crosscut.base.codec.FormatException;
 import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class IdMachine implements Machine {
   final AtomicBoolean failNextApply = new AtomicBoolean();
   final AtomicBoolean failNextRestore = new AtomicBoolean();
+
+  /** Makes the next checkpoint's file go bad as soon as it is written. */
+  final AtomicBoolean damageNextCheckpoint = new AtomicBoolean();
 
   /** Taken to hold up {@link #apply} and {@link #restore}. */
   final Semaphore gate = new Semaphore(1);
@@ -80,11 +84,20 @@ final class IdMachine implements Machine {
   @Override
   public synchronized void checkpoint(Path folder) throws IOException {
     Files.write(folder.resolve("ids"), ids.stream().map(String::valueOf).toList());
+    if (damageNextCheckpoint.getAndSet(false)) TestSite.flipByte(folder.resolve("ids"), 0);
     if (!hasBallast()) return;
     if (!Files.exists(ballast)) {
       Files.write(ballast, TestNetwork.randomBytes(2 * FileCopy.PIECE_BYTES + 1, 1));
     }
     Files.createLink(Files.createDirectory(folder.resolve("sub")).resolve("ballast"), ballast);
+  }
+
+  @Override
+  public void verify(Path file) throws IOException {
+    if (file.endsWith("ids")
+        && !Files.readAllLines(file).stream().allMatch(line -> line.matches("-?\\d+"))) {
+      throw new FormatException("not a list of ids");
+    }
   }
 
   @Override

@@ -162,6 +162,22 @@ class RecoveryTest {
   }
 
   @Test
+  void aFileThatWentBadIsNotSealedIntoACheckpointAndTheLogMendsIt() throws IOException {
+    try (TestSite site = TestSite.started(folder, 1)) {
+      Node node = site.nodes.getFirst();
+      site.append(node, 20, 100);
+      node.machine.damageNextCheckpoint.set(true);
+      node.log().requestCheckpoint();
+      await("it has tried", () -> !node.machine.damageNextCheckpoint.get());
+      node.stop();
+      site.startAll().assertNothingLost();
+      node.compact();
+      node.stop();
+      site.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
   void theOnlyCopyIsNeverGivenUpWithoutAnOrder() throws IOException {
     try (TestSite site = TestSite.started(folder, 1)) {
       Node node = site.nodes.getFirst();

@@ -1,5 +1,9 @@
 package org.crosscut.site.node;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
+import org.crosscut.base.codec.Envelope;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +29,12 @@ public interface Role<S extends SiteState, E, R> extends Machine {
   record Vertices(long all, long own) {}
 
   RoundState<S> rounds();
+
+  /** Unless a role knows better, each file of its checkpoint is one envelope. */
+  @Override
+  default void verify(Path file) throws IOException {
+    Envelope.check("the file", Files.readAllBytes(file));
+  }
 
   @Override
   default Map<String, String> traits() {
