@@ -29,6 +29,7 @@ final class Assembler {
   private final Map<Integer, Chunk> early = new HashMap<>();
   private final Map<Fingerprint, Long> offsets = new ConcurrentHashMap<>();
   private final Map<Fingerprint, String> porters = new ConcurrentHashMap<>();
+  private final Map<Fingerprint, Integer> losses = new ConcurrentHashMap<>();
   private volatile Position lacks = Position.NONE;
   private @Nullable Message open;
   private int filled;
@@ -49,10 +50,29 @@ final class Assembler {
     return offsets.keySet();
   }
 
-  /** The body, if it is whole on this node. */
+  /**
+   * The body, if it is whole on this node.
+   *
+   * @throws IOException if the disk does not give it back. It is then no longer here.
+   */
   byte @Nullable [] read(Fingerprint body) throws IOException {
     Long offset = offsets.get(body);
-    return offset == null ? null : spool.read(offset, body.length());
+    if (offset == null) return null;
+    try {
+      return spool.read(offset, body.length());
+    } catch (IOException e) {
+      lose(body, offset);
+      throw e;
+    }
+  }
+
+  /** How often the disk has lost the body. */
+  int losses(Fingerprint body) {
+    return losses.getOrDefault(body, 0);
+  }
+
+  private synchronized void lose(Fingerprint body, long offset) {
+    if (offsets.remove(body, offset)) losses.merge(body, 1, Integer::sum);
   }
 
   /** The porter that was given the body, unless it is here. */
@@ -94,7 +114,9 @@ final class Assembler {
   private void place(Chunk chunk) throws IOException {
     switch (chunk.part()) {
       case Packet.Repeat(Label label) -> {
-        if (!offsets.containsKey(label.body())) throw nonsense("names a body that is not here");
+        if (!offsets.containsKey(label.body()) && losses(label.body()) == 0) {
+          throw nonsense("names a body that is not here");
+        }
         sink.accept(label);
       }
       case Packet.Placed(Label label, String porter) -> {

@@ -53,10 +53,7 @@ public final class AttemptCourier implements Courier {
   @Override
   public byte[] receive(int site, String topic) {
     Peer sender = peer.apply(site);
-    return await(
-        site,
-        inbox ->
-            inbox.receive(attempt.number(), topic, body -> sender.askFor(attempt.round(), body)));
+    return await(site, inbox -> inbox.receive(attempt.number(), topic, sender::askFor));
   }
 
   /** Waits for the message, and says where its body is. Ranks call this first. */

@@ -14,12 +14,18 @@ import org.crosscut.net.gateway.Packet.Label;
 import org.crosscut.protocol.control.AttemptId;
 import org.crosscut.protocol.control.Letters;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One site's messages in one round. They stay until it ends, for any rank of any attempt to read.
  * No lock that the round's control needs is held while the disk is used.
  */
 final class Inbox {
+  /** A disk that loses one body more often is given up, since each time costs the link's bytes. */
+  static final int MOST_LOSSES = 2;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
   private static final int NO_READER = 0;
   private static final long ASK_AGAIN_MILLIS = 1000;
 
@@ -114,17 +120,29 @@ final class Inbox {
     }
   }
 
-  /** The same, with the body. One that went to a porter is asked for, until it comes here. */
-  byte @Nullable [] receive(int attempt, String topic, Consumer<Fingerprint> ask)
+  /**
+   * The same, with the body. One that went to a porter or went bad is asked for, until it comes.
+   */
+  byte @Nullable [] receive(int attempt, String topic, Consumer<Packet.Lost> ask)
       throws IOException, InterruptedException {
     for (Fingerprint body; (body = take(attempt, topic)) != null; ) {
       CountDownLatch news = newsOf(topic);
-      byte[] bytes = assembler.read(body);
+      byte[] bytes = readUnlessLost(body);
       if (bytes != null) return bytes;
-      ask.accept(body);
+      ask.accept(new Packet.Lost(round, body, assembler.losses(body)));
       var _ = news.await(ASK_AGAIN_MILLIS, TimeUnit.MILLISECONDS);
     }
     return null;
+  }
+
+  private byte @Nullable [] readUnlessLost(Fingerprint body) throws IOException {
+    try {
+      return assembler.read(body);
+    } catch (IOException e) {
+      if (assembler.losses(body) > MOST_LOSSES) throw e;
+      LOG.warn("cannot read a message of round {}, and asks for it again: {}", round, e.toString());
+      return null;
+    }
   }
 
   private synchronized CountDownLatch newsOf(String topic) {
@@ -132,7 +150,7 @@ final class Inbox {
   }
 
   private void file(Label label) {
-    if (assembler.porterOf(label.body()) == null) {
+    if (assembler.bodies().contains(label.body())) {
       AttemptId attempt = new AttemptId(round, label.attempt());
       witness.saw(
           attempt, label.topic(), () -> Objects.requireNonNull(assembler.read(label.body())));

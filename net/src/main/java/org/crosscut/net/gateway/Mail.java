@@ -300,9 +300,12 @@ final class Mail {
     notifyAll();
   }
 
-  synchronized void lose(long round, Fingerprint body) {
-    Outbox open = outboxIn(round);
-    if (detoursIn(round).lose(body) && open != null) open.resend(body);
+  synchronized void lose(Packet.Lost lost) {
+    Outbox open = outboxIn(lost.round());
+    boolean fromPorter = detoursIn(lost.round()).lose(lost.body());
+    if (open != null && (open.noteLosses(lost.body(), lost.losses()) || fromPorter)) {
+      open.resend(lost.body());
+    }
     notifyAll();
   }
 

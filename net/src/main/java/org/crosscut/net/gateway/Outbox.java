@@ -45,6 +45,9 @@ final class Outbox {
   /** The bodies that the receiver has, or will have by the end of the stream. */
   private final Set<Fingerprint> there = new HashSet<>();
 
+  /** How often this stream's receiver has said that its disk lost a body. */
+  private final Map<Fingerprint, Integer> losses = new HashMap<>();
+
   private Position start;
   private int next;
   private boolean unasked;
@@ -137,6 +140,7 @@ final class Outbox {
     }
     there.stream().filter(body -> body.length() > CHUNK_BYTES).forEach(detours::withhold);
     there.clear();
+    losses.clear();
     if (stream.isEmpty()) return;
     start = new Position(start.round(), start.term(), start.stream() + 1, 0);
     stream.clear();
@@ -186,6 +190,14 @@ final class Outbox {
   /** Takes back a message that went to a porter. If that has it, only its label is left to send. */
   void putBack(Label label) {
     if (offsets.containsKey(label.body())) brief.add(label);
+  }
+
+  /** Hears how often the receiver's disk has lost a body, and returns whether that is news. */
+  boolean noteLosses(Fingerprint body, int count) {
+    if (count <= losses.getOrDefault(body, 0)) return false;
+    losses.put(body, count);
+    there.remove(body);
+    return true;
   }
 
   /** Sends a body again, ahead of the other long ones, because the receiver waits for it. */

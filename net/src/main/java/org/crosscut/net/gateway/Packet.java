@@ -23,7 +23,7 @@ import org.crosscut.net.socket.Connection;
  * Holding = 3:u8 round:varint wantsAll:u8
  * Chunk   = 4:u8 Position Part
  * Parcel  = 5:u8 round:varint Label                    a whole message, to a porter
- * Lost    = 6:u8 round:varint Fingerprint
+ * Lost    = 6:u8 round:varint Fingerprint losses:varint
  * Terms   = 7:u8 leastBacklogBytes:varint
  * Part    = 0:u8 Label                                 a message, and its first bytes
  *         | 1:u8                                       the next bytes of the unfinished message
@@ -118,8 +118,12 @@ sealed interface Packet {
   /** A message that goes round the hub's leader. */
   record Parcel(long round, Label label, byte[] bytes) implements Packet {}
 
-  /** A body that cannot be had from its porter, and is wanted by the leader itself. */
-  record Lost(long round, Fingerprint body) implements Packet {}
+  /**
+   * A body that the leader itself wants, since it cannot be had from its porter or has gone bad.
+   *
+   * @param losses how often the leader's own disk has lost it, which tells a new need from a repeat
+   */
+  record Lost(long round, Fingerprint body, int losses) implements Packet {}
 
   /** A porter takes bulk only while the bank has more than this of it queued. */
   record Terms(int leastBacklogBytes) implements Packet {
@@ -177,7 +181,10 @@ sealed interface Packet {
       case Holding holding ->
           out.writeByte(3).writeVarLong(holding.round()).writeBoolean(holding.wantsAll());
       case Parcel parcel -> write(out.writeByte(5).writeVarLong(parcel.round()), parcel.label());
-      case Lost lost -> write(out.writeByte(6).writeVarLong(lost.round()), lost.body());
+      case Lost lost -> {
+        write(out.writeByte(6).writeVarLong(lost.round()), lost.body());
+        out.writeVarInt(lost.losses());
+      }
       case Terms terms -> out.writeByte(7).writeVarInt(terms.leastBacklogBytes());
       case Chunk chunk -> {
         write(out.writeByte(4), chunk.position());
@@ -215,7 +222,7 @@ sealed interface Packet {
               new Holding(in.readVarLong(), in.readBoolean(), fingerprints(new ByteReader(body)));
           case 4 -> new Chunk(position(in), part(in, body), body);
           case 5 -> new Parcel(in.readVarLong(), label(in), body);
-          case 6 -> new Lost(in.readVarLong(), fingerprint(in));
+          case 6 -> new Lost(in.readVarLong(), fingerprint(in), in.readVarInt());
           case 7 -> new Terms(in.readVarInt());
           default -> throw new FormatException("expected a packet kind below 8, found " + kind);
         };

@@ -167,9 +167,12 @@ final class Peer {
     }
   }
 
-  /** Asks the site to send a body to this node, since its porter has failed. It may not hear. */
-  synchronized void askFor(long round, Packet.Fingerprint body) {
-    if (leader != null) send(leader, new Packet.Lost(round, body));
+  /**
+   * Asks the site to send a body to this node, since its porter or disk has failed. It may not
+   * hear.
+   */
+  synchronized void askFor(Packet.Lost lost) {
+    if (leader != null) send(leader, lost);
   }
 
   void received(Session from, Packet packet) {
@@ -236,7 +239,7 @@ final class Peer {
     } else if (from == leader && packet instanceof Packet.Holding holding) {
       mail.learn(holding);
     } else if (from == leader && packet instanceof Packet.Lost lost) {
-      mail.lose(lost.round(), lost.body());
+      mail.lose(lost);
     } else if (from == leader && active && packet instanceof Packet.Signal signal) {
       if (from.isNews(signal)) events.signal(site, signal.body());
     }

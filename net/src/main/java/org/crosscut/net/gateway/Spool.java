@@ -4,7 +4,11 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
 import org.crosscut.base.Aborted;
 import org.crosscut.net.socket.Threads;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +17,21 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A file for the bodies of one round's messages. It loses its name as it is made, so nothing is
- * left on the disk however the process ends, and it is never synced. Thread-safe.
+ * left on the disk however the process ends, and it is never synced. Each piece has a checksum in
+ * memory, so no read gives other bytes than were written. Thread-safe.
  */
 final class Spool {
   private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
 
+  private record Piece(int length, long checksum) {
+    static Piece of(byte[] bytes, int from, int length) {
+      CRC32C crc = new CRC32C();
+      crc.update(bytes, from, length);
+      return new Piece(length, crc.getValue());
+    }
+  }
+
+  private final Map<Long, Piece> pieces = new ConcurrentHashMap<>();
   private final Path folder;
   private final AtomicLong size = new AtomicLong();
 
@@ -40,14 +54,29 @@ final class Spool {
     return size.getAndAdd(length);
   }
 
-  synchronized void write(long offset, byte[] bytes) throws IOException {
-    at(offset).write(bytes);
+  /** Writes pieces of a chunk's size, and the rest as the last. */
+  void write(long offset, byte[] bytes) throws IOException {
+    for (int from = 0, length; from < bytes.length; from += length) {
+      length = Math.min(Outbox.CHUNK_BYTES, bytes.length - from);
+      pieces.put(offset + from, Piece.of(bytes, from, length));
+    }
+    synchronized (this) {
+      at(offset).write(bytes);
+    }
   }
 
+  /** Reads whole pieces, and fails if one is damaged. */
   byte[] read(long offset, int length) throws IOException {
     byte[] bytes = new byte[length];
     synchronized (this) {
       at(offset).readFully(bytes);
+    }
+    for (int from = 0; from < length; ) {
+      Piece written = Objects.requireNonNull(pieces.get(offset + from));
+      if (!written.equals(Piece.of(bytes, from, written.length))) {
+        throw new IOException("a message fails its checksum");
+      }
+      from += written.length;
     }
     return bytes;
   }

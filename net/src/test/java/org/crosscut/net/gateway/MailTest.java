@@ -169,7 +169,7 @@ class MailTest {
             new Packet.Holding(7, List.of(LABEL.body(), LABEL.body())),
             new Chunk(position, new Packet.Opening(LABEL), none),
             new Packet.Parcel(7, LABEL, none),
-            new Packet.Lost(7, LABEL.body()),
+            new Packet.Lost(7, LABEL.body(), 2),
             new Packet.Terms(3000),
             new Chunk(position, new Packet.Placed(LABEL, "hub-2"), none),
             new Chunk(position, new Packet.Continuation(), none),
