@@ -1,8 +1,5 @@
 package org.crosscut.ledger;
 
-import org.crosscut.ledger.store.RowTable;
-import org.crosscut.ledger.store.LongLog;
-import org.crosscut.ledger.store.Scratch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -24,6 +21,9 @@ import org.crosscut.base.Weighting;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
+import org.crosscut.ledger.store.LongLog;
+import org.crosscut.ledger.store.RowTable;
+import org.crosscut.ledger.store.Scratch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.function.ThrowingConsumer;

@@ -51,6 +51,7 @@ public final class BankNode {
       SharedCurrency currency = new SharedCurrency(config, ledger);
       BankRole role = new BankRole(config, ledger, currency, node.path("origin"));
       var voter = Voter.start(node, worker, role);
+      voter.log().watch(node.path("ledger"), false);
       ledger.onDamage(voter.log()::reportDamage);
       role.servedBy(voter);
       LabelTables tables = new LabelTables(voter.files());

@@ -1,6 +1,5 @@
 package org.crosscut.bank.node;
 
-import org.crosscut.ledger.store.Scratch;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
@@ -27,6 +26,7 @@ import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.ledger.Stamp;
+import org.crosscut.ledger.store.Scratch;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.Manifest;

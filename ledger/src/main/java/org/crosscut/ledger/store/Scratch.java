@@ -1,6 +1,5 @@
 package org.crosscut.ledger.store;
 
-import org.crosscut.base.codec.Envelope;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.FileSystemException;
@@ -10,6 +9,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.crosscut.base.Unavailable;
+import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.Disk;
 

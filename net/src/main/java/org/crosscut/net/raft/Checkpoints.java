@@ -1,6 +1,5 @@
 package org.crosscut.net.raft;
 
-import org.crosscut.base.codec.FormatException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +34,10 @@ final class Checkpoints {
     draft = folder.resolve("draft");
     // A process that was killed may have left a name that is not yet durable.
     Disk.sync(folder);
+  }
+
+  Path folder() {
+    return folder;
   }
 
   @Nullable Checkpoint latest() {

@@ -39,6 +39,7 @@ final class DiskWatch {
   private final LogConfig config;
   private final Wait forProbe = new Wait();
   private final Wait forLog = new Wait();
+  private final FolderProbes folders = new FolderProbes();
   private long probes;
   private volatile OptionalLong unfinishedProbe = OptionalLong.empty();
   private volatile @Nullable IOException probeFailure;
@@ -46,6 +47,11 @@ final class DiskWatch {
 
   DiskWatch(LogConfig config) {
     this.config = config;
+  }
+
+  /** The voter's other folders. Their troubles count as the disk's, but never as {@link #hung}. */
+  FolderProbes folders() {
+    return folders;
   }
 
   /** Writes and syncs a few bytes, and makes a file, however long that takes. */
@@ -67,6 +73,7 @@ final class DiskWatch {
   /** {@code unsyncedEntry} is the first that the log has yet to make durable, if any. */
   void look(OptionalLong unsyncedEntry) {
     waitingLooks = Math.max(forProbe.look(unfinishedProbe), forLog.look(unsyncedEntry));
+    folders.look();
   }
 
   boolean hung() {
@@ -85,6 +92,9 @@ final class DiskWatch {
           "%s is nearly full: %d MiB are free, and it takes no transfers below %d"
               .formatted(disk, config.freeBytes().getAsLong() >> 20, config.floorBytes() >> 20));
     }
-    return Optional.ofNullable(probeFailure).map(e -> disk + " fails: " + e.getMessage());
+    return Optional.ofNullable(probeFailure)
+        .map(e -> "fails: " + e.getMessage())
+        .or(folders::trouble)
+        .map(fault -> disk + " " + fault);
   }
 }

@@ -150,6 +150,16 @@ public final class ReplicatedLog implements AutoCloseable {
   }
 
   /**
+   * Has another folder that this voter writes to probed from now on. If it fails or hangs, that is
+   * a {@link #diskTrouble}, for which a leader gives way.
+   *
+   * @param durable whether its files are synced
+   */
+  public void watch(Path folder, boolean durable) {
+    voter.disk().folders().add(folder, durable);
+  }
+
+  /**
    * Makes {@link #append} fail, here and for others while this voter leads, given a reason against
    * the entry.
    */

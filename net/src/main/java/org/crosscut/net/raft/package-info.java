@@ -16,8 +16,9 @@
  *   <li>Ratis: {@code Replica} is one run of its server, set up by {@code RatisSettings}. {@code
  *       Applier}, {@code Transport} and {@code Appender} are its plug-ins. {@code Followers} is
  *       what a leader knows of the others, a {@code Pledge} what it may rely on, and {@code
- *       Resignation} unseats one in whose disk {@code DiskWatch} finds fault. {@code ElectionPace}
- *       allows for slow votes, and {@code Backlog} bounds what a slow follower holds.
+ *       Resignation} unseats one in whose disk {@code DiskWatch} or {@code FolderProbes} finds
+ *       fault. {@code ElectionPace} allows for slow votes, and {@code Backlog} bounds what a slow
+ *       follower holds.
  *   <li>Compaction: {@code Compactor} decides when. {@code Checkpoint} is a manifest, {@code
  *       Checkpoints} their folder, and {@code CheckpointCopy} brings one to a lagging voter.
  * </ul>

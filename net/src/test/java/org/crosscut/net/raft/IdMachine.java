@@ -1,6 +1,5 @@
 package org.crosscut.net.raft;
 
-import org.crosscut.base.codec.FormatException;
 import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.Disk;
 import org.crosscut.net.TestNetwork;
 import org.crosscut.net.store.FileCopy;

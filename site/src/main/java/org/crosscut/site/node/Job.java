@@ -49,7 +49,7 @@ final class Job<R> {
   private final CompletableFuture<Ending> teamEnded = new CompletableFuture<>();
   private Work<R> work = new Work.Running<>("forming a team");
   private volatile @Nullable Running running;
-  private volatile boolean concluding;
+  private volatile @Nullable Conclusion conclusion;
   private volatile boolean briefRefused;
   private volatile long turnMillis = Node.monotonicMillis();
 
@@ -98,16 +98,18 @@ final class Job<R> {
       List<byte[]> results = runTeam(tenure + "/" + attempt, spec, crew, accounts);
       return new Work.Done<>(voter.conclude(spec, results));
     } catch (Refusal e) {
-      String reason = String.valueOf(e.getMessage());
-      if (!programRefused)
-        voter.node().lastRefusal().note(spec.round(), reason, crew.roll().able());
-      return new Work.Refused<>(reason);
+      return refused(String.valueOf(e.getMessage()), crew.roll());
     } catch (Aborted | Unavailable | InterruptedException e) {
       return new Work.Lost<>(String.valueOf(e.getMessage()));
     } catch (RuntimeException | Error e) {
       LOG.error("attempt {} failed", attempt, e);
       return new Work.Lost<>("the leader failed with " + e.getClass().getSimpleName());
     }
+  }
+
+  private Work<R> refused(String reason, Roll roll) {
+    if (!programRefused) voter.node().lastRefusal().note(attempt.round(), reason, roll.able());
+    return new Work.Refused<>(reason);
   }
 
   private List<byte[]> runTeam(String desk, RoundSpec spec, Crew crew, long accounts)
@@ -143,7 +145,12 @@ final class Job<R> {
     }
     Ending ending = teamEnded.join();
     turnMillis = Node.monotonicMillis();
-    concluding = true;
+    conclusion =
+        new Conclusion(
+            voter.node().config().name(),
+            roll.nowMillis(),
+            voter.log()::giveWay,
+            why -> settle(refused(why, roll)));
     programRefused = begun.wasReported(ending) && !briefRefused;
     List<byte[]> results = begun.end(ending);
     return switch (ending.kind()) {
@@ -286,7 +293,7 @@ final class Job<R> {
     long millis = Node.monotonicMillis() - turnMillis;
     String task = team == null ? "found no team" : "been unable to store the result";
     Optional<String> cause =
-        team != null && !concluding
+        team != null && conclusion == null
             ? team.stall()
             : Optional.of("its leader has %s for %d s".formatted(task, millis / 1000))
                 .filter(_ -> millis >= Stillness.STALLED_MILLIS);
@@ -297,7 +304,12 @@ final class Job<R> {
   /** Has spares take over from the nodes that are in trouble, or else gives up. */
   void supervise() {
     Running team = running;
-    if (team != null) team.step();
+    if (team == null) return;
+    team.step();
+    Conclusion storing = conclusion;
+    if (storing != null && work() instanceof Work.Running) {
+      storing.look(voter.files().heldSoFar(), team.roll.nowMillis());
+    }
   }
 
   /** Ends the computation, and the delivery of whatever it has sent. */

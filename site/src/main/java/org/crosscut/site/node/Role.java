@@ -1,13 +1,13 @@
 package org.crosscut.site.node;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
 import java.io.IOException;
-import org.crosscut.base.codec.Envelope;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.crosscut.base.codec.Envelope;
 import org.crosscut.net.raft.Machine;
 import org.crosscut.net.store.FileStore;
 import org.crosscut.protocol.RoundSpec;

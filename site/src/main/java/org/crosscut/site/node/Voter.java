@@ -91,6 +91,9 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
         new StandDown(site -> site > config.siteNumber() && voterGateways.get(site).size() > 1);
     porterage = new Porterage(node, gateway, tally);
     log = node.own(ReplicatedLog.start(logConfig.withPatience(porterage::heavy), role, node.rpc()));
+    log.watch(Path.of(config.data()), true);
+    log.watch(folder, true);
+    log.watch(node.gatewayConfig().spool(), false);
     servedState =
         node.own(new ServedState<>(role.rounds()::get, log::caughtUp, log::awaitCurrent, files));
   }

@@ -16,7 +16,7 @@ public final class Stillness {
   public static final long STALLED_MILLIS = 30_000;
 
   /** This much ends a team that nothing could replace. */
-  static final long HOPELESS_MILLIS = 180_000;
+  public static final long HOPELESS_MILLIS = 180_000;
 
   private Stillness() {}
 

@@ -20,7 +20,8 @@ import java.util.concurrent.locks.LockSupport;
  * own classes, so it may use no other class of ours. Each node has a folder:
  *
  * <pre>
- * switches       clockOffsetMillis:i64 disk:i64 cutPort:i64 stage:i64 held:i64 stalls:u8{65 * 65},
+ * switches       clockOffsetMillis:i64 disk:i64 cutPort:i64 stage:i64 held:i64 folder:i64
+ *                stalls:u8{65 * 65},
  *                mapped by node and test. Only the link process has stalls: by sender, then receiver.
  * FROM-TO-ID     a hard link to a file whose bytes FROM to TO a failed sync has dropped
  * </pre>
@@ -32,13 +33,14 @@ public final class Hooks {
   static final int CUT_PORT_AT = 2 * Long.BYTES;
   static final int STAGE_AT = 3 * Long.BYTES;
   static final int HELD_AT = 4 * Long.BYTES;
+  static final int FOLDER_AT = 5 * Long.BYTES;
   static final long SOUND = 0;
   static final long HUNG = 1;
   static final long FAILING = 2;
   static final long FULL = 3;
   static final long SLOW = 4;
 
-  private static final int STALLS_AT = 5 * Long.BYTES;
+  private static final int STALLS_AT = 6 * Long.BYTES;
   private static final int MOST_SITES = 65;
   private static final int SWITCHES_BYTES = STALLS_AT + MOST_SITES * MOST_SITES;
   private static final long POLL_NANOS = 10_000_000;
@@ -107,17 +109,26 @@ public final class Hooks {
     }
   }
 
+  /** A fault may be confined to the files in one child of the data folder. */
+  private static long diskUnder(String path) {
+    long only = switches.getLong(FOLDER_AT);
+    String inData = path.substring(path.lastIndexOf("/data/") + 1);
+    String[] names = inData.split("/", 3);
+    boolean struck = only == 0 || (names.length == 3 && names[1].hashCode() == only);
+    return struck ? switches.getLong(DISK_AT) : SOUND;
+  }
+
   /**
    * Runs before each sync. When Linux fails one it marks the pages clean, so they still read back,
    * later syncs succeed, and the disk never gets them. This notes which bytes those are.
    */
   public static void beforeSync(FileChannel channel, String path, boolean writable)
       throws IOException {
-    while (switches.getLong(DISK_AT) == HUNG) {
+    while (diskUnder(path) == HUNG) {
       LockSupport.parkNanos(POLL_NANOS);
     }
-    if (switches.getLong(DISK_AT) == SLOW) LockSupport.parkNanos(SLOW_SYNC_NANOS);
-    boolean failing = switches.getLong(DISK_AT) == FAILING;
+    if (diskUnder(path) == SLOW) LockSupport.parkNanos(SLOW_SYNC_NANOS);
+    boolean failing = diskUnder(path) == FAILING;
     Path file = Path.of(path);
     if (Files.isRegularFile(file)) {
       BasicFileAttributes seen = Files.readAttributes(file, BasicFileAttributes.class);

@@ -60,6 +60,13 @@ public final class HostFaults {
   }
 
   public void setDisk(String node, Disk disk) {
+    setFolder(node, "", disk);
+  }
+
+  /** The same for the syncs under one child of the node's data folder alone; "" for all. */
+  public void setFolder(String node, String child, Disk disk) {
+    set(node, Hooks.DISK_AT, Hooks.SOUND);
+    set(node, Hooks.FOLDER_AT, child.hashCode());
     set(node, Hooks.DISK_AT, disk.code);
   }
 
