@@ -43,6 +43,8 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A hub restored in mid-round called a published round refused](restored-hub-refuses-a-published-round.md)
 - [After a restore from several backups, a returning disk erased the site](old-disk-after-several-backups.md)
 - [Another cluster's folder at the hub made a sound bank report a loss](foreign-folder-spreads-watermarks.md)
+- [A bad bit in a file of messages cost the round](bad-bit-in-a-message.md)
+- [A bad bit was sealed into a checkpoint](damage-sealed-into-a-checkpoint.md)
 - [A restore founded a new log, and a foreign folder erased a site](restore-founds-a-new-log.md)
 - [A restored bank has lost data until it proves otherwise (K2, O2)](a-restored-bank-is-in-doubt.md)
 - [A retired node kept its session](retired-node-keeps-its-session.md)
@@ -71,6 +73,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [Large pages killed a voter, and slow downloads stopped it (D1, D2)](downloads-stop-a-voter.md)
 - [Nodes ignored their leader (N10, O7, O8)](orders-ignored.md)
 - [One account was two](one-account-was-two.md)
+- [One bad folder at a leader cost the round, or held it for ever](one-bad-folder.md)
 - [One draft is unstable (K5, K6, K7, K9)](one-draft-is-unstable.md)
 - [Operators' commands that were killed](killed-operator-commands.md)
 - [Refunds lower a pair's count of transfers (U1)](refunds-lower-the-count.md)
