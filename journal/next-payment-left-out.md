@@ -9,7 +9,7 @@
 | One reference with a letter hid all new ones | Codes of two forms were not compared, and counted for nothing | The form is that of most. Codes that cannot be compared count against the pair. |
 | A whole new file was "already saved" | Neighbours outweighed a column that differed in every row. Times in a column of their own, Spark's INT96 times and a fifth telling column were not read. | All of these count |
 | 100 dollars passed for a saved 100 euros | Digests are of amounts before `--rates` | A converted row's currency is a clue |
-| Monthly orders were refused beside an unchanged second date, or under a `statement_date` | Either could be a second export | Whole weeks or months apart, the first is an order. So is the second, for a few rows that do not join the files' ends. |
+| Monthly orders were refused beside an unchanged second date, or under a `statement_date` | Either could be a second export | Whole weeks or months apart, the first is an order. So is the second, if the files have several such dates. |
 | An order that recurs every three or four days was refused each time | Only saved rows of close days showed that it recurs | All do (`Candidates`) |
 
 ## One rule
@@ -24,6 +24,10 @@ was considered, and would double the second kind every week. So they are refused
 
 **Wrong guesses.** Two months' orders first passed for two days', because day and month were exchanged in dates that cannot be. A known order's reference also hid that
 one of its payments had come again under its own id.
+
+A tester of these fixes found four more. A single `statement_date` had been let through for a few rows, and so doubled a re-sorted overlap: that was undone, and such orders are still refused.
+An id that counts from 1 in each file passed for a lasting one, so `--resume` dropped a month. An id that changed outweighed one that stayed. And in batches of one row, columns were judged
+otherwise than in a file and then not compared, so later payments of the day vanished; columns that cannot be compared now leave doubt.
 
 **Cost.** The model's shares of refusals are as before. Its new habit, orders under one reference, has 3% of steps refused in growing exports and 17 to 21% in others, over nine nights.
 It now also checks that `--resume` drops no dated order. A row whose date really was moved out of the file must be left out by hand, unless it has an id.

@@ -73,7 +73,7 @@ final class FeedMarker {
   }
 
   private void endSample() {
-    marker = new Marker(header, sample.stream().map(Row::values).toList());
+    marker = new Marker(header, sample.stream().map(Row::values).toList(), false);
     List<Clue> clues = marker.clues();
     key = new ReferenceKey(clues);
     wantsRows = clues.stream().anyMatch(clue -> clue.isCode() || clue.kind() == Clue.Kind.DATE);

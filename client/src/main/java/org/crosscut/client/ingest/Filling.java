@@ -168,7 +168,7 @@ final class Filling implements AutoCloseable {
 
   private void endSample() {
     if (marker == null) {
-      marker = new Marker(otherColumns, sample.stream().map(Read::otherValues).toList());
+      marker = new Marker(otherColumns, sample.stream().map(Read::otherValues).toList(), true);
       dated = marker.clues().stream().anyMatch(clue -> clue.kind() == Clue.Kind.DATE);
       keys = new ReferenceKey(marker.clues());
       sample.forEach(this::add);

@@ -49,7 +49,7 @@ final class Lens {
    *
    * @param byReference whether one that differs is called a reference
    * @param sameId whether one that is equal names a single transfer
-   * @param otherId whether one that differs does, in every export
+   * @param otherId whether one that differs does, in every export, and none that is equal
    */
   private record Codes(Answer answer, boolean byReference, boolean sameId, boolean otherId) {}
 
@@ -63,6 +63,11 @@ final class Lens {
   private final boolean sameJob;
   private final boolean peers;
   private final boolean resaved;
+
+  /**
+   * Whether a feed has columns that cannot be compared, as a batch of a few rows misjudges them.
+   */
+  private final boolean hasUnread;
 
   Lens(Source file, Span span, Source earlier) {
     this.span = span;
@@ -84,6 +89,10 @@ final class Lens {
         }
       }
     }
+    hasUnread =
+        earlier.isFeed()
+            && earlier.clues().stream()
+                .anyMatch(clue -> clue.kind() == Kind.REST ? rest.isEmpty() : clue.isCode());
     if (dates.isEmpty() && file.dated() && earlier.dated()) {
       dates.add(new Pair(0, 0, file.clues().getFirst(), earlier.clues().getFirst()));
     }
@@ -142,6 +151,7 @@ final class Lens {
     boolean byReference = false;
     boolean sameId = false;
     boolean otherId = false;
+    boolean sameLastingId = false;
     for (Pair pair : codes) {
       boolean equal = row[pair.mine] == saved[pair.its];
       boolean comparable = pair.isNamedAlike() && pair.clue.odd() == pair.other.odd() && !peers;
@@ -150,9 +160,10 @@ final class Lens {
         byReference |= !equal && pair.clue.kind() == Kind.REFERENCE;
         sameId |= equal && pair.clue.namesOneTransfer();
         otherId |= !equal && pair.clue.isLastingId();
+        sameLastingId |= equal && pair.clue.isLastingId();
       }
     }
-    return new Codes(answer, byReference, sameId, otherId);
+    return new Codes(answer, byReference, sameId, otherId && !sameLastingId);
   }
 
   private Likeness judge(int[] row, int[] saved, boolean recurs) {
@@ -224,7 +235,8 @@ final class Lens {
       return lacking || (kept && sameId) ? Likeness.REPLACED : Likeness.SHIFTED;
     }
     if (kept && sameId) {
-      return Likeness.UNCLEAR;
+      // Ids may begin again in each month's file.
+      return offSchedule ? Likeness.UNCLEAR : Likeness.MOVED;
     }
     return offSchedule ? Likeness.OFF_SCHEDULE : Likeness.APART;
   }
@@ -258,10 +270,11 @@ final class Lens {
   private Likeness sameDay(Codes found, Pair date, int mine, int its) {
     boolean retimed = date.isNamedAlike() && !peers && Dates.timesDiffer(mine, its);
     boolean sameSecond = mine == its && Dates.hasTime(mine) && span.timesTell();
-    if (sameSecond && found.answer == Answer.OTHER) {
+    boolean told = found.otherId || (found.answer == Answer.OTHER && found.byReference);
+    if (sameSecond && (told ? Dates.hasSeconds(mine) : found.answer == Answer.OTHER)) {
       return Likeness.UNCLEAR;
     }
-    if (found.otherId || (found.answer == Answer.OTHER && found.byReference)) {
+    if (told) {
       return Likeness.RENAMED;
     }
     if (found.answer.someEqual()) {
@@ -270,7 +283,7 @@ final class Lens {
     if (retimed || found.answer == Answer.OTHER) {
       return reaches(date, its) ? Likeness.RESTAMPED : Likeness.OUT_OF_REACH;
     }
-    return sameSecond ? Likeness.SURE : Likeness.SAME_DAY;
+    return sameSecond ? Likeness.SURE : hasUnread ? Likeness.UNCLEAR : Likeness.SAME_DAY;
   }
 
   private Likeness recoded(Codes found, Pair date, int its) {

@@ -24,7 +24,9 @@ enum Likeness {
   UNCLEAR(IN_DOUBT, IN_DOUBT, IN_DOUBT),
   /** The same day and reference, but another code or time; the file may not reach the saved row. */
   RECODED(IN_DOUBT, IN_DOUBT, SAVED),
-  /** The same reference and a day close by, but the file may not reach the saved row. */
+  /**
+   * The same reference and a day close by, or id and a period away; the saved row may be outside.
+   */
   MOVED(IN_DOUBT, IN_DOUBT, SAVED),
   /** The same day, or one close by, if day and month are exchanged. */
   SWAPPED(NEW, IN_DOUBT, IN_DOUBT),
@@ -38,7 +40,7 @@ enum Likeness {
   SHIFTED(NEW, IN_DOUBT, SAVED),
   /** The same reference, after a time that is no standing order's. */
   OFF_SCHEDULE(IN_DOUBT, IN_DOUBT, IN_DOUBT),
-  /** Told apart only by the date of a statement, which may be that of the export. */
+  /** Told apart only by the date of a statement, in files that have several. */
   RESTATED(IN_DOUBT, IN_DOUBT, IN_DOUBT),
   /** Told apart by a reference alone. */
   RENAMED(NEW, NEW, IN_DOUBT),

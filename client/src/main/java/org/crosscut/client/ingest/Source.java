@@ -36,6 +36,10 @@ record Source(
         "", NO_LOAD_ID, 0, 0, 0, 0, 0, 0, false, Clue.read(new ByteReader(feed.clues())));
   }
 
+  boolean isFeed() {
+    return path.isEmpty();
+  }
+
   /** Compressing a file, or saving it in another format, does not move it. */
   boolean isAt(String other) {
     String endings = "(?i)(\\.(csv|tsv|txt|gz|parquet))+$";

@@ -47,6 +47,29 @@ class SentAgainTest extends SmallLoads {
     refuse(write("4.csv", "", rows(300, 350, _ -> "")), "");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {",time,branch; ,09:00:11,0042; ,15:00:40,0042", ",ref; ,RUN-0900; ,RUN-1500"})
+  void rowsThatWerePostedOneByOneHideNoLaterOnes(String columns, String early, String late)
+      throws IOException {
+    for (int row = 0; row < 20; row++) {
+      post(row, ",day" + columns, rows(row, row + 1, _ -> ",2027-01-04" + early));
+    }
+    loadAsNew(write("1.csv", ",day" + columns, rows(0, 20, _ -> ",2027-01-04" + late)));
+    assertSaved(40);
+  }
+
+  @Test
+  void oneIdThatStaysOutweighsAnotherThatChanges() throws IOException {
+    String columns = ",booked,transaction_id,uetr";
+    IntFunction<String> settled =
+        row -> ",2027-01-14 %02d:%02d:07,T%d,U%3$d".formatted(9 + row / 60, row % 60, row);
+    load(write("1.csv", columns, rows(0, 120, settled).replaceAll(",T(11\\d)", ",P$1")));
+    load(write("2.csv", columns, rows(40, 180, settled)));
+    assertSaved(180);
+  }
+
   @Test
   void anOrderThatAFeedPostedHidesNoNextPayment() throws IOException {
     post(0, ",day,ref", rows(0, 50, MONDAY));

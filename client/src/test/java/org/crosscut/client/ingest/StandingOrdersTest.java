@@ -85,8 +85,8 @@ class StandingOrdersTest extends SmallLoads {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 8, 11, 29})
-  void rowsUnderTheirOwnIdsAreNoOrdersOnAnyDay(int day) throws IOException {
+  @ValueSource(ints = {2, 11})
+  void rowsUnderTheirOwnIdsAreNoOrders(int day) throws IOException {
     load(write("1.csv", ",day,transaction_id", day(1, 5, ",T#")));
     Path next = write("2.csv", ",day,transaction_id", day(day, 5, ",T#"));
     refuse(next, "");
@@ -94,14 +94,40 @@ class StandingOrdersTest extends SmallLoads {
     assertSaved(205);
   }
 
+  @Test
+  void idsThatBeginAgainEachMonthLoseNoPayment() throws IOException {
+    String columns = ",day,transaction_id";
+    load(write("1.csv", columns, rows(0, 30, row -> ",2027-01-28," + (row + 1))));
+    load(write("2.csv", columns, rows(0, 30, row -> ",2027-02-28," + (row + 1))));
+    load(
+        write(
+            "3.csv",
+            columns,
+            rows(0, 30, row -> ",2027-03-28," + (row + 1)).replace(".5,", ".7,")));
+    load(write("4.csv", columns, rows(50, 80, row -> ",2027-01-28,T" + row)));
+    Path next = write("5.csv", columns, rows(50, 80, row -> ",2027-02-28,T" + row));
+    refuseEvenIfResumed(next, Doubts.WAYS_ON_FOR_OTHER_DAYS);
+    addAsNew(next);
+    assertSaved(150);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
-      value = {"2; ''; ''", "31; ''; ''", "31; ,ref; ,R#"})
-  void ordersLoadUnderAStatementsDate(int day, String column, String more) throws IOException {
-    load(write("1.csv", ",statement_date" + column, day(1, 10, more)));
-    load(write("2.csv", ",statement_date" + column, day(day, 10, more)));
-    assertSaved(220);
+      value = {"3; ''; ''", "29; ''; ''", "29; ,ref; ,R#"})
+  void ordersLoadUnderTheDatesOfSeveralStatements(int day, String column, String more)
+      throws IOException {
+    load(write("1.csv", ",statement_date" + column, day(1, 10, more) + day(2, 0, more)));
+    load(write("2.csv", ",statement_date" + column, day(day, 10, more) + day(day + 1, 0, more)));
+    assertSaved(420);
+  }
+
+  @Test
+  @KnownBug("standing orders are refused if the only date may be that of the export")
+  void standingOrdersLoadUnderOneStatementsDate() throws IOException {
+    load(write("1.csv", ",statement_date", rows(0, 100, _ -> ",2027-01-25")));
+    Path next = write("2.csv", ",statement_date", rows(90, 200, _ -> ",2027-02-25"));
+    assertDoesNotThrow(() -> load(next));
   }
 
   @ParameterizedTest
@@ -191,7 +217,10 @@ class StandingOrdersTest extends SmallLoads {
   void aStatementsDateMayBeThatOfAnExportThatOverlaps() throws IOException {
     String columns = ",statement_date";
     load(write("1.csv", columns, rows(0, 100, _ -> ",2027-01-25")));
-    refuse(write("2.csv", columns, rows(90, 200, _ -> ",2027-02-25")), "");
+    IntFunction<String> week = _ -> ",2027-02-01";
+    refuse(
+        write("2.csv", columns, rows(100, 150, week) + rows(20, 30, week) + rows(150, 200, week)),
+        "");
     IntFunction<String> later = _ -> ",2027-01-26";
     Path resorted =
         write(

@@ -30,7 +30,9 @@ public record Clue(Kind kind, int name, boolean odd) {
     CODE,
     /** All other columns, as one. */
     REST,
-    /** In a file with no other date, that of a statement, which may be the export's own. */
+    /**
+     * In a file with no other date, that of a statement. One that all share may be the export's.
+     */
     STATEMENT,
     /** In a file that is converted, the currency of a row whose rate is not 1. */
     CURRENCY
@@ -65,7 +67,11 @@ public record Clue(Kind kind, int name, boolean odd) {
   }
 
   public boolean namesOneTransfer() {
-    return isCode() && IDS_OF_A_TRANSFER.contains(name);
+    return kind == Kind.REFERENCE && isNameOfAnId(name);
+  }
+
+  static boolean isNameOfAnId(int name) {
+    return IDS_OF_A_TRANSFER.contains(name);
   }
 
   public boolean isCode() {

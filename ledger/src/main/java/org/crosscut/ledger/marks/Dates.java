@@ -89,6 +89,10 @@ public final class Dates {
     return mark >>> SECOND_BITS;
   }
 
+  public static boolean hasSeconds(int mark) {
+    return second(mark) % 60 != 0;
+  }
+
   public static boolean hasTime(int mark) {
     return second(mark) > 0;
   }

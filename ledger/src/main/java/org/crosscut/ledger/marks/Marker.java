@@ -73,11 +73,15 @@ public final class Marker {
   /** A column with the first date's time of day, if there is one. */
   private int timeField = -1;
 
-  /** {@code sample} has the further values of the file's first rows. */
-  public Marker(List<String> header, List<String[]> sample) {
+  /**
+   * @param sample the further values of the first rows
+   * @param exported whether they are a file's, in which a time that all share may be the export's
+   */
+  public Marker(List<String> header, List<String[]> sample, boolean exported) {
     List<String> names = header.stream().map(Row::simplify).toList();
     List<Column> dates = new ArrayList<>();
     List<Column> statements = new ArrayList<>();
+    boolean statementsVary = false;
     List<Column> codes = new ArrayList<>();
     for (int field = 0; field < names.size(); field++) {
       String name = names.get(field);
@@ -91,17 +95,22 @@ public final class Marker {
       rest.add(field);
       if (name.contains("statement") && areDates(values)) {
         statements.add(date(name, field));
+        statementsVary |=
+            values.stream().map(new Dates()::mark).map(Dates::day).distinct().count() > 1;
       }
       if (OF_THE_EXPORT.test(name) || OF_THE_PARTIES.test(name) || SUMS.test(name)) {
         continue;
       }
-      if (timeField < 0 && !OF_THE_ORDER.test(name) && areTimes(values)) {
+      if (timeField < 0 && !OF_THE_ORDER.test(name) && areTimes(values, exported)) {
         timeField = field;
       }
       if ((!REFERENCE.test(name) || name.contains("date")) && areDates(values)) {
         dates.add(date(name, field));
       } else if (DATE.test(name) || areCodes(values, REFERENCE.test(name))) {
-        Kind kind = REFERENCE.test(name) && !DATE.test(name) ? Kind.REFERENCE : Kind.CODE;
+        // Ids that count from 1 may do so in every file.
+        boolean counts = Clue.isNameOfAnId(name.hashCode()) && areRowNumbers(values);
+        Kind kind =
+            REFERENCE.test(name) && !DATE.test(name) && !counts ? Kind.REFERENCE : Kind.CODE;
         boolean letters = mostHaveLetters(values);
         codes.add(new Column(new Clue(kind, name.hashCode(), letters), field, new Dates()));
       }
@@ -129,7 +138,7 @@ public final class Marker {
       int name = rest.stream().map(names::get).toList().hashCode();
       columns.add(new Column(new Clue(Kind.REST, name, false), -1, new Dates()));
     }
-    if (dates.isEmpty() && !statements.isEmpty()) {
+    if (dates.isEmpty() && statementsVary) {
       Column first = statements.getFirst();
       columns.add(
           new Column(new Clue(Kind.STATEMENT, first.clue.name(), false), first.field, first.dates));
@@ -216,9 +225,9 @@ public final class Marker {
         && values.stream().anyMatch(value -> Integer.parseInt(value) <= 2);
   }
 
-  /** One that all rows share may be the export's. */
-  private static boolean areTimes(List<String> values) {
-    return values.stream().allMatch(Dates::isTime) && values.stream().distinct().count() > 1;
+  private static boolean areTimes(List<String> values, boolean mustVary) {
+    return values.stream().allMatch(Dates::isTime)
+        && values.stream().distinct().count() > (mustVary ? 1 : 0);
   }
 
   private static boolean areDates(List<String> values) {
