@@ -15,7 +15,7 @@ A tester of clients then found `Cr.`, MT940's `RD` and `RC`, a `type` that is al
 punctuation, a reversal's mark counts for the column and is refused, a column named for a kind needs only a majority of marks, and a yes or no
 under a name that is itself a mark is a direction. The same tests show it. A lone `CR` under a name that says nothing still passes: it is also a country.
 
-A later tester of clients found `D/H`, flags written as `1.0` or as `X` and nothing, and longer headings. A mark may now belong to several pairs, and empty cells are
-the side that is not marked, which also lets a statement with only `CR` be read. `+` and `-`, `I` and `O`, or `Deposit` and `Withdrawal` count only under a telling name or
-with nothing else beside them; as ordinary marks they would have refused a `type` column of deposits and transfers. Under `--credits signed`, a folder's file with no
+A later tester of clients found `D/H`, flags written as `1.0` or as `X` and nothing, and longer headings. More headings are now known, and empty cells are
+the side that is not marked, which also lets a statement with only `CR` be read. `+` and `-`, or `Deposit` and `Withdrawal`, count only under a telling name or
+with nothing else beside them. `I` and `O`, and `D` and `H`, did too, until a tester of loads had a `payee_type` and a `priority` refused; they need the name; as ordinary marks they would have refused a `type` column of deposits and transfers. Under `--credits signed`, a folder's file with no
 such column had its debits saved as reversals, and is refused. Incoming credits with a minus still need another export, and the refusal now says so, where its advice went in a circle.

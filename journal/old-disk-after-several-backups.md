@@ -17,6 +17,9 @@ generation, and a disk that went on elsewhere stays out.
 | Derive the id from the log's end | The history that was given up may have restarted at that same entry |
 | **Derive it from a nonce of each voter** | Chosen. All compute the same id, and none waits. |
 
-**Tests.** `LineageTest.aLostDiskThatTurnsUpAfterARestoreNeitherErasesNorIsErased`, `SurveyTest`. One case of the latter asserted an unchanged lineage after such a start, and now asserts its continuation.
+I first took "no voter is whole" for "all start at once". A tester of restores then restarted the one whole voter while two were catching up. It alone began a generation,
+and the site never had a leader again. A voter now has a nonce only while it waits to be admitted.
 
-**Cost.** About 45 bytes in the lineage for each restart of a whole site. An overrule that proves needless, because the last voter came back after all, may ask for `accept-loss`.
+**Tests.** `LineageTest.aLostDiskThatTurnsUpAfterARestoreNeitherErasesNorIsErased`, `SurveyTest`.
+
+**Cost.** About 45 bytes in the lineage for each restart of a whole site. An overrule that proves needless, because the last voter came back after all, may ask for `accept-loss`. If a site starts with one folder missing, and that disk later turns up with entries that were never committed, it stays out until it is emptied.

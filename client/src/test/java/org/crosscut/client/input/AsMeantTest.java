@@ -185,6 +185,7 @@ class AsMeantTest {
       value = {
         "unit | RON | RON | RON",
         "country | ESP | ESP | ''",
+        "scheme | CUP | CUP | ''",
         "original_amount,original_currency | 8,USD | 7,USD | ''",
         "original_amount,original_currency | 8,USD | 7,EUR | EUR"
       })

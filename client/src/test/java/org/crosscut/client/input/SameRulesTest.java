@@ -80,7 +80,8 @@ class SameRulesTest {
           ,is_credit | a,1,b,2,7,false / a,1,b,2,7,true                | 3 | as a credit
           ,Debit   | a,1,b,2,7,Y / a,1,b,2,7,N                         | 3 | as a credit
           ,D/H     | a,1,b,2,7,D / a,1,b,2,7,H                         | 3 | as a credit
-          ,x       | a,1,b,2,7,D / a,1,b,2,7,H                         | 3 | as a credit
+          ,I/O     | a,1,b,2,7,O / a,1,b,2,7,I                         | 3 | as a credit
+          ,pay_in_currency | a,1,b,2,7,RUB / a,1,b,2,7,TRY             | 3 | in "TRY"
           ,is_credit | a,1,b,2,7,0.0 / a,1,b,2,7,1.0                   | 3 | as a credit
           ,is_debit | a,1,b,2,7,X / a,1,b,2,7,                         | 3 | as a credit
           ,Soll/Haben-Kennzeichen | a,1,b,2,7,H                        | 2 | as a credit
@@ -132,6 +133,8 @@ class SameRulesTest {
           ,residence | a,1,b,2,7,IN / a,1,b,2,7,CR
           ,is_credit | a,1,b,2,7,false
           ,is_debit | a,1,b,2,7,
+          ,priority | a,1,b,2,7,D / a,1,b,2,7,H
+          ,payee_type | a,1,b,2,7,I / a,1,b,2,7,O
           ,type    | a,1,b,2,7,I / a,1,b,2,7,I
           ,type    | a,1,b,2,7,deposit / a,1,b,2,7,transfer / a,1,b,2,7,withdrawal
           ,is_foreign_currency | a,1,b,2,7,true / a,1,b,2,7,false

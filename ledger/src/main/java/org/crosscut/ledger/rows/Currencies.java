@@ -48,8 +48,11 @@ public final class Currencies {
   private static final Pattern WORD_OR_SIGN =
       Pattern.compile("(?<!\\p{L})[A-Z]{1,3}\\p{Sc}|\\p{Sc}|\\p{L}{3,}");
 
-  /** Those that can well fill a column, or stand beside "amount", and mean something else. */
-  static final Set<String> MOSTLY_WORDS =
+  /** Those of them that fill a whole column as nothing but a currency. */
+  static final Set<String> SELDOM_WORDS = Set.of("PHP", "RON", "RUB", "TRY");
+
+  /** Those that can well stand beside "amount", and mean something else. */
+  private static final Set<String> MOSTLY_WORDS =
       Set.of("ALL", "CHE", "DEM", "ESP", "TOP", "XXX", "KR", "RS");
 
   /** Where two words meet with no space, as in "amountUsd" and "USDAMOUNT". */

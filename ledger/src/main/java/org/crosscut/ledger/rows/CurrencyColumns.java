@@ -35,7 +35,8 @@ public final class CurrencyColumns {
 
   /** Such as "is_foreign_currency" and "amount_in_base_currency". */
   private static final Predicate<String> ONLY_SPEAKS_OF_ONE =
-      Pattern.compile("(?i)(^(is|has)|[\\W_]in)[\\W_].*(currency|ccy)$").asPredicate();
+      Pattern.compile("(?i)(^(is|has)|(amount|amt|value)[\\W_]+in)[\\W_].*(currency|ccy)$")
+          .asPredicate();
 
   private static final Predicate<String> A_COST =
       Pattern.compile("(fee|charge|commission|tax|geb(ü|ue)hr)(s|en)?$").asPredicate();

@@ -137,7 +137,7 @@ final class CurrencyWatch implements OtherColumns.Watch {
         !varies
             && currencies >= ROWS_OF_ONE_WORD
             && last.equals(firstName)
-            && !Currencies.MOSTLY_WORDS.contains(last);
+            && Currencies.SELDOM_WORDS.contains(last);
     // A bank's own numbers for currencies are in no list, but two of them are two currencies.
     return oneWord
         || (hint == Hint.PLAIN && varies)

@@ -23,7 +23,7 @@ public enum Direction {
               "d dr db dbit debit debet débit débito debito",
               "c k cr crdt credit kredit crédit crédito credito"),
           List.of("s soll", "h haben"),
-          List.of("d debe", "h haber"),
+          List.of("debe", "haber"),
           List.of("dare", "avere"),
           List.of("af", "bij"),
           List.of("out outgoing outbound", "in incoming inbound"));
@@ -40,7 +40,7 @@ public enum Direction {
                   + SUFFIX)
           .asMatchPredicate();
   private static final Predicate<String> SHORT_COLUMN =
-      Pattern.compile("(dc|cd|sh|dh)" + SUFFIX).asMatchPredicate();
+      Pattern.compile("(dc|cd|sh|dh|io)" + SUFFIX).asMatchPredicate();
 
   private static final Pattern FLAG_COLUMN =
       Pattern.compile("(?:is)?(?<mark>.{2,}?)(?:flag|ind|indicator|yn)?");
@@ -51,7 +51,7 @@ public enum Direction {
   private static final Set<String> REVERSALS = Set.of("rd", "rc");
 
   /**
-   * @param pairs shares a bit with the marks that it is used with; none if it is faint
+   * @param pairs has the same bit for marks that are used together; none if it is faint
    * @param spelledOut whether it is a word that means little else
    */
   record Mark(Direction direction, int pairs, boolean spelledOut) {}
@@ -62,8 +62,7 @@ public enum Direction {
       for (Direction direction : List.of(DEBIT, CREDIT)) {
         for (String word : PAIRS.get(pair).get(direction == DEBIT ? 0 : 1).split(" ")) {
           boolean spelledOut = word.length() > 3;
-          int others = marks.containsKey(word) ? marks.get(word).pairs : 0;
-          marks.put(word, new Mark(direction, others | 1 << pair, spelledOut));
+          marks.put(word, new Mark(direction, 1 << pair, spelledOut));
         }
       }
     }

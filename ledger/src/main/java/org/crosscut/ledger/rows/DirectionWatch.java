@@ -30,7 +30,10 @@ final class DirectionWatch implements OtherColumns.Watch {
   private Side credits = new Side();
   private final Side blanks = new Side();
 
-  /** Marks that count only under a telling name, or where the column has nothing else. */
+  /**
+   * Marks that count only under a telling name, or, but for letters, where the column has nothing
+   * else.
+   */
   private final Side faintDebits = new Side();
 
   private final Side faintCredits = new Side();
@@ -143,6 +146,8 @@ final class DirectionWatch implements OtherColumns.Watch {
     return faintDebits.rows > 0
         && faintCredits.rows > 0
         && others.size() == 2
+        && others.stream()
+            .noneMatch(mark -> mark.length() == 1 && Character.isLetter(mark.charAt(0)))
         && debits.rows + credits.rows == 0;
   }
 

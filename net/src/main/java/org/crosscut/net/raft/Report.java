@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param floor bounds what it had acknowledged when it was last admitted; NONE if that is unknown
  * @param lineage null if its record is damaged; the log is then taken to be the site's
- * @param nonce drawn anew whenever the voter stops voting
+ * @param nonce drawn anew for each wait to be admitted; zero while the voter is admitted
  */
 record Report(
     long term,
@@ -47,10 +47,6 @@ record Report(
 
   Report(long term, TermIndex last, TermIndex floor, Standing standing, @Nullable Lineage lineage) {
     this(term, last, floor, standing, lineage, 0);
-  }
-
-  Report withNonce(long drawn) {
-    return new Report(term, last, floor, standing, lineage, drawn);
   }
 
   /** Whether it holds all that it may have acknowledged. */

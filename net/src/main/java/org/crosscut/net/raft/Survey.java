@@ -137,8 +137,10 @@ record Survey(
     List<String> silent = voters.stream().filter(name -> !hasAnswered(name)).toList();
     List<String> lost = lost(site, floor);
     boolean heardEnough = silent.isEmpty() || hasLiveQuorum(members, term);
-    // Then nobody can show that the disks are not all old, so an order always counts.
-    boolean cold = silent.isEmpty() && members.stream().noneMatch(Report::isWhole);
+    // If no other voter is admitted, the disks may all be old, so an order always counts.
+    boolean cold =
+        silent.isEmpty()
+            && voters.stream().allMatch(name -> name.equals(self) || reportOf(name).nonce() != 0);
     boolean doubted = cold && order != Order.NONE && !floor.equals(Positions.NONE);
     boolean proved = heardEnough && lost.size() < majority() && !doubted;
     Optional<Lineage> begun =

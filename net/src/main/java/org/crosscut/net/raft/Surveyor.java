@@ -1,6 +1,5 @@
 package org.crosscut.net.raft;
 
-import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,23 +14,19 @@ final class Surveyor {
   /** How many contact timeouts an overrule gives silent voters, which may be starting. */
   private static final int GRACE = 4;
 
-  private static final SecureRandom RANDOM = new SecureRandom();
-
   private final LogConfig config;
   private final Peers peers;
   private long begunNanos = System.nanoTime();
   private long unorderedNanos = begunNanos;
-  private volatile long nonce = RANDOM.nextLong();
 
   Surveyor(LogConfig config, Peers peers, Supplier<Report> own) {
     this.config = config;
     this.peers = peers;
-    peers.serve("raft.report", (_, _) -> own.get().withNonce(nonce).encode());
+    peers.serve("raft.report", (_, _) -> own.get().encode());
   }
 
   /** Says that the voter has just stopped voting, or has been given another disk. */
   void begin() {
-    nonce = RANDOM.nextLong();
     begunNanos = System.nanoTime();
     unorderedNanos = begunNanos;
   }
@@ -48,7 +43,7 @@ final class Surveyor {
         others.stream()
             .map(voter -> peers.call(voter, "raft.report", Peers.EMPTY, config.electionTimeout()))
             .toList();
-    Map<String, Report> reports = new HashMap<>(Map.of(config.self(), own.withNonce(nonce)));
+    Map<String, Report> reports = new HashMap<>(Map.of(config.self(), own));
     for (int i = 0; i < others.size(); i++) {
       byte[] reply = calls.get(i).exceptionally(_ -> Peers.EMPTY).join();
       if (reply.length > 0) reports.put(others.get(i), Report.decode(reply));

@@ -2,6 +2,7 @@ package org.crosscut.net.raft;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Voter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+  private static final SecureRandom RANDOM = new SecureRandom();
   private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(5);
 
   private record Found(
@@ -264,7 +266,8 @@ final class Voter implements AutoCloseable {
     if (damage != null) LOG.warn("{}: {}", config.self(), damage);
     knownTerm = Math.max(knownTerm, files.term());
     Standing standing = damage == null ? Standing.UNPROVEN : Standing.DAMAGED;
-    stoppedReport = new Report(knownTerm, files.last(), folder.floor(), standing, held);
+    long nonce = admission == null ? RANDOM.nextLong() | 1 : 0;
+    stoppedReport = new Report(knownTerm, files.last(), folder.floor(), standing, held, nonce);
     long nowNanos = System.nanoTime();
     long pauseNanos = Math.max(LONGEST_BACKOFF.toNanos(), 4 * (nowNanos - beganNanos));
     return new Found(files, damage, held, nowNanos + pauseNanos);

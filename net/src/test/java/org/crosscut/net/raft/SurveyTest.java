@@ -92,7 +92,7 @@ class SurveyTest {
 
   @Test
   void soDoesItWhereAllVotersStartAtOnce() {
-    Report intact = report(3, Standing.UNPROVEN);
+    Report intact = starting(1);
     Admit overruled = admitted(verdict(THREE, false, Order.FRESH, intact, intact, intact));
     assertTrue(overruled.lineage().lastOverrule().isPresent());
     Report leader = report(3, Standing.LEADING);
@@ -102,13 +102,25 @@ class SurveyTest {
 
   @Test
   void eachStartOfAllVotersBeginsAGenerationOfItsOwn() {
-    Report intact = report(3, Standing.UNPROVEN);
-    Lineage first = admitted(unordered(THREE, intact, intact, EMPTY.withNonce(1))).lineage();
-    assertTrue(first.continues(SITE, intact.last()));
+    Lineage first = admitted(unordered(THREE, starting(1), starting(2), starting(3))).lineage();
+    assertTrue(first.continues(SITE, starting(1).last()));
     assertEquals(Optional.empty(), first.lastOverrule());
-    assertEquals(first, admitted(unordered(THREE, intact, intact, EMPTY.withNonce(1))).lineage());
+    assertEquals(
+        first, admitted(unordered(THREE, starting(1), starting(2), starting(3))).lineage());
     assertNotEquals(
-        first, admitted(unordered(THREE, intact, intact, EMPTY.withNonce(2))).lineage());
+        first, admitted(unordered(THREE, starting(1), starting(2), starting(4))).lineage());
+  }
+
+  /** They would not hear of a new generation, and so nobody could be elected. */
+  @Test
+  void aVoterThatStartsBesideOthersThatAreCatchingUpKeepsTheirLineage() {
+    Report behind =
+        new Report(3, TermIndex.valueOf(3, 9), starting(1).last(), Standing.UNPROVEN, SITE);
+    assertEquals(SITE, admitted(unordered(THREE, starting(1), behind, behind)).lineage());
+  }
+
+  private static Report starting(long nonce) {
+    return new Report(3, TermIndex.valueOf(3, 50), Positions.NONE, Standing.UNPROVEN, SITE, nonce);
   }
 
   @Test
@@ -196,10 +208,7 @@ class SurveyTest {
 
     Report elected = new Report(4, TermIndex.valueOf(4, 51), Standing.UNPROVEN, begun);
     Report copying = new Report(4, Positions.NONE, cut, Standing.UNPROVEN, begun);
-    Admit goesOn = admitted(unordered(THREE, elected, copying, copying));
-    assertEquals(new Admit(4, elected.last(), goesOn.lineage()), goesOn);
-    assertTrue(goesOn.lineage().continues(begun, elected.last()));
-    assertEquals(begun.lastOverrule(), goesOn.lineage().lastOverrule());
+    assertEquals(new Admit(4, elected.last(), begun), unordered(THREE, elected, copying, copying));
     assertInstanceOf(Wait.class, unordered(THREE, elected, EMPTY, EMPTY));
     assertInstanceOf(Wait.class, unordered(THREE, EMPTY, copying, copying));
   }
