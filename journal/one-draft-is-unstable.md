@@ -65,5 +65,4 @@ We keep the communities, and the known issue.
 
 The script for close towns (K9) then failed two runs of five. On a sample, those towns are 1.12 to 1.20 times clear of noise, and the hub asked for 1.15. Asking for 1.1, as `central` does,
 brought back the halves of small towns. A sample flatters small pieces most, so the extra margin now shrinks from a mean of 400 accounts on. That size was chosen between the two
-tests, and the 3,070 rounds were not run again. Of eight seeds none is now fused, but two have 0.947 and 0.949 of the towns' grain, where 0.95 is promised
-(`RivalDraftsTest.closeTownsAmongMoreNoiseHaveTheWholeGrain`).
+tests, and the 3,070 rounds were not run again. Of eight seeds none is now fused, but two have 0.947 and 0.949 of the towns' grain, where 0.95 is promised. [A test of pairs of clusters](halves-of-noise.md) has since replaced that margin.

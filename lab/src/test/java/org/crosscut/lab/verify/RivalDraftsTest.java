@@ -65,19 +65,13 @@ class RivalDraftsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void closeTownsStayApart(int seed) {
-    assertCouplesStayApart(new Towns(8, 400, 10, 0, 0).build(seed), 0.05, 1, seed, 0.95);
+    assertCouplesStayApart(new Towns(8, 400, 10, 0, 0).build(seed), 0.05, 1, seed);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void closeTownsAtTheirHomeBankStayApartAmongMoreNoise(int seed) {
-    assertCouplesStayApart(atHomeBanks(seed), 0.1, 1.5, seed, 0.9);
-  }
-
-  @Test
-  @KnownBug("close towns that are told apart may still fall just short of the grain")
-  void closeTownsAmongMoreNoiseHaveTheWholeGrain() {
-    assertCouplesStayApart(atHomeBanks(3), 0.1, 1.5, 3, 0.95);
+    assertCouplesStayApart(atHomeBanks(seed), 0.1, 1.5, seed);
   }
 
   private static Dataset atHomeBanks(int seed) {
@@ -88,8 +82,7 @@ class RivalDraftsTest {
     return towns;
   }
 
-  private void assertCouplesStayApart(
-      Dataset towns, double noise, double spread, int seed, double grain) {
+  private void assertCouplesStayApart(Dataset towns, double noise, double spread, int seed) {
     int size = towns.accounts() / 8;
     Dataset couples =
         withOnly(
@@ -107,7 +100,7 @@ class RivalDraftsTest {
                   sink.transfer(payer, size * town + random.nextInt(size), amount);
                 }));
     try (Rounds rounds = new Rounds(couples, folder)) {
-      assertGrain(rounds, run(round(rounds, seed, 8, 1), 2), 8, grain);
+      assertGrain(rounds, run(round(rounds, seed, 8, 1), 2), 8);
     }
   }
 
@@ -196,7 +189,11 @@ class RivalDraftsTest {
   @ParameterizedTest
   @CsvSource({
     "6, 100, 8, 0.02, 12, 1",
+    "6, 100, 8, 0.02, 12, 3",
     "6, 100, 8, 0.02, 12, 4",
+    "6, 100, 8, 0.02, 12, 6",
+    "6, 100, 8, 0.02, 12, 7",
+    "6, 100, 8, 0.02, 12, 11",
     "6, 100, 8, 0.02, 12, 23",
     "4, 200, 6, 0.05, 8, 7",
     "4, 200, 6, 0.05, 8, 26",
@@ -216,10 +213,17 @@ class RivalDraftsTest {
     assertTrue(String.valueOf(refused.getMessage()).contains("try another k"), refused::toString);
   }
 
+  /** With equal amounts no pair is tight, and the loosest are twice the regularized run's worst. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 9, 10})
+  void spareLabelsGoToPiecesWherePairsWouldBreakABound(int seed) {
+    assertEveryBound(new Towns(6, 100, 3, 0.02, 0).build(seed), 12, 1, seed, 2);
+  }
+
   @Test
-  @KnownBug("with k too high, a round and central may spend their spare labels differently")
-  void halvesOfTownsKeepTheBoundAgainstCentral() {
-    assertEveryBound(new Towns(6, 100, 8, 0.02, 2).build(11), 12, 1, 11, 2);
+  @KnownBug("where accounts pay a few shops and k is too high, the clusters have too little grain")
+  void piecesAroundShopsKeepTheGrain() {
+    assertEveryBound(new Towns(4, 500, 12, 0.15, 1.3).shopping(5, 5, 0, 6), 12, 1, 6, 2);
   }
 
   @Test
@@ -270,14 +274,10 @@ class RivalDraftsTest {
   }
 
   private static void assertGrain(Rounds rounds, Result result, int k) {
-    assertGrain(rounds, result, k, 0.95);
-  }
-
-  private static void assertGrain(Rounds rounds, Result result, int k, double least) {
     Rounds.Labelled ours = rounds.labelled(result);
     Quality quality = new Quality(ours.graph(), k, ours.label());
     double ratio = quality.grain(ours.label()) / quality.grain(ours.planted());
-    assertTrue(ratio >= least, "the grain is " + ratio + " times the towns'");
+    assertTrue(ratio >= 0.95, "the grain is " + ratio + " times the towns'");
   }
 
   private static Dataset withOnly(Dataset accounts, Flow... flows) {

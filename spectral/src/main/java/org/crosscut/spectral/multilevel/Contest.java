@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.spectral.refine.Bar;
 import org.crosscut.spectral.refine.ClusterTotals;
@@ -26,13 +25,21 @@ import org.crosscut.spectral.search.Merit;
 final class Contest {
   private final Drafts plain;
 
-  /** In the order of preference: the drafts by merit, and then the reserves as they came. */
+  /** In the order of preference: the drafts by merit, and then the reserves, trusted ones first. */
   private final List<Entry> entries = new ArrayList<>();
+
+  /** The centralized run does not make these, so they say nothing of its choice. */
+  private final List<Entry> lastResorts = new ArrayList<>();
 
   private Finished leader;
 
+  /**
+   * @param trust from 0 to 1, how surely its clusters are true communities
+   * @param preference 0 for a reserve
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Entry(int[] label, int weak, Standing standing, Merit merit, double preference) {
+  private record Entry(
+      int[] label, int weak, Standing standing, double worth, double trust, double preference) {
     double grain() {
       return standing.grain();
     }
@@ -42,17 +49,11 @@ final class Contest {
    * The partition to publish.
    *
    * @param bar what any other would have to reach
-   * @param overCentral its worst rank's factor over the centralized run's likeliest choice
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Winner(int[] label, int weak, Standing standing, Bar bar, double overCentral) {
-    private Winner(Entry entry, Bar bar, Entry central) {
-      this(
-          entry.label,
-          entry.weak,
-          entry.standing,
-          bar,
-          Bar.ratio(entry.standing.ranks(), central.standing.ranks()));
+  record Winner(int[] label, int weak, Standing standing, Bar bar) {
+    private Winner(Entry entry, Bar bar) {
+      this(entry.label, entry.weak, entry.standing, bar);
     }
   }
 
@@ -60,19 +61,32 @@ final class Contest {
   Contest(Drafts plain, Finished first) {
     this.plain = plain;
     this.leader = first;
-    entries.add(entry(first.label(), Optional.of(first), 1 + TUNING.leastRivalGain()));
+    add(entry(first.label(), Optional.of(first), 1 + TUNING.leastRivalGain()));
   }
 
   void enter(Finished draft) {
     Entry entry = entry(draft.label(), Optional.of(draft), 1);
     leader = entry.preference > entries.getFirst().preference ? draft : leader;
-    entries.add(entry);
-    entries.sort(Comparator.comparingDouble(e -> -e.preference));
+    add(entry);
   }
 
   /** For a draft that wins only where the others fail a test. */
   void enterAsReserve(Finished draft) {
-    entries.add(entry(draft.label(), Optional.of(draft), 0));
+    add(entry(draft.label(), Optional.of(draft), 0));
+  }
+
+  /** For a draft that wins only on a sample, where the others miss the bar. */
+  void enterAsLastResort(Finished draft) {
+    lastResorts.add(entry(draft.label(), Optional.of(draft), 0));
+  }
+
+  private void add(Entry entry) {
+    entries.add(entry);
+    entries.sort(
+        Comparator.comparingDouble(Entry::preference)
+            .thenComparingDouble(e -> e.trust * e.worth)
+            .thenComparingDouble(Entry::worth)
+            .reversed());
   }
 
   private Entry entry(int[] label, Optional<Finished> draft, double favour) {
@@ -84,8 +98,15 @@ final class Contest {
             standing.totals(),
             plain.sizes(label, votes::weightOfAccounts),
             votes.noiseRetention());
-    int weak = draft.map(Finished::weak).orElse(merit.weak());
-    return new Entry(label, weak, standing, merit, favour * merit.worth());
+    double trust =
+        merit.clearness() < TUNING.clear() ? 0 : Math.clamp(Separation.least(plain, label), 0, 1);
+    return new Entry(
+        label,
+        draft.map(Finished::weak).orElse(merit.weak()),
+        standing,
+        merit.worth(),
+        trust,
+        favour * merit.worth());
   }
 
   private Entry reserve(Reference run) {
@@ -104,22 +125,21 @@ final class Contest {
    */
   Winner decide(
       Optional<Reference> regularized, Supplier<Optional<Reference>> textbook, boolean sampled) {
-    regularized.map(this::reserve).ifPresent(entries::add);
+    regularized.map(this::reserve).ifPresent(this::add);
     List<Entry> good = withMerit(TUNING.goodShare()).toList();
     double finest = good.stream().mapToDouble(Entry::grain).max().orElseThrow();
     double ofRegularized =
         regularized
             .map(run -> run.standing().grain())
             .orElse(TUNING.regularizedOfFinest() * finest);
-    double least = TUNING.keptRegularizedGrain() * ofRegularized;
-    double wanted = Math.min(finest, Math.max(least, grainOfCommunities(TUNING.clear())));
+    double needed = Math.max(TUNING.keptRegularizedGrain() * ofRegularized, grainOfCommunities());
+    double wanted = Math.min(finest, needed);
     Entry best = good.stream().filter(e -> e.grain() >= wanted).findFirst().orElseThrow();
     if (!sampled) {
-      return new Winner(best, Bar.NONE, best);
+      return new Winner(best, Bar.NONE);
     }
     // The whole graph may put a draft on the other side of either test.
-    double needed = Math.max(least, grainOfCommunities(clearOnSample(best)));
-    double likely = TUNING.grainDoubt() * Math.min(finest, needed);
+    double likely = TUNING.grainDoubt() * wanted;
     List<Standing> central =
         good.stream()
             .filter(e -> e.equals(best) || (e.preference > 0 && e.grain() >= likely))
@@ -132,42 +152,33 @@ final class Contest {
             .toList();
     Bar bar = Bar.of(needed, central, independent);
     Entry safest =
-        entries.stream().min(Comparator.comparingDouble(e -> bar.excess(e.standing))).orElseThrow();
-    return new Winner(safest, bar, best);
+        Stream.concat(entries.stream(), lastResorts.stream())
+            .min(Comparator.comparingDouble(e -> bar.excess(e.standing)))
+            .orElseThrow();
+    return new Winner(safest, bar);
   }
 
   /**
-   * Enters the textbook run, unless it has lost communities. It often fuses them all to cut chains,
-   * and only a partition that does the same could keep its bound.
+   * Enters the textbook run as a last resort, unless it has lost communities. It often fuses them
+   * all to cut chains, and only a partition that does the same could keep its bound.
    */
   private boolean admit(Reference textbook, double grain) {
     Entry entry = reserve(textbook);
     return !textbook.hasScraps()
         && entry.grain() >= TUNING.grainDoubt() * grain
-        && entry.merit.worth() >= TUNING.textbookShare() * entries.getFirst().merit.worth()
-        && entries.add(entry);
+        && entry.worth >= TUNING.trueShare() * entries.getFirst().worth
+        && lastResorts.add(entry);
   }
 
-  /** A sample flatters the pieces of a community, and the less the larger they are. */
-  private static double clearOnSample(Entry entry) {
-    ClusterTotals totals = entry.standing.totals();
-    double size = IntStream.range(0, totals.k()).mapToDouble(totals::accounts).average().orElse(0);
-    double small = Math.min(1, TUNING.flatteredSize() / size);
-    return TUNING.clear() + (TUNING.clearOnSample() - TUNING.clear()) * small * small;
-  }
-
-  /** Any entry whose clusters are all so clear of noise may be the true communities. */
-  private double grainOfCommunities(double clearness) {
-    return TUNING.keptGrain()
-        * withMerit(TUNING.trueShare())
-            .filter(e -> e.merit.clearness() >= clearness)
-            .mapToDouble(Entry::grain)
-            .reduce(0, Math::max);
+  /** Cuts through noise flatter the grain, so an entry's counts as far as it is trusted. */
+  private double grainOfCommunities() {
+    return TUNING.keptTrueGrain()
+        * withMerit(TUNING.trueShare()).mapToDouble(e -> e.trust * e.grain()).reduce(0, Math::max);
   }
 
   /** The entries that have this share of the leader's. */
   private Stream<Entry> withMerit(double share) {
-    double least = share * entries.getFirst().merit.worth();
-    return entries.stream().filter(e -> e.merit.worth() >= least);
+    double least = share * entries.getFirst().worth;
+    return entries.stream().filter(e -> e.worth >= least);
   }
 }

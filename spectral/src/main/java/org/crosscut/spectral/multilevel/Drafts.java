@@ -80,6 +80,24 @@ record Drafts(Graph graph, Votes votes, int[] accounts, Core core, int k, Progre
     return recut(draft.community(), core, goal(k, cut), seed);
   }
 
+  /** The same from any k clusters, given by slot. */
+  Draft fromClusters(int[] label, long seed) {
+    int[] community =
+        Vertices.map(label.length, v -> core.label()[v] == Regions.OUT ? Regions.OUT : label[v]);
+    return recut(community, core, goal(k, WHOLE), seed);
+  }
+
+  /**
+   * Cuts all communities into k pieces, and then straightens and searches those once more. Where
+   * they are close communities, aggregates that grew before any was known lie across their borders.
+   */
+  Draft evenPieces(Draft draft, long seed) {
+    boolean[] all = new boolean[k];
+    Arrays.fill(all, true);
+    Draft rough = smoothed(pieces(draft, all, k, seed), seed);
+    return smoothed(recut(rough, PIECES, seed + 1), seed + 1);
+  }
+
   /** Cuts the chosen communities into so many pieces in all. Other vertices get no label. */
   Draft pieces(Draft draft, boolean[] chosen, int pieces, long seed) {
     int[] community = draft.community();

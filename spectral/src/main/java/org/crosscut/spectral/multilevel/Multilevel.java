@@ -81,7 +81,7 @@ public final class Multilevel {
         Math.max(seeded.verdict().suspect(), first.draft().verdict().suspect()) > tolerated;
     // Chains cut next to nothing, so a draft that fused all else for their sake has no weak spot.
     boolean sketched = suspect || chainClusters(first, TUNING.mostInRing()) > tolerated;
-    if (!sketched && !mayBeCoarse(first)) {
+    if (!sketched && !mayBeCoarse(first) && !(isCheap(1) && mayHaveFused(first))) {
       return new Solution(first.label(), islands.count(), first.weak(), false, Bar.NONE);
     }
     Contest contest = new Contest(plain, first);
@@ -96,11 +96,16 @@ public final class Multilevel {
     Optional<Reference> regularized = Optional.empty();
     // Where chains hold most labels, reserves would break the textbook's bound to mend the grain.
     if (2 * chainClusters(leader, 0) <= k) {
-      boolean[] all = new boolean[k];
-      Arrays.fill(all, true);
       Drafts ringless = drafts.withoutRings();
-      contest.enterAsReserve(finished(ringless, ringless.pieces(close.draft(), all, k, seed)));
+      contest.enterAsReserve(finished(ringless, ringless.evenPieces(close.draft(), seed)));
       regularized = reference(1, rest -> SpectralClustering.regularized(rest, k, seed));
+    }
+    // Its eigenvectors part communities that every draft from votes may have fused.
+    regularized.ifPresent(
+        run -> contest.enter(finished(drafts, drafts.fromClusters(run.refined(), seed))));
+    // The loosest pairs may break that run's bound.
+    if (sampled && regularized.isPresent() && leader.draft().communities() < k) {
+      contest.enterAsLastResort(finished(drafts, leader.draft(), true));
     }
     Contest.Winner winner =
         contest.decide(
@@ -127,9 +132,19 @@ public final class Multilevel {
         || entropy < TUNING.evenShare() * StrictMath.log(k);
   }
 
+  /** Some communities lie close, or a chain has a label, so others may have had to share one. */
+  private boolean mayHaveFused(Finished first) {
+    return first.draft().verdict().adjacent() + chainClusters(first, 0) > tolerated;
+  }
+
+  /** Whether so many regularized runs can be afforded. */
+  private boolean isCheap(int runs) {
+    return SpectralClustering.isCheap(runs * islands.clusteredVertices(), k);
+  }
+
   /** Empty if the run would cost too much, or has no result. */
   private Optional<Reference> reference(int cost, Function<Graph, int[]> run) {
-    if (!SpectralClustering.isCheap(cost * islands.clusteredVertices(), k)) {
+    if (!isCheap(cost)) {
       return Optional.empty();
     }
     int[] label;
@@ -169,9 +184,14 @@ public final class Multilevel {
   }
 
   private Finished finished(Drafts drafts, Draft draft) {
+    return finished(drafts, draft, false);
+  }
+
+  private Finished finished(Drafts drafts, Draft draft, boolean avoidsPairs) {
     drafts.progress().stage("refine");
     int[] label =
-        new SpareLabels(graph, accounts, degree, drafts.core(), drafts, k).filled(draft, seed);
+        new SpareLabels(graph, accounts, degree, drafts.core(), drafts, k)
+            .filled(draft, avoidsPairs, seed);
     ChainHalves.labelInPlace(graph, drafts.votes().inChain(), label);
     return new Finished(drafts, draft, refined(drafts.core(), label));
   }
@@ -193,7 +213,7 @@ public final class Multilevel {
           "with groups, no partition was found that is sure to keep the promised quality; use"
               + " smaller groups, or a group size of 1");
     }
-    if (winner.overCentral() > TUNING.mostOverCentral()) {
+    if (winner.bar().overCentral(winner.standing()) > TUNING.mostOverCentral()) {
       throw new Refusal(
           ("the graph has unlike partitions into %s clusters, and none was found that is sure to"
                   + " keep the promised quality; try another k")

@@ -19,8 +19,12 @@ import org.crosscut.spectral.refine.ClusterTotals;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Drafts drafts, int k) {
-  /** Labels by slot, trees included, with all k in use. */
-  int[] filled(Draft draft, long seed) {
+  /**
+   * Labels by slot, trees included, with all k in use.
+   *
+   * @param avoidsPairs all spare labels then go to pieces of as few communities as can hold them
+   */
+  int[] filled(Draft draft, boolean avoidsPairs, long seed) {
     int[] label = core.trees().inherit(draft.community());
     int spare = k - draft.communities();
     if (spare == 0) {
@@ -42,7 +46,10 @@ record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Draft
         PiecePlan.of(Arrays.stream(largestFirst).mapToLong(c -> size[c]).toArray(), inTrees, spare);
     int[] cut = Arrays.copyOf(largestFirst, plan.communities());
     int labels = plan.labels();
-    if (pairs.worstConductance(spare) > TUNING.loosePair()) {
+    if (avoidsPairs) {
+      cut = fewestThatHold(size, largestFirst, spare);
+      labels = spare;
+    } else if (pairs.worstConductance(spare) > TUNING.loosePair()) {
       cut = inPlaceOfPairs(draft, size, largestFirst, cut);
       labels = spare;
     }
@@ -69,6 +76,16 @@ record SpareLabels(Graph graph, int[] accounts, float[] degree, Core core, Draft
     long least = Math.max(mean, 2L * TUNING.fewestAccounts() * (k - size.length + 1));
     int large = (int) Arrays.stream(size).filter(members -> members >= least).count();
     return planned.length > 0 || large == 0 ? planned : new int[] {largestFirst[large - 1]};
+  }
+
+  /** The largest communities, until their pieces would be no scraps. */
+  private static int[] fewestThatHold(long[] size, int[] largestFirst, int spare) {
+    int count = 0;
+    long held = 0;
+    while (count < size.length && held < (long) TUNING.fewestAccounts() * (count + spare)) {
+      held += size[largestFirst[count++]];
+    }
+    return Arrays.copyOf(largestFirst, count);
   }
 
   private int[] withPieces(Draft draft, int[] cut, int labels, long seed) {

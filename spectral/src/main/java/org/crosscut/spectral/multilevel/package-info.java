@@ -21,7 +21,8 @@
  *       PiecePlan}, or to {@code TightPairs}. {@code ChainHalves} then cuts chains in the middle.
  *   <li>{@link org.crosscut.spectral.refine.Refinement} moves single vertices.
  *   <li>Where the first {@code Finished} draft is in doubt, a {@code Contest} holds it against
- *       rivals, and against each {@code Reference} that is cheap to make.
+ *       rivals, and against each {@code Reference} that is cheap to make. {@code Separation} tells
+ *       close communities from the halves of one.
  * </ol>
  *
  * <p>{@code Contraction}, {@code Borders} and {@code NodeRow} sum a graph into aggregates at rank

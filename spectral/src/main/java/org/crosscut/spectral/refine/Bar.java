@@ -32,7 +32,7 @@ public record Bar(double leastGrain, List<double[]> central, List<double[]> inde
   }
 
   /** The least factor within which each rank is of the other partition's. */
-  public static double ratio(double[] ranks, double[] other) {
+  private static double ratio(double[] ranks, double[] other) {
     int k = ranks.length;
     int shift = Math.ceilDiv(k, RANKS_A_SHIFT);
     double slack = SLACK / TUNING.overLowest();
@@ -43,17 +43,20 @@ public record Bar(double leastGrain, List<double[]> central, List<double[]> inde
 
   /** How badly it misses the bar, and 1 if it does not. */
   public double excess(Standing standing) {
-    double[] ranks = standing.ranks();
     double coarseness = standing.grain() < leastGrain ? leastGrain / standing.grain() : 1;
+    double first = Math.max(coarseness, overCentral(standing) / TUNING.overLowest());
     return Math.max(
-        StrictMath.pow(Math.max(coarseness, excess(ranks, central)), PRIORITY),
-        excess(ranks, independent));
+        StrictMath.pow(first, PRIORITY), over(standing, independent) / TUNING.overLowest());
   }
 
-  private static double excess(double[] ranks, List<double[]> others) {
-    return others.stream()
-        .mapToDouble(other -> ratio(ranks, other) / TUNING.overLowest())
-        .reduce(1, Math::max);
+  /** Its worst rank's factor over any draft that the centralized run may take. */
+  public double overCentral(Standing standing) {
+    return over(standing, central);
+  }
+
+  private static double over(Standing standing, List<double[]> others) {
+    double[] ranks = standing.ranks();
+    return others.stream().mapToDouble(other -> ratio(ranks, other)).reduce(0, Math::max);
   }
 
   /** Whether a partition is over this bar, or else as near to it as one that was published. */

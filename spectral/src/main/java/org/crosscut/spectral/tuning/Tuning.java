@@ -62,20 +62,19 @@ package org.crosscut.spectral.tuning;
  *     k
  * @param leastRivalGain the first draft stays unless another has this share more merit
  * @param goodShare a good draft has this share of the leader's merit
- * @param trueShare and one that stands for the true communities has this share
- * @param textbookShare and the textbook run this share, or its bound is given up
+ * @param trueShare and one that stands for the true communities has this share, as must the
+ *     textbook run, or its bound is given up
  * @param clear each true community keeps this many times the votes of a cut through noise
- * @param clearOnSample the same on a sample, where pieces of a community look better than they are
- * @param flatteredSize up to this mean size of the clusters
- * @param keptGrain the share of their grain that the winner must have, and a kept partition of its
+ * @param keptGrain the share of the winner's grain that a kept partition must have
+ * @param keptTrueGrain the share of the true communities' that the winner must have
  * @param keptRegularizedGrain the same of a regularized run's
  * @param regularizedOfFinest that run's grain as a share of the finest draft's, where it would cost
  *     too much
  * @param grainDoubt on a sample, a draft with this share of the wanted grain may have it all
  * @param overLowest the hub keeps each rank within this factor of the lowest among good drafts and
  *     independent runs
- * @param mostOverCentral and refuses the round beyond this one, over the draft that the centralized
- *     run is likeliest to take
+ * @param mostOverCentral and refuses the round beyond this one, over any draft that the centralized
+ *     run may take
  */
 public record Tuning(
     float dampedShare,
@@ -131,11 +130,9 @@ public record Tuning(
     double leastRivalGain,
     double goodShare,
     double trueShare,
-    double textbookShare,
     double clear,
-    double clearOnSample,
-    double flatteredSize,
     double keptGrain,
+    double keptTrueGrain,
     double keptRegularizedGrain,
     double regularizedOfFinest,
     double grainDoubt,
@@ -196,11 +193,9 @@ public record Tuning(
           /* leastRivalGain= */ 0.03,
           /* goodShare= */ 0.75,
           /* trueShare= */ 0.8,
-          /* textbookShare= */ 0.9,
           /* clear= */ 1.1,
-          /* clearOnSample= */ 1.15,
-          /* flatteredSize= */ 400,
           /* keptGrain= */ 0.97,
+          /* keptTrueGrain= */ 0.98,
           /* keptRegularizedGrain= */ 0.95,
           /* regularizedOfFinest= */ 0.84,
           /* grainDoubt= */ 0.97,
