@@ -45,6 +45,8 @@ allowance for spent until its site reports a lower one. The same round now sends
 Tokens alone can outweigh the bound for what is sure before they come, where few accounts pay many. So banks read their peers' lists in the
 order in which the hub lets them go, and count after each. Six banks and 300,000 accounts, of which one in 20 pays, are published at ε = 0.9 with 88% of the bound.
 
+With all three sites' only voters killed twice during the merge, the relays counted 451,632 bytes and the manifest stated 461,942.
+
 **What failed.** I first made a change of allowance news in both directions. A deposed leader and its successor then drove each other, and the simulation never ended.
 A bank now confirms an allowance with its next heartbeat.
 
