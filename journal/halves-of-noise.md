@@ -23,6 +23,11 @@ Each step alone, simulated on 1,482 rounds that were chosen to hold the earlier 
 | A contest in every round | 18 | 16 | 25 | 0.848 |
 | A search from the regularized run | 18 | 16 | 28 | 0.849 |
 
+**On new graphs.** Of [1,498 rounds](../docs/methods.md#limits) with new seeds, a third of them on four new shapes, 4 broke the bound against `central` and 1 was refused. Release 0.3 broke it in 2 of the same rounds,
+so **the aim of none is missed**, and so is 0.3's figure. Counts this small say little: on the 2,193 rounds of tuning, the simulated breaks fell from 20 to 6. The grain broke in 6 for 0.3's 52, the regularized run's bound in 4 for 13,
+and the textbook's in 25 for 35. On first nights `central`'s grain is 2.433 for 2.410, and its Rand index 0.847 for 0.850. Of 21 seeds of the close towns, one has 0.941 of their grain, and the others keep the promise.
+An ordinary graph of 300,000 accounts has the same Rand index as before (0.995, and 0.993 with k twice too high) and all 18 rings.
+
 **What failed.**
 
 - A `central` that takes pieces more readily than the hub had 1 break for 6, and lost 0.02 of its Rand index. That passes by making the reference worse, so both runs have one rule.
@@ -46,7 +51,7 @@ Take 15 towns of 100 accounts. Each account makes 20 equal payments, 15% of them
 
 So on this graph the promise cannot be kept. Such graphs are a narrow band: in most breaks of that bound we have no proof, and keep the towns because the textbook's partition is useless.
 
-**Cost.** A contest has two smoothings and one recut more. On a small graph it has up to two more drafts, and starts more often.
+**Cost.** A contest has two smoothings and one recut more. On a small graph it has up to two more drafts, and starts more often. With k twice too high, the round on 300,000 accounts took 28 s of CPU for 26, in one run on a busy machine.
 
 **Test.** `RivalDraftsTest`: `withKTooHighTheHubTakesAPartitionThatKeepsEveryBound` with seeds 3, 6, 7 and 11, `closeTownsAtTheirHomeBankStayApartAmongMoreNoise`, now at the promised 0.95,
-and `spareLabelsGoToPiecesWherePairsWouldBreakABound`.
+and `spareLabelsGoToPiecesWherePairsWouldBreakABound`. Three tests there show what is open.

@@ -221,6 +221,13 @@ class RivalDraftsTest {
   }
 
   @Test
+  @KnownBug("beside chains, heavily mixed towns may be fused by the centralized run alone")
+  void sparseMixedTownsBesideChainsKeepTheBoundAgainstCentral() {
+    Dataset towns = new Towns(8, 365, 4, 0.37, 1.9).build(4_000_388);
+    assertEveryBound(Towns.withChains(towns, 3, 300, 1), 8, 1, 8_000_777, 1);
+  }
+
+  @Test
   @KnownBug("where accounts pay a few shops and k is too high, the clusters have too little grain")
   void piecesAroundShopsKeepTheGrain() {
     assertEveryBound(new Towns(4, 500, 12, 0.15, 1.3).shopping(5, 5, 0, 6), 12, 1, 6, 2);
