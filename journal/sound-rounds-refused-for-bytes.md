@@ -41,4 +41,4 @@ than this sampler draws, and I did not try another.
 **Cost.** A list of tokens takes one more round trip than a list of ids. A direct session's first upload begins on one lane of three. Above 16 banks,
 two banks may be parted for a second less before that shows. Tokens are now alike for all payers, who had the key to them anyway.
 
-**Tests.** `BytesOfSoundRoundsTest`, with the two open cases; `ShorthandTest`; `AlignmentTest`; `LongWaitTest`. The fault test's checker no longer excuses a refusal for bytes.
+**Tests.** `BytesOfSoundRoundsTest`, with the two open cases; `ShorthandTest`; `AlignmentTest`; `LongWaitTest`; `LooseEpsilonTest`, for the grain. The fault test's checker no longer excuses a refusal for bytes.
