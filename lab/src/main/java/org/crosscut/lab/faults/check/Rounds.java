@@ -89,7 +89,14 @@ final class Rounds {
                           later.sentMillis())
                       ? later
                       : earlier);
-      long askedMillis = accepted.map(Call::sentMillis).orElse(since);
+      // After a denial, the round before may be seen to end only after the last request.
+      long lastAsked =
+          asks.stream()
+              .mapToLong(Call::sentMillis)
+              .filter(sent -> sent <= all.getFirst().answeredMillis())
+              .max()
+              .orElse(since);
+      long askedMillis = accepted.map(Call::sentMillis).orElse(Math.min(since, lastAsked));
       List<Call> calls = all.stream().filter(poll -> poll.sentMillis() >= askedMillis).toList();
       Path file = History.export(history.folder(), id).resolve("clustering.json");
       byId.put(
