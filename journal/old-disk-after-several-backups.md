@@ -20,6 +20,10 @@ generation, and a disk that went on elsewhere stays out.
 I first took "no voter is whole" for "all start at once". A tester of restores then restarted the one whole voter while two were catching up. It alone began a generation,
 and the site never had a leader again. A voter now has a nonce only while it waits to be admitted.
 
+The same tester erased a site again, by keeping one stale voter running through the restore, so that there was no such start. To win, the returning disk needs a higher term than the
+site's. If all other voters are whole and none knows that term, they cannot have elected its leader. So the voter gives its disk a lineage of its own, and stays out. A disk that returns
+before the others are whole still counts as the site's best.
+
 **Tests.** `LineageTest.aLostDiskThatTurnsUpAfterARestoreNeitherErasesNorIsErased`, `SurveyTest`.
 
 **Cost.** About 45 bytes in the lineage for each restart of a whole site. An overrule that proves needless, because the last voter came back after all, may ask for `accept-loss`. If a site starts with one folder missing, and that disk later turns up with entries that were never committed, it stays out until it is emptied.

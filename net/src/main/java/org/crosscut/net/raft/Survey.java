@@ -53,6 +53,11 @@ record Survey(
   /** The disk holds nothing that the site needs, and may be another's. Go on without its log. */
   record SetAside() implements Verdict {}
 
+  /**
+   * The disk has the site's lineage, and entries that the site went on without. It needs its own.
+   */
+  record Disown() implements Verdict {}
+
   Verdict verdict() {
     return siteLineage()
         .flatMap(site -> pastOf(site).flatMap(past -> verdictAmongKin(site, past)))
@@ -87,9 +92,17 @@ record Survey(
                       + " nothing was changed. Set its data folder aside, and start it on an empty one")
                   .formatted(self)));
     }
+    if (!unknown.contains(self) && hasEntriesOfAnUnknownTerm()) return Optional.of(new Disown());
     Verdict verdict = kin.verdictWithin(site, past);
     return Optional.of(
         verdict instanceof Admit && unknown.contains(self) ? new SetAside() : verdict);
+  }
+
+  /** Some other voter elected the leader of each entry, and an admitted one forgets no term. */
+  private boolean hasEntriesOfAnUnknownTerm() {
+    long term = reportOf(self).last().getTerm();
+    return voters.size() > 2
+        && those(each -> each.isWhole() && each.term() < term).size() == voters.size() - 1;
   }
 
   /** The site's traits. Until it has a lineage, they are those that most of the disks share. */

@@ -292,6 +292,11 @@ final class Voter implements AutoCloseable {
           LOG.warn("{} cannot tell whose log it had, and moved it to {}", config.self(), aside);
           return null;
         }
+        case Survey.Disown _ -> {
+          stoppedReport = Report.LOADING;
+          folder.adopt(Lineage.NONE.continued(Positions.NONE, false));
+          return null;
+        }
         case Survey.Admit admitted -> {
           admit(found, admitted);
           return admitted;

@@ -119,6 +119,16 @@ class SurveyTest {
     assertEquals(SITE, admitted(unordered(THREE, starting(1), behind, behind)).lineage());
   }
 
+  @Test
+  void aDiskWithATermThatNoRunningVoterKnowsIsOfAHistoryThatWasGivenUp() {
+    Report returning = report(8, Standing.UNPROVEN);
+    Report leader = report(3, Standing.LEADING);
+    assertInstanceOf(
+        Survey.Disown.class, unordered(THREE, returning, leader, report(3, Standing.WHOLE)));
+    admitted(unordered(THREE, returning, leader, report(8, Standing.WHOLE)));
+    admitted(unordered(THREE, returning, leader, report(3, Standing.UNPROVEN)));
+  }
+
   private static Report starting(long nonce) {
     return new Report(3, TermIndex.valueOf(3, 50), Positions.NONE, Standing.UNPROVEN, SITE, nonce);
   }
