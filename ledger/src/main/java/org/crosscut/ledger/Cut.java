@@ -94,7 +94,7 @@ final class Cut implements Snapshot {
   @Override
   public synchronized long pairs() {
     if (pairsEstimate < 0) {
-      pairsEstimate = Math.min(transfers(), Shards.estimatePairs(pairs, round()));
+      pairsEstimate = Math.min(transfers(), Shards.estimatePairs(pairs, round(), accounts.size()));
     }
     return pairsEstimate;
   }

@@ -159,19 +159,25 @@ public final class Shards {
     return totals;
   }
 
-  /** From the median of three shards, since one payer can have most of a shard's pairs. */
-  static long estimatePairs(PairStore pairs, long pin) {
-    List<Long> counts =
-        Parallel.map(
-            3,
-            sample -> {
-              long count = 0;
-              for (Sums sums = new Sums(pairs.runs(pin, sample * COUNT / 3)); sums.next(); ) {
-                count += sums.amount().signum() > 0 ? 1 : 0;
-              }
-              return count;
-            });
-    return COUNT * counts.stream().sorted().toList().get(1);
+  /**
+   * From the median of three shards, since one payer can have most of a shard's pairs. If that
+   * leaves accounts with no pair, such payers may have them all, so every shard is counted.
+   */
+  static long estimatePairs(PairStore pairs, long pin, int accounts) {
+    List<Long> counts = Parallel.map(3, sample -> countPairs(pairs, pin, sample * COUNT / 3));
+    long estimate = COUNT * counts.stream().sorted().toList().get(1);
+    return 2 * estimate >= accounts
+        ? estimate
+        : Parallel.map(COUNT, shard -> countPairs(pairs, pin, shard)).stream()
+            .reduce(0L, Long::sum);
+  }
+
+  private static long countPairs(PairStore pairs, long pin, int shard) {
+    long count = 0;
+    for (Sums sums = new Sums(pairs.runs(pin, shard)); sums.next(); ) {
+      count += sums.amount().signum() > 0 ? 1 : 0;
+    }
+    return count;
   }
 
   static BitSet someEnds(PairStore pairs, long pin) {

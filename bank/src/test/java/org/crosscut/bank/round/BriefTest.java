@@ -28,6 +28,17 @@ class BriefTest {
     }
   }
 
+  @Test
+  void theyFollowItWhereAFewAccountsPayAllOthers() {
+    try (LocalLedger ledger = new LocalLedger(folder, BANKS, 0)) {
+      for (int payee = 0; payee < 150_000; payee++) {
+        ledger.add("a", "p" + payee / 30_000, "b", "x" + payee, "1");
+      }
+      assertEquals(
+          3, Brief.of(SPEC, ledger.cut(), SECRET, null, List.of()).greetings().getLast().slices());
+    }
+  }
+
   private static int slicesAfter(LocalLedger ledger, String amount) {
     for (int payer = 0; payer < 50_000; payer++) {
       ledger.add("a", "p" + payer, "b", "x" + payer, amount);
