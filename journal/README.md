@@ -50,6 +50,9 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A retired node kept its session](retired-node-keeps-its-session.md)
 - [A reversal hides what a member received from someone else (Q3)](reversal-hides-receipts.md)
 - [A round killed one voter after another (D6, R11, Q11, D5, N8, K22)](a-round-kills-voters.md)
+- [Readers got a round refused for memory, and starved each other](readers-refuse-a-round.md)
+- [The workers that a refusal advised did not suffice](advised-workers-do-not-suffice.md)
+- [The trouble of a refused round came and went wrongly](trouble-of-a-refusal.md)
 - [A round has one ending, told the same everywhere (K14, K13, O13, N6, N7, and a repeated request)](one-ending.md)
 - [A slow follower ran out of heap, or filled its leader's disk](slow-followers.md)
 - [A typo in the tokens file stopped a site (R5)](typo-in-the-tokens-file.md)

@@ -7,6 +7,7 @@ package org.crosscut.base;
  */
 public final class NoRoom extends OutOfMemoryError {
   private static final long serialVersionUID = 1;
+  private static final int NARROW_PARTS = 8;
 
   private final long lackingBytes;
   private final int sharers;
@@ -23,7 +24,12 @@ public final class NoRoom extends OutOfMemoryError {
     return lackingBytes;
   }
 
-  /** How many pieces of work had the room between them. */
+  /** Whether so little was missing that it may be down to timing, or to the node's other work. */
+  public boolean isNarrow() {
+    return lackingBytes <= Occupancy.HEAP_BYTES / NARROW_PARTS;
+  }
+
+  /** How many pieces of a round's work had the room between them. */
   public int sharers() {
     return sharers;
   }

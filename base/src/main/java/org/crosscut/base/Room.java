@@ -3,11 +3,15 @@ package org.crosscut.base;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A full heap strikes whichever thread allocates next, so it ends the process. A node's class
  * loader therefore has the product's code ask here before it allocates. If too little would be
- * left, caches go first. Then {@link #bounded} work gets {@link NoRoom}. Any other thread may be
- * voting or saving, so it is never refused: bounded work is ended to make room for it.
+ * left, caches go first. Then work with a lesser {@link Claim} is ended, and only then does {@link
+ * #bounded} work get {@link NoRoom}. Any other thread may be voting or saving, so it is never
+ * refused: bounded work is ended to make room for it.
  */
 public final class Room {
   /**
@@ -35,6 +40,8 @@ public final class Room {
   private static final Occupancy HEAP = new Occupancy();
   private static final ThreadLocal<@Nullable Tally> TALLY = new ThreadLocal<>();
   private static final Set<Tenant> TENANTS = ConcurrentHashMap.newKeySet();
+  private static final Queue<Demand> DEMANDS = new ConcurrentLinkedQueue<>();
+  private static final AtomicBoolean RELIEVING = new AtomicBoolean();
   private static final Set<Cache> CACHES =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
@@ -50,16 +57,74 @@ public final class Room {
     T run() throws E;
   }
 
-  private static final class Tenant {
-    final Consumer<NoRoom> onEviction;
-    final CompletableFuture<Void> left = new CompletableFuture<>();
-    volatile @Nullable NoRoom eviction;
-    volatile boolean large;
+  /** Each gives way to those after it. */
+  public enum Claim {
+    /** Work that can begin again at little cost. */
+    TRIAL,
+    /** Its caller would have to ask again. */
+    READ,
+    ROUND
+  }
 
-    Tenant(Consumer<NoRoom> onEviction) {
+  /** Work's stay in the room. It is over only once the work holds nothing. */
+  public static final class Tenant implements AutoCloseable {
+    private final BiConsumer<Tenant, NoRoom> onEviction;
+    private final CompletableFuture<Void> left = new CompletableFuture<>();
+    private volatile Claim claim;
+    private volatile @Nullable NoRoom eviction;
+    private volatile boolean large;
+
+    private Tenant(Claim claim, BiConsumer<Tenant, NoRoom> onEviction) {
+      this.claim = claim;
       this.onEviction = onEviction;
     }
+
+    /** Runs a part of the work, as {@link #bounded} does. */
+    public <T, E extends Exception> T run(Work<T, E> work) throws E {
+      Tally outer = TALLY.get();
+      TALLY.set(new Tally(this));
+      try {
+        return work.run();
+      } finally {
+        TALLY.set(outer);
+      }
+    }
+
+    public void raise(Claim higher) {
+      claim = higher;
+    }
+
+    public boolean leavesWithin(Duration time) {
+      return left.thenApply(_ -> true)
+          .completeOnTimeout(false, time.toNanos(), TimeUnit.NANOSECONDS)
+          .join();
+    }
+
+    /** Notes that it is about to hold much, and returns why it may not, if so. */
+    private @Nullable NoRoom grow() {
+      large = true;
+      for (Demand demand : DEMANDS) {
+        if (claim.compareTo(demand.claim) < 0) return demand.refusal;
+      }
+      return eviction;
+    }
+
+    private synchronized void evict(NoRoom refusal) {
+      if (eviction != null) return;
+      eviction = refusal;
+      // The caller may hold any lock.
+      Thread.startVirtualThread(() -> onEviction.accept(this, refusal));
+    }
+
+    @Override
+    public void close() {
+      TENANTS.remove(this);
+      left.complete(null);
+    }
   }
+
+  /** While lesser work makes way for it, no other such work may take the room. */
+  private record Demand(Claim claim, NoRoom refusal) {}
 
   private static final class Tally {
     final Tenant tenant;
@@ -73,7 +138,7 @@ public final class Room {
   private Room() {}
 
   /**
-   * Runs work, with the loops and background threads that it starts, within the heap.
+   * Runs a round's work, with the loops and background threads that it starts, within the heap.
    *
    * @throws NoRoom if it does not fit
    */
@@ -86,14 +151,16 @@ public final class Room {
    */
   public static <T, E extends Exception> T bounded(Work<T, E> work, Consumer<NoRoom> onEviction)
       throws E {
-    Tenant tenant = new Tenant(onEviction);
-    TENANTS.add(tenant);
-    try {
-      return within(tenant, work);
-    } finally {
-      TENANTS.remove(tenant);
-      tenant.left.complete(null);
+    try (Tenant tenant = enter(Claim.ROUND, (_, cause) -> onEviction.accept(cause))) {
+      return tenant.run(work);
     }
+  }
+
+  /** Begins a stay, for work with any claim. */
+  public static Tenant enter(Claim claim, BiConsumer<Tenant, NoRoom> onEviction) {
+    Tenant tenant = new Tenant(claim, onEviction);
+    TENANTS.add(tenant);
+    return tenant;
   }
 
   /** The task, bounded on any thread if the calling one is. */
@@ -101,22 +168,21 @@ public final class Room {
     Tally tally = TALLY.get();
     if (tally == null) return task;
     return () ->
-        within(
-            tally.tenant,
-            () -> {
-              task.run();
-              return true;
-            });
+        tally.tenant.run(() -> {
+          task.run();
+          return true;
+        });
   }
 
-  private static <T, E extends Exception> T within(Tenant tenant, Work<T, E> work) throws E {
-    Tally outer = TALLY.get();
-    TALLY.set(new Tally(tenant));
-    try {
-      return work.run();
-    } finally {
-      TALLY.set(outer);
-    }
+  /**
+   * Comes before bounded work takes hold of something large that it did not make, or waits for it.
+   *
+   * @throws NoRoom if the work must make way
+   */
+  public static void share() {
+    Tally tally = TALLY.get();
+    NoRoom refusal = tally == null ? null : tally.tenant.grow();
+    if (refusal != null) throw refusal;
   }
 
   /** Drops the cache whenever the heap is short. This does not keep it alive. */
@@ -174,51 +240,94 @@ public final class Room {
 
   private static void promise(long bytes) {
     Tally tally = TALLY.get();
-    NoRoom eviction = tally == null ? null : tally.tenant.eviction;
-    if (tally != null) tally.tenant.large = true;
+    NoRoom eviction = tally == null ? null : tally.tenant.grow();
     if (eviction == null && HEAP.tryPromise(bytes)) return;
     if (tally == null) {
       if (TENANTS.isEmpty()) dropCaches();
       else evictFor(bytes);
-      HEAP.promise(bytes);
-      return;
+    } else {
+      NoRoom refusal =
+          eviction != null ? eviction : beforeLesser(tally.tenant.claim, () -> take(bytes));
+      if (refusal == null) return;
+      if (!isInitializing()) throw refusal;
     }
+    HEAP.promise(bytes);
+  }
+
+  private static @Nullable NoRoom take(long bytes) {
     // One at a time, so that two threads are not given the same room.
     synchronized (TENANTS) {
-      NoRoom refusal = eviction != null || HEAP.hasAmple(bytes) ? eviction : shortfall(bytes);
-      if (refusal != null && !isInitializing()) throw refusal;
-      HEAP.promise(bytes);
+      NoRoom refusal = shortfall(bytes);
+      if (refusal == null) HEAP.promise(bytes);
+      return refusal;
     }
   }
 
-  /** Returns whether there is room without that. */
+  /** Looks for room, and if there is none looks again once work with a lesser claim has left. */
+  private static @Nullable NoRoom beforeLesser(Claim claim, Supplier<@Nullable NoRoom> look) {
+    // What leaves in the middle of the look may still have been counted.
+    boolean hadLesser = !lesserThan(claim).isEmpty();
+    NoRoom refusal = look.get();
+    if (refusal == null || (!hadLesser && lesserThan(claim).isEmpty())) return refusal;
+    Demand demand = new Demand(claim, refusal);
+    DEMANDS.add(demand);
+    try {
+      List<Tenant> lesser = lesserThan(claim);
+      lesser.forEach(tenant -> tenant.evict(refusal));
+      awaitLeaving(lesser);
+      return look.get();
+    } finally {
+      DEMANDS.remove(demand);
+    }
+  }
+
+  private static List<Tenant> lesserThan(Claim claim) {
+    return TENANTS.stream()
+        .filter(other -> other.large && other.claim.compareTo(claim) < 0)
+        .toList();
+  }
+
+  /**
+   * For a thread that is not bounded, which waits only if it must. Returns whether it may go on.
+   */
   private static boolean evictFor(long bytes) {
-    List<Tenant> tenants;
-    synchronized (TENANTS) {
-      NoRoom refusal = HEAP.hasAmple(bytes) ? null : shortfall(bytes);
-      if (refusal == null) return true;
-      tenants = List.copyOf(TENANTS);
-      for (Tenant tenant : tenants) {
-        if (tenant.eviction != null) continue;
-        tenant.eviction = refusal;
-        // The caller may hold any lock.
-        Thread.startVirtualThread(() -> tenant.onEviction.accept(refusal));
-      }
+    if (lesserThan(Claim.ROUND).isEmpty() || !HEAP.canHold(bytes)) return relieve(bytes);
+    if (RELIEVING.compareAndSet(false, true)) {
+      Thread.startVirtualThread(() -> {
+        try {
+          relieve(0);
+        } finally {
+          RELIEVING.set(false);
+        }
+      });
     }
-    if (!HEAP.canHold(bytes)) {
-      CompletableFuture.allOf(tenants.stream().map(t -> t.left).toArray(CompletableFuture[]::new))
-          .completeOnTimeout(null, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-          .join();
-    }
+    return true;
+  }
+
+  /** Returns whether there is room without ending a round's work. */
+  private static boolean relieve(long bytes) {
+    NoRoom refusal = beforeLesser(Claim.ROUND, () -> shortfall(bytes));
+    if (refusal == null) return true;
+    List<Tenant> tenants = List.copyOf(TENANTS);
+    tenants.forEach(tenant -> tenant.evict(refusal));
+    if (!HEAP.canHold(bytes)) awaitLeaving(tenants);
     return false;
   }
 
+  private static void awaitLeaving(List<Tenant> tenants) {
+    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+    tenants.forEach(t -> t.leavesWithin(Duration.ofNanos(deadlineNanos - System.nanoTime())));
+  }
+
   private static @Nullable NoRoom shortfall(long bytes) {
-    dropCaches();
-    long lackingBytes = HEAP.lackingAfterCollection(bytes);
-    if (lackingBytes <= 0) return null;
-    long sharers = TENANTS.stream().filter(tenant -> tenant.large).count();
-    return new NoRoom(TOO_SMALL, lackingBytes, (int) Math.max(1, sharers));
+    synchronized (TENANTS) {
+      if (HEAP.hasAmple(bytes)) return null;
+      dropCaches();
+      long lackingBytes = HEAP.lackingAfterCollection(bytes);
+      if (lackingBytes <= 0) return null;
+      long sharers = TENANTS.stream().filter(t -> t.large && t.claim == Claim.ROUND).count();
+      return new NoRoom(TOO_SMALL, lackingBytes, (int) Math.max(1, sharers));
+    }
   }
 
   private static void dropCaches() {

@@ -77,10 +77,12 @@ public final class Preparation {
       do {
         Thread.sleep(poll);
       } while (node.inRound() || !due.getAsBoolean());
-      Room.bounded(() -> {
-        new Rehearsal(hub, node.sharesRounds()).run(node.path("rehearsal"));
-        return true;
-      });
+      try (Room.Tenant tenant = Room.enter(Room.Claim.TRIAL, (_, _) -> {})) {
+        tenant.run(() -> {
+          new Rehearsal(hub, node.sharesRounds()).run(node.path("rehearsal"));
+          return true;
+        });
+      }
       LOG.info("rehearsed a round");
     } catch (InterruptedException | RuntimeException | NoRoom e) {
       if (e instanceof InterruptedException || Thread.interrupted()) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.lang.ref.Reference;
 import java.net.URL;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -25,6 +26,7 @@ import org.crosscut.base.Aside;
 import org.crosscut.base.NoRoom;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.Room;
+import org.crosscut.base.Room.Claim;
 import org.crosscut.graph.EdgeList;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +42,11 @@ class RoomTest {
   @Test
   void cachesAndThenBoundedWorkGiveWayToOtherThreads() throws Exception {
     assertEquals("fits evicted saved ", run(Neighbours.class));
+  }
+
+  @Test
+  void readsMakeWayForARoundAndAreEndedBeforeIt() throws Exception {
+    assertEquals("barred evicted fits refused barred evicted saved ", run(Readers.class));
   }
 
   @Test
@@ -121,6 +128,55 @@ class RoomTest {
         }
       }
       System.out.print(classes);
+    }
+  }
+
+  static final class Readers {
+    private Readers() {}
+
+    public static void main(String[] arguments) {
+      beginRead(150);
+      Room.bounded(
+          () -> {
+            byte[] held = new byte[100 * MIB];
+            System.out.print("fits ");
+            if (!canRead(150)) System.out.print("refused ");
+            beginRead(90);
+            CompletableFuture.supplyAsync(() -> new byte[90 * MIB]).join();
+            System.out.print("saved ");
+            Reference.reachabilityFence(held);
+            return new byte[MIB];
+          },
+          _ -> System.out.print("the round was evicted "));
+    }
+
+    /** The read holds its memory until it is evicted, and sees whether another may then begin. */
+    private static void beginRead(int mebibytes) {
+      CompletableFuture<Boolean> holding = new CompletableFuture<>();
+      CompletableFuture<NoRoom> evicted = new CompletableFuture<>();
+      Thread.ofPlatform()
+          .daemon()
+          .start(() -> {
+            try (Room.Tenant read = Room.enter(Claim.READ, (_, why) -> evicted.complete(why))) {
+              read.run(() -> {
+                byte[] held = new byte[mebibytes * MIB];
+                holding.complete(true);
+                evicted.join();
+                System.out.print(canRead(1) ? "evicted " : "barred evicted ");
+                Reference.reachabilityFence(held);
+                return true;
+              });
+            }
+          });
+      holding.join();
+    }
+
+    private static boolean canRead(int mebibytes) {
+      try (Room.Tenant read = Room.enter(Claim.READ, (_, _) -> {})) {
+        return read.run(() -> new byte[mebibytes * MIB]).length > 0;
+      } catch (NoRoom e) {
+        return false;
+      }
     }
   }
 

@@ -14,8 +14,6 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import org.crosscut.base.NoRoom;
-import org.crosscut.base.Room;
 import org.crosscut.protocol.Json;
 import org.crosscut.site.Tokens.Role;
 import org.crosscut.site.audit.AuditEntry.Action;
@@ -58,12 +56,14 @@ public final class Api {
   private final Auditor auditor;
   private final ReadRelay relay;
   private final Downloads downloads;
+  private final Reads reads;
   private final List<Route> routes = new ArrayList<>();
 
   public Api(Voter<?, ?, ?> voter) throws IOException {
     this.node = voter.node();
     this.relay = new ReadRelay(voter);
     this.downloads = new Downloads(Path.of(node.config().data()));
+    this.reads = new Reads(downloads);
     this.access = new Access(Path.of(node.config().keys()));
     node.troubles().watch("tokens", access::trouble);
     node.repeat("tokens", Duration.ofSeconds(1), access::refresh);
@@ -146,6 +146,13 @@ public final class Api {
 
   private void serve(Route route, Context request) throws Exception {
     Call call = new Call(route, request);
+    try (Reads.Read read = reads.begin(request)) {
+      serve(call, read, request);
+    }
+  }
+
+  private void serve(Call call, Reads.Read read, Context request) throws Exception {
+    Route route = call.route;
     request.header("Cache-Control", "no-store").header("X-Content-Type-Options", "nosniff");
     try {
       if (!route.roles().isEmpty()) {
@@ -155,7 +162,7 @@ public final class Api {
       }
       Bodies.requireWhole(request);
       KnownParameters.require(route, request);
-      handleOrRelay(route, request);
+      handleOrRelay(route, read, request);
       if (call.download != null) downloads.enter();
     } catch (Exception e) {
       auditor.refused(call, Problem.of(e));
@@ -164,38 +171,21 @@ public final class Api {
     Call.Download download = call.download;
     try {
       auditor.granted(call, request.statusCode());
-      if (download != null) downloads.send(out -> bounded(() -> download.writeTo(out)), request);
+      if (download != null) read.send(download);
     } finally {
       if (download != null) downloads.leave();
     }
   }
 
-  private void handleOrRelay(Route route, Context request) throws Exception {
+  private void handleOrRelay(Route route, Reads.Read read, Context request) throws Exception {
     try {
       if (route.path().startsWith(ServedClusterings.PATH)) {
-        bounded(() -> route.handler().handle(request));
+        read.handle(route.handler());
       } else {
         route.handler().handle(request);
       }
     } catch (CatchingUp e) {
       if (!relay.answer(request)) throw e;
-    }
-  }
-
-  /** A part of a reply. */
-  interface Reading<E extends Exception> {
-    void run() throws E;
-  }
-
-  /** A clustering has every bank's islands, so it may be too large for a small bank's heap. */
-  static <E extends Exception> void bounded(Reading<E> reading) throws E {
-    try {
-      Room.<Boolean, E>bounded(() -> {
-        reading.run();
-        return true;
-      });
-    } catch (NoRoom e) {
-      throw new ApiError(503, "not enough memory for this reply now: " + e.getMessage());
     }
   }
 

@@ -36,6 +36,15 @@ final class Jetty {
     ServletContextRequest.getServletContextRequest(request.req()).getServletChannel().abort(cause);
   }
 
+  /** For another thread than the request's. Unlike {@link #abort}, it ends a write that waits. */
+  static void disconnect(Context request, Throwable cause) {
+    ServletContextRequest.getServletContextRequest(request.req())
+        .getConnectionMetaData()
+        .getConnection()
+        .getEndPoint()
+        .close(cause);
+  }
+
   private static ServerConnector connector(Node node, Server server, HttpConfiguration http) {
     SslContextFactory.Server tls = new SslContextFactory.Server();
     tls.setSslContext(node.credentials().siteContext());

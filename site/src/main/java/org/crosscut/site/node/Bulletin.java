@@ -26,9 +26,14 @@ public record Bulletin(
    * @param ticket from the voter's last answer, to renew its {@link Lease}
    * @param count of the round's bytes, for the voter to go on from if it comes to lead
    * @param silence of the other sites, likewise
+   * @param refusal likewise
    */
   record Sent(
-      Bulletin bulletin, @Nullable Long ticket, Tally.@Nullable Count count, Silence silence) {}
+      Bulletin bulletin,
+      @Nullable Long ticket,
+      Tally.@Nullable Count count,
+      Silence silence,
+      LastRefusal.@Nullable Note refusal) {}
 
   /**
    * A voter's reply.

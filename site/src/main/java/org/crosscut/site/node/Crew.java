@@ -84,7 +84,8 @@ final class Crew {
             bulletin,
             unrivalled.getAsBoolean() ? leases.ticket(mate.name) : null,
             tally.count(Node.monotonicMillis()),
-            silence);
+            silence,
+            node.lastRefusal().get());
     return node.rpc().call(mate.name, Bulletin.METHOD, Json.write(sent), ANSWER_LIMIT);
   }
 

@@ -162,7 +162,7 @@ final class RankRun {
     String reason = "at %s, %s".formatted(node.config().name(), cause.getMessage());
     if (givenUp.compareAndSet(false, true)) {
       long bytes = (roomBytes + cause.lackingBytes()) / cause.sharers();
-      liaison.report(Ending.outgrown(reason, bytes), NOTHING);
+      liaison.report(Ending.outgrown(reason, bytes, cause.isNarrow()), NOTHING);
     }
     wires.close(reason);
   }

@@ -283,15 +283,16 @@ final class Roll {
     return candidates(mate -> !mate.pulse.lost(now));
   }
 
-  /** The nodes that could compute, if not at this very moment. */
-  synchronized List<String> able() {
+  /** The nodes that could compute, if not at this very moment, each with its process. */
+  synchronized Map<String, Long> able() {
     long now = nowMillis();
-    return names(mate -> !mate.pulse.lost(now) && mate.answer != null && !mate.answer.behind());
-  }
-
-  synchronized List<String> lost() {
-    long now = nowMillis();
-    return names(mate -> mate.pulse.lost(now));
+    Map<String, Long> able = new LinkedHashMap<>();
+    mates.forEach((name, mate) -> {
+      if (!mate.pulse.lost(now) && mate.answer != null && !mate.answer.behind()) {
+        able.put(name, mate.answer.process());
+      }
+    });
+    return able;
   }
 
   /** Whether any node's first answer is worth waiting for. */

@@ -93,7 +93,7 @@ final class Staffing implements Supervisor.Site {
 
   @Override
   public Ending outgrown(Ending loss) {
-    appetite().outgrew(loss, ranks);
+    appetite().outgrew(loss, ranks, () -> worthTrying().isPresent());
     return worthTrying().isPresent() || roll.hopedFor().isEmpty()
         ? Ending.of(Ending.Kind.ABORTED, "not enough memory: " + loss.reason())
         : Ending.of(Ending.Kind.REFUSED, shortfall());
@@ -106,7 +106,7 @@ final class Staffing implements Supervisor.Site {
   }
 
   private String shortfall() {
-    Needs advised = appetite().advised(estimate);
+    Needs advised = appetite().toProvide(estimate);
     String site = node.config().site();
     return Shortfall.explain(site, node.lineup(), roll.hopedFor(), advised, roll.down())
         + appetite().evidence();

@@ -81,7 +81,7 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
     if (job != null) {
       job.supervise();
     }
-    voter.node().lastRefusal().review(crew.roll().able(), crew.roll().lost());
+    voter.node().lastRefusal().review(crew.roll().able());
     return crew.down();
   }
 

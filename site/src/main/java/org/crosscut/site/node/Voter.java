@@ -10,6 +10,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -36,6 +37,7 @@ import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.team.Lineup;
 import org.crosscut.site.team.Needs;
+import org.crosscut.site.team.Shortfall;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +50,9 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private static final long BARRIER_MILLIS = 300;
   private static final int MOST_WAITING_SIGNALS = 4096;
   private static final Duration FILE_GRACE = Duration.ofMinutes(1);
+
+  private static final int MOST_TRIES_FOR_ROOM = 3;
+  private static final Duration PAUSE_FOR_ROOM = Duration.ofSeconds(1);
 
   private record Heard(int site, Signal signal, long atMillis) {}
 
@@ -144,13 +149,21 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     return forRound(() -> role.conclude(this, spec, resultsByRank));
   }
 
+  /** Reads make way for it. The node's other work does not, but may be over a moment later. */
   private <T> T forRound(Supplier<T> work) {
-    try {
-      return Room.bounded(work::get);
-    } catch (NoRoom e) {
-      throw new Refusal(
-          "not enough memory: the voters of %s need more heap; at %s, %s"
-              .formatted(node.config().site(), node.config().name(), e.getMessage()));
+    for (int tries = 1; ; tries++) {
+      try {
+        return Room.bounded(work::get);
+      } catch (NoRoom e) {
+        if (tries == MOST_TRIES_FOR_ROOM) {
+          NodeConfig config = node.config();
+          long heapBytes = Runtime.getRuntime().maxMemory() + e.lackingBytes();
+          throw new Refusal(
+              Shortfall.ofVoters(
+                  config.site(), config.name(), heapBytes, String.valueOf(e.getMessage())));
+        }
+        LockSupport.parkNanos(PAUSE_FOR_ROOM.toNanos());
+      }
     }
   }
 
@@ -188,9 +201,8 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   }
 
   private Optional<String> roundTrouble() {
-    return tenure()
-        .flatMap(Tenure::stall)
-        .or(() -> node.lastRefusal().trouble(state().latestAttempt().round()));
+    long published = state().latestAttempt().round();
+    return tenure().flatMap(own -> own.stall().or(() -> node.lastRefusal().trouble(published)));
   }
 
   /** What the leader said last, unless the site seems to have none. */
@@ -307,6 +319,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
     // A deposed leader that wakes from a pause has heard nobody for all that time.
     if (bulletin.term() >= log.term()) {
       lastSilence = new Told(sent.silence(), Node.monotonicMillis());
+      node.lastRefusal().set(sent.refusal());
     }
     long deadlineMillis = Node.monotonicMillis() + BARRIER_MILLIS;
     // The leader waits for this answer to publish, and would otherwise have to ask again.

@@ -1,6 +1,7 @@
 package org.crosscut.site.team;
 
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 
@@ -15,18 +16,33 @@ public final class Appetite {
   private static final double STEP = 0.9;
 
   /** A rank that was stopped had not reached its peak, so this much more is asked for. */
-  private static final double GUESS = 3;
+  static final double GUESS = 3;
 
   /** Less of a gain is not worth another try. */
   private static final double LEAST_GAIN = 1.2;
 
+  /**
+   * A rank's share of the work comes in whole pieces, such as a slice of names or a part of the
+   * label table. With the longest ids they take about this much, however large the team is.
+   */
+  private static final long UNDIVIDED_BYTES = 128 << 20;
+
   private double leastTeamBytes;
   private String evidence = "";
+  private boolean triedAgain;
 
-  /** Notes that a rank of such a team ended so. Each time rules out more, so tries are few. */
-  public void outgrew(Ending ending, int ranks) {
-    leastTeamBytes = LEAST_GAIN * Math.max(leastTeamBytes, (double) ending.outgrownBytes() * ranks);
+  /**
+   * Notes that a rank of such a team ended so. Each time rules out more, so tries are few. But a
+   * rank's peak differs from run to run, so one narrow miss does not rule out the last team.
+   */
+  public void outgrew(Ending ending, int ranks, BooleanSupplier anyTeamIsLeft) {
+    double before = leastTeamBytes;
+    leastTeamBytes = LEAST_GAIN * Math.max(before, (double) ending.outgrownBytes() * ranks);
     evidence = ". That is an estimate: " + ending.reason();
+    if (ending.narrowly() && !triedAgain && !anyTeamIsLeft.getAsBoolean()) {
+      triedAgain = true;
+      leastTeamBytes = before;
+    }
   }
 
   /** The end of a refusal's reason. Empty if no team was outgrown. */
@@ -34,7 +50,17 @@ public final class Appetite {
     return evidence;
   }
 
-  /** What to tell an operator to provide. */
+  /** What to tell an operator to provide. More ranks alone may not help one that was outgrown. */
+  public Needs toProvide(Needs estimate) {
+    Needs advised = advised(estimate);
+    long undividedBytes = evidence.isEmpty() ? 0 : UNDIVIDED_BYTES;
+    return new Needs(
+        advised.usefulRanks(),
+        advised.mostRanks(),
+        ranks -> advised.heapBytes(ranks) + (ranks == 1 ? 0 : undividedBytes));
+  }
+
+  /** What a team should have, if the site can provide it. */
   public Needs advised(Needs estimate) {
     return share(estimate, 1);
   }

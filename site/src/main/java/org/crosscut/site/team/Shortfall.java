@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.crosscut.site.team.Lineup.Candidate;
 
@@ -45,27 +44,28 @@ public final class Shortfall {
   public static String explain(
       String site, Lineup lineup, Collection<Candidate> available, Needs needs, List<String> down) {
     // New workers are taken to be like the best of the present ones, or else like the best voter.
-    long roomBytes =
+    long bestBytes =
         available.stream()
             .max(
                 Comparator.<Candidate, Boolean>comparing(node -> !node.member().voter())
                     .thenComparingLong(Candidate::roomBytes))
             .orElseThrow()
             .roomBytes();
+    int most = Math.min(needs.mostRanks(), MOST_RANKS);
+    // But they must have room beside what even a rank of the largest team needs.
+    long roomBytes = Math.max(bestBytes, 2 * needs.heapBytes(most));
     List<Candidate> workers = available.stream().filter(node -> !node.member().voter()).toList();
-    OptionalInt enough =
-        IntStream.rangeClosed(1, Math.min(needs.mostRanks(), MOST_RANKS))
+    int enough =
+        IntStream.rangeClosed(1, most)
             .filter(ranks -> needs.heapBytes(ranks) <= roomBytes)
-            .findFirst();
+            .findFirst()
+            .orElse(most);
     StringBuilder reason = new StringBuilder("not enough memory: " + site + " needs ");
-    enough.ifPresent(ranks -> {
-      long fit =
-          workers.stream().filter(node -> node.roomBytes() >= needs.heapBytes(ranks)).count();
-      long more = Math.max(1, ranks - fit);
-      reason.append(
-          "%d more %s with %s of heap, or "
-              .formatted(more, more == 1 ? "worker" : "workers", workerHeap(roomBytes)));
-    });
+    long fit = workers.stream().filter(node -> node.roomBytes() >= needs.heapBytes(enough)).count();
+    long more = Math.max(1, enough - fit);
+    reason.append(
+        "%d more %s with %s of heap, or "
+            .formatted(more, more == 1 ? "worker" : "workers", workerHeap(roomBytes)));
     int ranks = Math.min(needs.mostRanks(), lineup.ranks(available, needs.mostRanks()));
     reason.append(
         workers.size() >= ranks
@@ -81,6 +81,12 @@ public final class Shortfall {
       if (down.size() > MOST_NAMED) reason.append(" and " + (down.size() - MOST_NAMED) + " more");
     }
     return reason.toString();
+  }
+
+  /** The reason if the leader's own part of a round has outgrown so much heap. */
+  public static String ofVoters(String site, String leader, long outgrownBytes, String cause) {
+    return "not enough memory: the voters of %s need %s of heap. That is an estimate: at %s, %s"
+        .formatted(site, size(Appetite.GUESS * outgrownBytes), leader, cause);
   }
 
   private static long votersOwnBytes(Lineup lineup) {

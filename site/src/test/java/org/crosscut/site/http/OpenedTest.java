@@ -1,6 +1,7 @@
 package org.crosscut.site.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
 
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -20,5 +21,13 @@ class OpenedTest {
     fetched.complete("fetched");
     assertEquals("fetched", slow.join());
     assertEquals("fetched", opened.get("slow"));
+  }
+
+  @Test
+  void oneThatAReadStillHoldsIsNotOpenedTwice() {
+    Opened<String, Object> opened = new Opened<>(_ -> new Object());
+    Object held = opened.get("table");
+    opened.drop();
+    assertSame(held, opened.get("table"));
   }
 }

@@ -2,7 +2,7 @@ package org.crosscut.site.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,8 +15,8 @@ class LastRefusalTest {
   @BeforeEach
   void refuse() {
     assertEquals(Optional.empty(), last.trouble(0));
-    last.note(5, "no memory", List.of("a", "b"));
-    last.review(List.of("a", "b"), List.of());
+    last.note(5, "no memory", Map.of("a", 1L, "b", 2L));
+    last.review(Map.of("a", 1L, "b", 2L));
   }
 
   @Test
@@ -27,15 +27,17 @@ class LastRefusalTest {
 
   @Test
   void aNewNodeMayHaveMendedIt() {
-    last.review(List.of("a", "b", "c"), List.of());
+    last.review(Map.of("a", 1L, "b", 2L, "c", 3L));
     assertEquals(Optional.empty(), last.trouble(4));
   }
 
   @Test
-  void soMayARestartButNotALoss() {
-    last.review(List.of("a"), List.of("b"));
+  void soMayARestartButNotALossOrAPause() {
+    last.review(Map.of("a", 1L));
     assertEquals(TROUBLE, last.trouble(4));
-    last.review(List.of("a", "b"), List.of());
+    last.review(Map.of("a", 1L, "b", 2L));
+    assertEquals(TROUBLE, last.trouble(4));
+    last.review(Map.of("a", 1L, "b", 3L));
     assertEquals(Optional.empty(), last.trouble(4));
   }
 }

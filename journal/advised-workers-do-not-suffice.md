@@ -1,0 +1,20 @@
+# The workers that a refusal advised did not suffice
+
+**Found by** a tester of rounds under faults. A bank of 256 MiB was paid by 50 accounts at 800,000 ids of 116 bytes, with no mirrors. It was told to add 4 workers
+of 184 MiB, then 12 more, and then 37 more.
+
+**Cause.** There were two.
+
+- The number of slices follows the payer's pairs, which were judged by the median of three shards. Those missed all 50 payers, so there were 5 slices in place of 14, and 5 ranks held all the names however large the team was.
+- The advice took a rank's need to fall as 1/ranks. But a slice and a part of the label table cannot be divided, so workers below some size never suffice.
+
+**Fix.** If the sample leaves accounts with no pair, every shard is counted. After a rank has been outgrown, the advice adds 128 MiB to each rank of a team, and names
+workers with at least twice what a rank of the largest team would need. The 128 MiB is reckoned from the pieces' sizes with the longest ids, so the advice is still an estimate.
+
+**Wrong guess.** The label table's seven parts seemed to explain the few full ranks. The stack traces showed alignment instead.
+
+**Cost.** A bank with more than two accounts for each sampled pair reads its pairs once more a round. That was not timed.
+
+**What is left.** Every rank of `textbook` holds the same dense matrices, so with a high k only the advice of heap helps. The runbook says so.
+
+**Tests.** `BriefTest`, and `AdviceTest`, which follows both pieces of advice to a published round.
