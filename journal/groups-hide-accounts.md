@@ -12,8 +12,8 @@
 asks for more than two inner neighbours an account.
 
 **Mixed groups (K8).** Sparse communities with no home bank got mixed groups, and were published at 0.8 of their grain. Between groups the hub's clusters were not weak, so its test passed.
-Each bank now tells the hub how many accounts refinement took out of their group's cluster. The round is refused if that is over 0.2 of what random groups would misplace. The script's graph has 0.42, and eight
-hard graphs of 100,000 accounts 0.01 to 0.16. It is also refused if no draft passes the hub's [bar](one-draft-is-unstable.md).
+The first fix only refused: each bank told the hub how many accounts refinement took out of their group's cluster. The round was refused if that was over 0.2 of what random groups would misplace. The script's graph has 0.42, and eight
+hard graphs of 100,000 accounts 0.01 to 0.16. It was also refused if no draft passed the hub's [bar](one-draft-is-unstable.md).
 
 | Tried on 1,502 rounds of small hard graphs | Refused | Published, and broke a bound that `central` kept |
 |---|--:|--:|
@@ -25,9 +25,43 @@ hard graphs of 100,000 accounts 0.01 to 0.16. It is also refused if no draft pas
 Eight turns do mend the script's graph (Rand index 0.9 for 0.5), but they would need the test all the same, and cost seven more trips. We had expected the gain in the banks' sums to tell mixed groups, with no new message.
 At the same rate of refusals it caught 28 breaks, and the strays 48. What is left to gain after refinement was no better than they, nor was the test for weak clusters on accounts.
 
-**Still open.** Where groups fuse close communities, or all of them beside long chains, no account strays and nothing shows. Of the rounds that the new test refuses, about two in three would have kept the bounds.
-The manual has [the figures](../docs/methods.md#limits).
+That doubled the refusals, to 173 of 701 rounds, and two in three of the new ones would have kept the bounds. Fused communities were still published, since no account strays from those.
 
-**Cost.** One more round trip between banks and hub in every round.
+## Mending in place of refusing
 
-**Tests.** `RivalDraftsTest`, and `GroupsTest` for rounds that must be published. Q9 has only its script.
+There were three causes.
+
+1. A share has a bank's own payments only, too few for votes from random seeds. Regions now come from a sketch, as at the hub.
+2. A bank refined without the payments that its accounts receive, which is why the eight turns above gained so little. Now the payers' banks send those, summed by cluster (`Pulls`).
+3. Impure groups cost a fine partition more merit and grain than a fused one. The hub had the true one among its reserves, and passed it over. It now takes one whose clusters are all clear.
+
+| On 288 tuning rounds, with no refusal | Broke a bound that `central` kept |
+|---|--:|
+| Before | 39 |
+| Of those, after refining on the whole graph, as a limit for the turns | 16 |
+| Of those, with the sketch alone | 17 |
+| Of those, with the sketch and turns | 9 |
+
+The third fix left none of five breaks among the 27 rounds of a larger set that it touches; one of them is now refused.
+
+**The verdict** is on accounts. Banks sum their votes under the final labels, and the hub counts the weak clusters from those sums. It refuses only if many accounts strayed too, since weak clusters alone
+mostly mean that k is too high. The solver's own two refusals for groups are gone.
+
+On 549 of those 701 rounds, as many as there was time for, refusals fell from 138 to 34, and published rounds that break a bound from 45 to 37. Breaks against `central` rose from 11 to 13.
+These figures include the change to [the contest](halves-of-noise.md).
+
+**What failed.**
+
+- On the hub's first totals, the turns drained one half of a town into the other. The hub now adds up fresh ones in each turn.
+- On sparse graphs, neighbours at two banks swapped clusters for ever: 15% moved in the last turn. A third of the accounts now rest in each.
+- Thirty turns mended no more than twelve. Cells of the sketch with no votes after them, or no merging, left 22 breaks for 17.
+- A turn in every round cost sound graphs 40% more bytes for nothing. The first now needs 3% of the accounts to have moved.
+
+**Still open.** With three or four payments an account, a third of them astray and no home bank, a share says almost nothing, and the turns can settle in a blurred partition whose clusters are not weak. No signal that we logged (strays,
+weak clusters at the hub or on accounts, moves in the last turn) parts those from sound rounds, and about half of the rounds that the verdict refuses would have kept the bounds. A sketch across banks would see enough, but we reckon it at several
+times the bound on traffic. The manual has [the figures](../docs/groups.md#limits).
+
+**Cost.** One more round trip between banks and hub in every round, and with groups another, and four one-way trips a turn. Banks also sketch their share. At 100,000 accounts and G = 8, `density-1` takes 6.4 bytes a vertex for 6.3, `mixing-40` 12.4 for 8.2,
+and `hashed-banks` 30.7 for 21.4, whose Rand index rises from 0.95 to 0.99. A payee's bank learns which clusters pay its accounts.
+
+**Tests.** `MixedGroupsTest`, `GhostPullsTest`, `RivalDraftsTest` for ids and webs, and `GroupsTest`. Q9 has only its script.

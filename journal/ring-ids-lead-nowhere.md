@@ -10,7 +10,9 @@ were new or changed. Now a bank whose transfers and settings are as last time sa
 those groups instead of searching, and the banks score them as ever.
 
 - Letting last night's groups compete every night was not built. The hub has only the noisy sample to choose by, so a margin for the incumbent would hide a
-  real new member of a large ring, and each night's new sample would still add weak groups. So one new transfer brings the noise back.
+  real new member of a large ring, and each night's new sample would still add weak groups. So one new transfer brings the noise back:
+  after one between two new accounts, 68 of 100 candidates were new or changed. That is open, and `RingAnswersTest.aTransferBetweenOtherAccountsChangesNoCandidate` shows it.
+  A fix needs banks to know which accounts' edges changed, payees at other banks included, and has not been tried.
 - A group that just qualified could drop out on the repeat, because `links` is published in tenths. Both rounds now judge by the published figure.
 - With groups of accounts, a member could come to share a vertex with an outsider. The hub at first searched anew, and a tester of nightly results saw that in three
   repeats of four. Banks now read their last table before they form groups, and keep those members alone.

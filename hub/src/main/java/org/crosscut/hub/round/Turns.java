@@ -19,6 +19,9 @@ import org.crosscut.spectral.refine.ClusterTotals;
 final class Turns {
   private static final int MOST_TURNS = 12;
 
+  /** Sound groups lose no more than this share when each bank refines alone, and need no turns. */
+  private static final double SOUND_SHARE = 0.03;
+
   /** The accounts have settled once a turn moves no more than this share of them. */
   private static final double SETTLED_SHARE = 0.005;
 
@@ -55,7 +58,8 @@ final class Turns {
       long ghosts = reports.stream().mapToLong(TurnReport::ghosts).sum();
       spent += reports.stream().mapToLong(TurnReport::nextBytes).sum();
       spent += spec.hub() * (HUB_BYTES_A_BANK + (long) TOTALS_BYTES_A_CLUSTER * spec.k());
-      boolean isNeeded = turn < MOST_TURNS && moved > SETTLED_SHARE * accounts;
+      double calm = turn == 0 ? SOUND_SHARE : SETTLED_SHARE;
+      boolean isNeeded = turn < MOST_TURNS && moved > calm * accounts;
       fits = !isNeeded || spent <= SHARE_OF_SPARE_BYTES * (spare - BYTES_A_GHOST * ghosts);
       goOn = isNeeded && fits;
       for (int bank = 0; bank < spec.hub(); bank++) {

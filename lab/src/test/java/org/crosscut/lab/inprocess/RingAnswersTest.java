@@ -28,6 +28,7 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
+import org.crosscut.testing.KnownBug;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -206,6 +207,17 @@ class RingAnswersTest {
     }
     cycle(RING, 6, 90_000);
     assertEquals(Trail.Change.NEW, trail(round(2, groupSize), RING).change());
+  }
+
+  @Test
+  @KnownBug("a transfer anywhere makes the hub search a new sample, which weak candidates follow")
+  void aTransferBetweenOtherAccountsChangesNoCandidate() {
+    towns(2, 2000, 10, 0.05, 1.5);
+    round(2, 1);
+    pay(RING, RING + 1, 20);
+    List<Trail> trails = round(2, 1).trails();
+    long news = trails.stream().filter(trail -> trail.change() != Trail.Change.STEADY).count();
+    assertEquals(0, news, "new or changed, of " + trails.size());
   }
 
   @Test

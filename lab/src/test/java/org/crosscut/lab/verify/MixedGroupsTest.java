@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Method;
@@ -14,7 +15,9 @@ import org.crosscut.base.Progress;
 import org.crosscut.base.Refusal;
 import org.crosscut.base.Weighting;
 import org.crosscut.lab.central.Central;
+import org.crosscut.lab.generate.Amounts;
 import org.crosscut.lab.generate.Dataset;
+import org.crosscut.lab.generate.Flow;
 import org.crosscut.lab.generate.HardGraph;
 import org.crosscut.lab.generate.Towns;
 import org.crosscut.ledger.Snapshot;
@@ -54,6 +57,30 @@ class MixedGroupsTest {
   void mixedTownsBesideLongChainsAreFound() {
     Dataset towns = new Towns(10, 400, 8, 0.4, 0).build(500_514);
     assertEveryBound(Towns.withChains(towns, 5, 600, 1), 10, 4, 1_001_029);
+  }
+
+  /** Each town pays its neighbour a sixth of its money, and has no home bank. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void closeTownsStayApart(int seed) {
+    Dataset towns = new Towns(14, 285, 9, 0, 0).build(seed);
+    Flow payments =
+        new Flow(
+            9L * towns.accounts(),
+            (index, random, sink) -> {
+              int payer = (int) (index / 9);
+              double draw = random.nextDouble();
+              int town =
+                  draw < 0.15 ? payer / 285 ^ 1 : draw < 0.28 ? random.nextInt(14) : payer / 285;
+              sink.transfer(
+                  payer,
+                  285 * town + random.nextInt(285),
+                  Amounts.logNormal(0.2, Double.POSITIVE_INFINITY).draw(random));
+            });
+    Dataset couples =
+        new Dataset(
+            towns.banks(), towns.bankOf(), towns.clusterOf(), Map.of(), List.of(payments), seed);
+    assertEveryBound(couples, 14, 8, seed);
   }
 
   /** Under half of the accounts that share a group share a town. */

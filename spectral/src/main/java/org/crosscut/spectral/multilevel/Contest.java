@@ -7,7 +7,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosscut.graph.Graph;
 import org.crosscut.spectral.refine.Bar;
 import org.crosscut.spectral.refine.ClusterTotals;
 import org.crosscut.spectral.refine.Standing;
@@ -23,6 +25,9 @@ import org.crosscut.spectral.search.Merit;
  * are collective, and every rank comes to the same choice.
  */
 final class Contest {
+  /** In cuts through noise. Between groups, the pieces of one community reach about 1.3. */
+  private static final double CLEAR_WITH_GROUPS = 1.35;
+
   private final Drafts plain;
 
   /** In the order of preference: the drafts by merit, and then the reserves, trusted ones first. */
@@ -39,7 +44,13 @@ final class Contest {
    */
   @SuppressWarnings("ArrayRecordComponent")
   private record Entry(
-      int[] label, int weak, Standing standing, double worth, double trust, double preference) {
+      int[] label,
+      int weak,
+      Standing standing,
+      double worth,
+      double clearness,
+      double trust,
+      double preference) {
     double grain() {
       return standing.grain();
     }
@@ -105,6 +116,7 @@ final class Contest {
         draft.map(Finished::weak).orElse(merit.weak()),
         standing,
         merit.worth(),
+        merit.clearness(),
         trust,
         favour * merit.worth());
   }
@@ -155,7 +167,28 @@ final class Contest {
         Stream.concat(entries.stream(), lastResorts.stream())
             .min(Comparator.comparingDouble(e -> bar.excess(e.standing)))
             .orElseThrow();
-    return new Winner(safest, bar);
+    return clearerWithGroups(safest)
+        .map(e ->
+            new Winner(e, Bar.of(TUNING.grainDoubt() * e.grain(), List.of(e.standing), List.of())))
+        .orElse(new Winner(safest, bar));
+  }
+
+  /**
+   * Mixed groups blur the border between close communities, which costs those more merit and grain
+   * than their union. The banks will sharpen it, so k clusters that are all clear even here win.
+   */
+  private Optional<Entry> clearerWithGroups(Entry chosen) {
+    Graph graph = plain.graph();
+    if (Vertices.sum(graph, v -> plain.accounts()[v]) == graph.partition().total()) {
+      return Optional.empty();
+    }
+    return entries.stream()
+        .filter(e -> e.clearness > Math.max(CLEAR_WITH_GROUPS, chosen.clearness))
+        .filter(e -> e.grain() >= TUNING.grainDoubt() * chosen.grain())
+        .filter(e ->
+            IntStream.range(0, plain.k())
+                .allMatch(c -> e.standing.totals().accounts(c) >= TUNING.fewestAccounts()))
+        .max(Comparator.comparingDouble(Entry::grain));
   }
 
   /**

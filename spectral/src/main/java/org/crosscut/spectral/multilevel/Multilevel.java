@@ -89,7 +89,6 @@ public final class Multilevel {
       plain.fromSketch(seed).forEach(draft -> contest.enter(clarified(draft)));
     }
     Finished leader = contest.leader();
-    checkGroups(leader.weak());
     Drafts drafts = leader.drafts();
     Finished close = finished(drafts, drafts.recut(leader.draft(), Goal.Cut.CLOSE, ~seed));
     contest.enter(close);
@@ -196,33 +195,13 @@ public final class Multilevel {
     return new Finished(drafts, draft, refined(drafts.core(), label));
   }
 
-  /** Banks that see too little of the communities make mixed groups, and cannot tell. */
-  private void checkGroups(int weak) {
-    if (weak > Math.max(1, TUNING.mostWeakWithGroups() * k) && hasGroups()) {
-      throw new Refusal(
-          ("with groups, %s of %s clusters are no better than chance, so the groups may have"
-                  + " hidden the communities; use a group size of 1")
-              .formatted(weak, k));
-    }
-  }
-
-  /** Groups use up the promise's margin, so with them no miss is small. */
   private void checkChoice(Contest.Winner winner) {
-    if (winner.bar().excess(winner.standing()) > 1 && hasGroups()) {
-      throw new Refusal(
-          "with groups, no partition was found that is sure to keep the promised quality; use"
-              + " smaller groups, or a group size of 1");
-    }
     if (winner.bar().overCentral(winner.standing()) > TUNING.mostOverCentral()) {
       throw new Refusal(
           ("the graph has unlike partitions into %s clusters, and none was found that is sure to"
                   + " keep the promised quality; try another k")
               .formatted(k));
     }
-  }
-
-  private boolean hasGroups() {
-    return Vertices.sum(graph, v -> accounts[v]) > graph.partition().total();
   }
 
   private Core core(double[] ownDegree) {

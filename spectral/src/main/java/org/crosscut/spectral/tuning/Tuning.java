@@ -46,7 +46,6 @@ package org.crosscut.spectral.tuning;
  * @param welcomeShare an aggregate moves only to a cluster to which it has this share of its most
  *     votes
  * @param doubtfulShare a draft is done again if more of its k labels are in doubt
- * @param mostWeakWithGroups a round with groups is refused if a larger share of k stays weak
  * @param blurredShare a cluster is blurred if one neighbour takes this share of its cut
  * @param cellsACluster made from the sketch
  * @param mostRecuts of one draft
@@ -115,7 +114,6 @@ public record Tuning(
     double leastPrice,
     double welcomeShare,
     double doubtfulShare,
-    double mostWeakWithGroups,
     double blurredShare,
     int cellsACluster,
     int mostRecuts,
@@ -178,7 +176,6 @@ public record Tuning(
           /* leastPrice= */ 0.1,
           /* welcomeShare= */ 0.25,
           /* doubtfulShare= */ 0.02,
-          /* mostWeakWithGroups= */ 0.25,
           /* blurredShare= */ 0.33,
           /* cellsACluster= */ 8,
           /* mostRecuts= */ 3,
