@@ -18,6 +18,11 @@
 - Keeping all posted rows' marks. At full size a bank would gain over 4,000 files a day, which each checkpoint names. It keeps 1,024.
 - Searching the stored marks for a reference. They have 32 bits, so a large night would meet hundreds by chance.
 
+## A load that had ended at one bank
+
+A tester of restores found that such a load of an undated, grown file was refused when run again. The finished bank's saved rows were counted but not compared, so the file
+seemed to lack them. They are no longer counted (`LoadsTest`).
+
 ## Still open
 
 An overlap within the measured chance, a date that moves by whole weeks or months under a mere reference, and posted rows with no clue each have the same bytes as new payments.
@@ -27,5 +32,6 @@ An overlap within the measured chance, a date that moves by whole weeks or month
 
 A file's row with a reference takes about 13 more bytes of disk, and the bank reads its table a second time. A posted row with a date or a code takes 20 to 55 bytes, and about as many through the log. Neither was timed.
 Batches with only the five columns cost nothing more. The ledger's checkpoint is version 6, and older ones are read.
+Converted rows with no reference that were loaded before currencies were a clue need `--resume` when a later file has them again.
 
 **Tests.** `SentAgainTest`, `StandingOrdersTest`, `LookalikesTest`, `LoadsTest` and `MarksTest`.

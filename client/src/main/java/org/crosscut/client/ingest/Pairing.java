@@ -65,6 +65,10 @@ final class Pairing {
     this.share = share;
     file = share.source();
     owned = share.prints().owned();
+    if (share.isLoaded()) {
+      // None of its rows is compared, so the file must not seem to lack this bank's saved ones.
+      return;
+    }
     Map<Source, List<Load>> bySource = new LinkedHashMap<>();
     for (Load load : share.holdings().loads().reversed()) {
       Note.of(load)

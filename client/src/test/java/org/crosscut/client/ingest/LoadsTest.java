@@ -53,6 +53,18 @@ class LoadsTest extends SmallLoads {
   }
 
   @Test
+  void aGrownFileThatOnlyOneBankTookIsFinishedAtTheOther() throws IOException {
+    String old = rows(0, 50, _ -> "").replace(",a,payee", ",b,payee");
+    load(write("all.csv", "", old));
+    LocalBanks.Backup before = banks.backUp(0);
+    Path grown = write("all.csv", "", rows(50, 90, _ -> "").replace(",a,payee", ",b,payee") + old);
+    load(grown);
+    banks.restore(before);
+    load(grown);
+    assertSaved(90);
+  }
+
+  @Test
   void aKilledLoadOfEqualRowsIsResumedToTheirNumber() throws IOException {
     Path file = write("a.csv", "", "a,payer,a,payee,1\n".repeat(200_000));
     killHalfWay(file);
