@@ -13,7 +13,8 @@ site would have been surer, but a relay or firewall accepts connections that lea
 
 **It made the hub lose three leaders in 15 s,** as the fault test showed with seed 662524, which had a request turned away with "the hub has no leader" while only a bank
 was struck. I had first put that down to a starved machine. A new leader inherits the silence, and so gave way after 2 s, before any witness could have noticed that the
-bank had died. Now only silence in its own tenure counts, and a request for a round waits up to 7 s for an election.
+bank had died. Now only silence in its own tenure counts, and a request for a round waits up to 7 s for an election. A tester of restores showed that this cost a round
+whenever the second leader's route was broken too, so during a round the inherited silence counts as before.
 
 **A restored bank took up to 100 s to be heard,** as a tester of the core noticed. Its leader gave way after 30 s, just as the other sites were about to believe its low
 term, and so did the next. Hence the 40 s.

@@ -51,11 +51,11 @@ final class StandDown {
 
   /**
    * Whether to give way now. A leader inherits the silence of the one before, which says nothing of
-   * its own routes.
+   * its own routes. Only a running round, which that silence would soon end, is worth a hasty try.
    */
-  boolean isDue(Reach reach, long nowMillis) {
+  boolean isDue(Reach reach, boolean inRound, long nowMillis) {
     if (leadingSinceMillis == null) leadingSinceMillis = nowMillis;
-    if (nowMillis - leadingSinceMillis < Timing.UNREACHABLE_MILLIS) return false;
+    if (!inRound && nowMillis - leadingSinceMillis < Timing.UNREACHABLE_MILLIS) return false;
     List<Integer> suspects = reach.isolated() ? List.of(EVERY_SITE) : reach.parted();
     sinceMillis.keySet().retainAll(suspects);
     suspects.forEach(site -> sinceMillis.putIfAbsent(site, nowMillis));

@@ -361,7 +361,8 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
       standDown.allReached();
     }
     if (leader != null) {
-      if (standDown.isDue(leader.decider.reach(nowMillis), nowMillis)) {
+      if (standDown.isDue(
+          leader.decider.reach(nowMillis), tally.count(nowMillis) != null, nowMillis)) {
         log.giveWay("another voter may reach the sites that this one cannot");
       }
       gateway.admitBanks(leader.decider.admitsBanks(state));

@@ -2,6 +2,7 @@ package org.crosscut.site.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.stream.LongStream;
@@ -15,13 +16,21 @@ class StandDownTest {
 
   @BeforeEach
   void leadForAWhile() {
-    assertFalse(standDown.isDue(new Reach(List.of(), false), -60_000));
+    assertFalse(standDown.isDue(new Reach(List.of(), false), false, -60_000));
   }
 
   @Test
   void aNewLeaderGoesOnlyByTheSilenceOfItsOwnTenure() {
     standDown.tenureEnded();
     assertEquals(8, secondsDue(new Reach(List.of(1), false)).getFirst());
+  }
+
+  @Test
+  void inARoundItHasNoTimeForThat() {
+    standDown.tenureEnded();
+    Reach parted = new Reach(List.of(1), false);
+    assertFalse(standDown.isDue(parted, true, 0));
+    assertTrue(standDown.isDue(parted, true, 2000));
   }
 
   @Test
@@ -46,6 +55,9 @@ class StandDownTest {
   }
 
   private List<Long> secondsDue(Reach reach) {
-    return LongStream.range(0, 60).filter(s -> standDown.isDue(reach, 1000 * s)).boxed().toList();
+    return LongStream.range(0, 60)
+        .filter(s -> standDown.isDue(reach, false, 1000 * s))
+        .boxed()
+        .toList();
   }
 }
