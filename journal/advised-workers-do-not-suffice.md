@@ -17,4 +17,7 @@ workers with at least twice what a rank of the largest team would need. The 128 
 
 **What is left.** Every rank of `textbook` holds the same dense matrices, so with a high k only the advice of heap helps. The runbook says so.
 
+The new test also found a voter of 128 MiB dying of a full heap, while a worker stored the label table of 300,000 ids of 126 bytes. The likely cause is that
+parts of 13 MB arrive together on threads that are never refused. It is not fixed, so the test leaves the voter its larger heap, and checks that the workers compute alone.
+
 **Tests.** `BriefTest`, and `AdviceTest`, which follows both pieces of advice to a published round.

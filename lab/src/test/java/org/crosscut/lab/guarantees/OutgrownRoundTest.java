@@ -72,8 +72,8 @@ class OutgrownRoundTest {
     RoundRequest huge = new RoundRequest(3000, null, null, "textbook", null);
     Failure refusal =
         assertThrows(Failure.class, () -> scene.client().round(huge, Reporter.SILENT));
-    assertTrue(
-        String.valueOf(refusal.getMessage()).contains("not enough memory"), refusal::getMessage);
+    String reason = String.valueOf(refusal.getMessage());
+    assertTrue(reason.contains("not enough memory"), reason);
   }
 
   private static List<String> troubled(Scene scene) {

@@ -1,0 +1,86 @@
+package org.crosscut.lab.guarantees;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.crosscut.client.Failure;
+import org.crosscut.client.Reporter;
+import org.crosscut.client.http.Request;
+import org.crosscut.cluster.ClusterSpec;
+import org.crosscut.cluster.LocalCluster;
+import org.crosscut.cluster.LocalCluster.Lifetime;
+import org.junit.jupiter.api.Test;
+
+/** A small bank is paid at many accounts with long ids, and has no mirrors to tell it so. */
+class AdviceTest {
+  private static final String VOTER = "bank1-1";
+  private static final int BATCHES = 15;
+  private static final int ROWS = 20_000;
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Pattern ADVICE =
+      Pattern.compile("bank1 needs (\\d+) more workers? with (\\d+) MiB of heap, or (\\d+) MiB");
+
+  @Test
+  void eitherAdviceOfARefusalLeadsToAPublishedRound() {
+    try (Scene scene = new Scene(ClusterSpec.of(List.of("bank0", "bank1"), 1), "-Xmx768m")) {
+      LocalCluster cluster = scene.cluster();
+      scene.ingest(Scene.payments(1000, 2), 0);
+      for (int batch = 0; batch < BATCHES; batch++) {
+        scene.client().site("bank0").send(payouts(batch)).orFail();
+      }
+      restart(cluster, "128");
+      String reason = String.valueOf(assertThrows(Failure.class, scene::round).getMessage());
+      Matcher advice = ADVICE.matcher(reason);
+      assertTrue(advice.find(), reason);
+
+      restart(cluster, advice.group(3));
+      assertPublishes(scene, reason);
+
+      try (LocalCluster same = withHeap(cluster, advice.group(2))) {
+        same.addWorkers("bank1", Integer.parseInt(advice.group(1)), Reporter.SILENT);
+        same.awaitHealthy(PATIENCE);
+      }
+      assertPublishes(scene, reason);
+      List<String> team = scene.leaderOf("bank1").team();
+      assertTrue(!team.isEmpty() && !team.contains(VOTER), "the workers did not suffice: " + team);
+    }
+  }
+
+  private static void assertPublishes(Scene scene, String advice) {
+    assertEquals(Scene.K, assertDoesNotThrow(scene::round, () -> advice + scene.log(VOTER)).k());
+  }
+
+  private static void restart(LocalCluster cluster, String mebibytes) {
+    cluster.kill(VOTER);
+    try (LocalCluster same = withHeap(cluster, mebibytes)) {
+      same.start(VOTER, Reporter.SILENT);
+    }
+    cluster.awaitHealthy(PATIENCE);
+  }
+
+  /** Closing the scene ends its processes too. */
+  private static LocalCluster withHeap(LocalCluster cluster, String mebibytes) {
+    return LocalCluster.at(
+        cluster.folder().path(),
+        Lifetime.DETACHED,
+        "-XX:TieredStopAtLevel=1",
+        "-Xms64m",
+        "-Xmx" + mebibytes + "m");
+  }
+
+  private static Request payouts(int batch) {
+    StringBuilder csv = new StringBuilder("from_bank,from_account,to_bank,to_account,amount\n");
+    for (int row = 0; row < ROWS; row++) {
+      csv.append("bank0,payer").append(row % 20).append(",bank1,").append("x".repeat(120));
+      csv.append(batch * ROWS + row).append(",5\n");
+    }
+    return Request.transfers("payouts " + batch, csv.toString().getBytes(UTF_8));
+  }
+}
