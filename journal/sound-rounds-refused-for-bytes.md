@@ -31,7 +31,7 @@ arithmetic the bound of 9.5 leaves some 35 s of pings.
 | `mixing-40` | 0.7 | 0.49 | 27 | 0.860 | Holds |
 | `mixing-40` | 0.5 | 0.34 | 31 | 0.863 | Holds |
 
-So the smaller sample costs quality. The better rule is probably to shrink it below 0.7's only as far as the bound demands, which I did not build. The dense graph with
+So the smaller sample costs quality. A bank now goes beyond 0.7 only if its part of the bound has under 38 bytes an account. That mends this case, and not one of twice its size. The dense graph with
 no home banks sends 34 bytes a vertex at 0.99, of which 27 are the upload, where the bound grows by 16.
 
 **What stays.** Heartbeats count, and TLS makes each at least 47 bytes, so a round that waits long enough still meets its bound. A bank must learn

@@ -18,15 +18,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LooseEpsilonTest {
-  private static final int ACCOUNTS = 20_000;
-
   @TempDir Path folder;
 
   @Test
-  @KnownBug("with an epsilon near 1, heavily mixed communities break the grain")
   void heavilyMixedCommunitiesKeepTheirGrain() {
-    Dataset data = HardGraph.MIXING_40.build(ACCOUNTS, 1);
-    int k = HardGraph.k(ACCOUNTS);
+    assertEveryBound(20_000);
+  }
+
+  @Test
+  @KnownBug("with an epsilon near 1, heavily mixed communities of a larger graph break the grain")
+  void alsoWhereTheBoundOnTrafficDemandsASmallSample() {
+    assertEveryBound(40_000);
+  }
+
+  private void assertEveryBound(int accounts) {
+    Dataset data = HardGraph.MIXING_40.build(accounts, 1);
+    int k = HardGraph.k(accounts);
     RoundSpec spec =
         new RoundSpec(
             1, k, 0.99, 1, Method.MULTILEVEL, 1, data.bankNames(), false, Weighting.AMOUNT);

@@ -19,6 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** From a share to its upload: resistances, classes, the sample and its coding. All collective. */
 public final class Sparsifying {
+  private static final double FINE_EPSILON = 0.7;
+
+  /** What a round on a dense graph sends at that epsilon, and what it needs beside. */
+  private static final int FINE_BYTES_AN_ACCOUNT = 38;
+
+  private static final int KEPT_BACK_BYTES = 48 << 10;
+
   /**
    * Early pairs cost a second walk, two more codings and 2% more bytes. That pays in a share whose
    * upload takes a second or more.
@@ -64,7 +71,7 @@ public final class Sparsifying {
             share.graph(),
             share.ghostBank(),
             spec.hub(),
-            spec.epsilon(),
+            aim(spec, share.runs().ownAccounts()),
             Hashing.mix(spec.seed(), bank),
             withEarlyPairs ? this::sendEarly : null);
     Post aligned = post.get();
@@ -135,5 +142,16 @@ public final class Sparsifying {
       bytes[i] = (byte) numbers[i];
     }
     return bytes;
+  }
+
+  /**
+   * The epsilon to sample for. Beyond 0.7 a sample blurs mixed communities, so it is that small
+   * only if this bank's part of the bound on traffic may have no room for a larger one.
+   */
+  private static double aim(RoundSpec spec, int accounts) {
+    int banks = spec.banks().size();
+    long room = spec.boundBytes((long) accounts * banks) / banks - KEPT_BACK_BYTES;
+    boolean fits = room >= (long) FINE_BYTES_AN_ACCOUNT * accounts;
+    return fits ? Math.min(spec.epsilon(), FINE_EPSILON) : spec.epsilon();
   }
 }
