@@ -7,7 +7,7 @@ that a peer pays, with no positive mirror from it, is now stored as unknown and 
 Test: `RingAnswersTest.incomeWithoutMirrorsIsUnknownButNoIncomeIsZero`.
 
 That left a sum too low if only some payments were mirrored, and too high if a mirror came before its transfer. Only the paying bank knows, so it now sends
-`Credits`, and an amount is known only if the mirrors give the same check sum. A missing refund of under 0.8% can pass, since no exact amount may cross a link.
+`Credits`, and an amount is known only if the mirrors give the same check sum. At first it counted only payments, and a tester of rounds showed that a missing refund of under 0.8% passed, and that a refund in data of 0.3 emptied a sound amount. It now counts payments less reversals, which every release stored alike.
 
 | Option | Verdict |
 |---|---|

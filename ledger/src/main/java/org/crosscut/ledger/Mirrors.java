@@ -33,6 +33,7 @@ final class Mirrors {
 
   private long nextPair;
   private long current;
+  private long rows;
 
   Mirrors(List<byte[]> runs) {
     pools = new Sums(runs);
@@ -103,12 +104,22 @@ final class Mirrors {
     for (; nextPair == current; advancePairs()) sum.add(pairs.amount());
   }
 
+  /** The payments less the reversals that {@link #received} has just read. */
+  long rows() {
+    return rows;
+  }
+
   /** What the payee received from the bank, netted by pair as the weights are. */
   Ring.Sum received() {
     Ring.Sum pool = Ring.Sum.ZERO;
-    for (; nextPool == current; advancePools()) pool = Ring.Sum.of(pools);
+    rows = 0;
+    for (; nextPool == current; advancePools()) {
+      pool = Ring.Sum.of(pools);
+      rows += pools.count();
+    }
     Ring.Sum received = Ring.Sum.ZERO;
     for (; nextPair == current; advancePairs()) {
+      rows += pairs.count();
       if (pairs.amount().signum() > 0) {
         received = received.plus(Ring.Sum.of(pairs));
       } else {

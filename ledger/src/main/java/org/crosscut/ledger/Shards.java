@@ -1,6 +1,7 @@
 package org.crosscut.ledger;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -84,7 +85,10 @@ public final class Shards {
    */
   public record Total(int account, int other, Ring.Sum sum, long count) {}
 
-  public record Received(int account, int bank, Ring.Sum sum) {}
+  /**
+   * @param rows payments less reversals, also of pairs that cancel
+   */
+  public record Received(int account, int bank, Ring.Sum sum, long rows) {}
 
   /** The shard's pairs with a positive sum that some accounts pay, with their exact amounts. */
   public static List<Total> paidBy(byte[] bytes, IntPredicate accounts) {
@@ -129,12 +133,16 @@ public final class Shards {
       return Shards.paidBy(encode(shard, selected), _ -> true);
     }
 
-    /** By payee, the pairs with a positive sum that go to some accounts. This reads all pairs. */
+    /**
+     * By payee, what some accounts are paid, netted by pair, and counted as {@link Received#rows}.
+     * This reads all pairs.
+     */
     public Map<Integer, Ring.Sum> paidTo(IntPredicate payees) {
       Map<Integer, Ring.Sum> paid = new HashMap<>();
       for (Sums sums = new Sums(runs.stream().map(RunIndex::whole).toList()); sums.next(); ) {
-        if (payees.test(Run.minor(sums.key())) && sums.amount().signum() > 0) {
-          paid.merge(Run.minor(sums.key()), Ring.Sum.of(sums), Ring.Sum::plus);
+        if (payees.test(Run.minor(sums.key()))) {
+          BigDecimal amount = sums.amount().toBigDecimal().max(BigDecimal.ZERO);
+          paid.merge(Run.minor(sums.key()), new Ring.Sum(amount, sums.count()), Ring.Sum::plus);
         }
       }
       return paid;
@@ -151,7 +159,8 @@ public final class Shards {
       int payee = mirrors.line() * COUNT + shard;
       if (accounts.test(payee)) {
         Ring.Sum sum = mirrors.received();
-        if (sum.amount().signum() > 0) totals.add(new Received(payee, mirrors.bank(), sum));
+        if (sum.amount().signum() > 0)
+          totals.add(new Received(payee, mirrors.bank(), sum, mirrors.rows()));
       } else {
         mirrors.addAll(skipped.set(0, 0));
       }

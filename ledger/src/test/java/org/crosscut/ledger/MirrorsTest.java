@@ -24,12 +24,17 @@ class MirrorsTest {
             Mirrors.key(1, 2, 8),
             40);
     assertEquals(
-        List.of(received(0, 1, 70), received(1, 1, 9), received(2, 1, 40), received(0, 63, 5)),
+        List.of(
+            received(0, 1, 70, 2),
+            received(1, 1, 9, 1),
+            received(2, 1, 40, 2),
+            received(0, 63, 5, 1)),
         Shards.mirroredTo(Shards.encode(0, List.of(pooled, byPair)), _ -> true));
   }
 
-  private static Received received(int line, int bank, long amount) {
-    return new Received(line * Snapshot.SHARDS, bank, new Ring.Sum(BigDecimal.valueOf(amount), 1));
+  private static Received received(int line, int bank, long amount, long rows) {
+    return new Received(
+        line * Snapshot.SHARDS, bank, new Ring.Sum(BigDecimal.valueOf(amount), 1), rows);
   }
 
   private static byte[] run(long... keysAndAmounts) {

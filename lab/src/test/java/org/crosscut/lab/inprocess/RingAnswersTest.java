@@ -151,7 +151,7 @@ class RingAnswersTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"500, 1", "1, 1", "-500, 1", "500, 2"})
+  @CsvSource({"500, 1", "1, 1", "-500, 1", "-1, 1", "500, 2"})
   void incomeThatIsPartlyMirroredIsUnknown(int unmirrored, int groupSize) {
     ringBesideTowns();
     mirrors = false;

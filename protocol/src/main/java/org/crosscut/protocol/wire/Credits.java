@@ -11,8 +11,9 @@ import org.crosscut.base.Hashing;
 
 /**
  * Check sums of what a bank's accounts paid to a peer's accounts on the {@link Watchlist}: of how
- * many payments each had, and of their rounded sum. The peer makes the same from its mirrors. Where
- * many are watched, neighbours share a check sum, so that a ghost costs a fraction of a bit.
+ * many payments less reversals each had, and of their rounded sum. The peer makes the same from its
+ * mirrors. Where many are watched, neighbours share a check sum, so that a ghost costs a fraction
+ * of a bit.
  *
  * <pre>
  * Credits = Envelope("credits", 1, Symbols(count check{count}))

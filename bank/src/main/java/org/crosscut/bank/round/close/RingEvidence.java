@@ -47,7 +47,8 @@ final class RingEvidence implements AutoCloseable {
 
   private @Nullable Aside<Evidence> search;
 
-  private record Evidence(List<Pair> pairs, List<Flow> flows) {}
+  /** {@code mirrored} counts {@link Received#rows}. */
+  private record Evidence(List<Pair> pairs, List<Flow> flows, List<Flow> mirrored) {}
 
   private record Shard(int number, Shards.Index pairs, byte[] mirrors) {}
 
@@ -106,16 +107,21 @@ final class RingEvidence implements AutoCloseable {
             Gathering.atFirstRank(team, members, RingEvidence::write, RingEvidence::read),
             Gathering.atFirstRank(
                 team, begun.await().pairs, Pair::write, in -> Pair.read(in, true)),
-            flows(begun.await().flows, own.payers, judge));
+            flows(begun.await(), own.payers, judge));
   }
 
   /** At rank 0, all ranks' flows. Income whose mirrors do not fit is unknown. Collective. */
-  private List<Flow> flows(List<Flow> found, List<Payer> payers, RingIncome.Judge judge) {
+  private List<Flow> flows(Evidence found, List<Payer> payers, RingIncome.Judge judge) {
     Map<Long, Flow> flows = new TreeMap<>();
-    Gathering.atFirstRank(team, found, Flow::write, Flow::read).forEach(flow -> add(flows, flow));
+    Gathering.atFirstRank(team, found.flows, Flow::write, Flow::read)
+        .forEach(flow -> add(flows, flow));
+    Map<Long, Flow> rows = new HashMap<>();
+    Gathering.atFirstRank(team, found.mirrored, Flow::write, Flow::read)
+        .forEach(flow -> add(rows, flow));
     Map<Payer, Sum> mirrored = new HashMap<>();
     for (Payer payer : Gathering.atFirstRank(team, payers, Payer::write, Payer::read)) {
-      mirrored.put(payer, flows.computeIfAbsent(key(payer.none()), _ -> payer.none()).received());
+      flows.putIfAbsent(key(payer.none()), payer.none());
+      mirrored.put(payer, rows.getOrDefault(key(payer.none()), payer.none()).received());
     }
     Set<Payer> confirmed = judge.confirmed(mirrored);
     Map<Long, Boolean> fits = new HashMap<>();
@@ -159,12 +165,14 @@ final class RingEvidence implements AutoCloseable {
         pairs.add(new Pair(member, memberOfAccount.get(total.other()), weight, sum));
       }
     }
+    List<Flow> mirrored = new ArrayList<>();
     for (Received total : found.stream().flatMap(shard -> shard.mirrored.stream()).toList()) {
-      add(
-          flows,
-          new Flow(memberOfAccount.get(total.account()), total.bank(), Sum.ZERO, total.sum()));
+      int member = memberOfAccount.get(total.account());
+      add(flows, new Flow(member, total.bank(), Sum.ZERO, total.sum()));
+      mirrored.add(
+          new Flow(member, total.bank(), Sum.ZERO, new Sum(total.sum().amount(), total.rows())));
     }
-    return new Evidence(pairs, List.copyOf(flows.values()));
+    return new Evidence(pairs, List.copyOf(flows.values()), mirrored);
   }
 
   /** From the ledger's number to the member's, for all ranks' members that the ledger knows. */
