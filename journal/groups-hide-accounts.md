@@ -61,6 +61,9 @@ These figures include the change to [the contest](halves-of-noise.md).
 weak clusters at the hub or on accounts, moves in the last turn) parts those from sound rounds, and about half of the rounds that the verdict refuses would have kept the bounds. A sketch across banks would see enough, but we reckon it at several
 times the bound on traffic. The manual has [the figures](../docs/groups.md#limits).
 
+**On that sparse graph it is a regression.** A check of the tests ran 30 seeds of it. All 30 had been refused; now 12 are, 11 are published rightly, and 7 break the grain (0.86 to 0.93).
+Most of those came with leaving the verdict to the accounts. It stays for now, since over all shapes fewer rounds break a bound, and far fewer are refused.
+
 **Cost.** One more round trip between banks and hub in every round, and with groups another, and four one-way trips a turn. Banks also sketch their share. At 100,000 accounts and G = 8, `density-1` takes 6.4 bytes a vertex for 6.3, `mixing-40` 12.4 for 8.2,
 and `hashed-banks` 30.7 for 21.4, whose Rand index rises from 0.95 to 0.99. A payee's bank learns which clusters pay its accounts.
 

@@ -38,7 +38,7 @@ An ordinary graph of 300,000 accounts has the same Rand index as before (0.995, 
 - The hub does not hold the banks' exact sums against its drafts. In the breaks that we read, the sample had told the truth about the hub's own drafts, and `central` had found another.
 
 **Still open.** Towns that send a quarter of their payments to one neighbour are at the edge of what a sample shows, and one run may part them alone. Chains of very unlike amounts
-have cheap cuts that one search finds. Where accounts pay only a few shops and k is three times too high, refinement drains the pieces, and both runs have about 0.8 of the least grain.
+have cheap cuts that one search finds. Where accounts pay only a few shops and k is three times too high, refinement drains the pieces, and both runs have about 0.8 of the least grain. On the test's graph this change made it worse: 0.62 for 0.82, as a check of the tests showed.
 
 ## No partition keeps both the textbook's bound and the grain
 

@@ -16,3 +16,5 @@ round that is open from before another one has an unknown ending, which the hub 
 **Tests.** `RestoredDataTest`, and `RestoredSitesTest.aHubRestoredInMidRoundDoesNotCallThatRoundRefused` on real processes.
 
 **Cost.** An overrule of the hub ends its running round, which answers 404 until all banks have been heard.
+
+**Still open.** A hub that is restored with no overrule is as before. `RestoredDataTest` has that as a known bug.

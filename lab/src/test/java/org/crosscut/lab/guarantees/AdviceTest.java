@@ -16,6 +16,7 @@ import org.crosscut.client.http.Request;
 import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.LocalCluster.Lifetime;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A small bank is paid at many accounts with long ids, and has no mirrors to tell it so. */
@@ -29,6 +30,16 @@ class AdviceTest {
 
   @Test
   void eitherAdviceOfARefusalLeadsToAPublishedRound() {
+    followAdvice(false);
+  }
+
+  @Test
+  @KnownBug("a voter of 128 MiB runs out of heap while workers store labels of long ids")
+  void alsoIfTheVoterKeepsItsSmallHeap() {
+    followAdvice(true);
+  }
+
+  private static void followAdvice(boolean voterStaysSmall) {
     try (Scene scene = new Scene(ClusterSpec.of(List.of("bank0", "bank1"), 1), "-Xmx768m")) {
       LocalCluster cluster = scene.cluster();
       scene.ingest(Scene.payments(1000, 2), 0);
@@ -43,11 +54,13 @@ class AdviceTest {
       restart(cluster, advice.group(3));
       assertPublishes(scene, reason);
 
+      if (voterStaysSmall) restart(cluster, "128");
       try (LocalCluster same = withHeap(cluster, advice.group(2))) {
         same.addWorkers("bank1", Integer.parseInt(advice.group(1)), Reporter.SILENT);
         same.awaitHealthy(PATIENCE);
       }
       assertPublishes(scene, reason);
+      for (int more = voterStaysSmall ? 3 : 0; more > 0; more--) assertPublishes(scene, reason);
       List<String> team = scene.leaderOf("bank1").team();
       assertTrue(!team.isEmpty() && !team.contains(VOTER), "the workers did not suffice: " + team);
     }

@@ -70,6 +70,14 @@ class RestoredDataTest {
     assertPublishes(world, 2);
   }
 
+  @Test
+  @KnownBug("a hub restored in mid-round with no overrule calls that round refused")
+  void norDoesOneThatWasNotOverruled() {
+    for (HubState.Ended round : restoredInMidRoundAndCutOff(null).hub.state.ended()) {
+      assertTrue(round.refusal() == null || round.forgotten());
+    }
+  }
+
   private static Simulation restoredInMidRoundAndCutOff(@Nullable String overrule) {
     Simulation world = Simulation.calm(each -> each.banks.size() == 3);
     world.hub.request();
