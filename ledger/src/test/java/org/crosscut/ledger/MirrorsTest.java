@@ -25,9 +25,9 @@ class MirrorsTest {
             40);
     assertEquals(
         List.of(
-            received(0, 1, 70, 2),
+            received(0, 1, 70, 0),
             received(1, 1, 9, 1),
-            received(2, 1, 40, 2),
+            received(2, 1, 40, 1),
             received(0, 63, 5, 1)),
         Shards.mirroredTo(Shards.encode(0, List.of(pooled, byPair)), _ -> true));
   }
