@@ -18,6 +18,17 @@ Each pair was run alternately, three times, on an otherwise idle machine with 32
 About 0.4 s of each round is in the stage `score`, which now has one more round trip to the banks. Bytes are the same. An earlier comparison, of f6814b4e on a
 busy host, had shown under 4%, because the old code's runs had waited longer.
 
+The later fixes, by the same command. The first pair waited longest for its host.
+
+| | ceb6f7fe | 40e9261e | Medians |
+|---|---|---|--:|
+| Loading, s | 25.5, 18.6, 17.4 | 19.5, 17.6, 18.9 | +2% |
+| First round, s | 7.66, 6.05, 6.27 | 6.68, 6.28, 6.32 | +1% |
+| Later round, s | 6.43, 5.34, 5.36 | 5.87, 5.53, 5.40 | +3% |
+| Its stage `score`, s | 0.46, 0.41, 0.42 | 0.60, 0.60, 0.55 | +0.17 s, for `credits` |
+
+These files have no dates, so the comparison of dated batches is not in the figures.
+
 ## Three voters
 
 `bin/crosscut bench stream --seconds 10` and `bench bulk --accounts 1000000`, on fresh seeds. The candidate does not yet count its allocations.
