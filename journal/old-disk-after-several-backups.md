@@ -24,6 +24,9 @@ The same tester erased a site again, by keeping one stale voter running through 
 site's. If all other voters are whole and none knows that term, they cannot have elected its leader. So the voter gives its disk a lineage of its own, and stays out. A disk that returns
 before the others are whole still counts as the site's best.
 
+**Still open.** A tester of clients' records showed that both histories often elect the same term next, and then the returning disk is admitted, and voters diverge. The site should
+begin a generation at every admission that has no live leader, which running voters would have to take up too. That is not built; `SurveyTest` has the case as a known bug.
+
 **Tests.** `LineageTest.aLostDiskThatTurnsUpAfterARestoreNeitherErasesNorIsErased`, `SurveyTest`.
 
 **Cost.** About 45 bytes in the lineage for each restart of a whole site. An overrule that proves needless, because the last voter came back after all, may ask for `accept-loss`. If a site starts with one folder missing, and that disk later turns up with entries that were never committed, it stays out until it is emptied.

@@ -16,6 +16,7 @@ import org.crosscut.net.raft.Survey.Order;
 import org.crosscut.net.raft.Survey.Stop;
 import org.crosscut.net.raft.Survey.Verdict;
 import org.crosscut.net.raft.Survey.Wait;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** The first report of each survey is the voter's own. */
@@ -127,6 +128,15 @@ class SurveyTest {
         Survey.Disown.class, unordered(THREE, returning, leader, report(3, Standing.WHOLE)));
     admitted(unordered(THREE, returning, leader, report(8, Standing.WHOLE)));
     admitted(unordered(THREE, returning, leader, report(3, Standing.UNPROVEN)));
+  }
+
+  @Test
+  @KnownBug("a disk of a history that was given up is admitted if its last term is the site's")
+  void soIsOneThatIsAheadOfTheLeaderOfItsOwnTerm() {
+    Report returning = new Report(3, TermIndex.valueOf(3, 90), Standing.UNPROVEN, SITE);
+    assertInstanceOf(
+        Survey.Disown.class,
+        unordered(THREE, returning, report(3, Standing.LEADING), report(3, Standing.WHOLE)));
   }
 
   private static Report starting(long nonce) {
