@@ -7,7 +7,7 @@ until a publication, whatever was mended. One oversized `textbook` request faile
 every request to be like the next.
 
 **Fix.** The note has each node's process, so only a new process or a node that the round could not have clears it. It travels with the leader's bulletins, and only
-the leader reports it. The hub makes no note of a request for over twice the published k, or for `textbook` after a published `multilevel` round. If the schedule asks for such rounds, its own trouble says that they keep being refused.
+the leader reports it. An oversized request still fails the status until the next publication. An exception for it, by k and method, was built and taken out again: `StalledRoundsTest` requires the trouble, and the next request may be the same.
 
 **Cost.** One more field in a bulletin, within a site.
 

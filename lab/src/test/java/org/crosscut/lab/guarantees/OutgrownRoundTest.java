@@ -44,7 +44,7 @@ class OutgrownRoundTest {
   }
 
   @Test
-  void theTroubleOfARefusalPassesToTheNextLeaderAndIsNotRaisedOnceOrdinaryRoundsFit() {
+  void theTroubleOfARefusalPassesToTheNextLeaderAndEndsWithAPublication() {
     ClusterSpec spec =
         ClusterSpec.of(List.of("bank0"), 1).withSizes(new Size(1, 0), new Size(3, 0));
     try (Scene scene = new Scene(spec, "-Xms64m", "-Xmx144m")) {
@@ -63,8 +63,7 @@ class OutgrownRoundTest {
           hub.findLeader().filter(leader -> troubled(scene).equals(List.of(leader))).isPresent());
 
       assertEquals(Scene.K, scene.round().k());
-      refuseForMemory(scene);
-      assertEquals(List.of(), troubled(scene));
+      await(() -> troubled(scene).isEmpty());
     }
   }
 

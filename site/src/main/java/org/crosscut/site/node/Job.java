@@ -98,7 +98,6 @@ final class Job<R> {
       List<byte[]> results = runTeam(tenure + "/" + attempt, spec, crew, accounts);
       return new Work.Done<>(voter.conclude(spec, results));
     } catch (Refusal e) {
-      if (isExceptional(spec)) return new Work.Refused<>(String.valueOf(e.getMessage()));
       return refused(String.valueOf(e.getMessage()), crew.roll());
     } catch (Aborted | Unavailable | InterruptedException e) {
       return new Work.Lost<>(String.valueOf(e.getMessage()));
@@ -106,15 +105,6 @@ final class Job<R> {
       LOG.error("attempt {} failed", attempt, e);
       return new Work.Lost<>("the leader failed with " + e.getClass().getSimpleName());
     }
-  }
-
-  private boolean isExceptional(RoundSpec spec) {
-    int site = voter.node().config().siteNumber();
-    return voter
-        .state()
-        .latest()
-        .filter(published -> LastRefusal.isExceptional(spec, site, published.manifest()))
-        .isPresent();
   }
 
   private Work<R> refused(String reason, Roll roll) {

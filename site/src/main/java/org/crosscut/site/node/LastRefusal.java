@@ -2,9 +2,6 @@ package org.crosscut.site.node;
 
 import java.util.Map;
 import java.util.Optional;
-import org.crosscut.base.Method;
-import org.crosscut.protocol.Manifest;
-import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,24 +10,10 @@ import org.jspecify.annotations.Nullable;
  * it. The leader tells its voters, so that the next leader knows.
  */
 final class LastRefusal {
-  /** A k up to this many times the published one is taken to be an ordinary request. */
-  private static final int ORDINARY_GROWTH = 2;
-
   /** {@code able} are the nodes that the round could have had, each with its process. */
   record Note(long round, String reason, Map<String, Long> able) {}
 
   private @Nullable Note note;
-
-  /**
-   * Whether the request asked much more of the hub than the published round did, so that its
-   * refusal says nothing of the next. Banks do the same work for any k and method.
-   */
-  static boolean isExceptional(RoundSpec spec, int site, Manifest published) {
-    return site == spec.hub()
-        && (spec.k() > ORDINARY_GROWTH * published.k()
-            || (spec.method() == Method.TEXTBOOK
-                && !spec.method().toString().equals(published.method())));
-  }
 
   synchronized void note(long round, String reason, Map<String, Long> able) {
     note = new Note(round, reason, able);
