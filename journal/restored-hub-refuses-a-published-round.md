@@ -13,8 +13,16 @@ That still left `refused` until the hub heard such a bank, and for good if a lat
 crash, where the refusal is right and is promised within 15 s. But a restore ends in an overrule. So a request is now logged with the log's latest overrule, and a
 round that is open from before another one has an unknown ending, which the hub takes from the banks.
 
-**Tests.** `RestoredDataTest`, and `RestoredSitesTest.aHubRestoredInMidRoundDoesNotCallThatRoundRefused` on real processes.
+With no overrule, the disks say nothing, but the processes do: a hub of which some voter has run ever since the request was not restored. Voters pass that on, so a
+rolling restart keeps it. Any other refusal, a cancel too, is logged as unconfirmed, and the round answers 503 with its cause until the banks settle it. One bank that had not
+prepared rules a publication out, so an ordinary restart with one bank down is refused in 15 s as before. A bank that has prepared proves nothing: it may have missed the
+commit, and it closes the round as soon as the restored hub says that none runs. So such a bank counts only together with all others.
 
-**Cost.** An overrule of the hub ends its running round, which answers 404 until all banks have been heard.
+**Options that lost.** Telling a copy by its inode, as banks do, misses a snapshot that is rolled back in place. Keeping the round open until a bank answers says `running`
+for as long as the outage lasts, which is as false.
 
-**Still open.** A hub that is restored with no overrule is as before. `RestoredDataTest` has that as a known bug.
+**Tests.** `RestoredDataTest`, with 300 seeded moments of backup and sets of absent banks, and `RestoredSitesTest.aHubRestoredInMidRoundDoesNotCallThatRoundRefused` on
+real processes, with an overrule and without.
+
+**Cost.** An overrule of the hub ends its running round, which answers 404 until all banks have been heard. A hub that restarts whole in mid-round and then reaches no bank
+answers 503 for that round, where it said `refused`, until it reaches one. The log's refusal has a new field, which older entries lack.

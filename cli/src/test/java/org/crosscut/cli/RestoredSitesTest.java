@@ -200,8 +200,9 @@ class RestoredSitesTest {
     }
   }
 
-  @Test
-  void aHubRestoredInMidRoundDoesNotCallThatRoundRefused() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHubRestoredInMidRoundDoesNotCallThatRoundRefused(boolean overruled) throws IOException {
     try (TemporaryCluster temporary = new TemporaryCluster("-XX:TieredStopAtLevel=1")) {
       LocalCluster cluster = temporary.cluster();
       cluster.up(ClusterSpec.of(List.of("bank1"), 1).forSmallGraphs(), Reporter.SILENT);
@@ -218,21 +219,26 @@ class RestoredSitesTest {
       cluster.kill("hub-1", "bank1-1");
       Folders.delete(cluster.data("hub-1"));
       copy(scratch.resolve("backup"), cluster.data("hub-1"));
-      succeed("overrule", dir, "hub", "--accept-loss");
+      if (overruled) succeed("overrule", dir, "hub", "--accept-loss");
       cluster.launch("hub-1");
-      assertTrue(
-          Tasks.await(Duration.ofSeconds(60), () -> firstRound(cluster).contains("has no record")));
+      String unknown = overruled ? "has no record" : "only the banks can tell";
+      assertTrue(Tasks.await(Duration.ofSeconds(60), () -> firstRound(cluster).contains(unknown)));
       cluster.launch("bank1-1");
       assertTrue(
-          Tasks.await(Duration.ofSeconds(60), () -> firstRound(cluster).contains("published")));
+          Tasks.await(Duration.ofSeconds(60), () -> firstRound(cluster).contains("\"published\"")));
     }
   }
 
   private static String firstRound(LocalCluster cluster) {
     try {
-      return cluster.client().hub().send(Request.get("/v1/rounds/1")).json().toString();
+      return cluster
+          .client()
+          .hub()
+          .send(Request.get("/v1/rounds/1"), Duration.ZERO)
+          .json()
+          .toString();
     } catch (Failure notYet) {
-      return "";
+      return String.valueOf(notYet.getMessage());
     }
   }
 

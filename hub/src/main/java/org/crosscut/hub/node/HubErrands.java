@@ -113,6 +113,11 @@ final class HubErrands implements Coordinator.Errands {
     return tenure.lastOverrule();
   }
 
+  @Override
+  public boolean followed(long round) {
+    return juror.followed(round);
+  }
+
   private static long vertices(RoundSpec spec, Courier courier, int bank) {
     return spec.hasGroups()
         ? GroupNumbers.decode(courier.receive(bank, GroupNumbers.SIZES_TOPIC), 1)[0]

@@ -27,6 +27,7 @@ final class Juror {
   private static final class Case {
     boolean consented;
     boolean reassured;
+    boolean followed;
     @Nullable Refused refusal;
   }
 
@@ -45,6 +46,16 @@ final class Juror {
   /** Says which round was the newest when this process began. The first call counts. */
   synchronized void beganAfter(long round) {
     newestForgotten = Math.min(newestForgotten, round);
+  }
+
+  /** Whether this process has run since before the round, or has heard so of a peer. */
+  synchronized boolean followed(long round) {
+    return round > newestForgotten || (byRound.containsKey(round) && caseOf(round).followed);
+  }
+
+  /** Says that a peer has {@link #followed} the round. */
+  synchronized void takeOver(long round) {
+    caseOf(round).followed = true;
   }
 
   /** Whether it knows that it has supported no refusal of the round, nor has an earlier process. */

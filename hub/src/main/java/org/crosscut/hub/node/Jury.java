@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * hub.consent    Open as JSON       replies yes or no
  * hub.clear      Open as JSON       the same, and binds nobody
+ * hub.followed   Open as JSON       replies whether voters have run ever since it was opened
  * hub.present    anything           replies whether it has caught up
  * hub.refuse     Refused as JSON    the same
  * hub.orphaned   empty              replies whether it finds the round overdue, with no leader
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class Jury {
   private static final String CONSENT = "hub.consent";
   private static final String CLEAR = "hub.clear";
+  private static final String FOLLOWED = "hub.followed";
   private static final String PRESENT = "hub.present";
   private static final String REFUSE = "hub.refuse";
   private static final String ORPHANED = "hub.orphaned";
@@ -73,6 +75,7 @@ final class Jury {
     this.juror = juror;
     serve(CONSENT, body -> juror.consent(Json.read(body, Open.class)));
     serve(CLEAR, body -> juror.isClear(Json.read(body, Open.class)));
+    serve(FOLLOWED, body -> juror.followed(Json.read(body, Open.class).id()));
     serve(PRESENT, _ -> voter.served().isPresent());
     serve(REFUSE, body -> juror.refuse(Json.read(body, Refused.class)));
     serve(ORPHANED, _ -> orphaned().isPresent());
@@ -121,6 +124,13 @@ final class Jury {
    */
   private void settleDoubt(Open round) {
     byte[] asked = Json.write(round);
+    if (!juror.followed(round.id())) {
+      var _ =
+          poll(FOLLOWED, asked, 1)
+              .thenAccept(followed -> {
+                if (followed) juror.takeOver(round.id());
+              });
+    }
     if (juror.isUnsure(round)) {
       if (poll(CLEAR, asked).join()) {
         juror.reassure(round);
@@ -133,6 +143,11 @@ final class Jury {
   /** Says that no round after this one had been opened when this process began. */
   void beganAfter(long round) {
     juror.beganAfter(round);
+  }
+
+  /** Whether the hub cannot have been restored since the round was opened. */
+  boolean followed(long round) {
+    return juror.followed(round);
   }
 
   private Optional<Refused> motion(long round) {
@@ -168,8 +183,12 @@ final class Jury {
 
   /** Completes as soon as a majority have said yes, or else when all have had their time. */
   private CompletableFuture<Boolean> poll(String method, byte[] body) {
+    return poll(method, body, config.voters().size() / 2 + 1);
+  }
+
+  private CompletableFuture<Boolean> poll(String method, byte[] body, int enough) {
     CompletableFuture<Boolean> carried = new CompletableFuture<>();
-    AtomicInteger lacking = new AtomicInteger(config.voters().size() / 2 + 1);
+    AtomicInteger lacking = new AtomicInteger(enough);
     CompletableFuture<?>[] votes =
         config.voters().stream()
             .map(other ->

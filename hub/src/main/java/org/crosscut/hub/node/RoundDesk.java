@@ -37,6 +37,10 @@ final class RoundDesk {
   private static final Duration ELECTING = Duration.ofSeconds(7);
 
   private static final Answer NO_LEADER = new Answer(0, 503, "the hub has no leader");
+  private static final String UNCONFIRMED =
+      "round %s has stopped (%s). The whole hub was restarted since it began, so only the banks can"
+          + " tell whether it had been published; ask again once they are reachable";
+
   private static final Duration LOOK = Duration.ofMillis(50);
   private static final Duration OPEN_LIMIT = Duration.ofSeconds(8);
 
@@ -172,7 +176,8 @@ final class RoundDesk {
 
   /** Refuses the round, unless it has ended or is committed. Any voter's log takes the entry. */
   void cancel(long round, String by) {
-    HubEvent event = new HubEvent.Refused(round, "cancelled by " + by, Instant.now());
+    HubEvent event =
+        new HubEvent.Refused(round, "cancelled by " + by, Instant.now(), !jury.followed(round));
     try {
       if (!takesEffect(event)) {
         throw new ApiError(409, "round " + round + " has ended, or is being published");
@@ -227,6 +232,11 @@ final class RoundDesk {
         rounds().stream().filter(round -> Long.toString(round.id()).equals(id)).findFirst();
     if (found.isEmpty() && behind) {
       throw new CatchingUp();
+    }
+    Optional<HubState.Ended> unconfirmed =
+        voter.state().unconfirmed().filter(round -> Long.toString(round.round()).equals(id));
+    if (found.isEmpty() && unconfirmed.isPresent()) {
+      throw new Unavailable(UNCONFIRMED.formatted(id, unconfirmed.get().refusal()));
     }
     boolean forgotten =
         voter.state().ended().stream()

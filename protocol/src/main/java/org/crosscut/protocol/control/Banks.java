@@ -22,6 +22,9 @@ final class Banks {
   private long firstHeardMillis = Long.MAX_VALUE;
   private long lastHeardMillis;
 
+  /** From this round on, some bank has been seen without the labels that a publication needs. */
+  private long unpreparedFrom = Long.MAX_VALUE;
+
   Banks(int count, IntToLongFunction millisSinceData, long nowMillis) {
     this.count = count;
     this.millisSinceData = millisSinceData;
@@ -36,6 +39,8 @@ final class Banks {
         || known.sequence() < report.sequence()) {
       newest.put(bank, report);
     }
+    boolean unprepared = report.standing().phase() != Standing.Phase.CLOSED && report.cut() == null;
+    unpreparedFrom = Math.min(unpreparedFrom, report.attempt().round() + (unprepared ? 0 : 1));
     firstHeardMillis = Math.min(firstHeardMillis, nowMillis);
     lastHeardMillis = nowMillis;
   }
@@ -116,6 +121,9 @@ final class Banks {
   Optional<HubEvent> aheadOf(HubState state, Instant now) {
     List<Report> ahead = newest.values().stream().filter(r -> isAhead(r, state)).toList();
     Boolean published = state.awaitsEnding() ? published(state.attempt().round()) : null;
+    if (published == null && state.unconfirmed().filter(r -> ruleOut(r.round())).isPresent()) {
+      published = false;
+    }
     if (ahead.isEmpty() && published != null) {
       return Optional.of(
           new HubEvent.CaughtUp(state.version(), 0, state.attempt(), now, published));
@@ -135,6 +143,14 @@ final class Banks {
             new HubEvent.CaughtUp(
                 state.version(), version, attempt, now, published(attempt.round())))
         .filter(_ -> allHeard() || waited || state.open().isPresent());
+  }
+
+  /**
+   * Whether they show that the round was not published before this tenure, in entries that the
+   * hub's log may have lost. One that is prepared cannot tell: it may only have missed the commit.
+   */
+  boolean ruleOut(long round) {
+    return round >= unpreparedFrom || Boolean.FALSE.equals(published(round));
   }
 
   private @Nullable Boolean published(long round) {

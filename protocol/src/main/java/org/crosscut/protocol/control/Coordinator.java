@@ -63,6 +63,12 @@ public final class Coordinator implements Decider<HubState> {
 
     /** Names the latest overrule, at which the hub's log may have lost entries. */
     Optional<String> lastOverrule();
+
+    /**
+     * Whether voters have been running ever since the round was opened. If not, nothing tells the
+     * hub's disks from a backup that was made in mid-round.
+     */
+    boolean followed(long round);
   }
 
   private final List<String> names;
@@ -380,7 +386,9 @@ public final class Coordinator implements Decider<HubState> {
   }
 
   private Optional<HubEvent> refuse(AttemptId attempt, String reason) {
-    return Optional.of(new HubEvent.Refused(attempt.round(), reason, clock.instant()));
+    long round = attempt.round();
+    boolean sure = errands.followed(round) || banks.ruleOut(round);
+    return Optional.of(new HubEvent.Refused(round, reason, clock.instant(), !sure));
   }
 
   private Optional<HubEvent> publish(

@@ -169,6 +169,11 @@ public final class DryRun {
     }
 
     @Override
+    public boolean followed(long round) {
+      return true;
+    }
+
+    @Override
     public Optional<String> lastOverrule() {
       return Optional.empty();
     }

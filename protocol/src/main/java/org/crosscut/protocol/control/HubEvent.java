@@ -63,8 +63,16 @@ public sealed interface HubEvent {
   /** Appends times and bytes, once the banks serve the clustering. */
   record Finished(Manifest manifest) implements HubEvent {}
 
-  /** Ends a round without a clustering. */
-  record Refused(long round, String reason, Instant at) implements HubEvent {}
+  /**
+   * Ends a round without a clustering.
+   *
+   * @param unconfirmed whether the log may be an old copy, from before the round was published
+   */
+  record Refused(long round, String reason, Instant at, boolean unconfirmed) implements HubEvent {
+    public Refused(long round, String reason, Instant at) {
+      this(round, reason, at, false);
+    }
+  }
 
   /**
    * Goes on from what the banks know, after the hub's data was lost or restored.

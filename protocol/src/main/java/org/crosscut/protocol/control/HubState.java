@@ -81,26 +81,41 @@ public record HubState(
       @Nullable String key,
       @Nullable String overrule) {}
 
-  /** A round that is over: published, unless it has a reason for its refusal. */
+  /**
+   * A round that is over: published, unless it has a reason for its refusal.
+   *
+   * @param unconfirmed whether that refusal holds only if the banks say that it was not published
+   */
   public record Ended(
       long round,
       Instant requestedAt,
       String requestedBy,
       Instant endedAt,
       @Nullable String refusal,
-      @Nullable String key) {
+      @Nullable String key,
+      boolean unconfirmed) {
     public Ended(
         long round,
         Instant requestedAt,
         String requestedBy,
         Instant endedAt,
         @Nullable String refusal) {
-      this(round, requestedAt, requestedBy, endedAt, refusal, null);
+      this(round, requestedAt, requestedBy, endedAt, refusal, null, false);
     }
 
     /** Whether nobody knows how it ended. It may have been published. */
     public boolean forgotten() {
-      return FORGOTTEN.equals(refusal);
+      return unconfirmed || FORGOTTEN.equals(refusal);
+    }
+
+    /**
+     * With what the banks know of it. A publication displaces any ending, since a bank whose own
+     * data was old may have confirmed a refusal.
+     */
+    private Ended as(@Nullable Boolean published) {
+      if (published == null || !(published || forgotten())) return this;
+      String reason = published ? null : unconfirmed ? refusal : BROKEN_OFF;
+      return new Ended(round, requestedAt, requestedBy, endedAt, reason, key, false);
     }
   }
 
@@ -134,6 +149,13 @@ public record HubState(
   /** Whether it has yet to learn from the banks how its newest round ended. */
   public boolean awaitsEnding() {
     return current == null && !ended.isEmpty() && ended.getLast().forgotten();
+  }
+
+  /** The newest round, if it has been refused and awaits the banks' word. */
+  public Optional<Ended> unconfirmed() {
+    return awaitsEnding()
+        ? Optional.of(ended.getLast()).filter(Ended::unconfirmed)
+        : Optional.empty();
   }
 
   /** Whether it has this round as over and not published, while no other is in progress. */
@@ -173,7 +195,7 @@ public record HubState(
               publishedBy,
               reserved.with(e.round(), e.process(), e.bytes(), e.vertices()));
       case HubEvent.Refused e when open && e.round() == attempt.round() ->
-          end(round, e.at(), e.reason(), clusterings);
+          end(round, e.at(), e.reason(), e.unconfirmed(), clusterings);
       case HubEvent.Finished e when !open && e.manifest().id() == attempt.round() ->
           finished(round, e);
       default -> this;
@@ -207,35 +229,25 @@ public record HubState(
     String ending = e.published() == null ? FORGOTTEN : e.published() ? null : BROKEN_OFF;
     String refusal =
         open().isEmpty() ? null : e.attempt().round() == attempt.round() ? ending : FORGOTTEN;
-    HubState idle = current == null ? this : end(current, e.at(), refusal, clusterings);
+    HubState idle = current == null ? this : end(current, e.at(), refusal, false, clusterings);
     AttemptId newest = e.attempt().isAfter(attempt) ? e.attempt() : attempt;
     List<Ended> history =
         newest.round() == attempt.round()
-            ? idle.endedAs(e.attempt().round(), ending)
+            ? idle.endedAs(e.attempt().round(), e.published())
             : idle.endedWith(new Ended(newest.round(), e.at(), "unknown", e.at(), ending));
     long beyond = Math.max(version, e.version()) + 1;
     Attempts all = Attempts.together(newest.number());
     return new HubState(beyond, newest, all, null, history, clusterings, publishedBy, reserved);
   }
 
-  /**
-   * The rounds that are over, with this reason for one whose ending was not known. A publication
-   * also displaces a refusal, which a hub that was restored in mid-round made before it heard of
-   * it.
-   */
-  private List<Ended> endedAs(long round, @Nullable String refusal) {
-    return ended.stream()
-        .map(old ->
-            old.round == round && (old.forgotten() || refusal == null)
-                ? new Ended(round, old.requestedAt, old.requestedBy, old.endedAt, refusal, old.key)
-                : old)
-        .toList();
+  private List<Ended> endedAs(long round, @Nullable Boolean published) {
+    return ended.stream().map(old -> old.round == round ? old.as(published) : old).toList();
   }
 
   private HubState finished(Current round, HubEvent.Finished e) {
     Clustering complete = new Clustering(e.manifest(), clusterings.getLast().files());
     Instant at = Optional.ofNullable(e.manifest().finishedAt()).orElseThrow();
-    return end(round, at, null, complete.appendedTo(clusterings, clusterings.size()));
+    return end(round, at, null, false, complete.appendedTo(clusterings, clusterings.size()));
   }
 
   private static Current claimed(Current round, long tenure, Traffic traffic) {
@@ -254,9 +266,21 @@ public record HubState(
         version + 1, newest, bySite, round, ended, clusterings, publishedBy, reserved);
   }
 
-  private HubState end(Current round, Instant at, @Nullable String refusal, List<Clustering> kept) {
+  private HubState end(
+      Current round,
+      Instant at,
+      @Nullable String refusal,
+      boolean unconfirmed,
+      List<Clustering> kept) {
     Ended last =
-        new Ended(attempt.round(), round.requestedAt, round.requestedBy, at, refusal, round.key);
+        new Ended(
+            attempt.round(),
+            round.requestedAt,
+            round.requestedBy,
+            at,
+            refusal,
+            round.key,
+            unconfirmed);
     return new HubState(
         version + 1, attempt, attempts, null, endedWith(last), kept, publishedBy, reserved);
   }

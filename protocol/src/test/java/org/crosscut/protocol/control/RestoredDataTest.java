@@ -1,6 +1,7 @@
 package org.crosscut.protocol.control;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -71,10 +72,66 @@ class RestoredDataTest {
   }
 
   @Test
-  @KnownBug("a hub restored in mid-round with no overrule calls that round refused")
   void norDoesOneThatWasNotOverruled() {
     for (HubState.Ended round : restoredInMidRoundAndCutOff(null).hub.state.ended()) {
       assertTrue(round.refusal() == null || round.forgotten());
+    }
+  }
+
+  /** Its disks are the same as if they had been restored, so it needs one bank's word. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHubThatOnlyRestartedRefusesForTheTrueCause(boolean hearsABank) {
+    Simulation world = Simulation.calm(each -> each.banks.size() == 3);
+    world.hub.request();
+    world.time.runFor(500);
+    Arrays.fill(world.cutSince, hearsABank ? 1 : 0, 3, world.time.now());
+    world.hub.restore(world.hub.state);
+    world.time.runFor(14_000);
+    assertNull(world.hub.state.current());
+    assertEquals(hearsABank, world.hub.state.unconfirmed().isEmpty());
+    Arrays.fill(world.cutSince, -1);
+    world.time.runFor(3_000);
+    HubState.Ended round = world.hub.state.ended().getLast();
+    assertFalse(round.forgotten());
+    assertTrue(String.valueOf(round.refusal()).startsWith("cannot reach"), round.refusal());
+    assertPublishes(world, 2);
+  }
+
+  /** Any banks may miss the commit, and any may be away when the hub comes back. */
+  @Test
+  void noMomentOfABackupOrAnOutageMakesAPublishedRoundRefused() {
+    int published = 0;
+    for (long seed = 0; seed < 300; seed++) {
+      Simulation world = afterRounds(seed, 1);
+      world.hub.request();
+      world.time.runFor(world.time.between(300, 3000));
+      HubState backup = world.hub.state;
+      for (int tick = 0; tick < 10_000 && world.hub.state.open().isPresent(); tick++) {
+        world.time.runFor(1);
+      }
+      cutSomeBanks(world);
+      world.time.runFor(15_000);
+      if (world.banks.stream().noneMatch(bank -> bank.state.latestAttempt().round() == 2)) continue;
+      published++;
+      cutSomeBanks(world);
+      if (world.time.chance(0.5)) world.banks.forEach(bank -> bank.loseLeader(0, 500));
+      world.hub.restore(backup);
+      for (int second = 0; second < 40; second++) {
+        if (second == 30) Arrays.fill(world.cutSince, -1);
+        world.time.runFor(1000);
+        for (HubState.Ended round : world.hub.state.ended()) {
+          assertTrue(round.refusal() == null || round.forgotten(), "seed " + seed);
+        }
+      }
+      assertNull(world.hub.state.ended().getLast().refusal(), "seed " + seed);
+    }
+    assertTrue(published > 100);
+  }
+
+  private static void cutSomeBanks(Simulation world) {
+    for (int bank = 0; bank < world.banks.size(); bank++) {
+      world.cutSince[bank] = world.time.chance(0.5) ? world.time.now() : -1;
     }
   }
 

@@ -34,6 +34,7 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
 
   boolean losesNextResult;
   int piecesSupplied;
+  private long restartedAfter;
 
   SimulatedHub(Simulation world) {
     super(world, world.names.size(), HubState.EMPTY);
@@ -64,6 +65,12 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     state = state.apply(event);
     if (event instanceof HubEvent.Retried retry && !state.equals(before)) retries.add(retry);
     world.invariants.afterCommit();
+  }
+
+  @Override
+  void restore(HubState backup) {
+    restartedAfter = backup.attempt().round();
+    super.restore(backup);
   }
 
   @Override
@@ -138,6 +145,11 @@ final class SimulatedHub extends SimulatedSite<HubState, HubEvent, Coordinator.R
     public Custody custody(AttemptId attempt, Stored files) {
       losesNextResult &= retries.isEmpty();
       return losesNextResult ? Custody.ABSENT : Custody.STORED;
+    }
+
+    @Override
+    public boolean followed(long round) {
+      return round > restartedAfter;
     }
 
     @Override
