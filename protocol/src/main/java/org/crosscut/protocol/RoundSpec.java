@@ -34,6 +34,9 @@ public record RoundSpec(
   /** The Traffic promise's allowance for each bank, whatever the size of the graph. */
   public static final long OVERHEAD_BYTES_A_BANK = 128 << 10;
 
+  /** About what is gone of that before any message: signals, TLS and what the hub keeps back. */
+  public static final long KEPT_BYTES_A_BANK = 48 << 10;
+
   public RoundSpec {
     if (k < 1 || k > MOST_CLUSTERS) {
       throw new IllegalArgumentException("k must be from 1 to " + MOST_CLUSTERS + ", got " + k);

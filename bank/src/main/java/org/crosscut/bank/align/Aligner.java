@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.crosscut.base.Parallel;
 import org.crosscut.base.codec.FormatException;
@@ -25,8 +26,14 @@ import org.crosscut.protocol.Courier;
  *
  * @param sent this bank's greetings, by receiver
  * @param heard each bank's greeting to this one, and its own
+ * @param sentBytes counts its messages
  */
-public record Aligner(Courier courier, int bank, List<Greeting> sent, List<Greeting> heard) {
+public record Aligner(
+    Courier courier, int bank, List<Greeting> sent, List<Greeting> heard, LongAdder sentBytes) {
+  public Aligner(Courier courier, int bank, List<Greeting> sent, List<Greeting> heard) {
+    this(courier, bank, sent, heard, new LongAdder());
+  }
+
   /** Returns the bank's own slices in the order given, with their vertices and true payers. */
   public List<Slice> run(List<Slice> slices) {
     List<PayerSide> payers =
@@ -37,7 +44,7 @@ public record Aligner(Courier courier, int bank, List<Greeting> sent, List<Greet
     List<byte[]> offers = Parallel.map(payers.size(), i -> payers.get(i).offer().encode());
     for (int i = 0; i < payers.size(); i++) {
       Slice ghosts = payers.get(i).ghosts();
-      courier.send(ghosts.bank(), Tally.topic(ghosts.number()), offers.get(i));
+      send(ghosts.bank(), Tally.topic(ghosts.number()), offers.get(i));
     }
     List<Slice> own = slices.stream().filter(slice -> slice.bank() == bank).toList();
     List<Census> counts = Parallel.map(own.size(), i -> new Census(own.get(i)));
@@ -86,8 +93,7 @@ public record Aligner(Courier courier, int bank, List<Greeting> sent, List<Greet
   /** Returns those that expect a reply. */
   private List<PayeeSide> ask(int step, List<PayeeSide> payees) {
     for (PayeeSide payee : payees) {
-      courier.send(
-          payee.peer(), Request.topic(step, payee.slice().number()), payee.request().encode());
+      send(payee.peer(), Request.topic(step, payee.slice().number()), payee.request().encode());
     }
     return payees.stream().filter(payee -> !(payee.request() instanceof Request.Done)).toList();
   }
@@ -108,7 +114,7 @@ public record Aligner(Courier courier, int bank, List<Greeting> sent, List<Greet
     List<byte[]> replies = Parallel.map(asked.size(), i -> asked.get(i).answer(requests.get(i)));
     for (int i = 0; i < asked.size(); i++) {
       Slice ghosts = asked.get(i).ghosts();
-      courier.send(ghosts.bank(), Request.replyTopic(step, ghosts.number()), replies.get(i));
+      send(ghosts.bank(), Request.replyTopic(step, ghosts.number()), replies.get(i));
     }
     return asked;
   }
@@ -135,5 +141,10 @@ public record Aligner(Courier courier, int bank, List<Greeting> sent, List<Greet
     Map<ByteBuffer, Long> lacking = new LinkedHashMap<>();
     payees.forEach(payee -> payee.mark(payers, lacking));
     return slice.agreed(heard.get(bank), payers, lacking);
+  }
+
+  private void send(int peer, String topic, byte[] body) {
+    sentBytes.add(body.length);
+    courier.send(peer, topic, body);
   }
 }

@@ -8,6 +8,7 @@ import org.crosscut.bank.round.build.Share;
 import org.crosscut.bank.round.close.Closing;
 import org.crosscut.bank.round.groups.Grouping;
 import org.crosscut.bank.round.names.OwnNames;
+import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.bank.round.upload.HubPost;
 import org.crosscut.bank.round.upload.Post;
 import org.crosscut.bank.round.upload.Sparsifying;
@@ -66,7 +67,10 @@ public final class BankRound {
       Opening opening, BuiltShare built, Brief brief, Courier courier, Progress progress) {
     Share share = built.share();
     Supplier<Post> post =
-        () -> new Post(spec, bank, opening.cuts(), courier, opening.aligned(built).map());
+        () -> {
+          RowMap map = opening.aligned(built).map();
+          return new Post(spec, bank, opening.cuts(), courier, map, opening.alignmentBytes());
+        };
     if (spec.hasGroups()) {
       progress.stage("resistances");
       OwnNames names = opening.aligned(built).names();

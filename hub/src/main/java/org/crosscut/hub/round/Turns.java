@@ -60,7 +60,11 @@ final class Turns {
       spent += spec.hub() * (HUB_BYTES_A_BANK + (long) TOTALS_BYTES_A_CLUSTER * spec.k());
       double calm = turn == 0 ? SOUND_SHARE : SETTLED_SHARE;
       boolean isNeeded = turn < MOST_TURNS && moved > calm * accounts;
-      fits = !isNeeded || spent <= SHARE_OF_SPARE_BYTES * (spare - BYTES_A_GHOST * ghosts);
+      long left = spare - BYTES_A_GHOST * ghosts;
+      long aligned = reports.stream().mapToLong(TurnReport::alignmentBytes).sum();
+      // Mirrors decide what the ids take, so those count only where the round would not fit.
+      long last = left - aligned - RoundSpec.KEPT_BYTES_A_BANK * spec.hub();
+      fits = !isNeeded || spent <= Math.min(SHARE_OF_SPARE_BYTES * left, last);
       goOn = isNeeded && fits;
       for (int bank = 0; bank < spec.hub(); bank++) {
         courier.send(bank, topic, TurnReport.encodeAnswer(goOn));

@@ -7,8 +7,9 @@ package org.crosscut.protocol.wire;
  * @param moved the bank's accounts that the turn moved
  * @param ghosts the accounts that it pays at other banks
  * @param nextBytes what it would send in another turn; rounded up to KiB on the wire
+ * @param alignmentBytes what it sent while it aligned; rounded likewise
  */
-public record TurnReport(int moved, int ghosts, long nextBytes) {
+public record TurnReport(int moved, int ghosts, long nextBytes, long alignmentBytes) {
   /** Its {@linkplain Topics#piece pieces} are the turns. */
   public static final String TOPIC = "group-turns";
 
@@ -21,13 +22,16 @@ public record TurnReport(int moved, int ghosts, long nextBytes) {
   private static final long KIB = 1024;
 
   public byte[] encode() {
-    return GroupNumbers.encode(
-        new int[] {moved, ghosts, Math.toIntExact(Math.ceilDiv(nextBytes, KIB))});
+    return GroupNumbers.encode(new int[] {moved, ghosts, inKib(nextBytes), inKib(alignmentBytes)});
+  }
+
+  private static int inKib(long bytes) {
+    return Math.toIntExact(Math.ceilDiv(bytes, KIB));
   }
 
   public static TurnReport decode(byte[] bytes) {
-    int[] numbers = GroupNumbers.decode(bytes, 3);
-    return new TurnReport(numbers[0], numbers[1], KIB * numbers[2]);
+    int[] numbers = GroupNumbers.decode(bytes, 4);
+    return new TurnReport(numbers[0], numbers[1], KIB * numbers[2], KIB * numbers[3]);
   }
 
   public static byte[] encodeAnswer(boolean goOn) {

@@ -94,8 +94,9 @@ final class Refining {
   private boolean goesOn(int movedHere, long nextBytes) {
     int moved = Math.toIntExact(Collectives.sum(graph.team(), movedHere));
     int ghosts = map.seats().total() - map.seats().rows();
+    long aligned = Collectives.sum(graph.team(), post.alignmentBytes());
     String topic = Topics.piece(TurnReport.TOPIC, turn);
-    post.tellHub(topic, new TurnReport(moved, ghosts, nextBytes)::encode);
+    post.tellHub(topic, new TurnReport(moved, ghosts, nextBytes, aligned)::encode);
     return TurnReport.decodeAnswer(post.hearHub(topic));
   }
 

@@ -18,15 +18,17 @@ import org.crosscut.protocol.wire.Topics;
  * account's name or a raw edge.
  *
  * @param cuts each bank's log position, as it told this one
+ * @param alignmentBytes what this rank sent while it aligned, ids included
  */
-public record Post(RoundSpec spec, int bank, List<Long> cuts, Courier courier, RowMap map) {
+public record Post(
+    RoundSpec spec, int bank, List<Long> cuts, Courier courier, RowMap map, long alignmentBytes) {
   public long cut() {
     return cuts.get(bank);
   }
 
   /** The same way, for another numbering. */
   public Post with(RowMap other) {
-    return new Post(spec, bank, cuts, courier, other);
+    return new Post(spec, bank, cuts, courier, other, alignmentBytes);
   }
 
   /** Sends a message that the whole team has, or only rank 0, once. */

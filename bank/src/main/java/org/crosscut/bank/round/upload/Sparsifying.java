@@ -24,8 +24,6 @@ public final class Sparsifying {
   /** What a round on a dense graph sends at that epsilon, and what it needs beside. */
   private static final int FINE_BYTES_AN_ACCOUNT = 38;
 
-  private static final int KEPT_BACK_BYTES = 48 << 10;
-
   /**
    * Early pairs cost a second walk, two more codings and 2% more bytes. That pays in a share whose
    * upload takes a second or more.
@@ -150,7 +148,7 @@ public final class Sparsifying {
    */
   private static double aim(RoundSpec spec, int accounts) {
     int banks = spec.banks().size();
-    long room = spec.boundBytes((long) accounts * banks) / banks - KEPT_BACK_BYTES;
+    long room = spec.boundBytes((long) accounts * banks) / banks - RoundSpec.KEPT_BYTES_A_BANK;
     boolean fits = room >= (long) FINE_BYTES_AN_ACCOUNT * accounts;
     return fits ? Math.min(spec.epsilon(), FINE_EPSILON) : spec.epsilon();
   }

@@ -176,6 +176,6 @@ class UploadingTest {
     Graph share = Graph.build(Team.SOLO, Partition.even(ROWS, 1), List.of());
     RowOrder order = RowOrder.of(Team.SOLO, 1, new int[ROWS], new int[1][0]);
     RowMap map = new RowMap(share, order, new Pieces(Team.SOLO, ROWS, new int[1]), order.rows());
-    return new Uploading(new Post(spec(), 0, List.of(1L), courier, map));
+    return new Uploading(new Post(spec(), 0, List.of(1L), courier, map, 0));
   }
 }
