@@ -10,6 +10,8 @@ import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -39,6 +41,7 @@ final class Applier extends BaseStateMachine {
 
   private final Object progress = new Object();
   private volatile @Nullable Checkpoint checkpoint;
+  private volatile History history;
   private volatile boolean stopped;
   private volatile long offeredIndex;
   private volatile long backlogBytes;
@@ -58,6 +61,7 @@ final class Applier extends BaseStateMachine {
     this.logFolder = logFolder;
     this.onFailure = onFailure;
     checkpoint = restored;
+    history = restored == null ? History.NONE : restored.history();
     if (restored != null) setLastAppliedTermIndex(restored.position());
     offeredIndex = getLastAppliedTermIndex().getIndex();
   }
@@ -65,6 +69,26 @@ final class Applier extends BaseStateMachine {
   /** The amount of log applied since the last checkpoint. */
   long backlogBytes() {
     return backlogBytes;
+  }
+
+  /**
+   * That of the applied entries and those after them. It ends early if the log changes meanwhile.
+   */
+  History historyUpTo(long lastIndex, RaftLog log) {
+    long committedIndex = folder.mark().index();
+    History known = history;
+    for (long index = known.lastIndex() + 1; index <= lastIndex; index++) {
+      TermIndex position = log.getTermIndex(index);
+      if (position == null) break;
+      try {
+        LogEntryProto entry = known.namesLeaderOf(position.getTerm()) ? null : log.get(index);
+        known = entry == null ? known.with(position) : known.with(entry);
+      } catch (RaftLogIOException e) {
+        if (log.getTermIndex(index) != null) onFailure.accept(e);
+        break;
+      }
+    }
+    return known.committedTo(committedIndex);
   }
 
   long idleNanos() {
@@ -79,17 +103,17 @@ final class Applier extends BaseStateMachine {
   /** Takes a checkpoint. Entries wait for the machine's part only, not for checksums or syncs. */
   void checkpointInto(Checkpoints checkpoints) throws IOException {
     Path draft = checkpoints.startDraft();
-    TermIndex position;
+    History applied;
     machineLock.lock();
     try {
       if (stopped) return;
-      position = getLastAppliedTermIndex();
+      applied = history;
       machine.checkpoint(draft);
       backlogBytes = 0;
     } finally {
       machineLock.unlock();
     }
-    Checkpoint taken = checkpoints.describeDraft(position, machine);
+    Checkpoint taken = checkpoints.describeDraft(applied, machine);
     checkpoints.publishDraft(taken);
     checkpoint = taken;
   }
@@ -123,7 +147,7 @@ final class Applier extends BaseStateMachine {
       if (entry.getIndex() > folder.mark().index()) folder.mark().advance(committedIndex());
       byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
       byte[] reply = machine.apply(entry.getIndex(), bytes);
-      advance(entry.getTerm(), entry.getIndex(), bytes.length);
+      advance(history.with(entry), bytes.length);
       return CompletableFuture.completedFuture(
           Message.valueOf(UnsafeByteOperations.unsafeWrap(reply)));
     } catch (IOException | RuntimeException | Error e) {
@@ -141,7 +165,7 @@ final class Applier extends BaseStateMachine {
   public void notifyTermIndexUpdated(long term, long index) {
     machineLock.lock();
     try {
-      if (!stopped) advance(term, index, 0);
+      if (!stopped) advance(history.with(TermIndex.valueOf(term, index)), 0);
     } finally {
       offeredIndex = index;
       machineLock.unlock();
@@ -184,8 +208,9 @@ final class Applier extends BaseStateMachine {
     return getServer().join().getDivision(RatisSettings.GROUP).getRaftLog().getLastCommittedIndex();
   }
 
-  private void advance(long term, long index, int entryBytes) {
-    updateLastAppliedTermIndex(term, index);
+  private void advance(History applied, int entryBytes) {
+    history = applied.committed();
+    updateLastAppliedTermIndex(applied.last());
     long grownBytes = backlogBytes + entryBytes + ENTRY_OVERHEAD_BYTES;
     backlogBytes = grownBytes;
     appliedNanos = System.nanoTime();

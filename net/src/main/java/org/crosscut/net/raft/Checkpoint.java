@@ -15,14 +15,14 @@ import org.crosscut.base.files.ContentName;
 
 /**
  * The manifest of the files that hold a machine's state at one position. It is all that Ratis sees
- * of a snapshot. Version 1:
+ * of a snapshot. Version 2; version 1 has a Position in place of the {@link History}:
  *
  * <pre>
- * Checkpoint = Envelope("checkpoint") of term:varlong index:signed-varlong count:varint Part{count}
+ * Checkpoint = Envelope("checkpoint") of History count:varint Part{count}
  * Part       = path:string bytes:varlong sha256:string     the path is relative and stays inside
  * </pre>
  */
-record Checkpoint(TermIndex position, List<Part> parts) implements SnapshotInfo {
+record Checkpoint(History history, List<Part> parts) implements SnapshotInfo {
   record Part(String path, long bytes, String contentName) {
     Part {
       ContentName.check(contentName);
@@ -30,6 +30,10 @@ record Checkpoint(TermIndex position, List<Part> parts) implements SnapshotInfo 
         throw new FormatException("a checkpoint's file lies outside its folder: " + path);
       }
     }
+  }
+
+  TermIndex position() {
+    return history.last();
   }
 
   long bytes() {
@@ -41,27 +45,29 @@ record Checkpoint(TermIndex position, List<Part> parts) implements SnapshotInfo 
   }
 
   byte[] encode() {
-    ByteWriter out = Positions.write(new ByteWriter(), position).writeVarInt(parts.size());
+    ByteWriter out = history.write(new ByteWriter()).writeVarInt(parts.size());
     for (Part part : parts) {
       out.writeString(part.path).writeVarLong(part.bytes).writeString(part.contentName);
     }
-    return Envelope.seal("checkpoint", 1, out.toArray());
+    return Envelope.seal("checkpoint", 2, out.toArray());
   }
 
   static Checkpoint decode(byte[] bytes) {
-    ByteReader in = Envelope.read("checkpoint", 1, bytes);
-    TermIndex position = Positions.read(in);
+    Envelope.check("checkpoint", bytes);
+    boolean first = Envelope.version(bytes) == 1;
+    ByteReader in = Envelope.read("checkpoint", first ? 1 : 2, bytes);
+    History history = first ? History.NONE.with(Positions.read(in)).committed() : History.read(in);
     List<Part> parts = new ArrayList<>();
     for (int left = in.readVarInt(); left > 0; left--) {
       parts.add(new Part(in.readString(), in.readVarLong(), in.readString()));
     }
     in.expectEnd();
-    return new Checkpoint(position, List.copyOf(parts));
+    return new Checkpoint(history, List.copyOf(parts));
   }
 
   @Override
   public TermIndex getTermIndex() {
-    return position;
+    return position();
   }
 
   /** None, because Ratis must not ship them: it would buffer them, unsynced and unresumable. */

@@ -45,8 +45,12 @@ final class Checkpoints {
   }
 
   TermIndex position() {
+    return history().last();
+  }
+
+  History history() {
     Checkpoint checkpoint = latest;
-    return checkpoint == null ? Positions.NONE : checkpoint.position();
+    return checkpoint == null ? History.NONE : checkpoint.history();
   }
 
   Path fileOf(Checkpoint checkpoint, Checkpoint.Part part) {
@@ -87,7 +91,7 @@ final class Checkpoints {
    * The manifest of the draft, once the machine has vouched for each new file. Files linked from
    * the latest checkpoint are not read again.
    */
-  Checkpoint describeDraft(TermIndex position, Machine machine) throws IOException {
+  Checkpoint describeDraft(History history, Machine machine) throws IOException {
     Map<Path, String> known = new HashMap<>();
     Checkpoint previous = latest;
     Path files = draft.resolve("files");
@@ -105,7 +109,7 @@ final class Checkpoints {
       String name = known.containsKey(file) ? known.get(file) : nameIfSound(file, machine);
       parts.add(new Checkpoint.Part(files.relativize(file).toString(), Files.size(file), name));
     }
-    return new Checkpoint(position, List.copyOf(parts));
+    return new Checkpoint(history, List.copyOf(parts));
   }
 
   /** The name is taken first, so that damage at any moment fails one check or the other. */

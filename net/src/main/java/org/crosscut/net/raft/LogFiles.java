@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.crosscut.base.files.Disk;
 import org.jspecify.annotations.Nullable;
@@ -21,39 +23,47 @@ import org.jspecify.annotations.Nullable;
  * for the other voters, or for an operator, before {@link #repair} gives anything up.
  *
  * @param kept the intact entries that continue the checkpoint
- * @param last where they end, or the checkpoint if there are none
+ * @param history of the checkpoint and these entries
  * @param damage why entries that were once durable are not among them
  */
 record LogFiles(
-    Path folder, long term, List<Segment.Prefix> kept, TermIndex last, @Nullable String damage) {
+    Path folder, long term, List<Segment.Prefix> kept, History history, @Nullable String damage) {
   private static final String VOTE_FILE = "raft-meta";
 
-  static LogFiles inspect(Path folder, TermIndex checkpoint) throws IOException {
+  static LogFiles inspect(Path folder, History before) throws IOException {
+    TermIndex checkpoint = before.last();
     List<Segment> segments = segments(folder);
     long covered = checkpoint.getIndex();
     List<Segment.Prefix> kept = new ArrayList<>();
-    TermIndex last = checkpoint;
+    History history = before;
     String damage = null;
     for (int i = 0; i < segments.size() && damage == null; i++) {
       Segment segment = segments.get(i);
       long nextFirst = i + 1 < segments.size() ? segments.get(i + 1).first() : Segment.OPEN;
       if (nextFirst <= covered) continue;
-      if (segment.first() > covered && segment.first() != last.getIndex() + 1) {
-        damage = "%s does not continue entry %d".formatted(segment.file(), last.getIndex());
+      if (segment.first() > covered && segment.first() != history.lastIndex() + 1) {
+        damage = "%s does not continue entry %d".formatted(segment.file(), history.lastIndex());
         break;
       }
-      Segment.Prefix prefix = segment.scan(covered);
+      AtomicReference<History> longer = new AtomicReference<>(history);
+      Segment.Prefix prefix =
+          segment.scan(covered, entry -> longer.updateAndGet(known -> known.with(entry)));
       // A copied checkpoint can overtake entries that were never committed. It voids them all.
       if (prefix.sought() != null && !prefix.sought().equals(checkpoint)) break;
-      if (prefix.last().getIndex() > last.getIndex()) {
+      if (prefix.last().getIndex() > history.lastIndex()) {
         kept.add(prefix);
-        last = prefix.last();
+        history = Objects.requireNonNull(longer.get());
       }
       if (prefix.damaged() && Math.min(segment.namedLast(), nextFirst - 1) > covered) {
         damage = "%s is damaged at byte %d".formatted(segment.file(), prefix.bytes());
       }
     }
-    return new LogFiles(folder, Math.max(readTerm(folder), last.getTerm()), kept, last, damage);
+    long term = Math.max(readTerm(folder), history.last().getTerm());
+    return new LogFiles(folder, term, kept, history, damage);
+  }
+
+  TermIndex last() {
+    return history.last();
   }
 
   /**

@@ -191,7 +191,13 @@ final class Replica implements AutoCloseable {
     long term = term();
     boolean leading = division.getInfo().isLeader() && term == term();
     Standing standing = leading ? Standing.LEADING : whole() ? Standing.WHOLE : Standing.UNPROVEN;
-    return new Report(term, last(), floor, standing, lineage);
+    TermIndex last = last();
+    History history = applier.historyUpTo(last.getIndex(), division.getRaftLog());
+    if (!Positions.reaches(history.last(), last)) return Report.LOADING;
+    if (leading && history.last().getTerm() == term) {
+      history = history.with(history.last(), client.toByteString());
+    }
+    return new Report(term, history, floor, standing, lineage, 0);
   }
 
   /**

@@ -7,10 +7,10 @@ import org.crosscut.base.codec.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a voter holds, as told to one that wants to rejoin. Version 4:
+ * What a voter holds, as told to one that wants to rejoin. Version 5:
  *
  * <pre>
- * Report   = Envelope("voter-report") of term:varlong last:Position floor:Position standing:u8
+ * Report   = Envelope("voter-report") of term:varlong History floor:Position standing:u8
  *            known:u8 [Lineage] nonce:u64
  * Position = term:varlong index:signed-varlong       (0, -1) for an empty log
  * </pre>
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Report(
     long term,
-    TermIndex last,
+    History history,
     TermIndex floor,
     Standing standing,
     @Nullable Lineage lineage,
@@ -46,12 +46,20 @@ record Report(
   }
 
   Report(long term, TermIndex last, TermIndex floor, Standing standing, @Nullable Lineage lineage) {
-    this(term, last, floor, standing, lineage, 0);
+    this(term, History.NONE.with(last), floor, standing, lineage, 0);
+  }
+
+  TermIndex last() {
+    return history.last();
   }
 
   /** Whether it holds all that it may have acknowledged. */
   boolean isWhole() {
     return standing == Standing.WHOLE || standing == Standing.LEADING;
+  }
+
+  boolean isWaiting() {
+    return nonce != 0;
   }
 
   static Report empty(long term) {
@@ -61,8 +69,8 @@ record Report(
   /** Whether it has entries, and only such as a release before 0.4 wrote. */
   boolean predates() {
     return lineage != null
-        && !last.equals(Positions.NONE)
-        && lineage.upTo(last).equals(Lineage.NONE);
+        && !last().equals(Positions.NONE)
+        && lineage.upTo(last()).equals(Lineage.NONE);
   }
 
   Traits past() {
@@ -70,21 +78,21 @@ record Report(
   }
 
   boolean belongsTo(Lineage site) {
-    return lineage == null || site.covers(lineage, last);
+    return lineage == null || site.covers(lineage, last());
   }
 
   byte[] encode() {
-    ByteWriter out = Positions.write(new ByteWriter().writeVarLong(term), last);
+    ByteWriter out = history.write(new ByteWriter().writeVarLong(term));
     Positions.write(out, floor).writeByte(standing.ordinal()).writeByte(lineage == null ? 0 : 1);
     if (lineage != null) lineage.write(out);
-    return Envelope.seal("voter-report", 4, out.writeLong(nonce).toArray());
+    return Envelope.seal("voter-report", 5, out.writeLong(nonce).toArray());
   }
 
   static Report decode(byte[] bytes) {
-    ByteReader in = Envelope.read("voter-report", 4, bytes);
+    ByteReader in = Envelope.read("voter-report", 5, bytes);
     return new Report(
         in.readVarLong(),
-        Positions.read(in),
+        History.read(in),
         Positions.read(in),
         Standing.values()[in.readByte()],
         in.readByte() == 0 ? null : Lineage.read(in),

@@ -71,11 +71,15 @@ record Segment(Path file, long first, long namedLast) {
   }
 
   void forEachIntact(Consumer<LogEntryProto> action) throws IOException {
-    var _ = scan(Files.readAllBytes(file), first, action);
+    var _ = scan(first, action);
   }
 
   Prefix scan(long soughtIndex) throws IOException {
-    return scan(Files.readAllBytes(file), soughtIndex, _ -> {});
+    return scan(soughtIndex, _ -> {});
+  }
+
+  Prefix scan(long soughtIndex, Consumer<LogEntryProto> onIntact) throws IOException {
+    return scan(Files.readAllBytes(file), soughtIndex, onIntact);
   }
 
   /** As if the file held these bytes. */

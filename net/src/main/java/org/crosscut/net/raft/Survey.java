@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.crosscut.net.raft.Report.Standing;
@@ -23,6 +24,8 @@ import org.crosscut.net.raft.Traits.Kinship;
  * <p>A disk of another {@link Lineage} counts as an empty one, and its voter stays out. A log is
  * founded only once all voters have answered, and an overrule only continues one. Either way the
  * voter with the longest log draws the new generation, and the others take it from its report.
+ *
+ * <p>Nor does a disk count whose {@link History} most voters contradict.
  *
  * <p>A disk from before 0.4 counts only if its {@link Traits} show that it holds the site's log.
  *
@@ -53,23 +56,23 @@ record Survey(
   /** The disk holds nothing that the site needs, and may be another's. Go on without its log. */
   record SetAside() implements Verdict {}
 
-  /**
-   * The disk has the site's lineage, and entries that the site went on without. It needs its own.
-   */
-  record Disown() implements Verdict {}
-
   Verdict verdict() {
     return siteLineage()
         .flatMap(site -> pastOf(site).flatMap(past -> verdictAmongKin(site, past)))
         .orElseGet(() ->
             new Stop(
                 ("the disks of %s do not all hold the same log, or cannot show that they do, and nothing was changed. Set aside each"
-                        + " data folder that is another site's, or was lost before an overrule")
+                        + " data folder that is another site's, or was lost before a restore")
                     .formatted(names(those(report -> !report.last().equals(Positions.NONE))))));
   }
 
   /** Empty if it cannot be told which disks are the site's. */
   private Optional<Verdict> verdictAmongKin(Lineage site, Traits past) {
+    Forks forks = new Forks(voters.size(), members(site));
+    if (!forks.canBeSettled()) return Optional.empty();
+    List<String> outvoted = forks.outvoted();
+    if (outvoted.contains(self)) return Optional.of(staysOut());
+    if (!outvoted.isEmpty()) return Optional.of(withEmptyDisks(outvoted, List.of()).verdict());
     List<String> strangers = related(site, past, Kinship.OTHER);
     List<String> unknown = related(site, past, Kinship.UNKNOWN);
     Survey kin = withEmptyDisks(strangers, unknown);
@@ -85,24 +88,23 @@ record Survey(
               ("the disk of %s has a later log than the others, and nothing shows that it is the same site's. Nothing was changed. If it is another site's, set its data folder aside; if not, set the others' aside and overrule")
                   .formatted(names(ahead))));
     }
-    if (strangers.contains(self) || !reportOf(self).belongsTo(site)) {
-      return Optional.of(
-          new Stop(
-              ("the disk of %s holds another site's log, or entries that an overrule gave up, and"
-                      + " nothing was changed. Set its data folder aside, and start it on an empty one")
-                  .formatted(self)));
-    }
-    if (!unknown.contains(self) && hasEntriesOfAnUnknownTerm()) return Optional.of(new Disown());
+    if (strangers.contains(self) || !reportOf(self).belongsTo(site)) return Optional.of(staysOut());
     Verdict verdict = kin.verdictWithin(site, past);
     return Optional.of(
         verdict instanceof Admit && unknown.contains(self) ? new SetAside() : verdict);
   }
 
-  /** Some other voter elected the leader of each entry, and an admitted one forgets no term. */
-  private boolean hasEntriesOfAnUnknownTerm() {
-    long term = reportOf(self).last().getTerm();
-    return voters.size() > 2
-        && those(each -> each.isWhole() && each.term() < term).size() == voters.size() - 1;
+  private Stop staysOut() {
+    return new Stop(
+        ("the disk of %s holds another site's log, or entries that the site went on without, and"
+                + " nothing was changed. Set its data folder aside, and start it on an empty one")
+            .formatted(self));
+  }
+
+  /** The disks that their lineage shows to be the site's. */
+  private Map<String, Report> members(Lineage site) {
+    return those(each -> each.belongsTo(site) && !each.predates()).stream()
+        .collect(Collectors.toMap(name -> name, this::reportOf));
   }
 
   /** The site's traits. Until it has a lineage, they are those that most of the disks share. */
@@ -153,7 +155,7 @@ record Survey(
     // If no other voter is admitted, the disks may all be old, so an order always counts.
     boolean cold =
         silent.isEmpty()
-            && voters.stream().allMatch(name -> name.equals(self) || reportOf(name).nonce() != 0);
+            && voters.stream().allMatch(name -> name.equals(self) || reportOf(name).isWaiting());
     boolean doubted = cold && order != Order.NONE && !floor.equals(Positions.NONE);
     boolean proved = heardEnough && lost.size() < majority() && !doubted;
     Optional<Lineage> begun =

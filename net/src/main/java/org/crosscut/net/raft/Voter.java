@@ -249,7 +249,7 @@ final class Voter implements AutoCloseable {
       machine.restore(null);
     }
     folder.mark().mendLog();
-    LogFiles files = LogFiles.inspect(RatisSettings.logFolder(config), checkpoints.position());
+    LogFiles files = LogFiles.inspect(RatisSettings.logFolder(config), checkpoints.history());
     if (damage == null) damage = files.damage();
     long lastIndex = files.last().getIndex();
     long committedIndex = folder.mark().read();
@@ -267,7 +267,8 @@ final class Voter implements AutoCloseable {
     knownTerm = Math.max(knownTerm, files.term());
     Standing standing = damage == null ? Standing.UNPROVEN : Standing.DAMAGED;
     long nonce = admission == null ? RANDOM.nextLong() | 1 : 0;
-    stoppedReport = new Report(knownTerm, files.last(), folder.floor(), standing, held, nonce);
+    History history = files.history().committedTo(committedIndex);
+    stoppedReport = new Report(knownTerm, history, folder.floor(), standing, held, nonce);
     long nowNanos = System.nanoTime();
     long pauseNanos = Math.max(LONGEST_BACKOFF.toNanos(), 4 * (nowNanos - beganNanos));
     return new Found(files, damage, held, nowNanos + pauseNanos);
@@ -290,11 +291,6 @@ final class Voter implements AutoCloseable {
           stoppedReport = Report.LOADING;
           Path aside = folder.setAside();
           LOG.warn("{} cannot tell whose log it had, and moved it to {}", config.self(), aside);
-          return null;
-        }
-        case Survey.Disown _ -> {
-          stoppedReport = Report.LOADING;
-          folder.adopt(Lineage.NONE.continued(Positions.NONE, false));
           return null;
         }
         case Survey.Admit admitted -> {

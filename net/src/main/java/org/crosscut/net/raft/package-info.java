@@ -11,8 +11,9 @@
  *   <li>Recovery: {@code Voter} is the life cycle. {@code VoterFolder}, {@code LogFiles} and {@code
  *       Segment} check and repair the disk. {@code Survey} decides from the voters' {@code Report}s
  *       when one may rejoin, and {@code Surveyor} collects them. A {@code Lineage} says which log a
- *       disk holds, or else its {@code Traits} do, and its {@code CommitMark} how much. A {@code
- *       LogTail} mends a garbled sector. A {@code Stamp} keeps different logs apart.
+ *       disk holds, or else its {@code Traits} do, and its {@code CommitMark} how much. {@code
+ *       Forks} compares who wrote it, its {@code History}. A {@code LogTail} mends a garbled
+ *       sector. A {@code Stamp} keeps different logs apart.
  *   <li>Ratis: {@code Replica} is one run of its server, set up by {@code RatisSettings}. {@code
  *       Applier}, {@code Transport} and {@code Appender} are its plug-ins. {@code Followers} is
  *       what a leader knows of the others, a {@code Pledge} what it may rely on, and {@code

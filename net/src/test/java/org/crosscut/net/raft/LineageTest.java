@@ -124,6 +124,35 @@ class LineageTest {
     }
   }
 
+  /** No generation begins, since one voter never stops. The two histories may share their terms. */
+  @ParameterizedTest
+  @CsvSource({"5, 20, false", "20, 5, false", "5, 20, true", "20, 5, true"})
+  void norDoesItIfAStaleVoterRanThroughTheRestore(int givenUp, int saved, boolean compacted)
+      throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      Node stale = site.leaderFirst().getFirst();
+      List<Node> others = site.nodes.stream().filter(node -> node != stale).toList();
+      Node lost = others.getLast();
+      site.append(stale, 10, 100);
+      site.assertNothingLost();
+      others.getFirst().backUp();
+      site.startAll();
+      stale.cutOff = true;
+      site.appendAndGiveUp(lost, givenUp);
+      if (compacted) lost.compact();
+      lost.backUp();
+      lost.wipe();
+      others.getFirst().restoreBackup();
+      stale.cutOff = false;
+      site.startAll().append(stale, saved, 100);
+      site.assertNothingLost();
+      if (compacted) site.nodes.forEach(Node::compact);
+
+      lost.restoreBackup();
+      assertStaysOut(site, lost);
+    }
+  }
+
   @Test
   void foldersOfEarlierReleasesGetOneIdentityAndADamagedRecordIsMended() throws IOException {
     try (TestSite site = TestSite.started(folder, 3)) {
@@ -246,10 +275,10 @@ class LineageTest {
 
   private static void assertStaysOut(TestSite site, Node stranger) throws IOException {
     List<String> before = contents(stranger);
-    for (Node node : site.nodes) node.start();
+    for (Node node : site.nodes) if (node.running().isEmpty()) node.start();
     stranger.awaitStatus("Set its data folder aside");
     await("it is a trouble", () -> stranger.log().diskTrouble().isPresent());
-    site.append(site.nodes.getFirst(), 5, 100);
+    site.append(site.leaderFirst().getFirst(), 5, 100);
     assertFalse(stranger.log().caughtUp());
     assertEquals(before, contents(stranger));
     stranger.wipe();

@@ -10,13 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.crosscut.net.raft.Report.Standing;
 import org.crosscut.net.raft.Survey.Admit;
 import org.crosscut.net.raft.Survey.Order;
 import org.crosscut.net.raft.Survey.Stop;
 import org.crosscut.net.raft.Survey.Verdict;
 import org.crosscut.net.raft.Survey.Wait;
-import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** The first report of each survey is the voter's own. */
@@ -122,25 +122,70 @@ class SurveyTest {
 
   @Test
   void aDiskWithATermThatNoRunningVoterKnowsIsOfAHistoryThatWasGivenUp() {
-    Report returning = report(8, Standing.UNPROVEN);
+    Report returning = waiting(8, History.NONE.with(TermIndex.valueOf(8, 50)), SITE);
     Report leader = report(3, Standing.LEADING);
-    assertInstanceOf(
-        Survey.Disown.class, unordered(THREE, returning, leader, report(3, Standing.WHOLE)));
+    assertInstanceOf(Stop.class, unordered(THREE, returning, leader, report(3, Standing.WHOLE)));
     admitted(unordered(THREE, returning, leader, report(8, Standing.WHOLE)));
     admitted(unordered(THREE, returning, leader, report(3, Standing.UNPROVEN)));
   }
 
   @Test
-  @KnownBug("a disk of a history that was given up is admitted if its last term is the site's")
-  void soIsOneThatIsAheadOfTheLeaderOfItsOwnTerm() {
-    Report returning = new Report(3, TermIndex.valueOf(3, 90), Standing.UNPROVEN, SITE);
-    assertInstanceOf(
-        Survey.Disown.class,
-        unordered(THREE, returning, report(3, Standing.LEADING), report(3, Standing.WHOLE)));
+  void aDiskThatMostVotersContradictStaysOutWhateverItsTerm() {
+    History shared = written(History.NONE, 1, 40, "first");
+    Report ours = waiting(3, written(shared, 3, 20, "ours").committed(), SITE);
+    for (int term = 1; term < 6; term++) {
+      for (int count : new int[] {5, 20, 50}) {
+        History given = written(shared, term, count, term == 1 ? "first" : "theirs").committed();
+        for (Lineage lineage : List.of(SITE, SITE.continued(given.last(), false))) {
+          Report returning = waiting(term + 1, written(given, term + 1, 1, "later"), lineage);
+          assertInstanceOf(Stop.class, unordered(THREE, returning, ours, ours));
+          assertInstanceOf(Stop.class, verdict(THREE, true, Order.RIPE, ours, returning, EMPTY));
+          if (lineage.equals(SITE) || Positions.reaches(given.last(), ours.last())) {
+            assertEquals(new Admit(3, ours.last(), SITE), unordered(THREE, ours, returning, ours));
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void entriesThatWereNeverCommittedContradictNothing() {
+    History shared = written(History.NONE, 1, 40, "first").committed();
+    Report ours = waiting(3, written(shared, 3, 20, "ours").committed(), SITE);
+    for (History tail :
+        List.of(written(shared, 1, 50, "first"), written(shared, 2, 5, "deposed"))) {
+      admitted(unordered(THREE, waiting(2, tail, SITE), ours, ours));
+    }
+    Report ahead = waiting(4, written(shared, 4, 5, "elected without ours"), SITE);
+    assertInstanceOf(Stop.class, unordered(THREE, ahead, ours, ours));
+  }
+
+  @Test
+  void disksThatOutvoteARunningVoterDoNotJoinIt() {
+    History shared = written(History.NONE, 1, 40, "first");
+    Report returning = waiting(2, written(shared, 2, 9, "theirs"), SITE);
+    Report running =
+        new Report(2, written(shared, 2, 5, "ours"), Positions.NONE, Standing.WHOLE, SITE, 0);
+    assertInstanceOf(Stop.class, unordered(THREE, returning, returning, running));
+  }
+
+  private static History written(History before, long term, int count, String leader) {
+    History history = before;
+    for (int i = 0; i < count; i++) {
+      history =
+          history.with(
+              TermIndex.valueOf(term, history.lastIndex() + 1), ByteString.copyFromUtf8(leader));
+    }
+    return history;
+  }
+
+  private static Report waiting(long term, History history, Lineage lineage) {
+    return new Report(term, history, Positions.NONE, Standing.UNPROVEN, lineage, 1);
   }
 
   private static Report starting(long nonce) {
-    return new Report(3, TermIndex.valueOf(3, 50), Positions.NONE, Standing.UNPROVEN, SITE, nonce);
+    History history = History.NONE.with(TermIndex.valueOf(3, 50));
+    return new Report(3, history, Positions.NONE, Standing.UNPROVEN, SITE, nonce);
   }
 
   @Test

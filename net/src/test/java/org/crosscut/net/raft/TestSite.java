@@ -250,6 +250,13 @@ final class TestSite implements AutoCloseable {
       await("an append succeeds", () -> tryAppend(through.log(), bytes));
   }
 
+  /** Gets that many entries acknowledged, which the test means to lose. */
+  void appendAndGiveUp(Node through, int count) {
+    Set<Long> before = Set.copyOf(acknowledgedPlace.keySet());
+    append(through, count, 100);
+    acknowledgedPlace.keySet().retainAll(before);
+  }
+
   /** Makes checkpoints large. Each try has its own id, since one that failed may be in the log. */
   void addBallast(Node through) {
     await("the ballast is in", () -> tryAppend(through.log(), ~nextId.getAndIncrement(), 8));
