@@ -42,6 +42,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A restored hub skipped the night that it had missed](restored-hub-skips-a-night.md)
 - [A hub restored in mid-round called a published round refused](restored-hub-refuses-a-published-round.md)
 - [After a restore from several backups, a returning disk erased the site](old-disk-after-several-backups.md)
+- [A returning disk shared a term with the site, and voters diverged](two-histories-in-one-lineage.md)
 - [Another cluster's folder at the hub made a sound bank report a loss](foreign-folder-spreads-watermarks.md)
 - [A bad bit in a file of messages cost the round](bad-bit-in-a-message.md)
 - [A bad bit was sealed into a checkpoint](damage-sealed-into-a-checkpoint.md)

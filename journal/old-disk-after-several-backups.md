@@ -20,12 +20,7 @@ generation, and a disk that went on elsewhere stays out.
 I first took "no voter is whole" for "all start at once". A tester of restores then restarted the one whole voter while two were catching up. It alone began a generation,
 and the site never had a leader again. A voter now has a nonce only while it waits to be admitted.
 
-The same tester erased a site again, by keeping one stale voter running through the restore, so that there was no such start. To win, the returning disk needs a higher term than the
-site's. If all other voters are whole and none knows that term, they cannot have elected its leader. So the voter gives its disk a lineage of its own, and stays out. A disk that returns
-before the others are whole still counts as the site's best.
-
-**Still open.** A tester of clients' records showed that both histories often elect the same term next, and then the returning disk is admitted, and voters diverge. The site should
-begin a generation at every admission that has no live leader, which running voters would have to take up too. That is not built; `SurveyTest` has the case as a known bug.
+If one stale voter runs through the restore, there is no such start. That is [another bug](two-histories-in-one-lineage.md).
 
 **Tests.** `LineageTest.aLostDiskThatTurnsUpAfterARestoreNeitherErasesNorIsErased`, `SurveyTest`.
 

@@ -95,6 +95,30 @@ class LostDisksTest {
   }
 
   @Test
+  void norForAVoterWithAnotherSitesDisk() throws IOException {
+    Path foreign = scratch.resolve("foreign");
+    try (TemporaryCluster other = new TemporaryCluster(JVM)) {
+      other.cluster().up(spec(new Size(3, 0)), Reporter.SILENT);
+      feed(other.cluster(), 0, 2);
+      other.cluster().kill("north-1", "north-2", "north-3");
+      copy(other.cluster().data("north-3").resolve("log"), foreign);
+    }
+    try (TemporaryCluster temporary = new TemporaryCluster(JVM)) {
+      LocalCluster cluster = temporary.cluster();
+      cluster.up(spec(new Size(3, 0)), Reporter.SILENT);
+      feed(cluster, 0, 2);
+      cluster.kill("north-3");
+      Folders.delete(cluster.data("north-3").resolve("log"));
+      copy(foreign, cluster.data("north-3").resolve("log"));
+
+      cluster.start("north-3", Reporter.SILENT);
+
+      String status = cluster.client().site(BANK).status("north-3").orElseThrow().log();
+      assertTrue(status.contains("Set its data folder aside"), status);
+    }
+  }
+
+  @Test
   void votersThatMoveToNewDisksInTurnWhileTheHubIsAwayLoseNothing() throws IOException {
     try (TemporaryCluster temporary = new TemporaryCluster(JVM)) {
       LocalCluster cluster = temporary.cluster();

@@ -25,7 +25,7 @@ record Readiness(ClusterClient client, Processes processes, Reporter reporter) {
   enum Goal {
     /** It answers, which is all that it can do while its site has no majority. */
     LISTENING,
-    /** It has caught up, or cannot until an operator has dealt with its site's lost disks. */
+    /** It has caught up, or cannot until an operator has dealt with lost or wrong disks. */
     SETTLED,
     /** It has caught up with its site's log. */
     READY,
@@ -85,7 +85,7 @@ record Readiness(ClusterClient client, Processes processes, Reporter reporter) {
     if (status == null) {
       return "it does not answer";
     }
-    if (goal == Goal.SETTLED && status.log().endsWith(ReplicatedLog.NEEDS_AN_OPERATOR)) {
+    if (goal == Goal.SETTLED && ReplicatedLog.needsAnOperator(status.log())) {
       reporter.note("%s is not ready: %s.".formatted(node, status.log()));
       return null;
     }

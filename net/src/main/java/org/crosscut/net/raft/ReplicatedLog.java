@@ -17,10 +17,6 @@ import org.crosscut.net.socket.Threads;
  * one disk that held it is left. Thread-safe; the queries are cheap enough to poll.
  */
 public final class ReplicatedLog implements AutoCloseable {
-  /** How {@link #status} ends while too many disks are lost for the site to go on by itself. */
-  public static final String NEEDS_AN_OPERATOR =
-      "acknowledged entries may be gone; bring one back, or overrule";
-
   public static final int MAX_ENTRY_BYTES = 8 << 20;
 
   /** Each new try aims at the leader's newer position, so under load a short one never arrives. */
@@ -139,6 +135,11 @@ public final class ReplicatedLog implements AutoCloseable {
     String role =
         isLeader() ? "leading" : (caughtUp() ? "following " : "catching up with ") + leader.get();
     return config.hasRoomForData() ? role : role + "; the disk is nearly full";
+  }
+
+  /** Whether a voter with that {@link #status} waits for lost disks, or has a wrong one. */
+  public static boolean needsAnOperator(String status) {
+    return status.endsWith(Survey.BRING_BACK) || status.endsWith(Survey.SET_ASIDE);
   }
 
   /**

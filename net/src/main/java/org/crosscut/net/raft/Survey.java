@@ -35,6 +35,9 @@ import org.crosscut.net.raft.Traits.Kinship;
  */
 record Survey(
     String self, List<String> voters, Map<String, Report> reports, boolean settled, Order order) {
+  static final String BRING_BACK = "acknowledged entries may be gone; bring one back, or overrule";
+  static final String SET_ASIDE = "Set its data folder aside, and start it on an empty one";
+
   /** Whether an operator accepts the loss of what only absent or lost disks held. */
   enum Order {
     NONE,
@@ -97,8 +100,8 @@ record Survey(
   private Stop staysOut() {
     return new Stop(
         ("the disk of %s holds another site's log, or entries that the site went on without, and"
-                + " nothing was changed. Set its data folder aside, and start it on an empty one")
-            .formatted(self));
+                + " nothing was changed. %s")
+            .formatted(self, SET_ASIDE));
   }
 
   /** The disks that their lineage shows to be the site's. */
@@ -169,8 +172,7 @@ record Survey(
     if (!proved && !ordered && !mayOverrule(silent, floor)) {
       return new Wait(
           heardEnough
-              ? "the disks of %s are empty or damaged, so %s"
-                  .formatted(names(lost), ReplicatedLog.NEEDS_AN_OPERATOR)
+              ? "the disks of %s are empty or damaged, so %s".formatted(names(lost), BRING_BACK)
               : "waiting to compare logs with " + names(silent));
     }
     if (begun.isPresent()) return new Admit(term, floor, begun.get());
