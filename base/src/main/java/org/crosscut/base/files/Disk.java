@@ -3,13 +3,16 @@ package org.crosscut.base.files;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -24,6 +27,8 @@ import java.util.stream.Stream;
  */
 public final class Disk {
   private static final int BUFFER_BYTES = 1 << 16;
+
+  private static final int PAGE_BYTES = 4096;
 
   private Disk() {}
 
@@ -66,6 +71,35 @@ public final class Disk {
       // While it is open, the system cannot forget an error from writing it in the background.
       publish(draft, file);
     }
+  }
+
+  /**
+   * Reads a file that has checksums. A page that the disk cannot read comes back as garbage, so
+   * that a bad sector is mended or refused like any other damage.
+   */
+  public static byte[] salvage(Path file) throws IOException {
+    try (SeekableByteChannel in = Files.newByteChannel(file)) {
+      return salvage(in);
+    }
+  }
+
+  static byte[] salvage(SeekableByteChannel in) throws IOException {
+    byte[] bytes = new byte[Math.toIntExact(in.size())];
+    for (int at = 0; at < bytes.length; ) {
+      try {
+        int count =
+            in.position(at)
+                .read(ByteBuffer.wrap(bytes, at, Math.min(BUFFER_BYTES, bytes.length - at)));
+        if (count < 0) return Arrays.copyOf(bytes, at);
+        at += count;
+      } catch (IOException unreadable) {
+        if (!in.isOpen()) throw unreadable;
+        int end = Math.min(bytes.length, at - at % PAGE_BYTES + PAGE_BYTES);
+        Arrays.fill(bytes, at, end, (byte) '?');
+        at = end;
+      }
+    }
+    return bytes;
   }
 
   /** A name beside the file's, under which no content is ever trusted. */

@@ -58,9 +58,13 @@ final class CommitMark {
     if (newest.tail != null) newest.tail.mend(logFolder, newest.index);
   }
 
+  boolean exists() {
+    return Files.exists(file);
+  }
+
   private Slot newestSlot() throws IOException {
-    if (!Files.exists(file)) return new Slot(NOTHING, null);
-    byte[] bytes = Arrays.copyOf(Files.readAllBytes(file), written.length);
+    if (!exists()) return new Slot(NOTHING, null);
+    byte[] bytes = Arrays.copyOf(Disk.salvage(file), written.length);
     Slot one = decode(bytes, 0);
     Slot other = decode(bytes, SLOT_BYTES);
     return one.index >= other.index ? one : other;

@@ -95,10 +95,15 @@ record LogFiles(
     Path file = prefix.segment().file();
     if (file.equals(prefix.closedFile()) && Files.size(file) == prefix.bytes()) return;
 
-    Disk.write(file, Arrays.copyOf(Files.readAllBytes(file), prefix.bytes()));
-    if (!prefix.segment().scan(prefix.last().getIndex()).last().equals(prefix.last())) {
-      throw new IOException(file + " lost entries that had only been in the page cache");
+    byte[] intact = Arrays.copyOf(Disk.salvage(file), prefix.bytes());
+    if (!prefix
+        .segment()
+        .scan(intact, prefix.last().getIndex(), _ -> {})
+        .last()
+        .equals(prefix.last())) {
+      throw new IOException(file + " no longer gives entries that it gave a moment ago");
     }
+    Disk.write(file, intact);
     Files.move(file, prefix.closedFile(), StandardCopyOption.ATOMIC_MOVE);
   }
 
@@ -113,7 +118,7 @@ record LogFiles(
   private static long readTerm(Path folder) throws IOException {
     try {
       Properties vote = new Properties();
-      vote.load(new ByteArrayInputStream(Files.readAllBytes(folder.resolve(VOTE_FILE))));
+      vote.load(new ByteArrayInputStream(Disk.salvage(folder.resolve(VOTE_FILE))));
       return Long.parseLong(vote.getProperty("term", ""));
     } catch (NoSuchFileException | IllegalArgumentException unreadable) {
       return 0;

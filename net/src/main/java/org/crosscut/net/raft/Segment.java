@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
@@ -15,6 +14,7 @@ import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.crosscut.base.files.Disk;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +79,7 @@ record Segment(Path file, long first, long namedLast) {
   }
 
   Prefix scan(long soughtIndex, Consumer<LogEntryProto> onIntact) throws IOException {
-    return scan(Files.readAllBytes(file), soughtIndex, onIntact);
+    return scan(Disk.salvage(file), soughtIndex, onIntact);
   }
 
   /** As if the file held these bytes. */

@@ -91,13 +91,13 @@ final class VoterFolder implements Closeable {
     mark.check();
   }
 
-  /** Null if the record is damaged. */
+  /** Null if the record is damaged, or is gone although the mark that came after it is not. */
   @Nullable Lineage lineage() throws IOException {
     try {
-      byte[] bytes = Files.readAllBytes(folder.resolve("lineage"));
+      byte[] bytes = Disk.salvage(folder.resolve("lineage"));
       return Lineage.read(Envelope.read("log-lineage", 1, bytes));
     } catch (NoSuchFileException none) {
-      return Lineage.NONE;
+      return mark.exists() ? null : Lineage.NONE;
     } catch (FormatException e) {
       LOG.warn("the lineage in {} will be taken from the other voters: {}", folder, e.getMessage());
       return null;
@@ -112,7 +112,7 @@ final class VoterFolder implements Closeable {
   /** NONE if there is no record of it. */
   TermIndex floor() throws IOException {
     try {
-      byte[] bytes = Files.readAllBytes(folder.resolve("floor"));
+      byte[] bytes = Disk.salvage(folder.resolve("floor"));
       return Positions.read(Envelope.read("log-floor", 1, bytes));
     } catch (NoSuchFileException | FormatException none) {
       return Positions.NONE;
@@ -202,7 +202,7 @@ final class VoterFolder implements Closeable {
     Path file = folder.resolve("owner");
     if (Files.exists(file)) {
       try {
-        String found = Envelope.read("log-owner", 1, Files.readAllBytes(file)).readString();
+        String found = Envelope.read("log-owner", 1, Disk.salvage(file)).readString();
         if (found.equals(owner)) return;
         throw new IOException(
             "%s holds the log of %s, but this is %s".formatted(folder, found, owner));

@@ -1,0 +1,41 @@
+package org.crosscut.net.raft;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.crosscut.net.raft.TestSite.Node;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One file of one voter is gone, or gives an error whenever it is read. */
+class UnreadableFilesTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVoterStartsWithAnyOfItsFilesLost(boolean gone) throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      Node node = site.nodes.getFirst();
+      String identity = node.log().identity();
+      for (String name : List.of("lineage", "committed", "floor", "owner", "segment")) {
+        site.append(node, 3, 100);
+        node.stop();
+        lose(
+            name.equals("segment") ? node.segments().getLast() : node.config.folder().resolve(name),
+            gone);
+        site.startAll().assertNothingLost();
+        assertEquals(identity, node.log().identity(), name);
+      }
+    }
+  }
+
+  /** The start of a process's own memory is never mapped, so reading it gives EIO. */
+  private static void lose(Path file, boolean gone) throws IOException {
+    Files.deleteIfExists(file);
+    if (!gone) Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
+  }
+}
