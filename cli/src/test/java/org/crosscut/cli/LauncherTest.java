@@ -2,9 +2,11 @@ package org.crosscut.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -14,8 +16,11 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.crosscut.node.ProcessMain;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code bin/crosscut}, laid out as in a release, with this build's classes. */
 class LauncherTest {
@@ -32,6 +37,14 @@ class LauncherTest {
   @Test
   void retirePrintsNoWarningOfTheJvm() throws IOException, InterruptedException {
     assertEquals("", outputOf("bin/crosscut retire --help 2>&1 >/dev/null"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"node, -Xmx300m", "node, -Xmx2g -XX:MaxHeapSize=204800K", "ingest, -Xmx128m"})
+  void aSmallHeapNeedsNoOtherOption(String command, String options)
+      throws IOException, InterruptedException {
+    String help = outputOf("CROSSCUT_OPTS='%s' bin/crosscut %s --help".formatted(options, command));
+    assertTrue(help.contains("crosscut " + command), help);
   }
 
   /** Runs a shell with no locale. */
@@ -57,6 +70,9 @@ class LauncherTest {
                 .map(entry -> Path.of(entry).toUri().toString())
                 .collect(Collectors.joining(" ")));
     Path jar = Files.createDirectories(folder.resolve("lib")).resolve("classes.jar");
+    try (InputStream options = ProcessMain.class.getResourceAsStream("node.options")) {
+      Files.copy(options, jar.resolveSibling("node.options"));
+    }
     new JarOutputStream(Files.newOutputStream(jar), classes).close();
 
     Process run = shell.start();

@@ -9,7 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.crosscut.node.Preparation;
 import org.crosscut.node.ProcessMain;
 
@@ -38,6 +41,8 @@ record Jvm(Kind kind, boolean small, int processes, int computing, List<String> 
   private static final long LEAST_HEAP_MIB = 512;
 
   private static final long LEAST_QUICK_HEAP_MIB = 64;
+  private static final Pattern MOST_HEAP =
+      Pattern.compile("(?:-xmx|-xx:maxheapsize=)(\\d{1,15})([kmgt]?)");
 
   /**
    * @param first options that lead the command, where even a shortened process listing shows them
@@ -50,7 +55,8 @@ record Jvm(Kind kind, boolean small, int processes, int computing, List<String> 
     // These nodes share one machine. Asking for short pointers also keeps each heap below 32 GiB.
     command.add("-XX:+UseCompressedOops");
     command.add("-XX:ParallelGCThreads=" + Math.min(MOST_GC_THREADS, CORES));
-    command.add("-Xms" + leastHeapMib() + "m");
+    List<String> own = ownOptions();
+    command.add("-Xms" + Math.min(leastHeapMib(), mostHeapMib(own)) + "m");
     boolean crowded = CORES < AMPLE_CORES * computing;
     if (small || crowded) {
       command.add("-D" + Preparation.CROWDED_PROPERTY + "=true");
@@ -64,15 +70,32 @@ record Jvm(Kind kind, boolean small, int processes, int computing, List<String> 
       command.remove("--add-modules=jdk.incubator.vector");
       command.add("-XX:TieredStopAtLevel=1");
     }
-    command.addAll(options);
-    String extra = System.getenv().getOrDefault("CROSSCUT_NODE_OPTS", "").strip();
-    if (!extra.isEmpty()) {
-      command.addAll(List.of(extra.split("\\s+")));
-    }
+    command.addAll(own);
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.add((kind == Kind.LINK ? LinkMain.class : ProcessMain.class).getName());
     command.addAll(arguments);
     return command;
+  }
+
+  private List<String> ownOptions() {
+    List<String> own = new ArrayList<>(options);
+    String extra = System.getenv().getOrDefault("CROSSCUT_NODE_OPTS", "").strip();
+    if (!extra.isEmpty()) {
+      own.addAll(List.of(extra.split("\\s+")));
+    }
+    return own;
+  }
+
+  /** By the last such option. The JVM does not start if its least heap is larger. */
+  private static long mostHeapMib(List<String> options) {
+    for (String option : options.reversed()) {
+      Matcher most = MOST_HEAP.matcher(option.toLowerCase(Locale.ROOT));
+      if (most.matches()) {
+        int power = most.group(2).isEmpty() ? 0 : 1 + "kmgt".indexOf(most.group(2));
+        return Long.parseLong(most.group(1)) << (10 * power) >> 20;
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   /**
