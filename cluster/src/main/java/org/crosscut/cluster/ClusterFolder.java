@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * nodes/NODE/node.json  keys/      all that one node needs
  * nodes/NODE/data/  process.log    a local node's disk and output
  * local.json  link/                a local cluster's settings, and its link process's files
- * local.json.draft                 becomes local.json once all else is made
+ * local.json.draft                 marks a folder that is being made; a local cluster's becomes local.json
  * </pre>
  *
  * <p>A site's own folder has no token, authority or node of any other.
@@ -75,12 +75,21 @@ public record ClusterFolder(Path path) {
     return Files.exists(path.resolve(UNFINISHED)) && !LocalSettings.exist(path);
   }
 
-  /** Marks a new local cluster as unfinished, and clears away what an earlier attempt left. */
-  void begin() throws IOException {
+  /**
+   * Makes a cluster in place of what an earlier attempt left, and leaves it marked as unfinished.
+   */
+  void begin(Topology topology, Settings settings, Set<String> own) throws IOException {
     requireUnused();
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
     Files.write(path.resolve(UNFINISHED), new byte[0]);
     Disk.sync(path);
     Disk.list(path).stream().filter(ClusterFolder::isMadeHere).forEach(Folders::delete);
+    Map<String, SiteTokens> tokens = new LinkedHashMap<>();
+    for (String site : own) {
+      tokens.put(site, makeSecrets(site, topology.members(site)));
+    }
+    write(topology, settings, tokens);
+    SiteKeys.trust(this, List.of());
   }
 
   public Path node(String name) {
@@ -104,7 +113,9 @@ public record ClusterFolder(Path path) {
     return path.resolve("authorities").resolve(site);
   }
 
-  /** Makes all sites' keys, tokens and configuration in a folder that is empty or is not there. */
+  /**
+   * Makes all sites' keys, tokens and configuration, in a folder that is new, empty or unfinished.
+   */
   public void make(Topology topology, Settings settings) {
     make(topology, settings, topology.sites().keySet());
   }
@@ -112,19 +123,21 @@ public record ClusterFolder(Path path) {
   /** The same for only some sites. They then need the others' certificates: {@link SiteKeys}. */
   public void make(Topology topology, Settings settings, Set<String> own) {
     own.forEach(topology::requireSite);
-    requireNothingBut(entry -> settings.link != null && entry.endsWith(UNFINISHED));
+    requireUnused();
     try {
       Files.createDirectories(path);
-      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
-      Map<String, SiteTokens> tokens = new LinkedHashMap<>();
-      for (String site : own) {
-        tokens.put(site, makeSecrets(site, topology.members(site)));
-      }
-      write(topology, settings, tokens);
-      SiteKeys.trust(this, List.of());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    locked(() -> {
+      try {
+        begin(topology, settings, own);
+        Files.delete(path.resolve(UNFINISHED));
+        Disk.sync(path);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    });
   }
 
   private SiteTokens makeSecrets(String site, List<Member> members) throws IOException {
@@ -164,8 +177,18 @@ public record ClusterFolder(Path path) {
 
   /** It must be empty, but for an unfinished cluster. */
   void requireUnused() {
-    boolean unfinished = isUnfinished();
+    boolean unfinished = isUnfinished() && !hasData();
     requireNothingBut(entry -> unfinished && (entry.endsWith(UNFINISHED) || isMadeHere(entry)));
+  }
+
+  /** Nothing keeps an operator from running a node of real hosts out of an unfinished folder. */
+  private boolean hasData() {
+    try {
+      return Disk.list(path.resolve("nodes")).stream()
+          .anyMatch(node -> Files.exists(node.resolve("data")));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static boolean isMadeHere(Path entry) {

@@ -55,8 +55,7 @@ record LocalSettings(
         new LocalSettings(VERSION, spec, block.base(), Tokens.draw(), List.of(), List.of());
     Path draft = folder.path().resolve(ClusterFolder.UNFINISHED);
     try {
-      folder.begin();
-      folder.make(settings.topology(), settings.shared());
+      folder.begin(settings.topology(), settings.shared(), settings.topology().sites().keySet());
       Folders.writeJson(draft, settings);
       Disk.publish(draft, folder.path().resolve(NAME));
     } catch (IOException e) {
@@ -71,7 +70,8 @@ record LocalSettings(
 
   static LocalSettings read(Path folder) {
     if (new ClusterFolder(folder).isUnfinished()) {
-      throw new Failure(folder + " holds no cluster yet, since its first 'up' did not end.");
+      throw new Failure(
+          folder + " holds no cluster yet, since its first 'up' or 'hosts' did not end.");
     }
     if (!exist(folder)) {
       throw new Failure(

@@ -76,6 +76,20 @@ class HostListTest {
     assertFalse(Tokens.read(folder.keys("b-2")).find(old, Instant.now()).isPresent());
   }
 
+  @Test
+  void whatAKilledRunLeftIsMadeAgainUnlessANodeHasRunThere() throws IOException {
+    ClusterFolder folder = make("killed");
+    assertThrows(Failure.class, () -> make("killed"));
+    Path mark = Files.createFile(folder.path().resolve(ClusterFolder.UNFINISHED));
+    Files.delete(folder.path().resolve(ClusterFile.NAME));
+    assertTrue(make("killed").isMade());
+
+    Files.createFile(mark);
+    Path data = Files.createDirectory(folder.node("b-1").resolve("data"));
+    assertThrows(Failure.class, () -> make("killed"));
+    assertTrue(Files.exists(data));
+  }
+
   private ClusterFolder make(String name) {
     ClusterFolder folder = new ClusterFolder(scratch.resolve(name));
     var settings =
