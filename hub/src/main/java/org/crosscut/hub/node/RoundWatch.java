@@ -54,6 +54,15 @@ final class RoundWatch {
 
   static void start(Voter<HubState, ?, ?> voter, Api api) throws IOException {
     voter.node().repeat("round-watch", LOOK, new RoundWatch(voter, api)::look);
+    voter
+        .node()
+        .troubles()
+        .watch("round", () -> voter.state().exhausted().map(RoundWatch::trouble));
+  }
+
+  private static String trouble(HubState.Ended round) {
+    return "round %d was refused: %s. Mend that, and run a round"
+        .formatted(round.round(), round.refusal());
   }
 
   private static long runningMillis(HubState.@Nullable Current round) {

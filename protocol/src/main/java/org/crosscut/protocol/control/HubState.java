@@ -170,6 +170,16 @@ public record HubState(
     return !ended.isEmpty() && ended.getLast().round > latestAttempt().round();
   }
 
+  /** The newest round that has used up its attempts since the last publication. */
+  public Optional<Ended> exhausted() {
+    return ended.reversed().stream()
+        .takeWhile(round -> round.refusal != null && round.round > latestAttempt().round())
+        .filter(round ->
+            String.valueOf(round.refusal)
+                .startsWith(Coordinator.MOST_ATTEMPTS + " attempts failed"))
+        .findFirst();
+  }
+
   /** The state after the event: this very object if the event is ignored. */
   public HubState apply(HubEvent event) {
     Current round = current;

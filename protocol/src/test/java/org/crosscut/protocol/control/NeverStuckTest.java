@@ -88,6 +88,7 @@ class NeverStuckTest {
   void aFailureThatRecurs() {
     world.time.every(20, () -> bank.leaders.forEach(leader -> leader.loseWorker()));
     assertRefused("64 attempts failed, the last because bank0: a worker died");
+    assertEquals(1, world.hub.state.exhausted().orElseThrow().round());
   }
 
   @Test
