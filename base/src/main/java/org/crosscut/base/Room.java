@@ -63,7 +63,9 @@ public final class Room {
     TRIAL,
     /** Its caller would have to ask again. */
     READ,
-    ROUND
+    ROUND,
+    /** What a voter does for the ranks of other nodes. */
+    SERVICE
   }
 
   /** Work's stay in the room. It is over only once the work holds nothing. */

@@ -19,6 +19,9 @@ import org.crosscut.base.codec.Segments;
 record Excerpt(int buckets, int first, int width, List<byte[]> blocks) {
   private static final String FORMAT = "crosscut.excerpt";
 
+  /** A megabyte with the longest ids. A voter copies it several times. */
+  private static final int MOST_BUCKETS = 256;
+
   byte[] encode() {
     ByteWriter out = new ByteWriter().writeVarInt(buckets).writeVarInt(first).writeVarInt(width);
     return Envelope.seal(FORMAT, 1, Segments.write(out, blocks).toArray());
@@ -29,10 +32,26 @@ record Excerpt(int buckets, int first, int width, List<byte[]> blocks) {
     return new Excerpt(in.readVarInt(), in.readVarInt(), in.readVarInt(), Segments.read(in));
   }
 
-  BucketCursor cursor() {
+  /** Holds one excerpt at a time. The first has one bucket, and tells how many there are. */
+  static BucketCursor cursor(LabelPart.Excerpts table) {
+    Excerpt[] held = {decode(table.get(0, Integer.MAX_VALUE))};
+    int buckets = held[0].buckets;
+    int parts = Math.ceilDiv(buckets, MOST_BUCKETS);
     return new BucketCursor(
         buckets,
-        bucket ->
-            new Bucket(blocks.subList((bucket - first) * width, (bucket - first + 1) * width)));
+        bucket -> {
+          if (!held[0].has(bucket)) {
+            held[0] = decode(table.get((int) ((long) bucket * parts / buckets), parts));
+          }
+          return held[0].bucket(bucket);
+        });
+  }
+
+  private boolean has(int bucket) {
+    return bucket >= first && bucket < first + blocks.size() / width;
+  }
+
+  private Bucket bucket(int bucket) {
+    return new Bucket(blocks.subList((bucket - first) * width, (bucket - first + 1) * width));
   }
 }

@@ -21,6 +21,11 @@ public final class LabelPart {
   /** The log names every part's two files, for each clustering that is kept. */
   private static final int MOST_PARTS = 128;
 
+  /** Gives {@link LabelTable#excerpt}s of one table. */
+  public interface Excerpts {
+    byte[] get(int part, int ofParts);
+  }
+
   /** In the table's order, and so its blocks of names. */
   private final Names sorted;
 
@@ -92,11 +97,11 @@ public final class LabelPart {
   }
 
   /**
-   * Each account's cluster, or -1, in another table's {@link LabelTable#excerpt} for this part. The
-   * accounts that had a ring candidate there are put in {@code candidates}.
+   * Each account's cluster, or -1, in another table. The accounts that had a ring candidate there
+   * are put in {@code candidates}.
    */
-  public int[] clustersIn(byte[] excerpt, Int2IntMap candidates) {
-    BucketCursor cursor = Excerpt.decode(excerpt).cursor();
+  public int[] clustersIn(Excerpts table, Int2IntMap candidates) {
+    BucketCursor cursor = Excerpt.cursor(table);
     int[] clusters = new int[order.length];
     for (int i = 0; i < order.length; i++) {
       int account = order[i];

@@ -76,6 +76,11 @@ class LabelTableTest {
         .toList();
   }
 
+  private static byte[] small(byte[] excerpt) {
+    assertTrue(excerpt.length < 400_000, excerpt.length + " bytes");
+    return excerpt;
+  }
+
   /** As a later round with these accounts reads the table. */
   private static int[] clustersIn(LabelTable table, List<Label> later) {
     Names names = names(later);
@@ -85,7 +90,7 @@ class LabelTableTest {
       int[] accounts = parts.get(part);
       int[] found =
           new LabelPart(names.size(), names.select(accounts))
-              .clustersIn(table.excerpt(part, parts.size()), new Int2IntOpenHashMap());
+              .clustersIn((at, of) -> small(table.excerpt(at, of)), new Int2IntOpenHashMap());
       IntStream.range(0, found.length).forEach(i -> clusters[accounts[i]] = found[i]);
     }
     return clusters;
@@ -114,10 +119,11 @@ class LabelTableTest {
             Stream.of("m\u00fcller", "NL91ABNA0417164300", "\u00e9", "new")
                 .map(id -> new Label(id, 0, -1))
                 .toList());
-    byte[] excerpt = LabelTable.of(encode(before, List.of())).respelledExcerpt(0, 1);
+    LabelTable table = LabelTable.of(encode(before, List.of()));
     Int2IntOpenHashMap candidates = new Int2IntOpenHashMap();
     assertArrayEquals(
-        new int[] {3, 4, 6, -1}, new LabelPart(4, ids).clustersIn(excerpt, candidates));
+        new int[] {3, 4, 6, -1},
+        new LabelPart(4, ids).clustersIn(table::respelledExcerpt, candidates));
     assertEquals(Map.of(0, 1), candidates);
   }
 

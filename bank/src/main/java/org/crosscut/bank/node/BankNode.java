@@ -51,13 +51,13 @@ public final class BankNode {
       SharedCurrency currency = new SharedCurrency(config, ledger);
       BankRole role = new BankRole(config, ledger, currency, node.path("origin"));
       var voter = Voter.start(node, worker, role);
-      voter.log().watch(node.path("ledger"), false);
+      voter.log().watch(node.path("ledger"));
       ledger.onDamage(voter.log()::reportDamage);
       role.servedBy(voter);
       LabelTables tables = new LabelTables(voter.files());
       node.repeat("tidy", TIDY_EVERY, tables::tidy);
       VoterService service = new VoterService(ledger, voter.files(), tables);
-      service.serve(node.rpc());
+      service.serve(node);
       local.set(service);
       node.expectLargeRoundsOnce(() -> ledger.ownedRows() >= LARGE_ROWS);
       node.repeat(

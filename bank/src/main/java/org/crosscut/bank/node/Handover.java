@@ -1,10 +1,11 @@
 package org.crosscut.bank.node;
 
 import java.util.concurrent.CompletableFuture;
+import org.crosscut.base.Room;
 import org.crosscut.base.files.ContentName;
+import org.crosscut.net.gateway.AttemptCourier;
 import org.crosscut.net.socket.Threads;
 import org.crosscut.net.store.FileStore;
-import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.control.Custody;
 import org.crosscut.protocol.control.Participant;
 import org.crosscut.protocol.outcome.Outcome;
@@ -52,10 +53,18 @@ final class Handover implements Participant.Outcomes {
 
   @Override
   public synchronized void expect() {
-    Courier courier = tenure.courier();
+    AttemptCourier courier = tenure.courier();
     awaited =
-        CompletableFuture.supplyAsync(() -> courier.receive(hub, Outcome.TOPIC), Threads.POOL)
-            .thenAccept(this::put);
+        CompletableFuture.supplyAsync(() -> receive(courier), Threads.POOL).thenAccept(this::put);
+  }
+
+  /** If the heap has no room for it, the bank must fetch it later. */
+  private byte[] receive(AttemptCourier courier) {
+    // A stay in the room must be short, so it begins only once the message is here.
+    courier.locate(hub, Outcome.TOPIC);
+    try (Room.Tenant tenant = Room.enter(Room.Claim.SERVICE, (_, _) -> {})) {
+      return tenant.run(() -> courier.receive(hub, Outcome.TOPIC));
+    }
   }
 
   @Override

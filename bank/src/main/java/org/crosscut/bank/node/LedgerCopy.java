@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.Refusal;
 import org.crosscut.ledger.ShardCopy;
 import org.crosscut.ledger.Snapshot;
 import org.slf4j.Logger;
@@ -83,7 +84,7 @@ final class LedgerCopy {
     for (Held before : nextTurn()) {
       try {
         replace(before, before.copy.after(news.apply(before.copy)));
-      } catch (Aborted e) {
+      } catch (Aborted | Refusal e) {
         LOG.debug("a copy stays behind until its next turn: {}", e.getMessage());
       }
     }

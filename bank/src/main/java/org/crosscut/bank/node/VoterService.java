@@ -2,17 +2,18 @@ package org.crosscut.bank.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import org.crosscut.base.Aborted;
+import org.crosscut.base.Parallel;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Segments;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Snapshot;
-import org.crosscut.net.rpc.Rpc;
+import org.crosscut.net.rpc.BulkCall;
 import org.crosscut.net.store.FileStore;
+import org.crosscut.site.node.Node;
 
 /**
  * A voter's answers to the ranks' {@link VoterCalls}. It copies stored bytes and stores files.
@@ -40,13 +41,14 @@ final class VoterService {
   static final int NEWS_OF_CUT = 7;
   static final int NEWS = 8;
 
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
-  private static final long MOST_UNSENT_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  /** What a reply is taken to need while it is being made. */
+  private static final long REPLY_BYTES = 4 << 20;
 
   /** All ranks store at once, and the log's next sync would wait behind all their bytes. */
   private static final int MOST_BYTES_BEING_STORED = 8 << 20;
 
   private final Semaphore storing = new Semaphore(MOST_BYTES_BEING_STORED, true);
+  private final Semaphore cores = new Semaphore(Math.min(8, Parallel.threads()));
   private final Ledger ledger;
   private final FileStore files;
   private final LabelTables tables;
@@ -57,9 +59,21 @@ final class VoterService {
     this.tables = tables;
   }
 
-  void serve(Rpc rpc) {
-    rpc.handle(READ, new Throttle((_, body) -> read(body), MOST_UNSENT_BYTES, PATIENCE));
-    rpc.handle(STORE, (_, body) -> store(body));
+  void serve(Node node) {
+    node.rpc().handleBulk(READ, this::readInTurn, node::tooSmall);
+    node.rpc().handleBulk(STORE, (_, body) -> store(body), node::tooSmall);
+  }
+
+  private byte[] readInTurn(BulkCall call, byte[] request) throws InterruptedException {
+    // A call that tries again must not keep its room while it waits for a core.
+    call.awaitReply(0);
+    cores.acquire();
+    try {
+      call.awaitReply(REPLY_BYTES);
+      return read(request);
+    } finally {
+      cores.release();
+    }
   }
 
   boolean hasCut(long round) {

@@ -1,8 +1,11 @@
 package org.crosscut.lab.guarantees;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
@@ -63,6 +66,39 @@ class BadFolderTest {
     }
     scene.cluster().awaitHealthy(PATIENCE);
     assertTrue(Tasks.await(PATIENCE, () -> troubles(site, struck).equals("[]")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hub, files", "bank0, files", "bank0, messages"})
+  void aFolderThatIsDeletedIsMadeAgain(String site, String folder) throws IOException {
+    scene.cluster().awaitHealthy(PATIENCE);
+    scene.round();
+    String struck = scene.leaderOf(site).node();
+    Path path = scene.cluster().data(struck).resolve(folder);
+    Files.move(path, path.resolveSibling(folder + "-deleted"));
+    scene.round();
+    assertTrue(Files.isDirectory(path));
+    assertFalse(scene.log(struck).contains("is full"));
+    assertTrue(Tasks.await(PATIENCE, () -> troubles(site, struck).equals("[]")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sent", "audit/main"})
+  void oneThatRoundsCanDoWithoutIsToldAndStopsNothing(String folder) throws IOException {
+    scene.cluster().awaitHealthy(PATIENCE);
+    String struck = scene.leaderOf("bank0").node();
+    Path path = scene.cluster().data(struck).resolve(folder);
+    org.crosscut.base.files.Disk.deleteTree(path);
+    Files.createDirectories(path.getParent());
+    Files.createFile(path);
+    try {
+      String words = "fails in " + path.getFileName();
+      assertTrue(Tasks.await(PATIENCE, () -> troubles("bank0", struck).contains(words)));
+      scene.round();
+    } finally {
+      Files.delete(path);
+    }
+    assertTrue(Tasks.await(PATIENCE, () -> troubles("bank0", struck).equals("[]")));
   }
 
   private static String troubles(String site, String node) {

@@ -21,12 +21,21 @@ final class Assembler {
   /** Ten seconds of a full link, behind one lane that has stalled. */
   static final int MOST_EARLY_CHUNKS = 4096;
 
+  /** Further ones wait in the spool. Each other site has such a share of the heap. */
+  private static final long MOST_EARLY_IN_HEAP =
+      Runtime.getRuntime().maxMemory() / 256 / Outbox.CHUNK_BYTES;
+
+  /** A chunk that has come before its turn. */
+  private interface Early {
+    Chunk get() throws IOException;
+  }
+
   /** A message that is being written, and where its body is in the spool. */
   private record Message(Label label, long offset) {}
 
   private final Spool spool;
   private final Consumer<Label> sink;
-  private final Map<Integer, Chunk> early = new HashMap<>();
+  private final Map<Integer, Early> early = new HashMap<>();
   private final Map<Fingerprint, Long> offsets = new ConcurrentHashMap<>();
   private final Map<Fingerprint, String> porters = new ConcurrentHashMap<>();
   private final Map<Fingerprint, Integer> losses = new ConcurrentHashMap<>();
@@ -93,11 +102,22 @@ final class Assembler {
       early.clear();
       throw new FormatException("chunk " + lacks.sequence() + " is long overdue");
     }
-    early.put(at.sequence(), chunk);
-    for (Chunk due; (due = early.remove(lacks.sequence())) != null; ) {
-      place(due);
+    // By distance and not by count, so that chunks in the spool never crowd out the near ones.
+    boolean near = at.sequence() - lacks.sequence() <= MOST_EARLY_IN_HEAP;
+    early.put(at.sequence(), near ? () -> chunk : spooled(chunk));
+    for (Early due; (due = early.remove(lacks.sequence())) != null; ) {
+      place(due.get());
       lacks = lacks.withSequence(lacks.sequence() + 1);
     }
+  }
+
+  private Early spooled(Chunk chunk) throws IOException {
+    Position at = chunk.position();
+    Packet.Part part = chunk.part();
+    int length = chunk.bytes().length;
+    long offset = spool.reserve(length);
+    spool.write(offset, chunk.bytes());
+    return () -> new Chunk(at, part, spool.read(offset, length));
   }
 
   /** Gives up the stream, and takes any that comes next. */

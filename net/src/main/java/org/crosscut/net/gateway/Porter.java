@@ -10,6 +10,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import org.crosscut.base.NoRoom;
+import org.crosscut.base.Room;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.net.gateway.Packet.Fingerprint;
 import org.crosscut.net.gateway.Packet.Holding;
@@ -121,14 +123,22 @@ final class Porter {
       Stream<Fingerprint> held = offsets(route.to()).keySet().stream();
       new Holding(round, held.limit(lists ? Packet.MOST_HELD_BODIES : 0).toList())
           .writeTo(connection);
-      while (Packet.readFrom(connection) instanceof Parcel parcel && store(route.to(), parcel)) {
-        new Holding(round, List.of(parcel.label().body())).writeTo(connection);
+      try (Room.Tenant tenant = Room.enter(Room.Claim.SERVICE, (_, _) -> socket.close())) {
+        for (boolean more = true; more; )
+          more = tenant.run(() -> takeParcel(route.to(), connection));
       }
-    } catch (IOException | FormatException e) {
+    } catch (IOException | FormatException | NoRoom e) {
       LOG.debug("a porter's lane to site {} ended: {}", route.to(), e.toString());
     } finally {
       sockets.remove(socket);
     }
+  }
+
+  private boolean takeParcel(int bank, Connection connection) throws IOException {
+    if (!(Packet.readFrom(connection) instanceof Parcel parcel && store(bank, parcel)))
+      return false;
+    new Holding(round, List.of(parcel.label().body())).writeTo(connection);
+    return true;
   }
 
   /** A porter whose disk fails takes no more, since each try would waste the link's bytes. */

@@ -40,6 +40,7 @@ final class DiskWatch {
   private final Wait forProbe = new Wait();
   private final Wait forLog = new Wait();
   private final FolderProbes folders = new FolderProbes();
+  private final FolderProbes optionalFolders = new FolderProbes();
   private long probes;
   private volatile OptionalLong unfinishedProbe = OptionalLong.empty();
   private volatile @Nullable IOException probeFailure;
@@ -52,6 +53,11 @@ final class DiskWatch {
   /** The voter's other folders. Their troubles count as the disk's, but never as {@link #hung}. */
   FolderProbes folders() {
     return folders;
+  }
+
+  /** Those that are {@link FolderUse#OPTIONAL}. Their troubles do not count as the disk's. */
+  FolderProbes optionalFolders() {
+    return optionalFolders;
   }
 
   /** Writes and syncs a few bytes, and makes a file, however long that takes. */
@@ -74,10 +80,15 @@ final class DiskWatch {
   void look(OptionalLong unsyncedEntry) {
     waitingLooks = Math.max(forProbe.look(unfinishedProbe), forLog.look(unsyncedEntry));
     folders.look();
+    optionalFolders.look();
   }
 
   boolean hung() {
     return waitingLooks >= LOOKS_TO_HANG;
+  }
+
+  Optional<String> optionalTrouble() {
+    return optionalFolders.trouble().map(fault -> "the disk of " + config.self() + " " + fault);
   }
 
   /** Why this disk cannot take data now, if it cannot. */

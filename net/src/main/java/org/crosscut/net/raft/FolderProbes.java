@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -28,20 +29,19 @@ final class FolderProbes {
   /** Longer than for the log: a new file's sync may wait behind a round's gigabytes. */
   private static final Duration HANG = Duration.ofSeconds(15);
 
-  private record Folder(Path path, boolean durable) {}
+  private record Folder(Path path, Set<FolderUse> uses) {}
 
   private record Probe(Folder folder, long number) {}
 
   private final List<Folder> folders = new CopyOnWriteArrayList<>();
-  private final Map<Folder, IOException> failures = new ConcurrentHashMap<>();
+  private final Map<Folder, String> failures = new ConcurrentHashMap<>();
   private long probes;
   private volatile @Nullable Probe unfinished;
   private long lookedAt;
   private volatile int looks;
 
-  /** {@code durable} says whether the folder's files must survive a power cut. */
-  void add(Path folder, boolean durable) {
-    folders.add(new Folder(folder, durable));
+  void add(Path folder, FolderUse... uses) {
+    folders.add(new Folder(folder, Set.of(uses)));
   }
 
   /** Tries the next folder, however long that takes. One thread calls it. */
@@ -52,10 +52,11 @@ final class FolderProbes {
     try {
       run(probe);
       failures.remove(probe.folder);
-    } catch (NoSuchFileException notMadeYet) {
-      failures.remove(probe.folder);
+    } catch (NoSuchFileException missing) {
+      if (probe.folder.uses.contains(FolderUse.REMADE)) failures.remove(probe.folder);
+      else failures.put(probe.folder, "has lost " + nameOf(probe.folder) + "; restart this voter");
     } catch (IOException e) {
-      failures.put(probe.folder, e);
+      failures.put(probe.folder, "fails in " + nameOf(probe.folder) + ": " + e);
     } finally {
       unfinished = null;
     }
@@ -78,10 +79,7 @@ final class FolderProbes {
           "has not finished a write in %s for %d s"
               .formatted(nameOf(probe.folder), waited.toSeconds()));
     }
-    return failures.entrySet().stream()
-        .map(failed -> "fails in " + nameOf(failed.getKey()) + ": " + failed.getValue())
-        .sorted()
-        .findFirst();
+    return failures.values().stream().sorted().findFirst();
   }
 
   private static String nameOf(Folder folder) {
@@ -93,7 +91,7 @@ final class FolderProbes {
     Path name = probe.folder.path.resolve("probe");
     try (FileChannel file = FileChannel.open(name, CREATE, READ, WRITE, DELETE_ON_CLOSE)) {
       file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, probe.number));
-      if (probe.folder.durable) file.force(false);
+      if (probe.folder.uses.contains(FolderUse.SYNCED)) file.force(false);
       ByteBuffer back = ByteBuffer.allocate(Long.BYTES);
       file.position(0).read(back);
       if (back.getLong(0) != probe.number) throw new IOException("it gives back other bytes");

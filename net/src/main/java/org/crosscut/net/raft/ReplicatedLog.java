@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -152,12 +153,17 @@ public final class ReplicatedLog implements AutoCloseable {
 
   /**
    * Has another folder that this voter writes to probed from now on. If it fails or hangs, that is
-   * a {@link #diskTrouble}, for which a leader gives way.
-   *
-   * @param durable whether its files are synced
+   * a {@link #diskTrouble}, for which a leader gives way, or else an {@link
+   * #optionalFolderTrouble}.
    */
-  public void watch(Path folder, boolean durable) {
-    voter.disk().folders().add(folder, durable);
+  public void watch(Path folder, FolderUse... uses) {
+    boolean optional = List.of(uses).contains(FolderUse.OPTIONAL);
+    (optional ? voter.disk().optionalFolders() : voter.disk().folders()).add(folder, uses);
+  }
+
+  /** What is wrong with a folder that is {@link FolderUse#OPTIONAL}. */
+  public Optional<String> optionalFolderTrouble() {
+    return voter.disk().optionalTrouble();
   }
 
   /**

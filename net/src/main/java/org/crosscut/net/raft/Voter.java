@@ -84,7 +84,7 @@ final class Voter implements AutoCloseable {
     compactor = new Compactor(config, machine, checkpoints, copy);
     surveyor = new Surveyor(config, peers, this::report);
     disk = new DiskWatch(config);
-    disk.folders().add(checkpoints.folder(), true);
+    disk.folders().add(checkpoints.folder(), FolderUse.SYNCED);
     resignation = new Resignation(config, peers, this, disk);
     vacancy = new Vacancy(config, peers, this);
     peers.serve(Transport.VOTE, (_, body) -> running().onVote(body));
@@ -112,6 +112,7 @@ final class Voter implements AutoCloseable {
     spawn("voter", () -> repeat(config.heartbeat(), () -> run(first.getAndSet(null), onTick)));
     spawn("disk-probe", () -> repeat(DiskWatch.PROBE_EVERY, disk::probe));
     spawn("folder-probe", () -> repeat(FolderProbes.EVERY, disk.folders()::probeNext));
+    spawn("optional-probe", () -> repeat(DiskWatch.PROBE_EVERY, disk.optionalFolders()::probeNext));
     spawn("loan", () -> repeat(CheckpointCopy.RENEW_EVERY, copy::renewLoan));
     spawn("vacancy", () -> repeat(Vacancy.ASK_EVERY, vacancy::ask));
     spawn("disk-watch", () -> repeat(DiskWatch.LOOK_EVERY, this::watchDisk));

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,7 +20,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
+import java.util.function.Function;
+import org.crosscut.base.NoRoom;
 import org.crosscut.net.socket.Connection;
 import org.crosscut.net.socket.Listener;
 import org.crosscut.net.socket.RawSocket;
@@ -43,9 +45,6 @@ public final class Rpc implements AutoCloseable {
   /** Answers calls. It runs on the connection's own thread, so it may block. */
   public interface Handler {
     byte[] handle(String from, byte[] body) throws Exception;
-
-    /** Hears that a reply of this handler's has been written, or never will be. */
-    default void replied(byte[] reply) {}
   }
 
   /** Answers calls whose body is too large to be copied behind their other arguments. */
@@ -58,13 +57,12 @@ public final class Rpc implements AutoCloseable {
     void handle(String from, String tag, byte[] body) throws InterruptedException;
   }
 
-  private record Service(TaggedHandler handler, Consumer<byte[]> replied) {}
-
   private final String self;
   private final Credentials credentials;
   private final Listener listener;
   private final Map<String, InetSocketAddress> addresses;
-  private final Map<String, Service> handlers = new ConcurrentHashMap<>();
+  private final Map<String, TaggedHandler> handlers = new ConcurrentHashMap<>();
+  private final Map<String, BulkCall.Service> bulk = new ConcurrentHashMap<>();
   private final Map<String, LongAdder> received = new ConcurrentHashMap<>();
   private final Map<String, PostHandler> postHandlers = new ConcurrentHashMap<>();
   private final Map<String, BlockingDeque<Channel>> idle = new ConcurrentHashMap<>();
@@ -111,13 +109,26 @@ public final class Rpc implements AutoCloseable {
 
   /** Serves a method from now on. */
   public void handle(String method, Handler handler) {
-    handlers.put(
-        method, new Service((from, _, body) -> handler.handle(from, body), handler::replied));
+    handlers.put(method, (from, _, body) -> handler.handle(from, body));
   }
 
   /** Serves a method whose calls have a tag. */
   public void handleTagged(String method, TaggedHandler handler) {
-    handlers.put(method, new Service(handler, _ -> {}));
+    handlers.put(method, handler);
+  }
+
+  /**
+   * Serves a method whose bodies or replies may fill the heap.
+   *
+   * @param onShortage what a call fails with if it does not fit even in its turn
+   */
+  public void handleBulk(
+      String method, BulkCall.Handler handler, Function<NoRoom, RuntimeException> onShortage) {
+    bulk.compute(
+        method,
+        (_, old) ->
+            new BulkCall.Service(
+                old == null ? new BulkCall.Queue() : old.queue(), handler, onShortage));
   }
 
   /** The bytes that have come on the connections that a node opened, whole frames or not. */
@@ -194,9 +205,7 @@ public final class Rpc implements AutoCloseable {
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
     Threads.POOL.execute(() -> {
       try {
-        byte[] answer = answer(self, head, body);
-        reply.complete(answer);
-        replied(head, answer);
+        reply.complete(answer(self, head, () -> handle(self, head, body)));
       } catch (RpcException e) {
         reply.completeExceptionally(e);
       }
@@ -296,53 +305,76 @@ public final class Rpc implements AutoCloseable {
 
   private void serveFrame(Connection connection, String from)
       throws IOException, InterruptedException {
-    Connection.Frame frame = connection.read(RpcHead.MAX_BODY_BYTES);
+    Connection.Opening frame = connection.readOpening(RpcHead.MAX_BODY_BYTES);
     if (credentials.isRetired(from)) throw new ProtocolException(from + " is retired");
     RpcHead head = RpcHead.decode(frame.head());
     if (head.kind() == RpcHead.Kind.CALL) {
-      serveCall(connection, from, head, frame.body());
+      serveCall(connection, from, head, frame.bodyBytes());
       return;
     }
     PostHandler handler = head.kind() == RpcHead.Kind.POST ? postHandlers.get(head.method()) : null;
     if (handler == null) throw new ProtocolException("nothing here takes " + head);
-    handler.handle(from, head.tag(), frame.body());
+    handler.handle(from, head.tag(), connection.readBody(frame.bodyBytes()));
   }
 
-  private void serveCall(Connection connection, String from, RpcHead head, byte[] body)
-      throws IOException {
-    byte[] answer;
+  private void serveCall(Connection connection, String from, RpcHead head, int length)
+      throws IOException, InterruptedException {
+    BulkCall.Service service = bulk.get(head.method());
+    if (service == null) {
+      byte[] body = connection.readBody(length);
+      reply(connection, from, head, () -> handle(from, head, body));
+      return;
+    }
+    try (BulkCall call = new BulkCall(service, from, head.tag())) {
+      reply(connection, from, head, receive(call, connection, length));
+    }
+  }
+
+  private static Callable<byte[]> receive(BulkCall call, Connection connection, int length)
+      throws IOException, InterruptedException {
     try {
-      answer = answer(from, head, body);
+      byte[] body = call.read(connection, length);
+      return () -> call.answer(body);
+    } catch (RuntimeException noRoom) {
+      return () -> {
+        throw noRoom;
+      };
+    }
+  }
+
+  private void reply(Connection connection, String from, RpcHead head, Callable<byte[]> handler)
+      throws IOException {
+    try {
+      connection.write(new RpcHead(RpcHead.Kind.REPLY, "").encode(), answer(from, head, handler));
     } catch (RpcException e) {
       connection.write(
           new RpcHead(RpcHead.Kind.FAILURE, e.remoteType()).encode(),
           String.valueOf(e.getMessage()).getBytes(UTF_8));
-      return;
-    }
-    try {
-      connection.write(new RpcHead(RpcHead.Kind.REPLY, "").encode(), answer);
-    } finally {
-      replied(head, answer);
     }
   }
 
+  private byte[] handle(String from, RpcHead head, byte[] body) throws Exception {
+    BulkCall.Service service = bulk.get(head.method());
+    if (service != null) {
+      try (BulkCall call = new BulkCall(service, from, head.tag())) {
+        return call.answer(body);
+      }
+    }
+    TaggedHandler handler = handlers.get(head.method());
+    if (handler == null) throw new RpcException(self + " does not serve " + head.method());
+    return handler.handle(from, head.tag(), body);
+  }
+
   /** Whatever the handler throws comes out as the caller is to see it. */
-  private byte[] answer(String from, RpcHead head, byte[] body) {
+  private static byte[] answer(String from, RpcHead head, Callable<byte[]> handler) {
     try {
-      Service service = handlers.get(head.method());
-      if (service == null) throw new RpcException(self + " does not serve " + head.method());
-      return service.handler.handle(from, head.tag(), body);
+      return handler.call();
     } catch (Exception e) {
       Throwable cause = unwrap(e);
       LOG.debug("{} from {} failed", head.method(), from, cause);
       String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
       throw new RpcException(message, cause.getClass().getSimpleName());
     }
-  }
-
-  private void replied(RpcHead head, byte[] answer) {
-    Service called = handlers.get(head.method());
-    if (called != null) called.replied.accept(answer);
   }
 
   private static Throwable unwrap(Throwable failure) {

@@ -48,6 +48,11 @@ public final class RpcException extends RuntimeException {
         : "failed with " + remoteType;
   }
 
+  /** Whether the handler threw a {@link Refusal}. */
+  public boolean isRefusal() {
+    return remoteType.equals(Refusal.class.getSimpleName());
+  }
+
   /** The simple name of the class that the handler threw, or empty. */
   public String remoteType() {
     return remoteType;

@@ -36,6 +36,9 @@ public final class Connection implements AutoCloseable {
   /** A short header that the protocol above defines, and its payload. */
   public record Frame(byte[] head, byte[] body) {}
 
+  /** A frame whose body is still on the connection. */
+  public record Opening(byte[] head, int bodyBytes) {}
+
   private final RawSocket socket;
   private final X509Certificate peer;
   private final DataInputStream in;
@@ -141,18 +144,36 @@ public final class Connection implements AutoCloseable {
 
   /** Waits for the next frame, and refuses one with a longer body before allocating it. */
   public Frame read(int maxBodyBytes) throws IOException {
+    Opening frame = readOpening(maxBodyBytes);
+    return new Frame(frame.head, readBody(frame.bodyBytes));
+  }
+
+  /** The same, up to the body, which must then be read or skipped. */
+  public Opening readOpening(int maxBodyBytes) throws IOException {
     byte[] head = new byte[in.readUnsignedShort()];
     long length = Integer.toUnsignedLong(in.readInt());
     if (length > maxBodyBytes) {
       throw new ProtocolException("a frame of " + length + " bytes; the limit is " + maxBodyBytes);
     }
+    in.readFully(head);
+    return new Opening(head, (int) length);
+  }
+
+  public byte[] readBody(int length) throws IOException {
     if (length > MAX_ORDINARY_BYTES && !Room.clear(length)) {
       throw new IOException("no room in the heap for a frame of " + length + " bytes");
     }
-    byte[] body = new byte[(int) length];
-    in.readFully(head);
+    byte[] body = new byte[length];
+    readBody(body);
+    return body;
+  }
+
+  public void readBody(byte[] body) throws IOException {
     in.readFully(body);
-    return new Frame(head, body);
+  }
+
+  public void skipBody(int length) throws IOException {
+    in.skipNBytes(length);
   }
 
   /** Closes below TLS, whose own farewell would wait behind a write to a paused peer. */

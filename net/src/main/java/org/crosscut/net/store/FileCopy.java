@@ -8,15 +8,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.files.ContentName;
 import org.crosscut.base.files.Disk;
+import org.crosscut.net.rpc.BulkCall;
 import org.crosscut.net.rpc.Rpc;
 
 /**
@@ -32,6 +37,10 @@ public final class FileCopy {
   public static final int PIECE_BYTES = 2 << 20;
   private static final Duration PIECE_TIMEOUT = Duration.ofSeconds(5);
 
+  /** From each peer, so that one which is paused holds up no other's. */
+  private static final int PIECES_AT_ONCE =
+      Math.clamp(BulkCall.MOST_BYTES / 2 / PIECE_BYTES, 1, 64);
+
   /** Finds the file that a peer asks for. */
   public interface Source {
     Path find(String peer, String name) throws IOException;
@@ -39,18 +48,21 @@ public final class FileCopy {
 
   private final Rpc rpc;
   private final String service;
+  private final Map<String, Semaphore> piecesByPeer = new ConcurrentHashMap<>();
 
   /** Starts to serve. {@code onDamage} hears of each served file that turns out to be damaged. */
   public FileCopy(Rpc rpc, String service, Source source, Consumer<Path> onDamage) {
     this.rpc = rpc;
     this.service = service;
-    rpc.handle(
+    rpc.handleBulk(
         service + ".piece",
-        (peer, body) -> {
+        (call, body) -> {
           ByteReader request = Envelope.read("piece", 1, body);
-          Path file = source.find(peer, ContentName.check(request.readString()));
+          Path file = source.find(call.from(), ContentName.check(request.readString()));
+          call.awaitReply(PIECE_BYTES);
           return readPiece(file, request.readVarLong());
-        });
+        },
+        cause -> new Unavailable(String.valueOf(cause.getMessage())));
     rpc.handle(
         service + ".doubt",
         (peer, body) -> {
@@ -72,9 +84,7 @@ public final class FileCopy {
       out.seek(out.length());
       for (int length = PIECE_BYTES; length == PIECE_BYTES; ) {
         if (cancelled.getAsBoolean()) throw new IOException("the copy was cancelled");
-        byte[] piece = requestPiece(peer, name, out.getFilePointer()).join();
-        out.write(piece);
-        length = piece.length;
+        length = copyPiece(peer, name, out);
       }
     } catch (CompletionException e) {
       throw new IOException("cannot copy from " + peer + ": " + e.getMessage(), e);
@@ -91,6 +101,18 @@ public final class FileCopy {
   /** Where a copy grows. A fetch goes on from whatever is there. */
   public static Path partial(Path target) {
     return target.resolveSibling(target.getFileName() + ".part");
+  }
+
+  private int copyPiece(String peer, String name, RandomAccessFile out) throws IOException {
+    Semaphore room = piecesByPeer.computeIfAbsent(peer, _ -> new Semaphore(PIECES_AT_ONCE, true));
+    room.acquireUninterruptibly();
+    try {
+      byte[] piece = requestPiece(peer, name, out.getFilePointer()).join();
+      out.write(piece);
+      return piece.length;
+    } finally {
+      room.release();
+    }
   }
 
   private CompletableFuture<byte[]> requestPiece(String peer, String name, long offset) {

@@ -61,6 +61,7 @@ final class Shelf {
       held.put(name, arrivals.incrementAndGet());
       unwantedSinceNanos.remove(file);
       if (isIntact(name)) return;
+      Disk.createFolder(folder);
       writer.write(file);
       verified.put(name, Files.getLastModifiedTime(file));
       damaged.remove(name);

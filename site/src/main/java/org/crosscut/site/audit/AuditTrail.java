@@ -12,7 +12,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -54,6 +53,7 @@ public final class AuditTrail implements AutoCloseable {
   private final AtomicBoolean syncDue = new AtomicBoolean();
   private volatile @Nullable FileOutputStream out;
   private volatile @Nullable String syncFailure;
+  private @Nullable Path openFile;
   private long written;
   private volatile long last;
 
@@ -80,7 +80,8 @@ public final class AuditTrail implements AutoCloseable {
   public synchronized int append(AuditEntry entry) throws IOException {
     byte[] line = (AuditLine.of(last + 1, entry).encode() + "\n").getBytes(UTF_8);
     try {
-      if (written >= fileBytes) {
+      // Lines in a file that has been deleted would be no record.
+      if (written >= fileBytes || (openFile != null && Files.notExists(openFile))) {
         close();
       }
       FileOutputStream open = out;
@@ -156,6 +157,7 @@ public final class AuditTrail implements AutoCloseable {
     }
     FileOutputStream opened = new FileOutputStream(files.getLast().toFile(), true);
     out = opened;
+    openFile = files.getLast();
     Disk.sync(folder);
     byte[] held = Files.readAllBytes(files.getLast());
     written = held.length;
@@ -173,9 +175,10 @@ public final class AuditTrail implements AutoCloseable {
     }
     try {
       // Through a handle of its own, so that appends do not wait. Closing syncs the older files.
-      Disk.sync(files().getLast());
+      List<Path> files = files();
+      if (!files.isEmpty()) Disk.sync(files.getLast());
       syncFailure = null;
-    } catch (IOException | NoSuchElementException e) {
+    } catch (IOException e) {
       if (syncFailure == null) {
         LOG.error("cannot sync the audit log in {}: {}", folder, e.toString());
       }

@@ -67,7 +67,7 @@ public final class Api {
     this.access = new Access(Path.of(node.config().keys()));
     node.troubles().watch("tokens", access::trouble);
     node.repeat("tokens", Duration.ofSeconds(1), access::refresh);
-    this.auditor = new Auditor(node, metrics);
+    this.auditor = new Auditor(voter, metrics);
     get("/metrics", ANY_TOKEN, r -> r.contentType(Metrics.CONTENT_TYPE).result(metrics.scrape()));
     get("/v1/audit", ADMIN, Action.READ_AUDIT_LOG, auditor::serve);
     Assets.add(this);

@@ -8,12 +8,14 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import org.crosscut.net.raft.FolderUse;
 import org.crosscut.site.audit.AuditEntry;
 import org.crosscut.site.audit.AuditEntry.Action;
 import org.crosscut.site.audit.AuditTrail;
 import org.crosscut.site.audit.Quotas;
 import org.crosscut.site.metrics.Metrics;
 import org.crosscut.site.node.Node;
+import org.crosscut.site.node.Voter;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,13 +49,20 @@ public final class Auditor {
   private final Counter failures;
   private final Quotas quotas = new Quotas(HOLDERS_BYTES, LEAST_AGE, System::nanoTime);
 
-  Auditor(Node node, Metrics metrics) throws IOException {
+  Auditor(Voter<?, ?, ?> voter, Metrics metrics) throws IOException {
+    Node node = voter.node();
     nodeName = node.config().name();
     main = node.own(new AuditTrail(node.path("audit/" + MAIN), FILE_BYTES, MAIN_FILES, LEAST_AGE));
     anonymous =
         node.own(
             new AuditTrail(
                 node.path("audit/" + ANONYMOUS), FILE_BYTES, ANONYMOUS_FILES, Duration.ZERO));
+    for (String trail : List.of(MAIN, ANONYMOUS)) {
+      voter
+          .log()
+          .watch(
+              node.path("audit/" + trail), FolderUse.SYNCED, FolderUse.REMADE, FolderUse.OPTIONAL);
+    }
     node.troubles().watch("disk", () -> main.trouble().or(anonymous::trouble));
     failures = metrics.counter("audit_failures_total", "Audit lines that could not be written.");
   }

@@ -23,6 +23,7 @@ public final class StatusRoutes {
 
   public static void add(Api api, Voter<?, ?, ?> voter) {
     voter.node().troubles().watch("disk", voter.log()::diskTrouble);
+    voter.node().troubles().watch("disk", voter.log()::optionalFolderTrouble);
     api.get("/v1/status", Api.ANY_TOKEN, request -> Api.json(request, status(voter)));
     api.get(
         "/v1/token", Api.ANY_TOKEN, request -> Api.json(request, token(Call.of(request).caller())));

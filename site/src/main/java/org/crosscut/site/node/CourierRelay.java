@@ -58,8 +58,9 @@ final class CourierRelay {
 
   /** The gateway's end. */
   static void serve(TeamDesk desk, AttemptCourier courier) {
-    desk.serve(
+    desk.serveBulk(
         SEND,
+        _ -> 0,
         (key, body) ->
             split(
                 key,
@@ -67,7 +68,10 @@ final class CourierRelay {
                   courier.send(site, topic, body);
                   return TeamCalls.NOTHING;
                 }));
-    desk.serve(RECEIVE, (key, _) -> split(key, courier::receive));
+    desk.serveBulk(
+        RECEIVE,
+        key -> split(key, courier::locate).length(),
+        (key, _) -> split(key, courier::receive));
     Arrivals.Desk arrivals = new Arrivals.Desk(key -> Json.write(split(key, courier::locate)));
     desk.serve(AWAIT, (_, question) -> arrivals.apply(question));
   }

@@ -29,6 +29,7 @@ import org.crosscut.site.team.Distrust;
 import org.crosscut.site.team.Ending;
 import org.crosscut.site.team.Legacy;
 import org.crosscut.site.team.Needs;
+import org.crosscut.site.team.Shortfall;
 import org.crosscut.site.team.Stillness;
 import org.crosscut.site.team.Supervisor;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,6 @@ final class Job<R> {
   private Work<R> work = new Work.Running<>("forming a team");
   private volatile @Nullable Running running;
   private volatile @Nullable Conclusion conclusion;
-  private volatile boolean briefRefused;
   private volatile long turnMillis = Node.monotonicMillis();
 
   /** Whether a rank's program has refused, which it does for the request's or the graph's sake. */
@@ -151,7 +151,7 @@ final class Job<R> {
             roll.nowMillis(),
             voter.log()::giveWay,
             why -> settle(refused(why, roll)));
-    programRefused = begun.wasReported(ending) && !briefRefused;
+    programRefused = begun.wasReported(ending) && !Shortfall.isCauseOf(ending.reason());
     List<byte[]> results = begun.end(ending);
     return switch (ending.kind()) {
       case DONE -> results;
@@ -185,13 +185,20 @@ final class Job<R> {
       this.roll = roll;
       this.supervisor = supervisor;
       this.plan = plan;
-      TeamDesk desk = new TeamDesk(voter.node().rpc(), plan.desk(), courier::isAborted);
+      TeamDesk desk =
+          new TeamDesk(voter.node().rpc(), plan.desk(), courier::isAborted, this::outgrown);
       CourierRelay.serve(desk, courier);
       desk.serve(Liaison.BRIEF, (rank, _) -> brief(plan.spec(), Integer.parseInt(rank)));
       desk.serve(Liaison.STAGE, (name, _) -> stage(name));
       desk.serve(Liaison.VOUCH, (told, _) -> vouch(told.split(" ", 2)));
-      desk.serve(Liaison.ENDED, (told, result) -> ended(told.split(" ", 2), result));
+      desk.serveBulk(Liaison.ENDED, _ -> 0, (told, result) -> ended(told.split(" ", 2), result));
       roll.follow(plan);
+    }
+
+    private Refusal outgrown(NoRoom cause) {
+      Refusal refusal = voter.node().tooSmall(cause);
+      settle(refused(String.valueOf(refusal.getMessage()), roll));
+      return refusal;
     }
 
     private byte[] vouch(String[] rankAndCount) {
@@ -264,10 +271,7 @@ final class Job<R> {
   private byte[] brief(RoundSpec spec, int rank) {
     try {
       return voter.brief(spec, rank);
-    } catch (Refusal e) {
-      briefRefused = true;
-      throw e;
-    } catch (Aborted | Unavailable e) {
+    } catch (Refusal | Aborted | Unavailable e) {
       throw e;
     } catch (RuntimeException e) {
       // The message stays in this site's log: it might quote an account or an amount.

@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.crosscut.base.NoRoom;
+import org.crosscut.base.Refusal;
 import org.crosscut.base.Troubles;
 import org.crosscut.net.gateway.GatewayConfig;
 import org.crosscut.net.mesh.Mesh;
@@ -22,6 +24,7 @@ import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.keys.KeyWatch;
 import org.crosscut.site.team.Lineup;
+import org.crosscut.site.team.Shortfall;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +32,8 @@ import org.slf4j.LoggerFactory;
 /** One node's keys and connections to the rest of its site, and the parts that it must close. */
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  static final String SENT_FOLDER = "sent";
 
   /** Messages that come before a rank asks for them may fill one such share of the heap. */
   private static final int UNREAD_SHARES = 32;
@@ -65,7 +70,7 @@ public final class Node implements AutoCloseable {
                             Member::name, m -> new InetSocketAddress(m.host(), m.rpcPort()))),
                 credentials));
     long unreadBytes = Runtime.getRuntime().maxMemory() / UNREAD_SHARES;
-    mesh = new Mesh(rpc, path("sent"), LogConfig.DEFAULT_FLOOR_BYTES, unreadBytes);
+    mesh = new Mesh(rpc, path(SENT_FOLDER), LogConfig.DEFAULT_FLOOR_BYTES, unreadBytes);
     members = new Members(config, rpc);
     routes = new Routes(rpc);
     repeat("routes", Routes.STEP, routes::step);
@@ -78,6 +83,14 @@ public final class Node implements AutoCloseable {
   /** Milliseconds on a clock that never jumps. */
   public static long monotonicMillis() {
     return System.nanoTime() / 1_000_000;
+  }
+
+  /** Refuses a round of which this voter's own part has not fitted its heap. */
+  public Refusal tooSmall(NoRoom cause) {
+    long heapBytes = Runtime.getRuntime().maxMemory() + cause.lackingBytes();
+    return new Refusal(
+        Shortfall.ofVoters(
+            config.site(), config.name(), heapBytes, String.valueOf(cause.getMessage())));
   }
 
   public NodeConfig config() {

@@ -27,7 +27,15 @@ final class Porterage {
     this.policy = node.config().policy();
     this.gateway = gateway;
     this.tally = tally;
-    node.rpc().handle(Porters.FETCH, (_, ticket) -> gateway.fetch(Json.read(ticket, Ticket.class)));
+    node.rpc()
+        .handleBulk(
+            Porters.FETCH,
+            (call, body) -> {
+              Ticket ticket = Json.read(body, Ticket.class);
+              call.awaitReply(ticket.length());
+              return gateway.fetch(ticket);
+            },
+            node::tooSmall);
   }
 
   /** Whether such a round is running. */

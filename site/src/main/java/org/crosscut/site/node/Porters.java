@@ -53,7 +53,13 @@ final class Porters {
         if (used.add(porter)) LOG.info("fetching uploads from the porter {}", porter);
         return Optional.of(body);
       } catch (CompletionException e) {
-        boolean dead = e.getCause() instanceof RpcException failure && failure.refused();
+        RpcException failure = e.getCause() instanceof RpcException thrown ? thrown : null;
+        if (failure != null && failure.remote()) {
+          // It has answered, so its other bodies need not cross a link again.
+          LOG.info("{} cannot give one body: {}", porter, failure.getMessage());
+          break;
+        }
+        boolean dead = failure != null && failure.refused();
         if (!dead && Node.monotonicMillis() - beganMillis < GRACE_MILLIS) {
           LockSupport.parkNanos(PAUSE.toNanos());
         } else {

@@ -18,6 +18,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Halt;
+import org.crosscut.base.Refusal;
 import org.crosscut.net.rpc.Rpc;
 import org.crosscut.net.rpc.RpcException;
 import org.slf4j.Logger;
@@ -99,7 +100,8 @@ public final class Routes {
    * The first answer to a call that any of the nodes can serve. They are tried in turn, but those
    * that are avoided last. A call to one that comes to be avoided is left running beside the next.
    *
-   * @throws Aborted if all fail
+   * @throws Refusal if all refuse
+   * @throws Aborted if all fail otherwise
    */
   public byte[] callAny(List<String> nodes, String method, byte[] body, Duration limit) {
     List<String> untried = new ArrayList<>(nodes);
@@ -117,6 +119,11 @@ public final class Routes {
           untried.remove(next.get());
           tried.put(next.get(), call(next.get(), method, body, limit));
         } else if (open.isEmpty()) {
+          if (tried.values().stream()
+              .allMatch(call -> call.exceptionNow() instanceof RpcException e && e.isRefusal())) {
+            throw new Refusal(
+                String.valueOf(tried.values().iterator().next().exceptionNow().getMessage()));
+          }
           throw new Aborted("no voter answered %s (%s)".formatted(method, failures(tried)));
         } else {
           TeamCalls.await(

@@ -111,8 +111,8 @@ final class TeamCalls {
               && thrown.remote()
               && !NOT_SERVED.contains(thrown.remoteType())) {
             String reason = thrown.reason();
-            boolean refused = thrown.remoteType().equals(Refusal.class.getSimpleName());
-            result.completeExceptionally(refused ? new Refusal(reason) : new Aborted(reason));
+            result.completeExceptionally(
+                thrown.isRefusal() ? new Refusal(reason) : new Aborted(reason));
           } else {
             AFTER_A_PAUSE.execute(() -> tryOnce(method, tag, body, result));
           }

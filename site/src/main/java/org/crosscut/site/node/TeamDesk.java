@@ -1,6 +1,9 @@
 package org.crosscut.site.node;
 
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.crosscut.base.NoRoom;
 import org.crosscut.net.rpc.Rpc;
 
 /**
@@ -8,8 +11,10 @@ import org.crosscut.net.rpc.Rpc;
  *
  * @param name the leader's term and the attempt
  * @param closed whether the attempt has been called off here
+ * @param onShortage ends the attempt if this node has no room for a call
  */
-record TeamDesk(Rpc rpc, String name, BooleanSupplier closed) {
+record TeamDesk(
+    Rpc rpc, String name, BooleanSupplier closed, Function<NoRoom, RuntimeException> onShortage) {
   /** Answers one method. It may block. */
   interface Service {
     byte[] answer(String arguments, byte[] body);
@@ -22,15 +27,28 @@ record TeamDesk(Rpc rpc, String name, BooleanSupplier closed) {
 
   /** From now on this node serves the method at this desk, and at no other. */
   void serve(String method, Service service) {
-    rpc.handleTagged(
+    rpc.handleTagged(method, (_, tag, body) -> atDesk(tag, told -> service.answer(told, body)));
+  }
+
+  /**
+   * The same for large bodies or replies. {@code replyBytes} goes by the arguments, and may block.
+   */
+  void serveBulk(String method, ToLongFunction<String> replyBytes, Service service) {
+    rpc.handleBulk(
         method,
-        (_, tag, body) -> {
-          if (!tag.startsWith(name + ' ')) throw new Closed();
-          try {
-            return service.answer(tag.substring(name.length() + 1), body);
-          } catch (RuntimeException e) {
-            throw closed.getAsBoolean() ? new Closed() : e;
-          }
-        });
+        (call, body) -> {
+          call.awaitReply(atDesk(call.tag(), replyBytes::applyAsLong));
+          return atDesk(call.tag(), told -> service.answer(told, body));
+        },
+        onShortage);
+  }
+
+  private <T> T atDesk(String tag, Function<String, T> ofArguments) {
+    if (!tag.startsWith(name + ' ')) throw new Closed();
+    try {
+      return ofArguments.apply(tag.substring(name.length() + 1));
+    } catch (RuntimeException e) {
+      throw closed.getAsBoolean() ? new Closed() : e;
+    }
   }
 }

@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.Optional;
 import org.crosscut.base.Unavailable;
 import org.crosscut.net.gateway.AttemptCourier;
-import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.AttemptId;
@@ -53,7 +52,7 @@ public final class Tenure<S extends SiteState, E, R> implements Effects<E, R> {
   }
 
   /** The courier of the attempt that was started last, and has not been stopped. */
-  public Courier courier() {
+  public AttemptCourier courier() {
     return Objects.requireNonNull(job).courier();
   }
 

@@ -15,11 +15,11 @@ import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.crosscut.base.NoRoom;
-import org.crosscut.base.Refusal;
 import org.crosscut.base.Room;
 import org.crosscut.base.Unavailable;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.net.gateway.Gateway;
+import org.crosscut.net.raft.FolderUse;
 import org.crosscut.net.raft.LogConfig;
 import org.crosscut.net.raft.ReplicatedLog;
 import org.crosscut.net.socket.Threads;
@@ -37,7 +37,6 @@ import org.crosscut.site.NodeConfig;
 import org.crosscut.site.NodeConfig.Member;
 import org.crosscut.site.team.Lineup;
 import org.crosscut.site.team.Needs;
-import org.crosscut.site.team.Shortfall;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,9 +95,10 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
         new StandDown(site -> site > config.siteNumber() && voterGateways.get(site).size() > 1);
     porterage = new Porterage(node, gateway, tally);
     log = node.own(ReplicatedLog.start(logConfig.withPatience(porterage::heavy), role, node.rpc()));
-    log.watch(Path.of(config.data()), true);
-    log.watch(folder, true);
-    log.watch(node.gatewayConfig().spool(), false);
+    log.watch(Path.of(config.data()), FolderUse.SYNCED);
+    log.watch(folder, FolderUse.SYNCED, FolderUse.REMADE);
+    log.watch(node.gatewayConfig().spool(), FolderUse.REMADE);
+    log.watch(node.path(Node.SENT_FOLDER), FolderUse.REMADE, FolderUse.OPTIONAL);
     servedState =
         node.own(new ServedState<>(role.rounds()::get, log::caughtUp, log::awaitCurrent, files));
   }
@@ -155,13 +155,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
       try {
         return Room.bounded(work::get);
       } catch (NoRoom e) {
-        if (tries == MOST_TRIES_FOR_ROOM) {
-          NodeConfig config = node.config();
-          long heapBytes = Runtime.getRuntime().maxMemory() + e.lackingBytes();
-          throw new Refusal(
-              Shortfall.ofVoters(
-                  config.site(), config.name(), heapBytes, String.valueOf(e.getMessage())));
-        }
+        if (tries == MOST_TRIES_FOR_ROOM) throw node.tooSmall(e);
         LockSupport.parkNanos(PAUSE_FOR_ROOM.toNanos());
       }
     }

@@ -26,7 +26,14 @@ public final class Shortfall {
 
   private static final int MOST_NAMED = 5;
 
+  private static final String PREFIX = "not enough memory: ";
+
   private Shortfall() {}
+
+  /** Whether a refusal's reason is one of those made here. */
+  public static boolean isCauseOf(String reason) {
+    return reason.startsWith(PREFIX);
+  }
 
   /** What a node with this limit on its heap can give a rank, beside what it holds for itself. */
   public static long roomBytes(long heapBytes, long heldBytes, Lineup lineup) {
@@ -60,7 +67,7 @@ public final class Shortfall {
             .filter(ranks -> needs.heapBytes(ranks) <= roomBytes)
             .findFirst()
             .orElse(most);
-    StringBuilder reason = new StringBuilder("not enough memory: " + site + " needs ");
+    StringBuilder reason = new StringBuilder(PREFIX + site + " needs ");
     long fit = workers.stream().filter(node -> node.roomBytes() >= needs.heapBytes(enough)).count();
     long more = Math.max(1, enough - fit);
     reason.append(
@@ -83,10 +90,11 @@ public final class Shortfall {
     return reason.toString();
   }
 
-  /** The reason if the leader's own part of a round has outgrown so much heap. */
-  public static String ofVoters(String site, String leader, long outgrownBytes, String cause) {
-    return "not enough memory: the voters of %s need %s of heap. That is an estimate: at %s, %s"
-        .formatted(site, size(Appetite.GUESS * outgrownBytes), leader, cause);
+  /** The reason if a voter's own part of a round has outgrown so much heap. */
+  public static String ofVoters(String site, String voter, long outgrownBytes, String cause) {
+    return PREFIX
+        + "the voters of %s need %s of heap. That is an estimate: at %s, %s"
+            .formatted(site, size(Appetite.GUESS * outgrownBytes), voter, cause);
   }
 
   private static long votersOwnBytes(Lineup lineup) {

@@ -103,14 +103,25 @@ class AuditTrailTest {
   void aFailingSyncIsATroubleUntilOneSucceeds() throws IOException, InterruptedException {
     try (AuditTrail trail = open()) {
       trail.append(lookUp("a"));
-      Path file = Disk.list(folder).getLast();
-      Path aside = Files.move(file, folder.resolve("aside"));
+      Path unsyncable = folder.resolve("9".repeat(16) + ".jsonl");
+      Files.createSymbolicLink(unsyncable, folder.resolve("nothing"));
       trail.append(lookUp("b"));
       while (trail.trouble().isEmpty()) Thread.sleep(10);
       assertTrue(trail.trouble().orElseThrow().startsWith("cannot sync the audit log"));
-      Files.move(aside, file);
+      Files.delete(unsyncable);
       while (trail.trouble().isPresent()) Thread.sleep(10);
       assertEquals(List.of("a", "b"), accounts(trail.read(0, 9)));
+    }
+  }
+
+  @Test
+  void aTrailWhoseFolderIsDeletedGoesOnInANewOne() throws IOException {
+    try (AuditTrail trail = open()) {
+      trail.append(lookUp("a"));
+      Disk.deleteTree(folder);
+      trail.append(lookUp("b"));
+      assertEquals(List.of("b"), accounts(trail.read(0, 9)));
+      assertEquals(List.of(2L), numbers(trail.read(0, 9)));
     }
   }
 

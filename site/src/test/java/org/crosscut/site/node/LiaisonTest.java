@@ -101,7 +101,7 @@ class LiaisonTest {
 
   @Test
   void aRankWaitsIdleAtADeposedLeaderAndGoesOnAtTheNext() {
-    new TeamDesk(rpc, "first", () -> true)
+    new TeamDesk(rpc, "first", () -> true, _ -> new TeamDesk.Closed())
         .serve(
             CourierRelay.AWAIT,
             (_, _) -> {
@@ -116,7 +116,7 @@ class LiaisonTest {
 
   /** Serves a desk at which every message has this body, and sends the seat there. */
   private void open(String name, String brief, CompletableFuture<String> body) {
-    TeamDesk desk = new TeamDesk(rpc, name, () -> false);
+    TeamDesk desk = new TeamDesk(rpc, name, () -> false, _ -> new TeamDesk.Closed());
     Arrivals.Desk arrivals =
         new Arrivals.Desk(_ -> Json.write(new Ticket(null, 1, 1, 0, body.join().hashCode(), 0)));
     desk.serve(Liaison.BRIEF, (_, _) -> brief.getBytes(UTF_8));

@@ -69,7 +69,6 @@ public final class TableDraft implements AutoCloseable {
 
   /** By seat, each row's cluster in a stored table, or -1. Collective. */
   int[] labelsIn(String table) {
-    int first = writers.first(map.team().rank());
     List<Int2IntOpenHashMap> inRings = parts.stream().map(_ -> new Int2IntOpenHashMap()).toList();
     List<int[]> labels =
         Parallel.map(
@@ -77,7 +76,7 @@ public final class TableDraft implements AutoCloseable {
             i ->
                 parts
                     .get(i)
-                    .clustersIn(voters.excerpt(table, first + i, writers.total()), inRings.get(i)));
+                    .clustersIn((part, of) -> voters.excerpt(table, part, of), inRings.get(i)));
     for (int part = 0; part < parts.size(); part++) {
       for (Int2IntMap.Entry entry : inRings.get(part).int2IntEntrySet()) {
         earlierCandidates.put(
