@@ -37,11 +37,16 @@ public final class LabelIndex {
    * The bytes depend neither on the members' order nor on their numbers.
    *
    * @param files the content names of each part's names and then its labels, part by part
+   * @param checksums by which the next round tells whose payments have changed; may be empty
    */
-  public static byte[] encode(long round, int accounts, List<String> files, Rings all) {
+  public static byte[] encode(
+      long round, int accounts, List<String> files, Rings all, byte[] checksums) {
     Map<Integer, Ring> rings = byCandidate(all);
     ByteWriter out = new ByteWriter();
     IntArrayList ends = new IntArrayList();
+    if (checksums.length > 0) {
+      ends.add(out.writeRaw(checksums, 0, checksums.length).size());
+    }
     for (Ring ring : rings.values()) {
       ring.write(out);
       ends.add(out.size());

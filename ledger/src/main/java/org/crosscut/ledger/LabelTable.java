@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * Version 4 is an index and two files for each {@link LabelPart}, all of them {@link BlockFile}s:
  *
  * <pre>
- * Index      = {@link Ring}{candidates} Header                  one block each
+ * Index      = Checksums? {@link Ring}{candidates} Header       one block each
  * NamesFile  = Names{buckets / parts}
  * LabelsFile = Labels{buckets / parts}
  * Header     = round:varint size:varint buckets:varint candidates:ints Part*   ascending
@@ -198,6 +198,11 @@ public final class LabelTable {
   /** Whether its rings have amounts. Releases before 0.3 kept only weights. */
   public boolean hasAmounts() {
     return version == VERSION;
+  }
+
+  /** What {@link LabelIndex#encode} was given; empty if the table has none. */
+  public byte[] checksums() {
+    return hasAmounts() && blocks.count() > candidates.length + 1 ? blocks.block(0) : new byte[0];
   }
 
   /** Empty if the candidate has no member at this bank. */

@@ -35,7 +35,6 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.control.AttemptId;
 import org.crosscut.protocol.control.BankEvent;
 import org.crosscut.protocol.control.BankState;
-import org.crosscut.protocol.control.Clustering;
 import org.crosscut.protocol.control.Decider;
 import org.crosscut.protocol.control.Participant;
 import org.crosscut.site.NodeConfig;
@@ -267,7 +266,11 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
               .flatMap(c ->
                   voter.recall(
                       c.files().labels(),
-                      name -> new Brief.Earlier(name, roundOf(voter, name), repeats(spec, c))))
+                      name ->
+                          earlier(
+                              voter,
+                              name,
+                              RoundInput.of(spec).equals(RoundInput.of(c.manifest())))))
               .orElse(null);
       Brief brief = Brief.of(spec, ledger.snapshot(spec.round()), secret, earlier, blocks(voter));
       briefed =
@@ -276,10 +279,6 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     }
     briefed = new Briefed(state.attempt(), briefed.brief);
     return briefed.brief;
-  }
-
-  private boolean repeats(RoundSpec spec, Clustering earlier) {
-    return RoundInput.of(spec, cut(spec)).equals(RoundInput.of(earlier.manifest(), config.site()));
   }
 
   private Manifest.Cut cut(RoundSpec spec) {
@@ -301,9 +300,10 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
         : List.of();
   }
 
-  private static long roundOf(Voter<?, ?, ?> voter, String table) {
+  private static Brief.Earlier earlier(Voter<?, ?, ?> voter, String table, boolean hasSameInput) {
     try (Arena arena = Arena.ofConfined()) {
-      return LabelTable.open(table, voter.files()::get, arena).round();
+      return Brief.Earlier.of(
+          table, LabelTable.open(table, voter.files()::get, arena), hasSameInput);
     }
   }
 

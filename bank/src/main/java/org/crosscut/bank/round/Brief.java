@@ -3,6 +3,7 @@ package org.crosscut.bank.round;
 import java.util.List;
 import org.crosscut.bank.align.Greeting;
 import org.crosscut.bank.align.Slice;
+import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.RoundSpec;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +28,15 @@ public record Brief(
   /**
    * A stored label table, and the round that made it.
    *
-   * @param isRepeated whether this round has that one's {@link org.crosscut.protocol.RoundInput}
+   * @param checksums the table's, if this round has that one's {@link
+   *     org.crosscut.protocol.RoundInput}; else empty
    */
-  public record Earlier(String table, long round, boolean isRepeated) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Earlier(String table, long round, byte[] checksums) {
+    public static Earlier of(String name, LabelTable table, boolean hasSameInput) {
+      return new Earlier(name, table.round(), hasSameInput ? table.checksums() : new byte[0]);
+    }
+  }
 
   public static Brief of(
       RoundSpec spec,

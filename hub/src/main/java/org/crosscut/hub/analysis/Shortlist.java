@@ -45,27 +45,34 @@ public record Shortlist(List<Proposal> groups, Partition banks) {
 
   /** {@code members} are global ids. */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Proposal(int[] members, double links) {}
+  public record Proposal(int[] members, double links, double score) {}
 
   /**
    * The best groups by the score that the sparsifier gives them; none except at rank 0. Collective.
    */
   public static Shortlist of(Graph graph, int[] accounts, Partition banks, int[] label, int limit) {
-    long all = Collectives.sum(graph.team(), Indices.sum(accounts));
-    int places = Math.clamp(all / VERTICES_A_CANDIDATE, FEWEST_PLACES, Watchlist.MOST_GROUPS);
+    int places = places(Collectives.sum(graph.team(), Indices.sum(accounts)));
     RingSearch search =
         new RingSearch(
             banks, places, g -> Math.max(0, Candidate.score(g.acrossBanks(), g.links(), g.kept())));
     return new Shortlist(
         search.find(graph, accounts, label, limit).stream()
-            .map(group -> new Proposal(group.members(), Candidate.roundLinks(group.links())))
+            .map(group ->
+                new Proposal(
+                    group.members(),
+                    Candidate.roundLinks(group.links()),
+                    search.score().applyAsDouble(group)))
             .toList(),
         banks);
   }
 
+  /** The most groups that a list may have. */
+  static int places(long accounts) {
+    return Math.clamp(accounts / VERTICES_A_CANDIDATE, FEWEST_PLACES, Watchlist.MOST_GROUPS);
+  }
+
   /** An earlier round's candidates, in their order, by the rows that their members have now. */
-  public static Shortlist again(
-      List<Candidate> earlier, List<EarlierRings> byBank, Partition banks) {
+  static Shortlist again(List<Candidate> earlier, List<EarlierRings> byBank, Partition banks) {
     Map<Integer, IntSortedSet> members = new HashMap<>();
     for (int bank = 0; bank < byBank.size(); bank++) {
       int[] told = byBank.get(bank).members();
@@ -80,7 +87,8 @@ public record Shortlist(List<Proposal> groups, Partition banks) {
             .map(was ->
                 new Proposal(
                     members.getOrDefault(was.group(), IntSortedSets.EMPTY_SET).toIntArray(),
-                    was.links()))
+                    was.links(),
+                    was.score()))
             .toList(),
         banks);
   }

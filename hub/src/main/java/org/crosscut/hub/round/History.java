@@ -69,21 +69,23 @@ final class History {
   }
 
   /**
-   * Each bank's word on the earlier round's rings, if this round repeats that one at all of them.
-   * Otherwise none. Not collective.
+   * Each bank's word on the earlier round's rings, if all of them have been quiet since. Otherwise
+   * none. Not collective.
    */
-  List<EarlierRings> repeatedRings(Courier courier, int banks, @Nullable Outcome previous) {
-    if (previous == null
-        || previous.round() != since
-        || previous.candidates().isEmpty()
-        || witnesses.length < banks) {
+  List<EarlierRings> earlierRings(Courier courier, int banks, @Nullable Outcome previous) {
+    if (previous == null || previous.round() != since || witnesses.length < banks) {
       return List.of();
     }
     List<EarlierRings> told =
         IntStream.range(0, banks)
             .mapToObj(bank -> EarlierRings.decode(courier.receive(bank, EarlierRings.TOPIC)))
             .toList();
-    return told.stream().allMatch(EarlierRings::isRepeated) ? told : List.of();
+    return told.stream().allMatch(EarlierRings::isQuiet) ? told : List.of();
+  }
+
+  /** Whether any bank has an earlier round's labels. */
+  boolean isKnown() {
+    return since != Lineage.NO_ROUND;
   }
 
   /** The solution to publish in place of a fresh one. */

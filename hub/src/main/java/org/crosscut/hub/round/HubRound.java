@@ -9,9 +9,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosscut.base.Method;
 import org.crosscut.base.Progress;
-import org.crosscut.bsp.Collectives;
 import org.crosscut.bsp.LastingTeam;
-import org.crosscut.bsp.Partition;
 import org.crosscut.bsp.Team;
 import org.crosscut.graph.Graph;
 import org.crosscut.graph.Tables;
@@ -26,7 +24,6 @@ import org.crosscut.protocol.outcome.Lineage;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
 import org.crosscut.protocol.wire.ClusterSums;
-import org.crosscut.protocol.wire.EarlierRings;
 import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.protocol.wire.RingOverlaps;
 import org.crosscut.protocol.wire.Upload;
@@ -82,17 +79,9 @@ public final class HubRound {
     LabelPost post = new LabelPost(merged, solution.label(), limit);
     post.send(courier, accounts, k);
     progress.stage("refine at banks");
-    List<EarlierRings> told =
-        team.rank() == 0 ? history.repeatedRings(courier, spec.hub(), previous) : List.of();
-    Partition banks = merged.tiling().banks();
-    // A search of another sample of the same graph would list other groups, by chance.
-    Shortlist shortlist =
-        Collectives.sum(team, told.size()) > 0
-            ? Shortlist.again(
-                told.isEmpty() || previous == null ? List.of() : previous.candidates(), told, banks)
-            : Shortlist.of(graph, accounts, banks, solution.label(), limit);
-    RingPost rings = new RingPost(merged, accounts, shortlist);
-    rings.send(courier);
+    Shortlist found =
+        Shortlist.of(graph, accounts, merged.tiling().banks(), solution.label(), limit);
+    Proposing proposing = new Proposing(solved, found, previous, courier);
     boolean cutShort =
         spec.hasGroups()
             && team.rank() == 0
@@ -104,6 +93,7 @@ public final class HubRound {
             : () -> history.overlaps(accounts, refined);
     History.Names names = history.name(overlaps, k, limit, previous);
     post.sendIds(courier, names.ids());
+    RingPost rings = proposing.finish();
     int[] label = Tables.select(names.ids(), refined);
     Lineage lineage = names.lineage();
     // Refined labels split groups, so their cuts are checked under the hub's own.

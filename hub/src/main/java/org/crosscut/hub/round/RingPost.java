@@ -59,10 +59,10 @@ final class RingPost {
   }
 
   /** Sends each bank its watchlist. Collective. */
-  void send(Courier courier) {
+  void send(Courier courier, String topic) {
     BitSet isMember = new BitSet();
     Arrays.stream(members).forEach(isMember::set);
-    List<Stretch> own = merged.tickets().own();
+    List<Stretch> own = members.length == 0 ? List.of() : merged.tickets().own();
     int[] sightings =
         Collectives.gather(
             team, Tables.join(Parallel.map(own.size(), i -> sight(own.get(i), isMember))));
@@ -87,7 +87,7 @@ final class RingPost {
     }
     for (int bank = 0; bank < layout.banks(); bank++) {
       Watchlist list = watchlist(bank, byBank.get(bank).longStream().sorted().toArray());
-      courier.send(bank, Watchlist.TOPIC, list.encode(firstGhostSeat(bank, layout.banks())));
+      courier.send(bank, topic, list.encode(firstGhostSeat(bank, layout.banks())));
     }
   }
 
@@ -141,6 +141,17 @@ final class RingPost {
     int[] owned = membersIn(graph.first(), graph.first() + graph.owned());
     return Collectives.gather(
         team, Arrays.stream(owned).map(id -> table[id - graph.first()]).toArray());
+  }
+
+  /** As rank 0, waits for the answers to a probe: the groups that any bank has found touched. */
+  BitSet receiveTouched(Courier courier) {
+    BitSet touched = new BitSet();
+    for (int bank = 0; bank < layout.banks(); bank++) {
+      for (int tally : Watchlist.decodeTouched(courier.receive(bank, Watchlist.PROBE_TOPIC))) {
+        touched.set(groupOfTally.get(bank)[tally]);
+      }
+    }
+    return touched;
   }
 
   /** As rank 0, waits for the banks' sums and ranks the candidates. */

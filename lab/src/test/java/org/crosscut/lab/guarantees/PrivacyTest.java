@@ -81,6 +81,7 @@ class PrivacyTest {
           "earlier-labels",
           "earlier-page",
           "earlier-rings",
+          "ring-probe",
           "label-changes",
           "cluster-sums",
           "tally-sums",

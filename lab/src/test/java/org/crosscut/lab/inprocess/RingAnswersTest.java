@@ -7,10 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosscut.base.Method;
@@ -28,7 +32,6 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
-import org.crosscut.testing.KnownBug;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -209,15 +212,71 @@ class RingAnswersTest {
     assertEquals(Trail.Change.NEW, trail(round(2, groupSize), RING).change());
   }
 
-  @Test
-  @KnownBug("a transfer anywhere makes the hub search a new sample, which weak candidates follow")
-  void aTransferBetweenOtherAccountsChangesNoCandidate() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aTransferBetweenOtherAccountsChangesNoCandidate(int groupSize) {
     towns(2, 2000, 10, 0.05, 1.5);
-    round(2, 1);
-    pay(RING, RING + 1, 20);
-    List<Trail> trails = round(2, 1).trails();
-    long news = trails.stream().filter(trail -> trail.change() != Trail.Change.STEADY).count();
-    assertEquals(0, news, "new or changed, of " + trails.size());
+    List<String> ids = round(2, groupSize).trails().stream().map(Trail::id).toList();
+    assertTrue(ids.size() > 10, ids.toString());
+    for (int amount : new int[] {20, -20}) {
+      pay(RING, RING + 1, amount);
+      List<Trail> trails = round(2, groupSize).trails();
+      long news = trails.stream().filter(trail -> trail.change() != Trail.Change.STEADY).count();
+      assertEquals(0, news, "new or changed, of " + trails.size());
+      assertEquals(ids, trails.stream().map(Trail::id).toList());
+    }
+  }
+
+  @Test
+  void onlyCandidatesAtAccountsWithNewTransfersChange() {
+    towns(2, 2000, 10, 0.05, 1.5);
+    Outcome first = round(2, 1);
+    int[] before = ranks(first, 4000);
+    int[] active = random.ints(80, 0, 4000).toArray();
+    IntStream.range(0, 40).forEach(n -> pay(active[2 * n], active[2 * n + 1], 300));
+    Outcome second = round(2, 1);
+    Set<Integer> touched = new HashSet<>();
+    Arrays.stream(active).forEach(account -> touched.add(before[account]));
+    long untouched =
+        IntStream.rangeClosed(1, first.candidates().size())
+            .filter(r -> !touched.contains(r))
+            .count();
+    long steady = second.trails().stream().filter(t -> t.change() == Trail.Change.STEADY).count();
+    // A few accounts share a checksum with an active one.
+    assertTrue(steady >= 0.9 * untouched, steady + " of " + untouched);
+    assertTrue(untouched > 40, untouched + " were untouched");
+  }
+
+  @Test
+  void onAQuietNightARingGainsAndLosesMembers() {
+    ringBesideTowns();
+    round(3, 1);
+    pay(RING + 5, RING + 7, 9000);
+    pay(RING + 7, RING, 9000);
+    assertEquals(1, trail(round(3, 1), RING + 7).joined());
+    pay(RING + 5, RING + 7, -9000);
+    pay(RING + 7, RING, -9000);
+    assertEquals(1, trail(round(3, 1), RING).left());
+  }
+
+  /** The payer is at another bank, which has no edge to the member afterwards. */
+  @Test
+  void aRingIsFoundOnceItsIncomeFromOutsideIsReversed() {
+    towns(3, 100, 10, 0.05, 0.5);
+    cycle(RING, 3, 9000);
+    pay(1, RING, 1e6);
+    IntStream.range(2, 300).forEach(payee -> pay(1, payee, 1e6));
+    pay(RING, 0, 20);
+    assertEquals(Optional.empty(), round(3, 1).rankOf(label(RING).candidate()));
+    pay(1, RING, -1e6);
+    assertEquals(Trail.Change.NEW, trail(round(3, 1), RING).change());
+  }
+
+  /** By account, its candidate's rank, or 0. */
+  private int[] ranks(Outcome outcome, int accounts) {
+    return IntStream.range(0, accounts)
+        .map(account -> outcome.rankOf(label(account).candidate()).orElse(0))
+        .toArray();
   }
 
   @Test

@@ -29,7 +29,6 @@ import org.crosscut.hub.round.HubRound;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Snapshot;
 import org.crosscut.protocol.Courier;
-import org.crosscut.protocol.Manifest;
 import org.crosscut.protocol.RoundInput;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Outcome;
@@ -173,17 +172,14 @@ public final class InProcessRound {
     byte[] secret = spec.banks().get(bank).getBytes(UTF_8);
     LabelTable earlier = previousLabels.apply(bank);
     LocalVoters voters = new LocalVoters(snapshot, earlier, stored);
-    RoundInput input =
-        RoundInput.of(
-            spec,
-            new Manifest.Cut(0, snapshot.transfers(), snapshot.amount(), snapshot.windowStart()));
-    boolean isRepeated = input.equals(previousInput.apply(bank));
+    RoundInput input = RoundInput.of(spec);
+    boolean hasSameInput = input.equals(previousInput.apply(bank));
     Brief brief =
         Brief.of(
             spec,
             snapshot,
             secret,
-            earlier == null ? null : new Brief.Earlier("", earlier.round(), isRepeated),
+            earlier == null ? null : Brief.Earlier.of("", earlier, hasSameInput),
             previousBlocks.apply(bank).stream().map(file -> voters.store(0, file)).toList());
     Progress stages = team.rank() == 0 ? progress.apply(bank) : Progress.NONE;
     node.run(team, courier, brief.calledLarge(isLarge), voters, stages, Long.MAX_VALUE)

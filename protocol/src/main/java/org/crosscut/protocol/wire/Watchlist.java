@@ -8,6 +8,7 @@ import java.util.Arrays;
  *
  * <pre>
  * Watchlist = Envelope("watchlist", 1, Symbols(groups:set tallies seats:set tally{seats}))
+ * Touched   = Envelope("ring-probe", 1, Symbols(tallies:set))
  * </pre>
  *
  * @param groups the candidates' numbers, ascending, for the first tallies: those with a member at
@@ -19,6 +20,13 @@ import java.util.Arrays;
 @SuppressWarnings("ArrayRecordComponent")
 public record Watchlist(int[] groups, int tallies, int[] seats, int[] tally) {
   public static final String TOPIC = "watchlist";
+
+  /**
+   * A list that comes first in a later round, and is empty unless all banks have been {@linkplain
+   * EarlierRings quiet}. A quiet bank answers under the same topic, with the tallies that have an
+   * account whose payments have changed.
+   */
+  public static final String PROBE_TOPIC = "ring-probe";
 
   /** No round has more candidates. */
   public static final int MOST_GROUPS = 1 << 16;
@@ -37,6 +45,20 @@ public record Watchlist(int[] groups, int tallies, int[] seats, int[] tally) {
       out.put(TALLY, number);
     }
     return out.seal(TOPIC, 1);
+  }
+
+  /** The answer to a probe: tallies, ascending. */
+  public static byte[] encodeTouched(int[] tallies) {
+    SymbolWriter out = new SymbolWriter();
+    out.putSet(0, tallies, MOST_GROUPS);
+    return out.seal(PROBE_TOPIC, 1);
+  }
+
+  public static int[] decodeTouched(byte[] bytes) {
+    SymbolReader in = SymbolReader.open(PROBE_TOPIC, 1, bytes);
+    int[] tallies = in.getSet(0, MOST_GROUPS);
+    in.expectEnd();
+    return tallies;
   }
 
   public static Watchlist decode(byte[] bytes, int allSeats) {

@@ -46,21 +46,24 @@ public record Closing(
     try (TableDraft table = new TableDraft(map, names, voters)) {
       long since = earlier == null ? Lineage.NO_ROUND : earlier.round();
       int[] labels = earlier == null ? map.seats().table(-1) : table.labelsIn(earlier.table());
-      boolean isRepeated = earlier != null && earlier.isRepeated();
-      int[] ring = isRepeated ? table.earlierRings() : new int[0];
-      HubLink hub = link.apply(seat -> isRepeated && ring[seat] >= 0);
+      Activity activity =
+          new Activity(built, names, map, earlier == null ? new byte[0] : earlier.checksums());
+      boolean isQuiet = activity.isQuiet();
+      int[] ring = isQuiet ? table.earlierRings() : new int[0];
+      HubLink hub = link.apply(seat -> isQuiet && ring[seat] >= 0);
       hub.sendEarlierLabels(since, labels);
       if (earlier != null) {
-        EarlierRings told = isRepeated ? asSent(ring, hub.sentAs()) : EarlierRings.UNTOLD;
+        EarlierRings told = isQuiet ? asSent(ring, hub.sentAs()) : EarlierRings.UNTOLD;
         post.tellHub(EarlierRings.TOPIC, told::encode);
       }
       List<String> audit = spec.audit() ? storePseudonyms(voters, hub) : List.of();
-      LabelIndex.Rings rings = refine(hub, table, since, voters, progress);
+      LabelIndex.Rings rings = refine(hub, table, activity, since, voters, progress);
       List<String> files = table.awaitFiles();
       if (map.team().rank() > 0) {
         return Optional.empty();
       }
-      byte[] index = LabelIndex.encode(spec.round(), map.seats().rows(), files, rings);
+      byte[] index =
+          LabelIndex.encode(spec.round(), map.seats().rows(), files, rings, activity.checksums());
       return Optional.of(new BankResult(index, files, List.of(), audit));
     }
   }
@@ -83,7 +86,12 @@ public record Closing(
 
   /** From the hub's labels to the last sums. At rank 0, returns the bank's part of the rings. */
   private LabelIndex.Rings refine(
-      HubLink hub, TableDraft table, long since, Voters voters, Progress progress) {
+      HubLink hub,
+      TableDraft table,
+      Activity activity,
+      long since,
+      Voters voters,
+      Progress progress) {
     RowMap map = post.map();
     progress.stage("solve at hub");
     try (RingEvidence evidence =
@@ -91,7 +99,11 @@ public record Closing(
       HubLink.Labels assigned = hub.receiveLabels();
       progress.stage("refine");
       Refining refining = new Refining(built.share(), post, hub, assigned);
-      Watchlist list = hub.receiveWatchlist();
+      if (activity.isQuiet()) {
+        int[] touched = activity.touchedIn(hub.receiveWatchlist(Watchlist.PROBE_TOPIC));
+        post.tellHub(Watchlist.PROBE_TOPIC, () -> Watchlist.encodeTouched(touched));
+      }
+      Watchlist list = hub.receiveWatchlist(Watchlist.TOPIC);
       table.label(refining.labels(), RingScoring.candidateOfRow(list, map.seats().rows()));
       Function<RingIncome.Judge, LabelIndex.Rings> rings = evidence.of(table.members());
       RingIncome income = new RingIncome(built, post);

@@ -137,8 +137,8 @@ public final class Grouping implements HubLink {
   }
 
   @Override
-  public Watchlist receiveWatchlist() {
-    Watchlist list = groups.receiveWatchlist();
+  public Watchlist receiveWatchlist(String topic) {
+    Watchlist list = groups.receiveWatchlist(topic);
     Int2IntMap tallyOfGroup = new Int2IntOpenHashMap(list.seats(), list.tally());
     int[] own = Indices.where(groupSeat.length, seat -> tallyOfGroup.containsKey(groupSeat[seat]));
     Team team = post.map().team();

@@ -96,6 +96,11 @@ public final class RowMap {
     paidRows().combineInto(bySeat, asPaid, Math::max);
   }
 
+  /** Adds to each row what its payers give it. */
+  public void addFromPaid(int[] asPaid, int[] bySeat) {
+    paidRows().combineInto(bySeat, asPaid, Integer::sum);
+  }
+
   private Remote vertexSeats() {
     if (vertexSeats == null) vertexSeats = seats.at(seatOfVertex);
     return vertexSeats;

@@ -33,5 +33,5 @@ public interface HubLink {
   void sendChanges(Labels assigned, int[] labels, Supplier<ClusterSums> assignedSums);
 
   /** The same at every rank. */
-  Watchlist receiveWatchlist();
+  Watchlist receiveWatchlist(String topic);
 }

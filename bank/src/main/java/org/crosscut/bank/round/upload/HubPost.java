@@ -74,8 +74,8 @@ public record HubPost(Post post) implements HubLink {
   }
 
   @Override
-  public Watchlist receiveWatchlist() {
-    return Watchlist.decode(post.hearHub(Watchlist.TOPIC), post.map().seats().total());
+  public Watchlist receiveWatchlist(String topic) {
+    return Watchlist.decode(post.hearHub(topic), post.map().seats().total());
   }
 
   private int[] runs(Pieces.Piece page) {
