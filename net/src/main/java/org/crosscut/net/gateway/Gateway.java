@@ -17,7 +17,6 @@ import org.crosscut.base.Aborted;
 import org.crosscut.base.Periodic;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.protocol.control.AttemptId;
-import org.crosscut.protocol.control.Timing;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,8 +43,6 @@ public final class Gateway implements AutoCloseable {
   private final ExecutorService dispatcher;
   private final List<Periodic> clocks;
   private volatile SignalListener signalListener = (_, _) -> {};
-
-  private volatile long beatMillis = Timing.HEARTBEAT_MILLIS;
 
   private boolean active;
   private boolean banksAdmitted = true;
@@ -91,7 +88,7 @@ public final class Gateway implements AutoCloseable {
         () -> {
           for (Peer peer : peers.values()) {
             peer.turnAway(node -> credentials.isRevoked(peer.site(), node));
-            peer.tick(beatMillis);
+            peer.tick();
           }
         };
     Consumer<Throwable> note = e -> LOG.error("a tick of the gateway failed", e);
@@ -144,7 +141,7 @@ public final class Gateway implements AutoCloseable {
 
   /** Says how often other sites send signals, so that those that keep to it are not probed. */
   public void expectSignalsEvery(long millis) {
-    beatMillis = millis;
+    peers.values().forEach(peer -> peer.expectSignalsEvery(millis));
   }
 
   /** Says whether this node, while active, opens new sessions with banks. At first it does. */

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.crosscut.net.gateway.Packet.State;
 import org.crosscut.net.socket.Connection;
 import org.crosscut.protocol.control.AttemptId;
+import org.crosscut.protocol.control.Timing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,13 @@ final class Peer {
   private static final int PROBE_AFTER_TICKS = 1_500 / TICK_MILLIS;
 
   private static final int CLOSE_AFTER_TICKS = 4_000 / TICK_MILLIS;
+
+  /**
+   * Data that comes alone for this long is from a paused node's kernel, or keeps a live one's
+   * signals from passing. Closing the session ends it either way, and a live node has the rest of
+   * {@link Timing#OUTAGE_MILLIS} to call again, on an empty link.
+   */
+  private static final int DRAIN_AFTER_TICKS = 8_000 / TICK_MILLIS;
 
   /** A call waits for its voter to lead, unless the site has had no leader for this long. */
   private static final int CALL_AGAIN_AFTER_TICKS = 10_000 / TICK_MILLIS;
@@ -58,6 +66,7 @@ final class Peer {
   private long highestTerm;
   private @Nullable Session leader;
   private int unopposedTicks;
+  private long beatMillis = Timing.HEARTBEAT_MILLIS;
 
   /** The far end of a session, and what it last said of itself. */
   private record Voter(String node, @Nullable State state) {}
@@ -185,17 +194,25 @@ final class Peer {
     }
   }
 
+  synchronized void expectSignalsEvery(long millis) {
+    beatMillis = millis;
+  }
+
   /**
    * Probes the leader when it has been silent, or every voter when none is known to lead. Other
    * sessions and unanswered calls carry nothing, and are left to TCP's keep-alive.
    */
-  synchronized void tick(long beatMillis) {
+  synchronized void tick() {
     if (!active) return;
     porters.forEach(PorterLane::tick);
+    boolean resting = beatMillis == Long.MAX_VALUE;
+    if (resting && leader != null) leader.resetSilence();
+    long beatTicks = (resting ? Timing.HEARTBEAT_MILLIS : beatMillis) / TICK_MILLIS;
     for (Session session : leader != null ? List.of(leader) : List.copyOf(voters.keySet())) {
-      long silence = session.tick() - beatMillis / TICK_MILLIS;
-      if (silence == PROBE_AFTER_TICKS) sendState(session, true);
-      if (silence >= CLOSE_AFTER_TICKS) forget(session);
+      long silence = session.tick() - beatTicks;
+      int newsless = session.ticksSinceNews();
+      if (newsless - beatTicks == PROBE_AFTER_TICKS) sendState(session, true);
+      if (silence >= CLOSE_AFTER_TICKS || newsless >= DRAIN_AFTER_TICKS) forget(session);
     }
     for (Session call : List.copyOf(calls)) {
       if (leader != null) call.resetSilence();

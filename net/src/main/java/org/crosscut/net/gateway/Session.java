@@ -33,6 +33,7 @@ final class Session {
   private final BlockingQueue<Packet> control = new LinkedBlockingQueue<>(MAX_QUEUED_PACKETS);
   private final List<Runnable> closers = new ArrayList<>();
   private final AtomicInteger silentTicks = new AtomicInteger();
+  private final AtomicInteger newslessTicks = new AtomicInteger();
   private final AtomicLong signalsSent = new AtomicLong();
   private final AtomicLong newestHeard = new AtomicLong();
   private volatile Packet.Signal newestSignal = new Packet.Signal(0, new byte[0]);
@@ -61,7 +62,9 @@ final class Session {
 
   /** Notes a signal from the far end, and returns whether it is the latest yet. */
   boolean isNews(Packet.Signal signal) {
-    return newestHeard.getAndAccumulate(signal.number(), Math::max) < signal.number();
+    boolean news = newestHeard.getAndAccumulate(signal.number(), Math::max) < signal.number();
+    if (news) resetSilence();
+    return news;
   }
 
   /**
@@ -75,11 +78,18 @@ final class Session {
 
   /** Counts a tick of the clock, and returns how many have passed since anything was heard. */
   int tick() {
+    newslessTicks.incrementAndGet();
     return silentTicks.incrementAndGet();
+  }
+
+  /** The same, but for chunks and repeats, which may have lain in a paused node's kernel. */
+  int ticksSinceNews() {
+    return newslessTicks.get();
   }
 
   void resetSilence() {
     silentTicks.set(0);
+    newslessTicks.set(0);
   }
 
   void noteBulk() {
@@ -102,7 +112,8 @@ final class Session {
     try {
       while (true) {
         Packet packet = shorthand.expand(Packet.readFrom(connection));
-        resetSilence();
+        silentTicks.set(0);
+        if (lane == CONTROL_LANE) resetSilence();
         peer.received(this, packet);
         bulk.received(packet);
       }

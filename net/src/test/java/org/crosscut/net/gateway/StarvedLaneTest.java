@@ -5,14 +5,17 @@ import static org.crosscut.net.TestNetwork.randomBytes;
 import static org.crosscut.net.gateway.Sites.open;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.crosscut.net.Relay;
 import org.crosscut.net.TestNetwork;
+import org.crosscut.protocol.control.Timing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +54,37 @@ class StarvedLaneTest {
       relay.starveNone();
       bank.signal(1, MARKER);
       assertEquals(MARKER.length, atHub.take().length, "the first copy came late, and was dropped");
+    }
+  }
+
+  /** To the hub, a paused bank whose kernel goes on sending looks just like this live one. */
+  @Test
+  void chunksAloneKeepNoSessionOpenAndALiveSiteCallsAgain() throws Exception {
+    TestNetwork network = new TestNetwork(folder, 1, 1);
+    try (Gateway hub = gateway(network, 1, ANY_PORT);
+        Relay relay = new Relay(hub::address, () -> false);
+        Gateway bank = gateway(network, 0, relay.address())) {
+      BlockingQueue<byte[]> atHub = Sites.signalsAt(hub);
+      Sites.awaitReachable(bank, 1, true);
+      Sites.awaitReachable(hub, 0, true);
+      bank.signal(1, MARKER);
+      atHub.take();
+      AttemptCourier sender = open(bank, 1, 1);
+      AttemptCourier receiver = open(hub, 1, 1);
+      sender.send(1, "first", new byte[] {1});
+      receiver.receive(0, "first");
+
+      relay.starveBusiest();
+      bank.expectSignalsEvery(60_000);
+      int sent = 0;
+      for (; atHub.poll(250, TimeUnit.MILLISECONDS) == null; sent++) {
+        assertTrue(sent < 4 * Timing.OUTAGE_MILLIS / 1000, "data alone has kept the session open");
+        sender.send(1, "part/" + sent, randomBytes(100, sent));
+        bank.signal(1, new byte[] {1});
+      }
+      for (int part = 0; part < sent; part++) {
+        assertArrayEquals(randomBytes(100, part), receiver.receive(0, "part/" + part));
+      }
     }
   }
 
