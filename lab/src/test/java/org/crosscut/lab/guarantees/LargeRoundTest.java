@@ -26,16 +26,12 @@ import org.crosscut.protocol.Manifest;
 import org.crosscut.site.NodeConfig.Policy;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A small graph on the paths of a large one: workers compute, and porters carry the uploads. */
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LargeRoundTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Size SITE = new Size(3, 3);
@@ -63,9 +59,7 @@ class LargeRoundTest {
     scene.close();
   }
 
-  /** Last, since porters get only a backlog, which so small a graph has when it is sent again. */
   @Test
-  @Order(Integer.MAX_VALUE)
   void ranksFetchFromPortersWithinTheBoundOnBytes() {
     assertTrue(logs(workers("hub")).contains("fetching uploads from the porter"));
     assertTrue(clean.bytes().total() < clean.bytes().bound());

@@ -210,7 +210,7 @@ final class Mail {
       throws InterruptedException {
     while (true) {
       synchronized (this) {
-        while (!otherWork.getAsBoolean() && (isSpared(lane) || due(session) == null)) wait();
+        while (!otherWork.getAsBoolean() && (isSpared(lane) || !isDue(session))) wait();
       }
       if (otherWork.getAsBoolean()) return null;
       Chunk chunk = pollChunk(session);
@@ -229,9 +229,8 @@ final class Mail {
     Outbox.Planned next;
     synchronized (this) {
       open = outbox;
-      next = due(session);
-      if (open == null || next == null || !allowance.take(next.length())) return null;
-      open.advance();
+      if (open == null || !isDue(session) || !allowance.take(open.nextLength())) return null;
+      next = open.take();
     }
     try {
       return new Chunk(
@@ -242,9 +241,9 @@ final class Mail {
     }
   }
 
-  private Outbox.@Nullable Planned due(Object session) {
-    Outbox.Planned next = session.equals(route) && outbox != null ? outbox.peek() : null;
-    return next != null && allowance.covers(next.length()) ? next : null;
+  private boolean isDue(Object session) {
+    int length = session.equals(route) && outbox != null ? outbox.nextLength() : -1;
+    return length >= 0 && allowance.covers(length);
   }
 
   /** Waits for a message that this porter should take. */

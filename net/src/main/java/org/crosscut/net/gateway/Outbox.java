@@ -121,15 +121,21 @@ final class Outbox {
     return queued + planned + (begun == null ? 0 : begun.length() - begunBytes);
   }
 
-  /** The chunk to send next, if any. */
-  @Nullable Planned peek() {
-    if (unasked) return null;
-    if (next == stream.size()) planNext();
-    return next < stream.size() ? stream.get(next) : null;
+  /** The length of the chunk to send next, or -1. Its message stays free for a porter. */
+  int nextLength() {
+    if (unasked) return -1;
+    if (next < stream.size()) return stream.get(next).length();
+    moveLongOnesToBulk();
+    if (brief.isEmpty() && begun != null) return Math.min(begun.length() - begunBytes, CHUNK_BYTES);
+    Label label = brief.isEmpty() ? bulk.peek() : brief.peek();
+    if (label == null) return -1;
+    return isUnsent(label.body()) ? Math.min(label.body().length(), CHUNK_BYTES) : 0;
   }
 
-  void advance() {
-    next++;
+  /** Takes the chunk that has the {@link #nextLength}, which must not be -1. */
+  Planned take() {
+    if (next == stream.size()) planNext();
+    return stream.get(next++);
   }
 
   /** Goes back to the first chunk that the receiver lacks, or else begins a new stream. */
@@ -226,11 +232,14 @@ final class Outbox {
     bulk.removeIf(label -> label.attempt() < before);
   }
 
-  private void planNext() {
-    // A long message is among the brief ones only for as long as a porter has its body.
+  /** A long message is among the brief ones only for as long as a porter has its body. */
+  private void moveLongOnesToBulk() {
     while (!brief.isEmpty() && isLong(brief.element()) && !isAtPorter(brief.element().body())) {
       bulk.addFirst(brief.remove());
     }
+  }
+
+  private void planNext() {
     if (!brief.isEmpty()) {
       open(brief.remove());
     } else if (begun != null) {

@@ -108,6 +108,21 @@ class MailTest {
   }
 
   @Test
+  @Timeout(10)
+  void aMessageThatWaitsForItsAllowanceStaysFreeForAPorter() throws Exception {
+    Allowance allowance = new Allowance();
+    allowance.set(0, () -> {});
+    Mail sender = new Mail(folder, allowance, (_, _, _) -> {});
+    sender.reroute(SESSION, Position.NONE);
+    sender.open(FIRST, 1, 3);
+    sender.send(FIRST, "upload", BODY);
+    assertNull(sender.pollChunk(SESSION));
+
+    allowance.set(BODY.length, () -> {});
+    assertEquals(LABEL, sender.nextParcel(FIRST.round(), "hub-2", new Packet.Terms(1000)).label());
+  }
+
+  @Test
   void aMessageThatClaimsMoreThanTheHeapTakesNoneOfIt() {
     Mail receiver = opened(FIRST, 1);
     for (int stream = 1; stream <= 100; stream++) {
