@@ -210,7 +210,7 @@ class PrivacyTest {
         if (entry.site() != HUB && entry.topic().equals(Capture.SIGNAL)) {
           // Whether a bank hears the hub is no secret: the hub tells every bank.
           assertTrue(
-              List.of(new Signal.Ping(), new Signal.Ping(null, true))
+              List.of(new Signal.Ping(), new Signal.Ping(null, true, null))
                   .contains(Json.read(entry.body(), Signal.class)));
         } else if (entry.site() != HUB && !isControl(entry)) {
           assertTrue(BETWEEN_BANKS.contains(format(entry)), entry.topic());

@@ -13,6 +13,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Periodic;
 import org.crosscut.net.tls.Credentials;
@@ -139,9 +140,12 @@ public final class Gateway implements AutoCloseable {
     admitBanks(banksAdmitted);
   }
 
-  /** Says how often other sites send signals, so that those that keep to it are not probed. */
-  public void expectSignalsEvery(long millis) {
-    peers.values().forEach(peer -> peer.expectSignalsEvery(millis));
+  /**
+   * Says how often each site sends signals, so that one that keeps to it is not probed. {@link
+   * Long#MAX_VALUE} is for one that sends none.
+   */
+  public void expectSignalsEvery(IntToLongFunction millisBySite) {
+    peers.forEach((site, peer) -> peer.expectSignalsEvery(millisBySite.applyAsLong(site)));
   }
 
   /** Says whether this node, while active, opens new sessions with banks. At first it does. */

@@ -104,6 +104,23 @@ class GatewayTest {
   }
 
   @Test
+  void aSessionOnWhichNoSignalIsExpectedStaysOpenAndCarriesNothing() throws IOException {
+    try (Sites sites = new Sites(folder, 0, 1, 1, 1, 1)) {
+      LinkControl link = sites.control(Sites.TOKEN);
+      sites.leader(0).expectSignalsEvery(site -> site == 1 ? Long.MAX_VALUE : 1000);
+      sites.leader(1).expectSignalsEvery(site -> site == 0 ? Long.MAX_VALUE : 1000);
+      // Noticing a cut takes five seconds, which is time for a handshake to end or for two probes.
+      link.cut(2);
+      Sites.awaitReachable(sites.leader(0), 2, false);
+      long before = link.sent(0, 1) + link.sent(1, 0);
+      link.cut(3);
+      Sites.awaitReachable(sites.leader(0), 3, false);
+      assertEquals(before, link.sent(0, 1) + link.sent(1, 0));
+      assertTrue(sites.leader(0).reachable(1));
+    }
+  }
+
+  @Test
   void aRestartedVoterSendsNothingUntilItLeadsAndThenOnlyWhereItIsAdmitted() throws Exception {
     try (Sites sites = new Sites(folder, 0, 1, 2, 1, 1)) {
       LinkControl link = sites.control(Sites.TOKEN);

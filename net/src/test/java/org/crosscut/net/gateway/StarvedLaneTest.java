@@ -75,7 +75,7 @@ class StarvedLaneTest {
       receiver.receive(0, "first");
 
       relay.starveBusiest();
-      bank.expectSignalsEvery(60_000);
+      bank.expectSignalsEvery(_ -> Long.MAX_VALUE);
       int sent = 0;
       for (; atHub.poll(250, TimeUnit.MILLISECONDS) == null; sent++) {
         assertTrue(sent < 4 * Timing.OUTAGE_MILLIS / 1000, "data alone has kept the session open");

@@ -30,6 +30,9 @@ record Budget(List<String> banks, Tally tally) {
   /** Heartbeats keep their usual pace until they have used one of these. */
   private static final long FREE_PARTS_A_BOUND = 32;
 
+  /** Banks ping each other until that has used one of these. */
+  private static final long PINGED_PARTS_A_BOUND = 8;
+
   /**
    * For the handshakes of two new leaders. One of the hub's needs up to 6 KiB a bank, and a bank's
    * as much in all.
@@ -85,13 +88,22 @@ record Budget(List<String> banks, Tally tally) {
         .map(why -> why + " for the " + least + " vertices that the banks have counted so far");
   }
 
-  /** Whether the round has lasted so long, for its size, that heartbeats must come less often. */
-  boolean isSparing(RoundSpec spec, Tally.Count count) {
+  /**
+   * The pace that the round can afford, having lasted so long for its size.
+   *
+   * @param mayHush whether the round is open, and some site can go on without a message
+   */
+  Pace pace(RoundSpec spec, Tally.Count count, boolean mayHush) {
     int size = banks.size();
+    long bound = spec.boundBytes(count.leastVertices());
+    long sparedPings = count.ageMillis() / Timing.SPARING_MILLIS * (size - 1);
+    if (mayHush && size * PING_BYTES * sparedPings > bound / PINGED_PARTS_A_BOUND) {
+      return Pace.HUSHED;
+    }
     long pings = count.ageMillis() / Timing.pingMillis(size) * (size - 1);
     long beats = count.ageMillis() / Timing.HEARTBEAT_MILLIS;
     long waitingBytes = size * (PING_BYTES * pings + BEAT_BYTES * beats);
-    return waitingBytes > spec.boundBytes(count.leastVertices()) / FREE_PARTS_A_BOUND;
+    return waitingBytes > bound / FREE_PARTS_A_BOUND ? Pace.SPARING : Pace.USUAL;
   }
 
   private long keptBytes() {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -91,7 +92,8 @@ public final class Coordinator implements Decider<HubState> {
   private Witness.@Nullable Book book;
   private Grants grants;
   private long grantedRound;
-  private boolean sparing;
+  private Pace pace = Pace.USUAL;
+  private boolean moving;
   private long seenVersion = -1;
   private long versionSeenMillis;
 
@@ -163,8 +165,9 @@ public final class Coordinator implements Decider<HubState> {
       effects.propose(event.get());
     }
     Tally.Count count = round == null ? null : count(state, round, Traffic.NONE, nowMillis);
-    sparing = round != null && count != null && budget.isSparing(round.spec(), count);
-    directives.send(state, health(state, nowMillis), count, grants::allowance, sparing, nowMillis);
+    boolean mayHush = moving && state.open().isPresent();
+    pace = round == null || count == null ? Pace.USUAL : budget.pace(round.spec(), count, mayHush);
+    directives.send(state, health(state, nowMillis), count, grants::allowance, pace, nowMillis);
     if (!budget.isSpent(state)) {
       state.latest().ifPresent(latest -> supply(latest, state.open().isPresent()));
     }
@@ -196,8 +199,8 @@ public final class Coordinator implements Decider<HubState> {
   }
 
   @Override
-  public long beatMillis() {
-    return Timing.beatMillis(sparing);
+  public IntToLongFunction beatMillis() {
+    return _ -> Timing.beatMillis(pace.isSparing());
   }
 
   @Override
@@ -303,6 +306,7 @@ public final class Coordinator implements Decider<HubState> {
             : Standing.ORPHANED);
     Survey survey = new Survey(siteNames, state.attempts(), standings);
     Optional<Setback> unconfirmed = unconfirmed(state, survey, nowMillis);
+    moving = !survey.deadlocked();
     Optional<String> deadlock = deadlock(survey, nowMillis);
     Optional<String> refusal =
         errands

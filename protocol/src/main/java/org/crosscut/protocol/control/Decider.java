@@ -1,5 +1,7 @@
 package org.crosscut.protocol.control;
 
+import java.util.function.IntToLongFunction;
+
 /**
  * A leader's logic for one tenure. Called from one thread, with times from a monotonic clock.
  *
@@ -16,8 +18,8 @@ public interface Decider<S extends SiteState> {
     return true;
   }
 
-  /** How often sites that have no news now repeat themselves. */
-  long beatMillis();
+  /** By site, how often it now repeats itself if it has no news, or {@link Long#MAX_VALUE}. */
+  IntToLongFunction beatMillis();
 
   /** What its successor should {@link #inherit}. */
   Silence silence(long nowMillis);

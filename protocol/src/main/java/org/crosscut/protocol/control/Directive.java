@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param commit of that clustering, unless the bank is known to have it
  * @param deafMillis for how long the hub has had nothing from the bank
  * @param silent the banks from which the hub itself has had nothing for long, if there are any
- * @param sparing whether heartbeats are to come {@linkplain Timing#SPARING_MILLIS less often}
  * @param echo the {@linkplain Report#stamp stamp} of the bank's newest report, which dates this
  */
 public record Directive(
@@ -39,9 +38,18 @@ public record Directive(
     List<Integer> unreachable,
     long deafMillis,
     @Nullable List<Integer> silent,
-    boolean sparing,
+    Pace pace,
     int echo)
     implements Signal {
+
+  boolean sparing() {
+    return pace.isSparing();
+  }
+
+  /** Whether the hub itself has had nothing from the bank for long. */
+  boolean misses(int bank) {
+    return silent != null && silent.contains(bank);
+  }
 
   /**
    * What a bank needs besides its own labels to serve a clustering.

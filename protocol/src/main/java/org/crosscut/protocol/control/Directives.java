@@ -30,8 +30,9 @@ final class Directives {
       Health health,
       Tally.@Nullable Count count,
       IntToLongFunction allowance,
-      boolean sparing,
+      Pace pace,
       long nowMillis) {
+    boolean sparing = pace.isSparing();
     Silence silence = banks.silence(nowMillis);
     long lastCut = Math.max(state.latestAttempt().round(), banks.newestServed());
     List<Integer> silent = banks.silent(nowMillis);
@@ -47,7 +48,7 @@ final class Directives {
               allowance.applyAsLong(bank),
               deaf,
               silent,
-              sparing,
+              pace,
               report.map(Report::tenure));
       int echo = report.map(Report::stamp).orElse(0);
       // A directive dates itself by its echo, so a rare one follows a report at once.
@@ -71,7 +72,7 @@ final class Directives {
                 health.unreachable(),
                 deafMillis,
                 silent.isEmpty() ? null : silent,
-                sparing,
+                pace,
                 echo));
       }
     }

@@ -1,9 +1,9 @@
 package org.crosscut.protocol.control;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosscut.protocol.Manifest;
@@ -59,10 +59,9 @@ public final class Participant implements Decider<BankState> {
   private final Pacer proposals = new Pacer(Timing.PROPOSE_AGAIN_MILLIS);
   private final Reports reports;
   private final Purse<BankEvent> purse;
-  private final Pacer pings;
+  private final Pings pings;
   private final Pacer claims = new Pacer(CurrencyUmpire.CLAIM_MILLIS);
   private final Download download = new Download();
-  private final BitSet hearsHub = new BitSet();
   private @Nullable Directive directive;
   private @Nullable String lackedOutcome;
   private @Nullable Currency currency;
@@ -89,7 +88,7 @@ public final class Participant implements Decider<BankState> {
     this.hearing = new Hearing(banks + 1, nowMillis);
     this.reports = new Reports(bank, hub, tenure, effects, hearing, accountsAtCut);
     this.purse = new Purse<>(bank, banks, effects, BankEvent.Spending::new);
-    this.pings = new Pacer(Timing.pingMillis(banks));
+    this.pings = new Pings(bank, banks, effects, hearing);
   }
 
   /** Has the pings between banks carry their currencies. */
@@ -112,7 +111,7 @@ public final class Participant implements Decider<BankState> {
     if (site != hub) {
       hearing.heard(site, 0, nowMillis);
       if (message instanceof Signal.Ping ping) {
-        hearsHub.set(site, ping.lacksHub() == null);
+        pings.hear(site, ping);
         if (currency != null) currency.heard(site, ping.currency());
       }
     } else if (message instanceof Signal.Claim answer) {
@@ -148,6 +147,7 @@ public final class Participant implements Decider<BankState> {
     if (witness != null) {
       witness.step(state, nowMillis);
     }
+    pings.step(directive, currency == null ? null : currency.own(), nowMillis);
     reports.send(state, standing(state, nowMillis), directive, nowMillis);
     if (currency != null) {
       Signal.Claim claim = new Signal.Claim(currency.own(), currency.wanted());
@@ -161,17 +161,6 @@ public final class Participant implements Decider<BankState> {
           List.of(claim, directive == null, again, sparing == null ? 0 : sparing.version());
       if (claims.due(gist, restMillis, nowMillis)) {
         effects.signal(hub, claim);
-      }
-    }
-    Signal.Ping ping =
-        new Signal.Ping(
-            currency == null ? null : currency.own(),
-            hearing.unreachable(hub, nowMillis) ? true : null);
-    if (pings.due(ping, beatMillis(), nowMillis)) {
-      for (int peer = 0; peer < hub; peer++) {
-        if (peer != bank) {
-          effects.signal(peer, ping);
-        }
       }
     }
   }
@@ -188,8 +177,9 @@ public final class Participant implements Decider<BankState> {
   }
 
   @Override
-  public long beatMillis() {
-    return Timing.beatMillis(directive != null && directive.sparing());
+  public IntToLongFunction beatMillis() {
+    long millis = Timing.beatMillis(directive != null && directive.sparing());
+    return site -> pings.rests(site) ? Long.MAX_VALUE : millis;
   }
 
   @Override
@@ -221,7 +211,7 @@ public final class Participant implements Decider<BankState> {
       // A bank that is cut off cannot know that its round is still running.
       stage = effects.work(state.attempt()) instanceof Work.Running<?>(String s) ? s : "";
     }
-    behind |= witness != null && !witness.hasSealed();
+    behind |= pings.inDoubt() || (witness != null && !witness.hasSealed());
     return new Health(behind || !unreachable.isEmpty(), refused, List.copyOf(unreachable), stage);
   }
 
@@ -240,13 +230,13 @@ public final class Participant implements Decider<BankState> {
 
   private boolean isHeardByOthers(int site, long nowMillis) {
     if (site == hub) {
-      return hearsHub.stream().anyMatch(peer -> !hearing.unreachable(peer, nowMillis));
+      return pings.hearingTheHub().anyMatch(peer -> !hearing.unreachable(peer, nowMillis));
     }
     // While a round is being published, banks do not call each other.
     return directive != null
         && !hearing.unreachable(hub, nowMillis)
         && (directive.running() != null || directive.count() == null)
-        && (directive.silent() == null || !directive.silent().contains(site));
+        && !directive.misses(site);
   }
 
   private void compute(BankState state, Directive wanted, long nowMillis) {

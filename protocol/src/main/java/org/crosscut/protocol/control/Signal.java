@@ -33,10 +33,12 @@ public sealed interface Signal
    *
    * @param currency the code of the sender's, once it has one
    * @param lacksHub present if the sender does not hear the hub
+   * @param answer present if the sender only answers a ping, and expects none
    */
-  record Ping(@Nullable String currency, @Nullable Boolean lacksHub) implements Signal {
+  record Ping(@Nullable String currency, @Nullable Boolean lacksHub, @Nullable Boolean answer)
+      implements Signal {
     public Ping() {
-      this(null, null);
+      this(null, null, null);
     }
   }
 

@@ -28,7 +28,7 @@ function whyStale(status) {
     out_of_touch: 'This node is out of touch with the rest of its site.',
     unreachable: `Cannot reach ${status.unreachable.join(', ')}.`,
     refused: 'The last round was refused.',
-    catching_up: 'This site has yet to catch up with the hub.',
+    catching_up: 'This site has yet to catch up with the hub or the other banks.',
   }[status.stale_because];
 }
 
