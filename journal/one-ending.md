@@ -23,11 +23,16 @@ restart; a clock that has gone back counts as a lapse. **Test:** `JurorTest`.
 ## A late refusal (K13)
 
 A restart forgot how long a bank had been silent. The same page now hands the outages to the next process. A refusal can still be
-late while the hub has no leader, or while a paused bank's kernel goes on delivering its upload: those bytes cannot be told from a
-slow bank's, whose round must go on. They used to restart the count of 13 s, and now excuse missing signals only until 4 s after the last of them.
-So the refusal is in time unless the kernel holds over 10 s of data. That remains open, since a smaller buffer would slow every upload. The cost: a bank
-whose signals have been starved for 9 s, and which then changes its leader, loses the round.
-**Tests:** `JurorTest.aQuickRestartCostsNoRoundAndForgetsNoOutage`, `StarvedHeartbeatsTest`.
+late while the hub has no leader.
+
+It was also late while a paused bank's kernel went on delivering its upload. Those bytes look like a slow bank's, whose round must go on. They used to restart
+the count of 13 s, and now excuse missing signals only until 4 s after the last of them. That left a kernel that holds over 10 s of data, and a smaller buffer would slow every upload.
+No passive test tells the two banks apart, so the gateway now closes a session that has carried only data for 8 s. That discards what the kernel holds, and a live bank calls again on an empty link.
+On real processes, with a relay of 25 KB/s, the refusal came 27.1 s after the pause, and now comes after 13.3 s. Without the pause the round is published.
+To stop reading in place of closing would waste no bytes, but the receiver's own buffer would take seconds to fill, and the control lane's timeouts have doubled by then. I did not try it.
+
+**Cost.** A live bank whose signals are starved for 8 s shakes hands again, and resends what was on its way. The longest gap measured on [a full link](full-links.md) was 4.5 s.
+**Tests:** `JurorTest.aQuickRestartCostsNoRoundAndForgetsNoOutage`, `StarvedHeartbeatsTest`, `StarvedLaneTest`.
 
 ## Published, and then refused (O13)
 

@@ -6,4 +6,4 @@
 |---|---|---|
 | `FaultRunTest`: a round's cuts were said to lack acknowledged batches | The checker was wrong. The request had timed out, so it took the end of the round before as its time. After a lost hub that was seen 5 s later than the request. | It dates no round later than its last request. The recorded run then passes, and an independent check found the rule as strict wherever the old one was right. |
 | `LineageTest` and `RecoveryTest`: even a new site elected nobody | Five tests should run at once, but the pool began another for each that blocked, up to 4,000 threads. | The pool is capped at five. At a load of 250 some still fail, with elections of 200 ms. |
-| `LargeRoundTest`: no rank fetched from a porter | An upload now waits for its allowance, and meanwhile the leader's lane takes its first body. The test's uploads had little else, so only a later round that sent them again used a porter. | It runs after all the other rounds of its class. By itself it still fails, as it did not in 0.3. |
+| `LargeRoundTest`: no rank fetched from a porter | An upload now waits for its allowance, and meanwhile the leader's lane takes its first body. The test's uploads had little else, so only a later round that sent them again used a porter. | Running it last only hid that. A lane now takes a message from the queue only when it may send it (`MailTest`), and the test passes by itself again. |
