@@ -45,6 +45,7 @@ final class DiskWatch {
   private volatile OptionalLong unfinishedProbe = OptionalLong.empty();
   private volatile @Nullable IOException probeFailure;
   private volatile int waitingLooks;
+  private volatile long freeBytes = Long.MAX_VALUE;
 
   DiskWatch(LogConfig config) {
     this.config = config;
@@ -63,6 +64,7 @@ final class DiskWatch {
   /** Writes and syncs a few bytes, and makes a file, however long that takes. */
   void probe() {
     unfinishedProbe = OptionalLong.of(++probes);
+    freeBytes = config.freeBytes().getAsLong();
     try (FileChannel file = FileChannel.open(config.folder().resolve("probe"), CREATE, WRITE)) {
       file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, probes));
       file.force(false);
@@ -83,6 +85,11 @@ final class DiskWatch {
     optionalFolders.look();
   }
 
+  /** As of the last probe, since a network disk that hangs does not even say how full it is. */
+  boolean nearlyFull() {
+    return freeBytes < config.floorBytes();
+  }
+
   boolean hung() {
     return waitingLooks >= LOOKS_TO_HANG;
   }
@@ -98,10 +105,10 @@ final class DiskWatch {
       long seconds = LOOK_EVERY.multipliedBy(waitingLooks).toSeconds();
       return Optional.of("%s has not finished a write for %d s".formatted(disk, seconds));
     }
-    if (!config.hasRoomForData()) {
+    if (nearlyFull()) {
       return Optional.of(
           "%s is nearly full: %d MiB are free, and it takes no transfers below %d"
-              .formatted(disk, config.freeBytes().getAsLong() >> 20, config.floorBytes() >> 20));
+              .formatted(disk, freeBytes >> 20, config.floorBytes() >> 20));
     }
     return Optional.ofNullable(probeFailure)
         .map(e -> "fails: " + e.getMessage())

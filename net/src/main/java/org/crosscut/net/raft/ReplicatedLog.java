@@ -135,7 +135,7 @@ public final class ReplicatedLog implements AutoCloseable {
     if (leader.isEmpty()) return voter.vacancy().explain("waiting for a leader");
     String role =
         isLeader() ? "leading" : (caughtUp() ? "following " : "catching up with ") + leader.get();
-    return config.hasRoomForData() ? role : role + "; the disk is nearly full";
+    return voter.disk().nearlyFull() ? role + "; the disk is nearly full" : role;
   }
 
   /** Whether a voter with that {@link #status} waits for lost disks, or has a wrong one. */

@@ -50,7 +50,10 @@ public final class FileCopy {
   private final String service;
   private final Map<String, Semaphore> piecesByPeer = new ConcurrentHashMap<>();
 
-  /** Starts to serve. {@code onDamage} hears of each served file that turns out to be damaged. */
+  /**
+   * Starts to serve. {@code onDamage} hears of each served file that turns out to be damaged or
+   * gone.
+   */
   public FileCopy(Rpc rpc, String service, Source source, Consumer<Path> onDamage) {
     this.rpc = rpc;
     this.service = service;
@@ -58,9 +61,15 @@ public final class FileCopy {
         service + ".piece",
         (call, body) -> {
           ByteReader request = Envelope.read("piece", 1, body);
-          Path file = source.find(call.from(), ContentName.check(request.readString()));
+          String name = ContentName.check(request.readString());
+          Path file = source.find(call.from(), name);
           call.awaitReply(PIECE_BYTES);
-          return readPiece(file, request.readVarLong());
+          try {
+            return readPiece(file, request.readVarLong());
+          } catch (IOException e) {
+            if (!ContentName.matches(file, name)) onDamage.accept(file);
+            throw e;
+          }
         },
         cause -> new Unavailable(String.valueOf(cause.getMessage())));
     rpc.handle(

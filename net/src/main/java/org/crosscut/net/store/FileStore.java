@@ -84,7 +84,10 @@ public final class FileStore implements AutoCloseable {
             rpc,
             "store",
             (_, name) -> shelf.fileOf(name),
-            file -> shelf.condemn(Shelf.nameOf(file)));
+            file -> {
+              String name = Shelf.nameOf(file);
+              if (holds(name) || Files.exists(file)) shelf.condemn(name);
+            });
     rpc.handle("store.has", (_, name) -> shelf.offers(new String(name, UTF_8)) ? DONE : LACKED);
     rpc.handle(
         "store.pull",

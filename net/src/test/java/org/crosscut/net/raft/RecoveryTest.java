@@ -259,7 +259,7 @@ class RecoveryTest {
     AtomicInteger looks = new AtomicInteger();
     LongSupplier gauge =
         () -> {
-          boolean watching = Thread.currentThread().getName().startsWith("disk-watch");
+          boolean watching = Thread.currentThread().getName().startsWith("disk-probe");
           if (watching && looks.getAndIncrement() == 0) throw new AssertionError("planted failure");
           return Long.MAX_VALUE;
         };

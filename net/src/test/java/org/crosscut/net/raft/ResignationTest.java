@@ -7,6 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.crosscut.net.raft.TestSite.Node;
 import org.junit.jupiter.api.Test;
@@ -39,6 +44,30 @@ class ResignationTest {
       await("it stands", () -> !abstains(transport));
       Duration abstained = Duration.ofNanos(System.nanoTime() - resignedNanos);
       assertTrue(abstained.compareTo(config.leadTimeout().plus(TIMEOUT)) > 0, abstained.toString());
+    }
+  }
+
+  @Test
+  void aLeaderGivesWayIfItsDiskDoesNotEvenSayHowFullItIs(@TempDir Path folder) throws IOException {
+    Set<String> frozen = ConcurrentHashMap.newKeySet();
+    UnaryOperator<LogConfig> freezing =
+        config ->
+            config.withFreeBytes(() -> {
+              while (frozen.contains(config.self())) LockSupport.parkNanos(1_000_000);
+              return Long.MAX_VALUE;
+            });
+    try (TestSite site = new TestSite(folder, 3, freezing).startAll()) {
+      List<Node> order = site.leaderFirst();
+      frozen.add(order.getFirst().config.self());
+      try {
+        await(
+            "another leads", () -> order.stream().skip(1).anyMatch(node -> node.log().isLeader()));
+        site.append(order.getLast(), 3, 100);
+        assertTrue(order.getFirst().log().diskTrouble().isPresent());
+      } finally {
+        frozen.clear();
+      }
+      site.assertNothingLost();
     }
   }
 

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.crosscut.base.files.Disk;
 import org.crosscut.net.raft.TestSite.Node;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +32,20 @@ class UnreadableFilesTest {
         site.startAll().assertNothingLost();
         assertEquals(identity, node.log().identity(), name);
       }
+    }
+  }
+
+  @Test
+  void anEmptyVoterCatchesUpAlthoughTheLeaderCannotReadItsCheckpoint() throws IOException {
+    try (TestSite site = TestSite.started(folder, 3)) {
+      site.append(site.nodes.getFirst(), 10, 100);
+      site.assertNothingLost();
+      site.nodes.forEach(Node::compact);
+      List<Node> order = site.leaderFirst();
+      lose(Disk.list(order.getFirst().checkpoints().getFirst().resolve("files")).getLast(), true);
+      order.getLast().wipe();
+
+      site.startAll().assertNothingLost();
     }
   }
 

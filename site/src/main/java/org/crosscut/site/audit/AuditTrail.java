@@ -159,7 +159,7 @@ public final class AuditTrail implements AutoCloseable {
     out = opened;
     openFile = files.getLast();
     Disk.sync(folder);
-    byte[] held = Files.readAllBytes(files.getLast());
+    byte[] held = Disk.salvage(files.getLast());
     written = held.length;
     if (held.length > 0 && held[held.length - 1] != '\n') {
       opened.write('\n');
@@ -207,7 +207,7 @@ public final class AuditTrail implements AutoCloseable {
 
   private static List<String> linesOf(Path file) throws IOException {
     try {
-      return new String(Files.readAllBytes(file), UTF_8).lines().toList();
+      return new String(Disk.salvage(file), UTF_8).lines().toList();
     } catch (NoSuchFileException rotatedAway) {
       return List.of();
     }
