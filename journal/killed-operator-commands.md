@@ -15,5 +15,7 @@ Later testers of the clients and of the runbook found these:
 - With most of a site's disks lost, the last `start` waited five minutes in silence for what only the runbook's next step, an overrule, can give. It now returns with the voter's
   reason. Any wait of over 20 s for a node also shows what it waits for. `LostDisksTest`.
 - `retire` printed the JVM's warning about the Vector API, being absent from the launcher's list. `LauncherTest`.
+- After a killed `add-workers` and a `retire` of its worker, the next one took a voter for its new worker, and broke that voter's `node.json`. It took the last names
+  of a list that had dropped the retired one. It now passes over retired names. `InterruptedCommandsTest`.
 
 **Cost.** A node checks one signature a second.

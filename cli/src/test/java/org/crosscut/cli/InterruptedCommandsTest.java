@@ -110,6 +110,21 @@ class InterruptedCommandsTest {
   }
 
   @Test
+  void alsoIfItsWorkerWasRetiredInBetween() throws IOException {
+    try (TemporaryCluster other = new TemporaryCluster("-XX:TieredStopAtLevel=1")) {
+      other.cluster().up(ClusterSpec.of(List.of("north"), 1).forSmallGraphs(), Reporter.SILENT);
+      Path folder = other.cluster().folder().path();
+      byte[] before = Files.readAllBytes(folder.resolve("local.json"));
+      succeed("add-workers", folder, "north");
+      other.cluster().kill("north-2");
+      Files.write(folder.resolve("local.json"), before);
+      succeed("retire", folder, "north-2");
+
+      assertContains(succeed("add-workers", folder, "north"), "north-3 joined");
+    }
+  }
+
+  @Test
   void aFirstUpThatWasKilledIsBegunAgain() throws IOException {
     Path folder = temporary.scratch("killed");
     Files.createDirectories(folder.resolve("authorities/south"));

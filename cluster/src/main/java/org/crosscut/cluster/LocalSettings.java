@@ -107,8 +107,23 @@ record LocalSettings(
     return new LocalSettings(version, spec, basePort, linkToken, added, all);
   }
 
+  /**
+   * With so many new workers. An addition that was cut short may have left a retired name ahead.
+   */
+  LocalSettings joining(String site, int count, PortBlock block) {
+    int before = topology().members(site).size();
+    LocalSettings grown = this;
+    for (int joined = 0; joined < count; joined = grown.topology().members(site).size() - before) {
+      int port = PortBlock.firstNodePort(block.base()) + joined * Topology.PORTS_A_NODE;
+      List<Added> all =
+          Stream.concat(grown.added.stream(), Stream.of(new Added(site, port))).toList();
+      grown = new LocalSettings(version, spec, basePort, linkToken, all, retired);
+    }
+    return grown;
+  }
+
   /** With a further worker at each of these sites, on the block's ports. */
-  LocalSettings adding(List<String> sites, PortBlock block) {
+  private LocalSettings adding(List<String> sites, PortBlock block) {
     List<Added> all = new ArrayList<>(added);
     int port = PortBlock.firstNodePort(block.base());
     for (String site : sites) {

@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,8 +59,7 @@ public final class NewWorkers {
 
   /** Workers of a local cluster, on the block's ports. The lock must be held. */
   static List<String> here(ClusterFolder folder, String site, int count, PortBlock block) {
-    LocalSettings settings =
-        LocalSettings.read(folder.path()).adding(Collections.nCopies(count, site), block);
+    LocalSettings settings = LocalSettings.read(folder.path()).joining(site, count, block);
     List<Member> all = settings.topology().members(site);
     List<Member> added = all.subList(all.size() - count, all.size());
     write(folder, site, added);
