@@ -1,6 +1,5 @@
 package org.crosscut.cli;
 
-import java.util.List;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.Retirement;
 import org.crosscut.cluster.SiteKeys;
@@ -23,17 +22,12 @@ final class RetireCommand extends FolderAction {
   void run(Terminal terminal) {
     try (LocalCluster cluster = localCluster()) {
       String site = cluster.client().file().siteOf(node);
-      List<String> changed = Retirement.retire(cluster, node);
+      Retirement.retire(cluster, node);
       terminal.print("%s is retired.", node);
       if (cluster.client().file().link() == null) {
         terminal.print(
             "Its keys work until you copy %s to the key folder of %s's voters. None need restart.",
             SiteKeys.retiredFile(cluster.folder(), site), site);
-      }
-      if (!changed.isEmpty()) {
-        terminal.print(
-            "The metrics count it as down until these nodes restart with their new node.json: %s.",
-            String.join(", ", changed));
       }
     }
   }

@@ -2,7 +2,6 @@ package org.crosscut.cluster;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Folders;
@@ -17,12 +16,8 @@ import org.crosscut.site.NodeConfig;
 public final class Retirement {
   private Retirement() {}
 
-  /**
-   * Stops a local worker first. One on a real host must have been stopped there.
-   *
-   * @return the nodes whose configuration here named the worker, and no longer does
-   */
-  public static List<String> retire(LocalCluster cluster, String worker) {
+  /** Stops a local worker first. One on a real host must have been stopped there. */
+  public static void retire(LocalCluster cluster, String worker) {
     ClusterFolder folder = cluster.folder();
     ClusterClient client = cluster.client();
     String site = client.file().siteOf(worker);
@@ -37,9 +32,7 @@ public final class Retirement {
         .anyMatch(status -> status.vouchesFor(worker))) {
       throw new Failure(worker + " is still running. Stop it on its host first.");
     }
-    List<String> changed = new ArrayList<>();
-    folder.locked(() -> changed.addAll(unlist(folder, site, worker)));
-    return changed;
+    folder.locked(() -> unlist(folder, site, worker));
   }
 
   /** The workers that are revoked, and so can never join, but are still listed. */
@@ -53,7 +46,7 @@ public final class Retirement {
   }
 
   /** cluster.json goes last, so that a retirement that was cut short can be run again. */
-  static List<String> unlist(ClusterFolder folder, String site, String worker) {
+  static void unlist(ClusterFolder folder, String site, String worker) {
     SiteKeys.revoke(folder, site, worker);
     if (LocalSettings.exist(folder.path())) {
       LocalSettings.read(folder.path()).retiring(worker).write(folder.path());
@@ -62,25 +55,18 @@ public final class Retirement {
     ClusterFile.Site old = file.site(site);
     var workers = old.workers().stream().filter(node -> !node.name().equals(worker)).toList();
     var rest = new ClusterFile.Site(old.ca(), old.token(), old.roleTokens(), old.nodes(), workers);
-    List<String> changed =
-        rest.all()
-            .map(ClusterFile.Node::name)
-            .filter(node -> dropMember(folder.config(node), worker))
-            .toList();
+    rest.all().forEach(node -> dropMember(folder.config(node.name()), worker));
     file.withSite(site, rest).write(folder.path());
-    return changed;
   }
 
-  private static boolean dropMember(Path file, String worker) {
+  private static void dropMember(Path file, String worker) {
     if (!Files.exists(file)) {
-      return false;
+      return;
     }
     NodeConfig config = Folders.readJson(file, NodeConfig.class);
     var members = config.members().stream().filter(node -> !node.name().equals(worker)).toList();
-    if (members.equals(config.members())) {
-      return false;
+    if (!members.equals(config.members())) {
+      Folders.writeJson(file, NewWorkers.configOf(config, config.name(), config.data(), members));
     }
-    Folders.writeJson(file, NewWorkers.configOf(config, config.name(), config.data(), members));
-    return true;
   }
 }

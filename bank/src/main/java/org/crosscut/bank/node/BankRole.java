@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.crosscut.bank.round.BankResult;
 import org.crosscut.bank.round.BankRound;
@@ -62,6 +63,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
   private final LedgerMarks marks;
   private final RoundState<BankState> rounds = new RoundState<>(BankState.class, BankState.EMPTY);
   private @Nullable Briefed briefed;
+  private volatile IntSupplier windowDays = () -> 0;
 
   private record Briefed(AttemptId attempt, Brief brief) {}
 
@@ -87,7 +89,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
             ? ledger.clocks(
                 Objects.requireNonNullElse(joined.requestedAt(), Instant.EPOCH).toEpochMilli())
             : null;
-    return new RoundEntry(stamp, clocks, config.policy().windowDays(), event).encode();
+    return new RoundEntry(stamp, clocks, windowDays.getAsInt(), event).encode();
   }
 
   @Override
@@ -168,6 +170,7 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   /** To be called once, as soon as the voter has started. */
   void servedBy(Voter<BankState, ?, ?> voter) {
+    windowDays = voter.policies()::windowDays;
     marks.start(voter);
   }
 

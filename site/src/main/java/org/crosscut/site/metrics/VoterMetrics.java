@@ -54,6 +54,7 @@ public final class VoterMetrics {
   private Map<String, Integer> nodesUp(Bulletin told) {
     return voter.node().members().stream()
         .map(Member::name)
+        .filter(name -> !voter.node().credentials().isRetired(name))
         .collect(Collectors.toMap(name -> name, name -> told.down().contains(name) ? 0 : 1));
   }
 

@@ -61,6 +61,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   private final Node node;
   private final Role<S, E, R> role;
+  private final Policies policies;
   private final ReplicatedLog log;
   private final FileStore files;
   private final Gateway gateway;
@@ -80,6 +81,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
   private Voter(Node node, Role<S, E, R> role) throws IOException {
     this.node = node;
     this.role = role;
+    policies = Policies.start(node);
     NodeConfig config = node.config();
     List<String> voters = config.voters().stream().map(Member::name).toList();
     Path folder = node.path("files");
@@ -123,6 +125,10 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
 
   public Node node() {
     return node;
+  }
+
+  public Policies policies() {
+    return policies;
   }
 
   public ReplicatedLog log() {
