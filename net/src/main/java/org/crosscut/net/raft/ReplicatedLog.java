@@ -23,13 +23,11 @@ public final class ReplicatedLog implements AutoCloseable {
   /** Each new try aims at the leader's newer position, so under load a short one never arrives. */
   private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(10);
 
-  private final LogConfig config;
   private final Voter voter;
   private final Requests requests;
   private CompletableFuture<?> catchingUp = CompletableFuture.allOf();
 
   private ReplicatedLog(LogConfig config, Peers peers, Voter voter) {
-    this.config = config;
     this.voter = voter;
     requests = new Requests(config, peers, voter);
   }
