@@ -18,4 +18,5 @@ under a name that is itself a mark is a direction. The same tests show it. A lon
 A later tester of clients found `D/H`, flags written as `1.0` or as `X` and nothing, and longer headings. More headings are now known, and empty cells are
 the side that is not marked, which also lets a statement with only `CR` be read. `+` and `-`, or `Deposit` and `Withdrawal`, count only under a telling name or
 with nothing else beside them. `I` and `O`, and `D` and `H`, did too, until a tester of loads had a `payee_type` and a `priority` refused; they need the name; as ordinary marks they would have refused a `type` column of deposits and transfers. Under `--credits signed`, a folder's file with no
-such column had its debits saved as reversals, and is refused. Incoming credits with a minus still need another export, and the refusal now says so, where its advice went in a circle.
+such column had its debits saved as reversals, and is refused. The advice for incoming credits with a minus went in a circle, and no option read them.
+`--credits negative` does (`AsMeantTest`). Letting `signed` find the side that has the minus was dropped: a quiet day with one reversal would be read backwards.

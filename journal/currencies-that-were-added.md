@@ -33,6 +33,7 @@ A later tester of clients found more, which the same tests show:
 | `AmountUSD`, `amount_try` and a column of `RUB` were added to euros | Headings were not split into words, and codes that are also words counted only under a known name | A heading may have nearly any. Five rows of `PHP`, `RON`, `RUB` or `TRY`, and nothing else, name it. At first any such code did, and a tester of loads had `scheme=CUP` taken for pesos. |
 | One row with `0.05` in both amounts made USD the cluster's currency | Each equal row counted | A currency counts if most of its rows are equal |
 | `is_foreign_currency` and `amount_in_base_currency` were refused | Their names end in "currency" | They go by their values. My first rule also caught `pay_in_currency`. |
+| `amount_in_original_currency` beside `original_currency` was then refused, as a tester of loads found | That rule dropped the name, so the currency had no amount | The name stands for `original_amount` |
 
 ## Cost
 

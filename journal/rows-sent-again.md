@@ -6,6 +6,7 @@
 |---|---|---|
 | Posted rows were saved again from a file | Banks kept nothing of single posted rows | A bank marks those that have a date or a code, with the client's own `Marker`. A feed is then one more load. |
 | A row came again alone with a corrected amount | Rows were found only by all five fields | A second digest leaves the amount out (`ReferenceKey`, `Amendments`) |
+| Or with another payer or payee, even under a `transaction_id` | Both digests had both accounts | Two more each leave one out |
 | Or with another date | Beyond four days, an equal reference was a standing order's | Only on a schedule, or in company, and never under an id |
 | Up to nine undated rows passed for chance | A file with no equal rows was given one | The rate is measured, and may be zero |
 | Rows of the same second came again under codes of the export's own | The code was looked at first | They are in doubt |
@@ -15,7 +16,10 @@
 - Refusing every undated row that equals a saved one. Two generated nights of 300,000 payments had three such rows, each at a bank whose files had none among their own. So
   equal rows are too rare to give the rate. Equal accounts and equal amounts are not, and `Chance` multiplies those.
 - Marking posted rows that have only the five columns. Nothing would tell them from payments that recur, so every feed would pay for refusals alone.
-- Keeping all posted rows' marks. At full size a bank would gain over 4,000 files a day, which each checkpoint names. It keeps 1,024.
+- Keeping all posted rows' marks. At full size a bank would gain over 4,000 files a day, which each checkpoint names. It keeps 2,048.
+- One digest without either account, which would save 13 bytes a row. Two runs of a day that number their references alike would meet at each equal amount.
+- Refusing every row that differs from a saved one in an account alone. Tenants pay one landlord the same sum under "Rent 03", so each later file of the day would be refused. Where a file has
+  such rows among its own, another account is therefore another payment.
 - Searching the stored marks for a reference. They have 32 bits, so a large night would meet hundreds by chance.
 
 ## A load that had ended at one bank
@@ -30,8 +34,11 @@ An overlap within the measured chance, a date that moves by whole weeks or month
 
 ## Cost
 
-A file's row with a reference takes about 13 more bytes of disk, and the bank reads its table a second time. A posted row with a date or a code takes 20 to 55 bytes, and about as many through the log. Neither was timed.
+A file's row with a reference takes about 39 more bytes of disk and 24 through the log, and the bank reads its table a second time. A posted row with a date or a code takes 20 to 80 bytes, and about as many through the log. Neither was timed.
 Batches with only the five columns cost nothing more. The ledger's checkpoint is version 6, and older ones are read.
-Converted rows with no reference that were loaded before currencies were a clue need `--resume` when a later file has them again.
+Rows that were loaded before the digests without an account are not found by them.
 
-**Tests.** `SentAgainTest`, `StandingOrdersTest`, `LookalikesTest`, `LoadsTest` and `MarksTest`.
+Converted rows that were loaded before currencies were a clue look as if they had no rates, and a tester of loads had a file refused that had only grown from them. They are now taken for the
+rows of a longer file that begins or ends as theirs did, and for its unconverted rows first. Any other file that has them with no reference needs `--resume`.
+
+**Tests.** `SentAgainTest`, `StandingOrdersTest`, `LookalikesTest`, `LoadsTest`, `MarksTest` and `NightsModelTest`, which sends a corrected row each night.

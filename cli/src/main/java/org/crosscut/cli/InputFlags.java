@@ -75,9 +75,9 @@ final class InputFlags {
 
   @Option(
       names = "--credits",
-      paramLabel = "incoming|signed|reversals|payments",
+      paramLabel = "incoming|signed|negative|reversals|payments",
       description =
-          "What rows marked as credits are: money from to_account ('signed' if debits have a minus), reversals, or payments like the"
+          "What rows marked as credits are: money from to_account ('signed' if debits have a minus, 'negative' if credits do), reversals, or payments like the"
               + " rest.")
   private InputOptions.@Nullable Credits credits;
 

@@ -15,7 +15,7 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.Packed;
 import org.crosscut.base.files.ContentName;
-import org.crosscut.ledger.marks.RowDigest;
+import org.crosscut.ledger.marks.Ends;
 import org.crosscut.ledger.rows.Currencies;
 import org.crosscut.ledger.rows.CurrencyColumns;
 import org.crosscut.ledger.rows.Digests;
@@ -292,7 +292,7 @@ final class BatchParser {
     Arrays.setAll(values, at -> markedFields[at] < row.fields() ? row.text(markedFields[at]) : "");
     List<String> banks = members.names();
     marker.add(
-        RowDigest.ends(banks.get(payerBank), payer.text(), banks.get(payeeBank), payee.text()),
+        new Ends(banks.get(payerBank), payer.text(), banks.get(payeeBank), payee.text()),
         amount.toBigDecimal().toPlainString(),
         values);
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.marks.Clue;
+import org.crosscut.ledger.marks.Ends;
 import org.crosscut.ledger.marks.Marker;
 import org.crosscut.ledger.marks.ReferenceKey;
 import org.crosscut.ledger.marks.RowDigest;
@@ -17,7 +18,7 @@ final class FeedMarker {
   /** Columns are judged by so many rows. */
   private static final int SAMPLE_ROWS = 256;
 
-  private record Row(String ends, String amount, String[] values) {}
+  private record Row(Ends ends, String amount, String[] values) {}
 
   private final List<String> header;
   private final List<Row> sample = new ArrayList<>();
@@ -40,7 +41,7 @@ final class FeedMarker {
     return wantsRows;
   }
 
-  void add(String ends, String amount, String[] values) {
+  void add(Ends ends, String amount, String[] values) {
     if (marker == null) {
       sample.add(new Row(ends, amount, values));
       if (sample.size() == SAMPLE_ROWS) {
@@ -53,9 +54,8 @@ final class FeedMarker {
     for (int mark : marks) {
       marked.writeInt(mark);
     }
-    long known = key.exists() ? key.of(digest.ofEnds(ends), marks) : ReferenceKey.NONE;
-    if (known != ReferenceKey.NONE && !amount.startsWith("-")) {
-      keys.writeLong(known);
+    if (key.exists() && !amount.startsWith("-")) {
+      ReferenceKey.write(key.of(ends, amount, marks), keys);
     }
     rows++;
   }

@@ -7,6 +7,7 @@ import org.crosscut.base.codec.ByteReader;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.ledger.marks.Clue;
+import org.crosscut.ledger.marks.ReferenceKey;
 
 /**
  * What a batch's sender wants to know its rows by, and the terms on which it found them new. The
@@ -16,7 +17,7 @@ import org.crosscut.ledger.marks.Clue;
  * Marks = basis:string reliesOn:varint width:u8 (digest:u64 mark:u8{width})* key:u64*
  * </pre>
  *
- * <p>Each row has a digest and a mark, and may have a further digest with none, its key. A batch
+ * <p>Each row has a digest and a mark, and may have further digests with none, its keys. A batch
  * that comes without marks may get some from the bank's {@code FeedMarker}. Their basis is then
  * {@code "feed " base64(Clues)}.
  *
@@ -73,7 +74,7 @@ public record Marks(String basis, long reliesOn, int width, byte[] rows) {
       }
       if (keyBytes < 0
           || keyBytes % Long.BYTES != 0
-          || keyBytes / Long.BYTES > part.rows().count()) {
+          || keyBytes / Long.BYTES > ReferenceKey.FIELDS * part.rows().count()) {
         throw new BadBatch("the batch must have one mark for each of its rows");
       }
     } catch (FormatException e) {

@@ -25,7 +25,7 @@ import org.crosscut.ledger.store.Scratch;
  */
 final class PostedRows {
   /** Feeds may post for ever, but each checkpoint must name all files. */
-  private static final int MOST_FILES = 1024;
+  private static final int MOST_FILES = 2048;
 
   private static final int MOST_FEEDS = 4096;
 

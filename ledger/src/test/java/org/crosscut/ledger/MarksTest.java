@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.Load.Rows;
+import org.crosscut.ledger.marks.Ends;
 import org.crosscut.ledger.marks.RowDigest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -97,7 +98,7 @@ class MarksTest {
 
   @Test
   void postedRowsAreFoundOnceAcrossPagesUntilNoLoadReliesOnThem() throws IOException {
-    long digest = new RowDigest().of("a,x,a,y", "1");
+    long digest = new RowDigest().of(new Ends("a", "x", "a", "y"), "1");
     long last = 0;
     for (int batch = 0; batch < 10; batch++) {
       byte[] csv = dated("a,x,a,y,1.00,2027-01-04\n".repeat(50));
@@ -123,7 +124,7 @@ class MarksTest {
     }
     bank.intake.submit("full", text.toString().getBytes(UTF_8));
     assertTrue(bank.entries.getLast().length > Intake.MAX_BATCH_BYTES);
-    assertEquals(rows, twins(new RowDigest().of("a,x,a,y", "1")).size());
+    assertEquals(rows, twins(new RowDigest().of(new Ends("a", "x", "a", "y"), "1")).size());
   }
 
   private static byte[] dated(String rows) {

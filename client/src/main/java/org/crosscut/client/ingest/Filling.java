@@ -28,6 +28,7 @@ import org.crosscut.client.input.InputFile;
 import org.crosscut.client.input.Transfer;
 import org.crosscut.ledger.marks.Clue;
 import org.crosscut.ledger.marks.Dates;
+import org.crosscut.ledger.marks.Ends;
 import org.crosscut.ledger.marks.Marker;
 import org.crosscut.ledger.marks.ReferenceKey;
 import org.crosscut.ledger.marks.RowDigest;
@@ -52,6 +53,7 @@ final class Filling implements AutoCloseable {
   private static final int ROWS_THAT_SHOW_AN_OWNER = 10;
 
   private static final int[] NO_MARKS = {};
+  private static final long[] NO_KEYS = new long[ReferenceKey.FIELDS];
 
   private final InputFile file;
   private final String loadId;
@@ -139,25 +141,21 @@ final class Filling implements AutoCloseable {
     for (String value : row.otherValues) {
       others = Hashing.mix(others, digestOf(value));
     }
-    spell(digestOf(transfer.ends(banks) + "," + transfer.unconverted()));
-    String ends = transfer.canonical().ends(banks);
+    spell(digestOf(transfer.ends(banks).text() + "," + transfer.unconverted()));
+    Ends ends = transfer.canonical().ends(banks);
     int[] marks = marker.marks(row.otherValues);
     if (file.hasRates()) {
       marks = Arrays.copyOf(marks, marks.length + 1);
       marks[marks.length - 1] = Lens.markOfCurrency(transfer.foreign());
     }
-    long key = keys.exists() ? keys.of(digest.ofEnds(ends), marks) : ReferenceKey.NONE;
-    if (transfer.unconverted().startsWith("-")) {
-      reversed.add(digest.of(ends, transfer.unconverted().substring(1)));
-      reversed.add(key);
-      key = ReferenceKey.NONE;
+    String amount = transfer.unconverted();
+    boolean reverses = amount.startsWith("-");
+    if (reverses) {
+      reversed.add(digest.of(ends, amount.substring(1)));
+      Arrays.stream(keys.of(ends, amount.substring(1), marks)).forEach(reversed::add);
     }
-    count(
-        transfer.fromBank(),
-        transfer.toBank(),
-        digest.of(ends, transfer.unconverted()),
-        marks,
-        key);
+    long[] own = reverses ? NO_KEYS : keys.of(ends, amount, marks);
+    count(transfer.fromBank(), transfer.toBank(), digest.of(ends, amount), marks, own);
     if (file.owns(transfer)) {
       batchers.get(transfer.fromBank()).add(transfer);
     }
@@ -183,7 +181,7 @@ final class Filling implements AutoCloseable {
         canonical == null
             ? digest.ofLine(text, from, to)
             : digest.ofLine(canonical, 0, canonical.length);
-    count(fromBank, toBank, row, NO_MARKS, ReferenceKey.NONE);
+    count(fromBank, toBank, row, NO_MARKS, NO_KEYS);
     if (file.owns(fromBank)) {
       batchers.get(fromBank).addLine(text, from, to);
     }
@@ -201,7 +199,7 @@ final class Filling implements AutoCloseable {
     spelling = Hashing.mix(spelling, line);
   }
 
-  private void count(int fromBank, int toBank, long row, int[] marks, long key) {
+  private void count(int fromBank, int toBank, long row, int[] marks, long[] own) {
     firstRow = rows++ == 0 ? row : firstRow;
     lastRow = row;
     order = Hashing.mix(order, row);
@@ -214,12 +212,12 @@ final class Filling implements AutoCloseable {
       owned++;
       prints
           .computeIfAbsent(fromBank, _ -> new Prints(keys.exists()))
-          .add(row, marks, key, day, true);
+          .add(row, marks, own, day, true);
     }
     if (file.mirrors(fromBank, toBank)) {
       prints
           .computeIfAbsent(toBank, _ -> new Prints(keys.exists()))
-          .add(row, marks, key, day, false);
+          .add(row, marks, own, day, false);
     }
     inEveryRow &= 1L << fromBank | 1L << toBank;
     paidByOthers |= fromBank == toBank ? 0 : 1L << toBank;

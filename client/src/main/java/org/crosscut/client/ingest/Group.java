@@ -80,6 +80,11 @@ final class Group {
       return IntStream.range(0, marks.length).filter(hasId ? isId : mayStay).map(at -> marks[at]);
     }
 
+    boolean isConverted() {
+      int currency = source.clues().indexOf(Clue.CURRENCY);
+      return currency >= 0 && marks[currency] != 0;
+    }
+
     boolean isPaired() {
       return likeness != Likeness.APART;
     }

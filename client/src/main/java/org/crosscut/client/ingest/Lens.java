@@ -63,6 +63,7 @@ final class Lens {
   private final boolean sameJob;
   private final boolean peers;
   private final boolean resaved;
+  private final boolean grown;
 
   /**
    * Whether a feed has columns that cannot be compared, as a batch of a few rows misjudges them.
@@ -76,6 +77,7 @@ final class Lens {
     sameJob = file.isSameJob(earlier);
     peers = file.isPeerOf(earlier);
     resaved = file.isResaved(earlier);
+    grown = file.mayHaveGrownFrom(earlier);
     for (int mine = 0; mine < file.clues().size(); mine++) {
       for (int its = 0; its < earlier.clues().size(); its++) {
         Pair pair = new Pair(mine, its, file.clues().get(mine), earlier.clues().get(its));
@@ -142,7 +144,7 @@ final class Lens {
     if (!mayBeOne) {
       return Likeness.APART;
     }
-    boolean stands = likeness == Likeness.SURE && itsCurrency < 0;
+    boolean stands = (likeness == Likeness.SURE || grown) && itsCurrency < 0;
     return stands || likeness.compareTo(Likeness.UNCLEAR) > 0 ? likeness : Likeness.UNCLEAR;
   }
 

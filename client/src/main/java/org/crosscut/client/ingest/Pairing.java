@@ -211,6 +211,8 @@ final class Pairing {
   /** Rows that a {@code --load-id} orders to be saved once more come last, to be counted. */
   private void pairGroup(long digest, List<Member> mine, List<Member> saved, boolean recurs) {
     saved.sort(Comparator.comparingInt(twin -> twin.number));
+    // A saved row whose load kept no currency is likelier one that needs no rate.
+    mine.sort(Comparator.comparing(Member::isConverted));
     Group group = new Group(mine, lenses);
     if (file.loadId() != Source.NO_LOAD_ID) {
       List<Member> own =

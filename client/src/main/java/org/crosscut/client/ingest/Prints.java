@@ -17,7 +17,7 @@ import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.ledger.marks.ReferenceKey;
 
 /**
- * The digest, marks and key of each row of a file that goes to one bank, in a temporary file. Rows
+ * The digest, marks and keys of each row of a file that goes to one bank, in a temporary file. Rows
  * are numbered from 0. One thread fills it; once it is sealed, any may read it.
  */
 final class Prints implements AutoCloseable {
@@ -32,11 +32,11 @@ final class Prints implements AutoCloseable {
   private int width;
 
   Prints(boolean hasKeys) {
-    keyBytes = hasKeys ? Long.BYTES : 0;
+    keyBytes = hasKeys ? ReferenceKey.FIELDS * Long.BYTES : 0;
   }
 
   /** All rows have as many marks. {@code day} is that of its first date, or 0. */
-  void add(long digest, int[] marks, long key, int day, boolean isOwned) {
+  void add(long digest, int[] marks, long[] keys, int day, boolean isOwned) {
     width = Integer.BYTES * marks.length;
     if (pending.remaining() < bytesARow()) {
       flush();
@@ -45,8 +45,8 @@ final class Prints implements AutoCloseable {
     for (int mark : marks) {
       pending.putInt(mark);
     }
-    if (hasKeys()) {
-      pending.putLong(key);
+    for (int field = 0; field < keyBytes / Long.BYTES; field++) {
+      pending.putLong(keys[field]);
     }
     rowsByDay.mergeInt(day, 1, Integer::sum);
     owned.set(rows, isOwned);
@@ -79,10 +79,11 @@ final class Prints implements AutoCloseable {
     return keyBytes > 0;
   }
 
-  long key(int row) {
-    return hasKeys()
-        ? sealed.get(ValueLayout.JAVA_LONG_UNALIGNED, start(row) + Long.BYTES + width)
-        : ReferenceKey.NONE;
+  long[] keys(int row) {
+    long[] keys = new long[keyBytes / Long.BYTES];
+    long start = start(row) + Long.BYTES + width;
+    MemorySegment.copy(sealed, ValueLayout.JAVA_LONG_UNALIGNED, start, keys, 0, keys.length);
+    return keys;
   }
 
   int rowsOn(int day) {
@@ -91,9 +92,14 @@ final class Prints implements AutoCloseable {
 
   /** How many rows have the transfer of an earlier one. It sorts all digests. */
   int repeats() {
-    long[] digests = IntStream.range(0, rows).mapToLong(this::digest).toArray();
+    return repeats(IntStream.range(0, rows).mapToLong(this::digest).toArray());
+  }
+
+  /** How many of these equal another before them, once it has sorted them. */
+  static int repeats(long[] digests) {
     LongArrays.radixSort(digests);
-    return (int) IntStream.range(1, rows).filter(at -> digests[at] == digests[at - 1]).count();
+    return (int)
+        IntStream.range(1, digests.length).filter(at -> digests[at] == digests[at - 1]).count();
   }
 
   /** Those whose payer is at the bank. */

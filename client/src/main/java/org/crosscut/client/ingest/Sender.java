@@ -126,8 +126,8 @@ final class Sender {
       }
     }
     for (int row = piece.from; row < piece.to && share.prints().hasKeys(); row++) {
-      if (unsaved.get(row) && share.prints().key(row) != ReferenceKey.NONE) {
-        rows.writeLong(share.prints().key(row));
+      if (unsaved.get(row)) {
+        ReferenceKey.write(share.prints().keys(row), rows);
       }
     }
     return share

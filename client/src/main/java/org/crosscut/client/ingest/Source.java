@@ -63,6 +63,11 @@ record Source(
     return rows == other.rows && spelling != other.spelling && isBeside(other.path);
   }
 
+  /** Whether it is longer than the other, and begins or ends as that did. */
+  boolean mayHaveGrownFrom(Source other) {
+    return rows > other.rows && (firstRow == other.firstRow || lastRow == other.lastRow);
+  }
+
   /** Whether a {@code --load-id} orders this file to be saved beside a load with that one. */
   boolean isOrderedBeside(long otherLoadId) {
     return loadId != NO_LOAD_ID && loadId != otherLoadId;

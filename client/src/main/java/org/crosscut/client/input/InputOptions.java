@@ -48,6 +48,8 @@ public record InputOptions(
     INCOMING,
     /** The same, in a statement that also writes each debit with a minus. */
     SIGNED,
+    /** The same, in a statement that instead writes each credit with a minus. */
+    NEGATIVE,
     /** The reversal of a payment from {@code from_account} to {@code to_account}. */
     REVERSALS,
     /** A payment like any other: the columns already say who paid. */
@@ -78,6 +80,7 @@ public record InputOptions(
         && decimalMark != DecimalMark.COMMA
         && rates.isEmpty()
         && credits != Credits.SIGNED
+        && credits != Credits.NEGATIVE
         && encoding.equals(StandardCharsets.UTF_8);
   }
 }

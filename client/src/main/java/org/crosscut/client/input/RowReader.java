@@ -92,6 +92,9 @@ final class RowReader {
     if (options.credits() == Credits.SIGNED) {
       return Meaning.SIGNED;
     }
+    if (options.credits() == Credits.NEGATIVE) {
+      return Meaning.NEGATIVE;
+    }
     if (options.credits() == Credits.INCOMING) {
       return Meaning.INCOMING;
     }
@@ -141,16 +144,19 @@ final class RowReader {
     String written = amounts.read(amount);
     int sign = signOf(written);
     others.see(row, sign);
-    boolean signed = knowsCredits && options.credits() == Credits.SIGNED;
+    Meaning meaning = meaningOfCredits();
     boolean turns =
-        credit ? options.credits() == Credits.REVERSALS && !written.startsWith("-") : signed;
+        credit
+            ? meaning == Meaning.NEGATIVE
+                || (options.credits() == Credits.REVERSALS && !written.startsWith("-"))
+            : knowsCredits && meaning == Meaning.SIGNED;
     String value = convert(written, row);
     require("amount", amount, Intake.amountProblem(value));
     if (turns) {
       written = negated(written);
       value = negated(value);
     }
-    return credit && (signed || options.credits() == Credits.INCOMING)
+    return credit && meaning.swapsCredits()
         ? new Transfer(to, payee, from, payer, value, written, foreign)
         : new Transfer(from, payer, to, payee, value, written, foreign);
   }

@@ -1,7 +1,7 @@
 package org.crosscut.client.input;
 
 import java.util.List;
-import org.crosscut.ledger.marks.RowDigest;
+import org.crosscut.ledger.marks.Ends;
 import org.crosscut.ledger.rows.Ids;
 
 /**
@@ -28,9 +28,9 @@ public record Transfer(
     this(fromBank, fromAccount, toBank, toAccount, amount, amount, "");
   }
 
-  /** Its banks and ids as they stand, for a {@link RowDigest}. */
-  public String ends(List<String> banks) {
-    return RowDigest.ends(banks.get(fromBank), fromAccount, banks.get(toBank), toAccount);
+  /** Its banks and ids as they stand. */
+  public Ends ends(List<String> banks) {
+    return new Ends(banks.get(fromBank), fromAccount, banks.get(toBank), toAccount);
   }
 
   /** The same transfer, between the ids under which banks keep its accounts. */

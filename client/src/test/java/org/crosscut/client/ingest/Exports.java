@@ -31,6 +31,10 @@ final class Exports {
     /** A reference that each payment of a standing order repeats. */
     DAY_AND_MANDATE;
 
+    boolean hasDaysAndReferences() {
+      return this == DAY_AND_REFERENCE || this == DAY_AND_MANDATE;
+    }
+
     boolean hasDates() {
       return this != REFERENCE && this != NONE;
     }

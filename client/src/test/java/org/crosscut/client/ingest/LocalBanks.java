@@ -23,6 +23,7 @@ import org.crosscut.ledger.Intake;
 import org.crosscut.ledger.Ledger;
 import org.crosscut.ledger.Load;
 import org.crosscut.ledger.Marks;
+import org.crosscut.ledger.PeerTotals;
 import org.crosscut.ledger.Sightings;
 import org.crosscut.ledger.Terms;
 import org.crosscut.ledger.Twins;
@@ -90,6 +91,12 @@ final class LocalBanks implements AutoCloseable {
 
   long ownedRows(int bank) {
     return banks.get(bank).ledger.ownedRows();
+  }
+
+  BigDecimal ownedAmount(int bank) {
+    return banks.get(bank).ledger.totals().stream()
+        .map(PeerTotals::ownedAmount)
+        .reduce(BigDecimal.ZERO, BigDecimal::add);
   }
 
   Backup backUp(int bank) throws IOException {

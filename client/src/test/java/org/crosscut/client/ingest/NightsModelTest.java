@@ -2,6 +2,7 @@ package org.crosscut.client.ingest;
 
 import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -117,6 +119,7 @@ class NightsModelTest {
           }
           default -> step(tonight);
         }
+        sendCorrections(tonight, night);
         if (random.nextInt(3) == 0) {
           backup = banks.backUp(0);
           backedUp = Set.copyOf(has.getFirst());
@@ -130,6 +133,25 @@ class NightsModelTest {
       InputOptions options =
           exports.inDollars ? LocalBanks.atRate("0.9" + number) : InputOptions.DEFAULT;
       return new Export(path, exports.text(rows), rows, options);
+    }
+
+    /** A saved row under its day and reference, with one field changed, is never just added. */
+    void sendCorrections(Export export, int night) throws IOException {
+      Optional<Payment> saved =
+          export.rows.stream()
+              .filter(row -> row.night == night && row.day == night && !row.isOrder())
+              .filter(has.getLast()::contains)
+              .findFirst();
+      if (saved.isEmpty() || !exports.columns.hasDaysAndReferences()) {
+        return;
+      }
+      String text = exports.text(List.of(saved.get()));
+      String[] field = {",p(?=\\d)", ",q(?=\\d)", ",(?=\\d+\\.\\d\\d,)"};
+      Path path = folder.resolve("correction.csv");
+      Files.writeString(path, text.replaceFirst(field[night % field.length], "$01"));
+      assertThrows(
+          Failure.class, () -> banks.ingest(path, export.options, "", Doubts.SAVED), place);
+      assertHeld(null);
     }
 
     /** One bank never gets its rows. Half the time nobody runs the job again. */

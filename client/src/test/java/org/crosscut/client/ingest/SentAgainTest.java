@@ -1,5 +1,7 @@
 package org.crosscut.client.ingest;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
@@ -7,13 +9,17 @@ import java.nio.file.Path;
 import java.util.function.IntFunction;
 import org.crosscut.client.Failure;
 import org.crosscut.client.input.PlainLines;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Saved rows that come again by another way, with another amount, or in another currency. */
+/**
+ * Saved rows that come again by another way, with another amount or account, or in another
+ * currency.
+ */
 class SentAgainTest extends SmallLoads {
   private static final IntFunction<String> MONDAY = row -> ",2027-01-04,R" + row;
   private static final IntFunction<String> TUESDAY = row -> ",2027-01-05,R" + row;
@@ -95,6 +101,68 @@ class SentAgainTest extends SmallLoads {
     assertSaved(42);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        ",day,ref; ,2027-01-04,R#; payer13; payer31; false",
+        ",day,ref; ,2027-01-04,R#; a,payee; b,payee; false",
+        ",day,ref; ,2027-01-04,R#; payee; other; true",
+        ",day,transaction_id; ,2027-01-04,T#; payer13; payer31; true",
+        ",uetr; ,U#; payee; other; false"
+      })
+  void aRowSentAgainWithAnotherAccountCountsOnce(
+      String columns, String more, String wrong, String right, boolean posted) throws IOException {
+    IntFunction<String> own = row -> more.replace("#", "" + row);
+    if (posted) {
+      post(0, columns, rows(0, 20, own));
+    } else {
+      load(write("1.csv", columns, rows(0, 20, own)));
+    }
+    String row = rows(13, 14, own);
+    String rest = row.replace(wrong, right) + rows(20, 40, own);
+    refuseEvenIfResumed(write("2.csv", columns, rest), Amendments.WAYS_ON);
+    load(write("2.csv", columns, row.replace(",13.5,", ",-13.5,") + rest));
+    assertSaved(42);
+  }
+
+  @Test
+  void othersMayPayAsMuchUnderAReferenceOnAnotherDayOrWhereRowsShareThem() throws IOException {
+    load(write("1.csv", ",day,ref", rows(0, 20, MONDAY)));
+    load(write("2.csv", ",day,ref", rows(0, 20, TUESDAY).replace("payer", "heir")));
+    load(write("3.csv", ",day,ref", rows(0, 20, MONDAY).replace("a,pay", "a,other")));
+    String rent = rows(13, 14, MONDAY);
+    String tenants = rent.replace("payer", "tenant") + rent.replace("payer", "lodger");
+    load(write("4.csv", ",day,ref", tenants + rows(20, 40, MONDAY)));
+    assertSaved(82);
+  }
+
+  @Test
+  @KnownBug("a row with a corrected account counts twice in a file whose rows share references")
+  void aCorrectedAccountCountsOnceBesideRowsThatShareAReference() throws IOException {
+    load(write("1.csv", ",day,ref", rows(0, 20, MONDAY)));
+    String shared = rows(20, 40, MONDAY) + rows(39, 40, MONDAY).replace("payer", "tenant");
+    Path next = write("2.csv", ",day,ref", rows(13, 14, MONDAY).replace("payer", "0") + shared);
+    assertThrows(Failure.class, () -> load(next));
+  }
+
+  @Test
+  @KnownBug("a batch is saved although a file had its rows")
+  void aBatchAddsOnlyWhatNoFileHad() throws IOException {
+    load(write("1.csv", ",day,ref", rows(0, 20, MONDAY)));
+    post(0, ",day,ref", rows(0, 20, MONDAY));
+    assertSaved(20);
+  }
+
+  @Test
+  @KnownBug("a further payment between two accounts under the day's reference needs --as-new")
+  void aSecondInstalmentOfTheDayLoads() throws IOException {
+    load(write("1.csv", ",day,ref", rows(0, 20, MONDAY)));
+    String second = rows(13, 14, MONDAY).replace(",13.5,", ",3.33,");
+    Path next = write("2.csv", ",day,ref", rows(20, 40, MONDAY) + second);
+    assertDoesNotThrow(() -> load(next));
+  }
+
   @Test
   void otherAmountsUnderOneReferenceAreNewOnAnotherDayOrBesideTheSavedRow() throws IOException {
     load(write("1.csv", ",day,ref", rows(0, 20, MONDAY)));
@@ -120,6 +188,29 @@ class SentAgainTest extends SmallLoads {
             columns + ",ref",
             referenced.replace("EUR,R60", "USD,R60") + rows(100, 101, _ -> ",2027-01-05,EUR,R100"));
     assertThrows(Failure.class, () -> convert(amended, "0.9"));
+  }
+
+  /** Early builds of 0.4 kept no currency of a converted row, just as if there were no rates. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {",day; ,2027-01-04", ",ref; ,R#", "''; ''"})
+  void aFileThatHasGrownIsKnownThoughItsLoadKeptNoCurrencies(String column, String more)
+      throws IOException {
+    String columns = ",currency" + column;
+    IntFunction<String> dollars = row -> ",USD" + more.replace("#", "" + row);
+    load(write("1.csv", column, rows(0, 50, row -> more.replace("#", "" + row))));
+    convert(write("1.csv", columns, rows(0, 70, dollars)), "0.9");
+    convert(write("1.csv", columns, rows(0, 90, dollars)), "0.95");
+    assertSaved(90);
+  }
+
+  @Test
+  void newDollarsAreNotTakenForTheSavedEurosOfAFileThatHasGrown() throws IOException {
+    String euros = rows(0, 50, _ -> ",EUR");
+    load(write("1.csv", ",currency", euros));
+    convert(write("1.csv", ",currency", rows(9, 10, _ -> ",USD") + euros), "2");
+    assertEquals(1250 + 2 * 9.5, banks.ownedAmount(0).doubleValue());
   }
 
   private void convert(Path file, String dollar) {

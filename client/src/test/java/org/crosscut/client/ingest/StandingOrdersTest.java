@@ -123,6 +123,23 @@ class StandingOrdersTest extends SmallLoads {
   }
 
   @Test
+  @KnownBug("standing orders are refused in files with no date")
+  void undatedOrdersLoad() throws IOException {
+    String orders = rows(0, 5, _ -> "");
+    load(write("1.csv", "", orders + rows(100, 200, _ -> "")));
+    Path next = write("2.csv", "", orders + rows(200, 300, _ -> ""));
+    assertDoesNotThrow(() -> load(next));
+  }
+
+  @Test
+  @KnownBug("a lone weekly order needs --as-new if a holiday moves its second payment")
+  void aWeeklyOrderMayComeADayLate() throws IOException {
+    load(write("1.csv", ",day,ref", day(22, 1, ",R#")));
+    Path next = write("2.csv", ",day,ref", day(30, 1, ",R#"));
+    assertDoesNotThrow(() -> load(next));
+  }
+
+  @Test
   @KnownBug("standing orders are refused if the only date may be that of the export")
   void standingOrdersLoadUnderOneStatementsDate() throws IOException {
     load(write("1.csv", ",statement_date", rows(0, 100, _ -> ",2027-01-25")));

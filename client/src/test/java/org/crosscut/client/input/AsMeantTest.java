@@ -147,6 +147,20 @@ class AsMeantTest {
   }
 
   @Test
+  void incomingCreditsMayHaveTheMinus() throws IOException {
+    String header = HEADER + ",Debit/Credit";
+    String[] lines = {header, "a,1,b,2,9,D", "a,1,b,5,-80,C", "a,1,b,5,-7,C", "a,1,b,5,7,C"};
+    assertRefused("--credits negative", credits(Credits.INCOMING, Map.of()), lines);
+    InputOptions told = credits(Credits.NEGATIVE, Map.of());
+    assertEquals(List.of("9", "80", "7", "-7"), amounts(told, lines));
+    List<Transfer> read = read(path(), told);
+    assertEquals(new Transfer(0, "1", 1, "2", "9"), read.getFirst());
+    assertEquals(new Transfer(1, "5", 0, "1", "80"), read.get(1));
+    assertRefused("--credits incoming", told, header, "a,1,b,2,9,D", "a,1,b,5,80,C");
+    assertRefused("--credits signed", told, header, "a,1,b,2,-9,D", "a,1,b,5,80,C");
+  }
+
+  @Test
   void whereOnlyCreditsAreMarkedAnEmptyCellIsADebit() throws IOException {
     InputOptions told = credits(Credits.REVERSALS, Map.of());
     String header = HEADER + ",dc";
@@ -240,6 +254,10 @@ class AsMeantTest {
           """
           original_amount,original_currency | 8,USD       | ''
           original_amount,original_currency | 7.00,USD    | USD
+          amount_in_original_currency,original_currency | 8,USD | ''
+          Amount in foreign currency,Foreign currency   | 8,USD | ''
+          original_currency_amount,original_currency    | 7,USD | USD
+          amountInBaseCcy,baseCcy           | 8,USD       | ''
           fee_currency                      | USD         | ''
           fee_currency,txn_currency         | USD,EUR     | EUR
           account,account_currency          | 12,EUR      | EUR
@@ -250,6 +268,15 @@ class AsMeantTest {
       throws IOException {
     Path file = write(HEADER + "," + columns, "a,1,b,2,7," + values);
     assertEquals(currency, open(file, NONE).read(_ -> {}).currency());
+  }
+
+  @Test
+  void convertedAmountsMayStandBesideTheirOriginalsInSeveralCurrencies() throws IOException {
+    String header = HEADER + ",amount_in_original_currency,original_currency";
+    Path file = write(header, "a,1,b,2,7,8,USD", "a,1,b,2,9,9,EUR", "a,1,b,2,5,4,GBP");
+    assertEquals("EUR", open(file, NONE).read(_ -> {}).currency());
+    InputOptions original = credits(null, Map.of(Column.AMOUNT, "amount_in_original_currency"));
+    assertRefused("--rates", original, header, "a,1,b,2,7,8,USD", "a,1,b,2,5,4,GBP");
   }
 
   @Test

@@ -5,16 +5,26 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.base.Hashing;
+import org.crosscut.base.codec.ByteWriter;
 
 /**
- * A digest of a row without its amount: its accounts, its reference and, unless that is an id that
- * no other transfer ever has, its date and time. Two rows with the same are likely one transfer.
+ * Digests of a row with its reference, date and time, each without one field that may be corrected:
+ * the amount, the payer or the payee. Two rows that share one are likely one transfer. The first
+ * also leaves out the date if the reference is an id that no other transfer ever has.
  */
 public final class ReferenceKey {
   /** That of a row with no reference, or with no date for it. */
   public static final long NONE = 0;
 
+  /** How many a row has. */
+  public static final int FIELDS = 3;
+
+  /** The place of the one without the amount. */
+  public static final int AMOUNT = 0;
+
+  private final RowDigest digest = new RowDigest();
   private final int reference;
+  private final boolean dated;
   private final boolean needsDate;
 
   public ReferenceKey(List<Clue> clues) {
@@ -28,19 +38,38 @@ public final class ReferenceKey {
             .findFirst()
             .orElse(-1);
     needsDate = best >= 0 && !clues.get(best).isLastingId();
-    reference = needsDate && clues.getFirst().kind() != Clue.Kind.DATE ? -1 : best;
+    dated = best >= 0 && clues.getFirst().kind() == Clue.Kind.DATE;
+    reference = needsDate && !dated ? -1 : best;
   }
 
-  /** Whether rows with these clues have one. */
+  /** Whether rows with these clues have any. */
   public boolean exists() {
     return reference >= 0;
   }
 
-  /** {@code ends} is the {@link RowDigest#ofEnds} of the row. */
-  public long of(long ends, int[] marks) {
+  /** It belongs to one thread. */
+  public long[] of(Ends ends, String amount, int[] marks) {
     if (!exists() || marks[reference] == 0 || (needsDate && marks[0] == 0)) {
-      return NONE;
+      return new long[FIELDS];
     }
-    return Hashing.mix(Hashing.mix(ends, marks[reference]), needsDate ? marks[0] : 0);
+    int date = dated ? marks[0] : 0;
+    return new long[] {
+      key(digest.ofEnds(ends), marks, needsDate ? date : 0),
+      key(digest.of(new Ends("", ends.payee()), amount), marks, date),
+      key(digest.of(new Ends(ends.payer(), ""), amount), marks, date)
+    };
+  }
+
+  /** Writes those of a row's that it has. */
+  public static void write(long[] keys, ByteWriter out) {
+    for (long key : keys) {
+      if (key != NONE) {
+        out.writeLong(key);
+      }
+    }
+  }
+
+  private long key(long fields, int[] marks, int date) {
+    return Hashing.mix(Hashing.mix(fields, marks[reference]), date);
   }
 }

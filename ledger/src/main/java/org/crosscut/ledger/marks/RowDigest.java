@@ -17,22 +17,18 @@ public final class RowDigest {
     return new Digests().of(bytes, 0, bytes.length);
   }
 
-  /** A transfer's banks and canonical ids, as one text. */
-  public static String ends(String fromBank, String payer, String toBank, String payee) {
-    return String.join(",", fromBank, payer, toBank, payee);
-  }
-
-  public long ofEnds(String ends) {
-    byte[] bytes = ends.getBytes(UTF_8);
+  long ofEnds(Ends ends) {
+    byte[] bytes = ends.text().getBytes(UTF_8);
     return digests.of(bytes, 0, bytes.length);
   }
 
-  public long of(String ends, String amount) {
+  public long of(Ends ends, String amount) {
     int first = amount.charAt(0) == '-' ? 1 : 0;
     boolean usual =
         amount.charAt(first) != '0' && amount.indexOf('e') < 0 && amount.indexOf('E') < 0;
     byte[] line =
-        (ends + "," + (usual ? amount : new BigDecimal(amount).toPlainString())).getBytes(UTF_8);
+        (ends.text() + "," + (usual ? amount : new BigDecimal(amount).toPlainString()))
+            .getBytes(UTF_8);
     return ofLine(line, 0, line.length);
   }
 

@@ -33,10 +33,15 @@ public final class CurrencyColumns {
               "^(orig(inal)?|foreign|instructed|instd|fx|fremd|ursprungs)(trans.*|txn?|payment)?$")
           .asPredicate();
 
-  /** Such as "is_foreign_currency" and "amount_in_base_currency". */
-  private static final Predicate<String> ONLY_SPEAKS_OF_ONE =
-      Pattern.compile("(?i)(^(is|has)|(amount|amt|value)[\\W_]+in)[\\W_].*(currency|ccy)$")
-          .asPredicate();
+  /** Such as "is_foreign_currency". */
+  private static final Predicate<String> A_FLAG =
+      Pattern.compile("(?i)^(is|has)[\\W_].*(currency|ccy)$").asPredicate();
+
+  /** "amount_in_base_currency" and "base_currency_amount" both stand for "base_amount". */
+  private static final Pattern AMOUNT_IN_ONE =
+      Pattern.compile(
+          "(?i)(?:amount|amt|value)[\\W_]+in[\\W_](.*)(?:currency|ccy)$"
+              + "|(?:currency|ccy)[\\W_]+(?:amount|amt)$");
 
   private static final Predicate<String> A_COST =
       Pattern.compile("(fee|charge|commission|tax|geb(ü|ue)hr)(s|en)?$").asPredicate();
@@ -161,8 +166,10 @@ public final class CurrencyColumns {
   }
 
   private String name(int field) {
-    String name = header.get(field);
-    return ONLY_SPEAKS_OF_ONE.test(Currencies.apart(name)) ? "" : Row.simplify(name);
+    String name = Currencies.apart(header.get(field)).strip();
+    return A_FLAG.test(name)
+        ? ""
+        : Row.simplify(AMOUNT_IN_ONE.matcher(name).replaceFirst("$1amount"));
   }
 
   private int[] where(IntPredicate test) {

@@ -133,11 +133,19 @@ final class DirectionWatch implements OtherColumns.Watch {
           ? signs(debits.firstPositiveLine, column, "debits are positive")
           : signs(debits.firstNegativeLine, column, "debits are negative");
     }
-    if (credits.sumOfSigns < 0 && told.swapsCredits()) {
+    if (told.meaning() == OtherColumns.Meaning.NEGATIVE) {
+      if (credits.sumOfSigns > 0) {
+        throw new Misread(
+            Doubt.SHAPE,
+            credits.firstPositiveLine,
+            ("by %s, most credits are positive, and would be saved as reversals of incoming money. If they are incoming, use --credits incoming")
+                .formatted(column));
+      }
+    } else if (credits.sumOfSigns < 0 && told.meaning().swapsCredits()) {
       throw new Misread(
           Doubt.SHAPE,
           credits.firstNegativeLine,
-          ("by %s, most credits are negative, and would be saved as reversals of incoming money. If they reverse payments, use --credits reversals; if they are incoming, save them without the minus")
+          ("by %s, most credits are negative, and would be saved as reversals of incoming money. If they reverse payments, use --credits reversals; if they are incoming and debits have no minus, --credits negative")
               .formatted(column));
     }
   }

@@ -24,10 +24,20 @@ public final class OtherColumns {
     INCOMING,
     /** The same, and it takes the minus off debits. */
     SIGNED,
+    /** The same, but it takes the minus off credits. */
+    NEGATIVE,
     /** It negates them or leaves them out, in the column that it knows. */
     OTHERWISE,
     /** It reads them as it does debits, in any column. */
-    PAYMENTS
+    PAYMENTS;
+
+    public boolean swapsCredits() {
+      return this == INCOMING || turnsSigns();
+    }
+
+    boolean turnsSigns() {
+      return this == SIGNED || this == NEGATIVE;
+    }
   }
 
   /**
@@ -45,10 +55,6 @@ public final class OtherColumns {
 
     boolean signed() {
       return meaning == Meaning.SIGNED;
-    }
-
-    boolean swapsCredits() {
-      return meaning == Meaning.INCOMING || meaning == Meaning.SIGNED;
     }
   }
 
@@ -76,11 +82,11 @@ public final class OtherColumns {
     see(currencies, row, sign);
     see(currenciesOfOthers, row, sign);
     see(directions, row, sign);
-    if (sign < 0 && told.signed() && told.field() < 0) {
+    if (sign < 0 && told.meaning().turnsSigns() && told.field() < 0) {
       throw new Misread(
           Doubt.SHAPE,
           row.line(),
-          "no column marks its debits, so under --credits signed this minus may be a payment or a reversal. Load this file by itself");
+          "no column marks its debits, so under that --credits this minus may be a payment or a reversal. Load this file by itself");
     }
   }
 
