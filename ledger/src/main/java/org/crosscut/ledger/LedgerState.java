@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -24,9 +23,7 @@ import org.crosscut.base.codec.Packed;
 import org.crosscut.ledger.rows.Ids;
 import org.crosscut.ledger.store.Dictionary;
 import org.crosscut.ledger.store.HeapWatch;
-import org.crosscut.ledger.store.LongLog;
 import org.crosscut.ledger.store.PairStore;
-import org.crosscut.ledger.store.RowTable;
 import org.crosscut.ledger.store.Scratch;
 import org.jspecify.annotations.Nullable;
 
@@ -37,13 +34,12 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * Manifest = Envelope(members:string totals:List Window accounts:Dictionary KeyTable Store
  *                     Upgrade count:varint Cut{count} Ages spelledAsSent:varint
- *                     Watermark LongLog RowTable PostedRows)
+ *                     Watermark KnownRows)
  * Upgrade  = upgradedAt:varint formerAccounts:varint respelled:varint
  * </pre>
  *
- * <p>Version 1 ends before {@code Ages}, and version 2 before {@code Watermark}. Version 3 has a
- * second store in place of the {@link LoadedRows}, which is dropped. Version 4 ends before {@code
- * RowTable}. Version 5 ends before {@code PostedRows}. No version before 5 has {@code Upgrade}.
+ * <p>Version 1 ends before {@code Ages}, and version 2 before {@code Watermark}. No version before
+ * 5 has {@code Upgrade}.
  */
 final class LedgerState implements AutoCloseable {
   private static final String MANIFEST_FILE = "ledger.manifest";
@@ -68,9 +64,7 @@ final class LedgerState implements AutoCloseable {
   private final Spellings spellings = new Spellings(accounts, Ids.CANONICAL);
   private final KeyTable keys;
   private final PairStore pairs;
-  private final LongLog loadedRows;
-  private final RowTable markedRows;
-  private final PostedRows postedRows;
+  private final KnownRows knownRows;
   private final RowLoader loader;
   private final Map<Long, Cut> cuts = new ConcurrentSkipListMap<>();
   private volatile List<PeerTotals> totals;
@@ -89,9 +83,7 @@ final class LedgerState implements AutoCloseable {
     this.scratch = scratch;
     keys = new KeyTable(scratch, Math.ceilDiv(memtableRows, ROWS_A_KEY), ages, window);
     pairs = new PairStore(scratch, memtableRows);
-    loadedRows = new LongLog(scratch, memtableRows);
-    markedRows = new RowTable(scratch, memtableRows);
-    postedRows = new PostedRows(scratch, memtableRows);
+    knownRows = new KnownRows(scratch, memtableRows, provenance);
     loader = new RowLoader(members.self(), accounts, pairs);
     totals = IntStream.range(0, members.names().size()).mapToObj(PeerTotals::zero).toList();
   }
@@ -136,11 +128,10 @@ final class LedgerState implements AutoCloseable {
       provenance.add(origin, position, stamp.dateMillis());
       verdict = save(position, stamp, batch);
       if (given != null && given.areOfFeed()) {
-        postedRows.add(given, rows, position);
+        knownRows.addPosted(given, rows, position);
       }
       if (part != null) {
-        LoadedRows.add(
-            loadedRows, position, part.id(), new OwnedRows(batch.rows(), members.self()));
+        knownRows.addLoaded(part, new OwnedRows(batch.rows(), members.self()), position);
       }
     } else if (verdict.bodyDigest() == batch.bodyDigest()) {
       if (batch.version() <= 2) {
@@ -152,9 +143,7 @@ final class LedgerState implements AutoCloseable {
       return verdict;
     }
     if (part != null && marks != null && holder == null) {
-      provenance.mark(part, marks);
-      markedRows.add(marks.withoutKeys(rows), marks.width(), position);
-      markedRows.add(marks.keys(rows), 0, position);
+      knownRows.addMarked(part, marks, rows, position);
     }
     return verdict;
   }
@@ -206,7 +195,7 @@ final class LedgerState implements AutoCloseable {
   }
 
   Holdings holdings(List<String> asked) throws IOException {
-    List<Feed> feeds = postedRows.feeds();
+    List<Feed> feeds = knownRows.feeds();
     return new Holdings(
         provenance.currency(),
         provenance.loads(),
@@ -215,34 +204,17 @@ final class LedgerState implements AutoCloseable {
         feeds.isEmpty() ? null : feeds);
   }
 
-  /**
-   * A search among the rows with marks that are saved by now, for any thread to run. Among posted
-   * rows, {@code after} is the complement of a position.
-   */
   Supplier<Twins> twins(LongSet digests, long after) {
-    if (after < 0) {
-      Supplier<Twins> posted = postedRows.twins(digests, ~after);
-      return () -> {
-        Twins page = posted.get();
-        return page.next() == 0 ? page : page.withNext(~page.next());
-      };
-    }
-    RowTable.Reading reading = markedRows.reading(digests, after);
-    NavigableMap<Long, String> loads = provenance.markedByPosition();
-    long afterLoads = postedRows.feeds().isEmpty() ? 0 : ~0L;
-    return () -> {
-      Twins page = Twins.find(reading, loads);
-      return page.next() == 0 ? page.withNext(afterLoads) : page;
-    };
+    return knownRows.twins(digests, after);
   }
 
-  /** The same, for the batch's rows in the loads that had ended by a position. */
+  /** A search for any thread, of the batch's rows in the loads that had ended by a position. */
   Supplier<Sightings> search(Batch batch, long until) {
     List<Load> loads =
         provenance.loads().stream().filter(load -> load.position() <= until).toList();
     Accounts old =
         new Accounts(spellings, keys.hasDatedTransfers() ? formerSpellings.covered() : 0);
-    Consumer<LongConsumer> loaded = loadedRows.reading(until);
+    Consumer<LongConsumer> loaded = knownRows.loadedUntil(until);
     pairs.compact();
     return () -> {
       OldPairs sums = OldPairs.find(pairs, old, new OwnedRows(batch.rows(), members.self()));
@@ -312,9 +284,7 @@ final class LedgerState implements AutoCloseable {
     }
     Window.View view = window.cut(round, position, stamp, windowDays, clocks);
     pairs.keepEpochs(window.epochIds());
-    loadedRows.forgetBefore(window.erasedBefore());
-    postedRows.forgetBefore(provenance.horizon(window.erasedBefore()));
-    markedRows.forgetUpTo(provenance.forgetBefore(window.erasedBefore()));
+    knownRows.forgetBefore(window.erasedBefore());
     pairs.pin(round, view.start());
     Cut.Header header =
         new Cut.Header(round, position, view.start(), view.transfers(), view.amount(), totals);
@@ -380,9 +350,7 @@ final class LedgerState implements AutoCloseable {
     cuts.values().forEach(cut -> cut.write(manifest));
     ages.write(manifest);
     manifest.writeVarInt(formerSpellings.covered());
-    loadedRows.checkpoint(folder, watermark.write(manifest));
-    markedRows.checkpoint(folder, manifest);
-    postedRows.checkpoint(folder, manifest);
+    knownRows.checkpoint(folder, watermark.write(manifest));
     provenance.checkpoint(folder);
     Files.write(folder.resolve(MANIFEST_FILE), Envelope.seal(FORMAT, VERSION, manifest.toArray()));
   }
@@ -425,19 +393,7 @@ final class LedgerState implements AutoCloseable {
           Watermark.ofRowsAlone(
               totals.stream().mapToLong(peer -> peer.ownedRows() + peer.mirroredRows()).sum());
     }
-    if (version == 3) {
-      try (PairStore dropped = new PairStore(scratch, 1)) {
-        dropped.restore(folder, manifest);
-      }
-    } else if (version > 3) {
-      loadedRows.restore(folder, manifest);
-    }
-    if (version > 4) {
-      markedRows.restore(folder, manifest);
-    }
-    if (version > 5) {
-      postedRows.restore(folder, manifest);
-    }
+    knownRows.restore(folder, manifest, version);
     manifest.expectEnd();
     measureHeap();
   }
@@ -445,9 +401,7 @@ final class LedgerState implements AutoCloseable {
   @Override
   public void close() {
     pairs.close();
-    loadedRows.forgetBefore(Long.MAX_VALUE);
-    markedRows.forgetUpTo(Long.MAX_VALUE);
-    postedRows.forgetBefore(Long.MAX_VALUE);
+    knownRows.close();
     keys.close();
   }
 

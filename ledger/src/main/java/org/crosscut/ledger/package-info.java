@@ -23,7 +23,7 @@
  * org.crosscut.ledger.LoadsChanged} if another load comes between. A {@code FeedMarker} marks the
  * rows that a {@link org.crosscut.ledger.Feed} posts, for {@code PostedRows}. For rows without
  * marks it asks for {@link org.crosscut.ledger.Sightings} of its {@code OwnedRows}, which come from
- * {@code LoadedRows} and {@code OldPairs}.
+ * {@code LoadedRows} and {@code OldPairs}. {@code KnownRows} holds the three tables.
  *
  * <p><b>In a round.</b> A {@link org.crosscut.ledger.Snapshot} is the ledger at one cut: {@link
  * org.crosscut.ledger.Accounts}, which a worker reads by {@link org.crosscut.ledger.NamePage}, and

@@ -29,6 +29,18 @@ class StandingOrdersTest extends SmallLoads {
     return rows(0, orders, columns) + rows(100 * day, 100 * day + 100, columns);
   }
 
+  /** Loads one day with so many orders under their references, and writes a later one. */
+  private Path secondPayments(int orders, int firstDay, int nextDay) throws IOException {
+    load(write("1.csv", ",day,ref", day(firstDay, orders, ",R#")));
+    return write("2.csv", ",day,ref", day(nextDay, orders, ",R#"));
+  }
+
+  /** Only {@code --as-new} takes it, as the refusal advises. */
+  private void loadAsOrders(Path file) {
+    refuseEvenIfResumed(file, Doubts.WAYS_ON_FOR_OTHER_DAYS);
+    addAsNew(file);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
@@ -37,9 +49,7 @@ class StandingOrdersTest extends SmallLoads {
       throws IOException {
     load(write("a.csv", columns, day(15, 5, more)));
     String overlap = day(15, 5, more).lines().skip(25).reduce("", (all, row) -> all + row + "\n");
-    Path next = write("a.csv", columns, overlap + day(16, 5, more));
-    refuseEvenIfResumed(next, Doubts.WAYS_ON_FOR_OTHER_DAYS);
-    addAsNew(next);
+    loadAsOrders(write("a.csv", columns, overlap + day(16, 5, more)));
     assertSaved(210);
   }
 
@@ -47,9 +57,7 @@ class StandingOrdersTest extends SmallLoads {
   void anOlderExportDoesNotTakeItsOrderForTheNewerOnes() throws IOException {
     String shared = day(14, 0, ",R#") + day(15, 0, ",R#");
     load(write("2.csv", ",day,ref", shared + day(16, 5, ",R#")));
-    Path older = write("1.csv", ",day,ref", day(13, 5, ",R#") + shared);
-    refuseEvenIfResumed(older, Doubts.WAYS_ON_FOR_OTHER_DAYS);
-    addAsNew(older);
+    loadAsOrders(write("1.csv", ",day,ref", day(13, 5, ",R#") + shared));
     assertSaved(410);
   }
 
@@ -61,8 +69,7 @@ class StandingOrdersTest extends SmallLoads {
     for (int payment = 0; payment < 5; payment++) {
       Path file = write(payment + ".csv", ",date" + column, day(1 + every * payment, 5, more));
       if (payment == 1) {
-        refuseEvenIfResumed(file, Doubts.WAYS_ON_FOR_OTHER_DAYS);
-        addAsNew(file);
+        loadAsOrders(file);
       } else {
         load(file);
       }
@@ -74,8 +81,7 @@ class StandingOrdersTest extends SmallLoads {
   @CsvSource({"8,true", "15,true", "29,true", "31,true", "6,false", "11,false", "20,false"})
   void aLoneRowUnderItsOldReferenceIsAnOrderOnlyOnASchedule(int day, boolean isOrder)
       throws IOException {
-    load(write("1.csv", ",day,ref", day(1, 1, ",R#")));
-    Path next = write("2.csv", ",day,ref", day(day, 1, ",R#"));
+    Path next = secondPayments(1, 1, day);
     if (isOrder) {
       load(next);
       assertSaved(202);
@@ -105,9 +111,7 @@ class StandingOrdersTest extends SmallLoads {
             columns,
             rows(0, 30, row -> ",2027-03-28," + (row + 1)).replace(".5,", ".7,")));
     load(write("4.csv", columns, rows(50, 80, row -> ",2027-01-28,T" + row)));
-    Path next = write("5.csv", columns, rows(50, 80, row -> ",2027-02-28,T" + row));
-    refuseEvenIfResumed(next, Doubts.WAYS_ON_FOR_OTHER_DAYS);
-    addAsNew(next);
+    loadAsOrders(write("5.csv", columns, rows(50, 80, row -> ",2027-02-28,T" + row)));
     assertSaved(150);
   }
 
@@ -134,8 +138,7 @@ class StandingOrdersTest extends SmallLoads {
   @Test
   @KnownBug("a lone weekly order needs --as-new if a holiday moves its second payment")
   void aWeeklyOrderMayComeADayLate() throws IOException {
-    load(write("1.csv", ",day,ref", day(22, 1, ",R#")));
-    Path next = write("2.csv", ",day,ref", day(30, 1, ",R#"));
+    Path next = secondPayments(1, 22, 30);
     assertDoesNotThrow(() -> load(next));
   }
 
@@ -179,8 +182,7 @@ class StandingOrdersTest extends SmallLoads {
     if (isTold) {
       load(next);
     } else {
-      refuseEvenIfResumed(next, Doubts.WAYS_ON_FOR_OTHER_DAYS);
-      addAsNew(next);
+      loadAsOrders(next);
     }
     assertSaved(180);
   }
@@ -216,8 +218,7 @@ class StandingOrdersTest extends SmallLoads {
   @Test
   @KnownBug("the second payment of a daily order under one reference needs --as-new")
   void aDailyOrderLoadsFromItsStart() throws IOException {
-    load(write("1.csv", ",day,ref", day(1, 5, ",R#")));
-    Path next = write("2.csv", ",day,ref", day(2, 5, ",R#"));
+    Path next = secondPayments(5, 1, 2);
     assertDoesNotThrow(() -> load(next));
   }
 
