@@ -26,7 +26,7 @@ final class FeedMarker {
   private final ByteWriter marked = new ByteWriter();
   private final ByteWriter keys = new ByteWriter();
   private @Nullable Marker marker;
-  private ReferenceKey key = new ReferenceKey(List.of());
+  private ReferenceKey key = ReferenceKey.none();
   private boolean wantsRows;
   private long rows;
 
@@ -55,7 +55,7 @@ final class FeedMarker {
       marked.writeInt(mark);
     }
     if (key.exists() && !amount.startsWith("-")) {
-      ReferenceKey.write(key.of(ends, amount, marks), keys);
+      ReferenceKey.write(key.of(ends, amount, values, marks), keys);
     }
     rows++;
   }
@@ -75,7 +75,7 @@ final class FeedMarker {
   private void endSample() {
     marker = new Marker(header, sample.stream().map(Row::values).toList(), false);
     List<Clue> clues = marker.clues();
-    key = new ReferenceKey(clues);
+    key = new ReferenceKey(marker);
     wantsRows = clues.stream().anyMatch(clue -> clue.isCode() || clue.kind() == Clue.Kind.DATE);
     if (wantsRows) {
       sample.forEach(row -> add(row.ends, row.amount, row.values));

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import org.crosscut.client.Failure;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.ingest.Overlap.Context;
+import org.crosscut.ledger.Load;
 
 /**
  * Compares all rows of a file with what its banks have. It leaves out of each {@link Share} the
@@ -32,6 +33,10 @@ final class Comparison {
   private final List<Share> shares;
   private final Doubts doubts;
   private final Chance chance;
+
+  /** Whether a {@code --load-id} orders saved rows to be saved once more. */
+  private final boolean orders;
+
   private final Map<Source, Overlap> overlaps = new LinkedHashMap<>();
   private final Map<Overlap, Map<Likeness, Verdict>> verdicts = new HashMap<>();
 
@@ -52,6 +57,20 @@ final class Comparison {
     this.shares = shares;
     this.doubts = doubts;
     chance = new Chance(shares);
+    orders = file.loadId() != Source.NO_LOAD_ID && (doubts != Doubts.SAVED || hasBegunWhole());
+  }
+
+  /**
+   * With {@code --resume} an id only names the load, unless this job was killed when it had begun
+   * to save all of the file.
+   */
+  private boolean hasBegunWhole() {
+    List<Load> firsts = shares.stream().flatMap(share -> share.ownLoads().limit(1)).toList();
+    return !firsts.isEmpty() && firsts.stream().allMatch(load -> Note.leftOut(load) == 0);
+  }
+
+  private boolean isOrderedBeside(long loadId) {
+    return orders && loadId != file.loadId();
   }
 
   /**
@@ -60,7 +79,7 @@ final class Comparison {
    * @throws Failure if it cannot be told whether rows are new
    */
   List<String> run(IntConsumer onCompared) {
-    OldLoads old = new OldLoads(shares, doubts);
+    OldLoads old = new OldLoads(shares, doubts, this::isOrderedBeside);
     List<String> remarks = new ArrayList<>(old.leaveOutStretches());
     List<Pairing> pairings =
         shares.stream().map(share -> new Pairing(share, this::overlap)).toList();
@@ -84,8 +103,8 @@ final class Comparison {
     }
     if (doubts != Doubts.NEW) {
       old.refuseIfRestIsSaved();
-      OldSums.refuseIfSaved(file, shares);
-      if (file.loadId() == Source.NO_LOAD_ID) {
+      if (!orders) {
+        OldSums.refuseIfSaved(file, shares);
         Tasks.map(
             shares,
             share -> {
@@ -103,7 +122,7 @@ final class Comparison {
               .formatted(
                   file.path(),
                   list(repeated),
-                  file.loadId() != Source.NO_LOAD_ID
+                  orders
                       ? "--load-id orders"
                       : doubts == Doubts.NEW ? "--as-new orders" : "payments that recur"));
     }
@@ -172,7 +191,7 @@ final class Comparison {
             && kind.mayBeNextPayment()
             && !overlap.isWrittenAnew(kind, context);
     Source earlier = overlap.earlier;
-    boolean ordered = file.isOrderedBeside(earlier.loadId());
+    boolean ordered = isOrderedBeside(earlier.loadId());
     boolean equal = found != Verdict.NEW || kind == BARE;
     Verdict verdict = found;
     if (ordered) {
@@ -221,7 +240,7 @@ final class Comparison {
         "%s has rows of %s, but lacks some and has others of those days. If amounts or"
             + " accounts were corrected, send the reversals of the saved rows.";
     return overlaps.values().stream()
-        .filter(each -> each.rewritten() > 0 && !file.isOrderedBeside(each.earlier.loadId()))
+        .filter(each -> each.rewritten() > 0 && !isOrderedBeside(each.earlier.loadId()))
         .findFirst()
         .map(each -> finding.formatted(file.path(), each.description))
         .orElse("");

@@ -71,7 +71,7 @@ final class Filling implements AutoCloseable {
   private final List<Read> sample = new ArrayList<>();
 
   private @Nullable Marker marker;
-  private ReferenceKey keys = new ReferenceKey(List.of());
+  private ReferenceKey keys = ReferenceKey.none();
   private String path = "";
   private List<String> otherColumns = List.of();
   private boolean dated;
@@ -150,11 +150,13 @@ final class Filling implements AutoCloseable {
     }
     String amount = transfer.unconverted();
     boolean reverses = amount.startsWith("-");
+    String size = reverses ? amount.substring(1) : amount;
+    long[] own = keys.of(ends, size, row.otherValues, marks);
     if (reverses) {
-      reversed.add(digest.of(ends, amount.substring(1)));
-      Arrays.stream(keys.of(ends, amount.substring(1), marks)).forEach(reversed::add);
+      reversed.add(digest.of(ends, size));
+      Arrays.stream(own).forEach(reversed::add);
+      own = NO_KEYS;
     }
-    long[] own = reverses ? NO_KEYS : keys.of(ends, amount, marks);
     count(transfer.fromBank(), transfer.toBank(), digest.of(ends, amount), marks, own);
     if (file.owns(transfer)) {
       batchers.get(transfer.fromBank()).add(transfer);
@@ -168,7 +170,7 @@ final class Filling implements AutoCloseable {
     if (marker == null) {
       marker = new Marker(otherColumns, sample.stream().map(Read::otherValues).toList(), true);
       dated = marker.clues().stream().anyMatch(clue -> clue.kind() == Clue.Kind.DATE);
-      keys = new ReferenceKey(marker.clues());
+      keys = new ReferenceKey(marker);
       sample.forEach(this::add);
       sample.clear();
     }

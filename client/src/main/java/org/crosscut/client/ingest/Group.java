@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.crosscut.base.Hashing;
 import org.crosscut.base.codec.ByteReader;
 import org.crosscut.ledger.marks.Clue;
 import org.crosscut.ledger.marks.Dates;
@@ -161,15 +162,22 @@ final class Group {
     return null;
   }
 
-  /** Codes come first, and then times and days, so that the likest is tried. */
+  /**
+   * All marks together come first, then each code on each day, codes, times and days, so that the
+   * likest is tried.
+   */
   private static LongList keys(Member member, boolean seeking) {
-    LongList keys = new LongArrayList();
+    LongList marks = new LongArrayList();
+    LongList codes = new LongArrayList();
     LongList days = new LongArrayList();
     for (int clue = member.marks.length - 1; clue >= 0; clue--) {
       int mark = member.marks[clue];
       Clue.Kind kind = member.source.clues().get(clue).kind();
       if (mark != 0 && kind != Clue.Kind.REST && kind != Clue.Kind.CURRENCY) {
-        keys.add(mark);
+        marks.add(mark);
+      }
+      if (mark != 0 && member.source.clues().get(clue).isCode()) {
+        codes.add(mark);
       }
       if (mark != 0 && kind == Clue.Kind.DATE) {
         days.add(1L << Integer.SIZE | Dates.day(mark));
@@ -178,6 +186,12 @@ final class Group {
         }
       }
     }
+    LongList keys = new LongArrayList();
+    if (marks.size() > 1) {
+      keys.add(marks.longStream().map(mark -> Hashing.mix(0, mark)).sum());
+    }
+    codes.forEach(code -> days.forEach(day -> keys.add(Hashing.mix(day, code))));
+    keys.addAll(marks);
     keys.addAll(days);
     keys.add(ANY);
     return keys;

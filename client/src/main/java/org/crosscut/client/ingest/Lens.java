@@ -64,6 +64,7 @@ final class Lens {
   private final boolean peers;
   private final boolean resaved;
   private final boolean grown;
+  private final boolean ofFeed;
 
   /**
    * Whether a feed has columns that cannot be compared, as a batch of a few rows misjudges them.
@@ -91,8 +92,9 @@ final class Lens {
         }
       }
     }
+    ofFeed = earlier.isFeed();
     hasUnread =
-        earlier.isFeed()
+        ofFeed
             && earlier.clues().stream()
                 .anyMatch(clue -> clue.kind() == Kind.REST ? rest.isEmpty() : clue.isCode());
     if (dates.isEmpty() && file.dated() && earlier.dated()) {
@@ -187,6 +189,9 @@ final class Lens {
     }
     int mine = row[first.mine];
     int its = saved[first.its];
+    if (ofFeed && code != Answer.OTHER && !found.otherId && maySpellOneDate(first, mine, its)) {
+      return Likeness.UNCLEAR;
+    }
     if (day == Answer.EQUAL) {
       return sameDay(found, first, mine, its);
     }
@@ -203,6 +208,16 @@ final class Lens {
     // A second date that stays may be the order's, just as a reference may.
     boolean kept = code == Answer.EQUAL || (code == Answer.NONE && day == Answer.MIXED);
     return otherDay(first, mine, its, kept && !recurs, found.sameId);
+  }
+
+  /**
+   * Between files, the share of such pairs shows it. A feed is another program, which may have
+   * posted any share of the file.
+   */
+  private boolean maySpellOneDate(Pair date, int mine, int its) {
+    int day = Dates.day(mine);
+    return (date.maySwap() && day != Dates.day(its) && Dates.swapped(day) == Dates.day(its))
+        || (span.timesTell() && Dates.areZonesApart(mine, its));
   }
 
   /** {@code kept} says that the two have a code in common, which is not known to recur. */

@@ -51,6 +51,10 @@ record Note(Source source, long leftOut, int firstDate, int lastDate) {
     }
   }
 
+  static long leftOut(Load load) {
+    return of(load).map(note -> note.leftOut).orElse(0L);
+  }
+
   static long savedRows(Load load) {
     return load.saved().stream().mapToLong(Load.Rows::count).sum();
   }

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosscut.client.Failure;
@@ -35,13 +36,14 @@ final class OldLoads {
 
   private @Nullable OldFingerprint fingerprint;
 
-  OldLoads(List<Share> shares, Doubts doubts) {
+  /** {@code isOrderedBeside} tells by a load's id whether the file is to be saved beside it. */
+  OldLoads(List<Share> shares, Doubts doubts, LongPredicate isOrderedBeside) {
     this.doubts = doubts;
     for (Share share : shares) {
       List<OldNote> notes =
           share.holdings().loads().stream()
               .flatMap(load -> OldNote.of(load).stream())
-              .filter(note -> !share.source().isOrderedBeside(note.loadId()))
+              .filter(note -> !isOrderedBeside.test(note.loadId()))
               .toList();
       if (!notes.isEmpty() && share.unsavedRows() > 0) {
         suspects.put(share, new ArrayList<>(notes));

@@ -38,9 +38,6 @@ final class OldSums {
 
   /** A bank that still has the file's keys needs no guess. */
   static void refuseIfSaved(Source file, List<Share> shares) {
-    if (file.loadId() != Source.NO_LOAD_ID) {
-      return;
-    }
     for (Share share : shares) {
       if (share.holdings().oldKeys() != null && !share.isUnderOldKeys()) {
         OldSums sums = new OldSums();

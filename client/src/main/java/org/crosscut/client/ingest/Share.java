@@ -3,8 +3,10 @@ package org.crosscut.client.ingest;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.crosscut.ledger.Feed;
 import org.crosscut.ledger.Holdings;
+import org.crosscut.ledger.Load;
 
 /** A file's rows for one bank, and which of them the bank is found to have. */
 final class Share {
@@ -91,12 +93,14 @@ final class Share {
 
   /** Whether this job has been run to its end here. */
   boolean isLoaded() {
+    return ownLoads()
+        .anyMatch(load -> Note.leftOut(load) + Note.savedRows(load) == prints().rows());
+  }
+
+  /** The loads that this job has made here. */
+  Stream<Load> ownLoads() {
     return holdings.loads().stream()
-        .anyMatch(load ->
-            Note.of(load)
-                .filter(note -> note.source().isSameJob(source))
-                .filter(note -> note.leftOut() + Note.savedRows(load) == prints().rows())
-                .isPresent());
+        .filter(load -> Note.of(load).filter(note -> note.source().isSameJob(source)).isPresent());
   }
 
   private boolean keysAreOfAKnownLoad() {

@@ -68,11 +68,6 @@ record Source(
     return rows > other.rows && (firstRow == other.firstRow || lastRow == other.lastRow);
   }
 
-  /** Whether a {@code --load-id} orders this file to be saved beside a load with that one. */
-  boolean isOrderedBeside(long otherLoadId) {
-    return loadId != NO_LOAD_ID && loadId != otherLoadId;
-  }
-
   /** Whether the two may be two banks' exports, of which one went to both. */
   boolean isPeerOf(Source other) {
     return (guessed || other.guessed)

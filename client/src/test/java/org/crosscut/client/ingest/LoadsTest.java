@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,6 +24,8 @@ import org.crosscut.ledger.marks.Dates;
 import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Single habits of exports that the model of nights lacks. */
 class LoadsTest extends SmallLoads {
@@ -85,6 +89,68 @@ class LoadsTest extends SmallLoads {
                 .mapToObj(row -> fee.apply(29_999 - row))
                 .collect(joining())));
     assertSaved(30_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {",day,ref; ''", ",day,contract; ''", ",day,ref,due; ,2027-12-31"})
+  void eachOfManyEqualOrdersOnManyDaysFindsItsOwnPayment(String columns, String more)
+      throws IOException {
+    Random random = new Random(1);
+    for (int days = 20; days <= 22; days++) {
+      StringBuilder text = new StringBuilder();
+      for (int day = 1; day <= days; day++) {
+        String date = ",2027-03-%02d,".formatted(day);
+        List<String> orders = new ArrayList<>();
+        for (int order = 0; order < 30; order++) {
+          orders.add("a,x,a,fund,40" + date + "C" + (1000 + order) + (days > 20 ? more : ""));
+        }
+        Collections.shuffle(orders, random);
+        orders.forEach(order -> text.append(order).append('\n'));
+        String rest = days > 20 ? more : "";
+        text.append(rows(400 * day, 400 * day + 400, row -> date + "N" + row + rest));
+      }
+      load(write("a.csv", days > 20 ? columns : columns.replace(",due", ""), text.toString()));
+      assertSaved(430L * days);
+    }
+  }
+
+  @Test
+  void aBusyPairsIdsAreNotTakenForEachOther() throws IOException {
+    for (int day = 15; day <= 16; day++) {
+      String row = "a,x,a,y,%1$d." + day + ",2027-03-" + day + ",T" + day + "x%1$d\n";
+      String text = IntStream.range(1, 150_001).mapToObj(row::formatted).collect(joining());
+      load(write(day + ".csv", ",day,transaction_id", text));
+    }
+    assertSaved(300_000);
+  }
+
+  @Test
+  void aJobThatNamesEachNightAndResumesDoublesNothing() throws IOException {
+    IntFunction<String> more = row -> ",2027-01-0%d,T%d".formatted(1 + row / 10, row);
+    String columns = ",day,transaction_id";
+    load(write("a.csv", columns, rows(0, 10, more)));
+    for (String night : List.of("saturday", "sunday")) {
+      Path file = write("a.csv", columns, rows(0, 20, more));
+      banks.ingest(file, InputOptions.DEFAULT, night, Doubts.SAVED);
+      assertSaved(20);
+    }
+    Path corrected = write("a.csv", columns, rows(0, 30, more).replace(",13.5,", ",31.5,"));
+    assertThrows(
+        Failure.class, () -> banks.ingest(corrected, InputOptions.DEFAULT, "monday", Doubts.SAVED));
+    assertSaved(20);
+  }
+
+  @Test
+  void aLoadThatWasOrderedOnceMoreIsResumedToItsEnd() throws IOException {
+    Path file = write("all.csv", "", rows(0, 50, _ -> "").replace(",a,payee", ",b,payee"));
+    load(file);
+    LocalBanks.Backup before = banks.backUp(0);
+    banks.ingest(file, InputOptions.DEFAULT, "again", Doubts.REFUSE);
+    banks.restore(before);
+    banks.ingest(file, InputOptions.DEFAULT, "again", Doubts.SAVED);
+    assertSaved(100);
   }
 
   @Test

@@ -66,6 +66,27 @@ class SentAgainTest extends SmallLoads {
     assertSaved(40);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          ,day,ref; ,2027-03-05,R#;          ,03/05/2027,R#
+          ,day;     ,2027-03-05;             ,03/05/2027
+          ,booked;  ,2027-03-15T10:#:17Z;    ,2027-03-15T11:#:17+01:00
+          ,booked;  ,2027-03-15T22:#:17Z;    ,2027-03-16 06:#:17
+          ,day,ref; ,2027-03-15 10:#:17,R#;  ,2027-03-15 05:#,R#
+          """)
+  void aFeedMayWriteItsDatesOtherwise(String columns, String posted, String filed)
+      throws IOException {
+    post(0, columns, rows(100, 160, row -> posted.replace("#", "" + (row % 50 + 10))));
+    post(1, columns, rows(20, 25, row -> posted.replace("#", "" + row)));
+    Path file = write("1.csv", columns, rows(10, 60, row -> filed.replace("#", "" + row)));
+    refuse(file, "");
+    resume(file);
+    assertSaved(110);
+  }
+
   @Test
   void oneIdThatStaysOutweighsAnotherThatChanges() throws IOException {
     String columns = ",booked,transaction_id,uetr";

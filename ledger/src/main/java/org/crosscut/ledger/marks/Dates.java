@@ -4,6 +4,7 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,6 +19,8 @@ import java.util.regex.Pattern;
  * <p>01/02/2027 is always read day first, so that equal texts have equal marks in any file.
  */
 public final class Dates {
+  private static final int OFFSET_STEP_SECONDS = 30 * 60;
+  private static final int MOST_OFFSET_SECONDS = 14 * 60 * 60;
   private static final int SECOND_BITS = 17;
   private static final int DAY_MASK = (1 << 15) - 1;
   private static final long FIRST_DAY = LocalDate.of(1980, 1, 1).toEpochDay();
@@ -101,6 +104,21 @@ public final class Dates {
   public static boolean timesDiffer(int one, int other) {
     int unit = second(one) % 60 == 0 || second(other) % 60 == 0 ? 60 : 1;
     return hasTime(one) && hasTime(other) && second(one) / unit != second(other) / unit;
+  }
+
+  /** Whether two times may be one instant, as clocks show it in two zones. */
+  public static boolean areZonesApart(int one, int other) {
+    int unit = hasSeconds(one) && hasSeconds(other) ? 1 : 60;
+    long apart = Math.abs(seconds(one) / unit - seconds(other) / unit) * unit;
+    return hasTime(one)
+        && hasTime(other)
+        && apart > 0
+        && apart <= MOST_OFFSET_SECONDS
+        && apart % OFFSET_STEP_SECONDS == 0;
+  }
+
+  private static long seconds(int mark) {
+    return TimeUnit.DAYS.toSeconds(day(mark)) + second(mark);
   }
 
   /** The day with its day and month exchanged, if there is one. */

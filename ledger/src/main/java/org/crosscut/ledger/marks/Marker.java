@@ -182,6 +182,11 @@ public final class Marker {
     return marks;
   }
 
+  /** That of which a code's mark is the lower half, or 0 if the cell says nothing. */
+  long digestOfCode(int clue, String[] values) {
+    return digest(code(values[columns.get(clue).field]));
+  }
+
   private int hashOfRest(String[] values) {
     long hash = 0;
     for (int field : rest) {
@@ -191,8 +196,12 @@ public final class Marker {
   }
 
   private int hash(String text) {
+    return (int) digest(text);
+  }
+
+  private long digest(String text) {
     byte[] bytes = text.getBytes(UTF_8);
-    return bytes.length == 0 ? 0 : (int) digests.of(bytes, 0, bytes.length);
+    return bytes.length == 0 ? 0 : digests.of(bytes, 0, bytes.length);
   }
 
   /** A code as a spreadsheet would leave it, or "" if it is a word such as NOTPROVIDED. */

@@ -23,11 +23,15 @@ public final class ReferenceKey {
   public static final int AMOUNT = 0;
 
   private final RowDigest digest = new RowDigest();
+  private final Marker marker;
   private final int reference;
   private final boolean dated;
   private final boolean needsDate;
 
-  public ReferenceKey(List<Clue> clues) {
+  /** It belongs to the marker's thread. */
+  public ReferenceKey(Marker marker) {
+    this.marker = marker;
+    List<Clue> clues = marker.clues();
     int best =
         Stream.<Predicate<Clue>>of(
                 Clue::isLastingId,
@@ -42,21 +46,28 @@ public final class ReferenceKey {
     reference = needsDate && !dated ? -1 : best;
   }
 
+  /** Of rows with no further columns. */
+  public static ReferenceKey none() {
+    return new ReferenceKey(new Marker(List.of(), List.of(), false));
+  }
+
   /** Whether rows with these clues have any. */
   public boolean exists() {
     return reference >= 0;
   }
 
-  /** It belongs to one thread. */
-  public long[] of(Ends ends, String amount, int[] marks) {
+  /** {@code marks} are those of its further {@code values}. */
+  public long[] of(Ends ends, String amount, String[] values, int[] marks) {
     if (!exists() || marks[reference] == 0 || (needsDate && marks[0] == 0)) {
       return new long[FIELDS];
     }
+    // Among the payments of a busy pair, the four bytes of a mark would meet by chance.
+    long code = marker.digestOfCode(reference, values);
     int date = dated ? marks[0] : 0;
     return new long[] {
-      key(digest.ofEnds(ends), marks, needsDate ? date : 0),
-      key(digest.of(new Ends("", ends.payee()), amount), marks, date),
-      key(digest.of(new Ends(ends.payer(), ""), amount), marks, date)
+      key(digest.ofEnds(ends), code, needsDate ? date : 0),
+      key(digest.of(new Ends("", ends.payee()), amount), code, date),
+      key(digest.of(new Ends(ends.payer(), ""), amount), code, date)
     };
   }
 
@@ -69,7 +80,7 @@ public final class ReferenceKey {
     }
   }
 
-  private long key(long fields, int[] marks, int date) {
-    return Hashing.mix(Hashing.mix(fields, marks[reference]), date);
+  private static long key(long fields, long code, int date) {
+    return Hashing.mix(Hashing.mix(fields, code), date);
   }
 }
