@@ -53,6 +53,9 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A reversal hides what a member received from someone else (Q3)](reversal-hides-receipts.md)
 - [A round killed one voter after another (D6, R11, Q11, D5, N8, K22)](a-round-kills-voters.md)
 - [Readers got a round refused for memory, and starved each other](readers-refuse-a-round.md)
+- [Workers filled a small voter's heap](workers-fill-a-voters-heap.md)
+- [A refusal asked for too little heap](advised-heap-too-small.md)
+- [Six leads from testers of rounds, disks and the operator's tools](leads-of-rounds-and-hosts.md)
 - [The workers that a refusal advised did not suffice](advised-workers-do-not-suffice.md)
 - [The trouble of a refused round came and went wrongly](trouble-of-a-refusal.md)
 - [A round has one ending, told the same everywhere (K14, K13, O13, N6, N7, and a repeated request)](one-ending.md)

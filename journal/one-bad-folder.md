@@ -24,6 +24,9 @@ or a bad folder at every voter would stop ingest. One file can hang while probes
 
 **Cost.** A thread, and a probe every 0.4 s at each voter, about two syncs a second. A site's only voter refuses rounds while any of these folders fails.
 
-**What is left.** `audit/` and `sent/` are not probed, since their writers handle failures themselves.
+**A deleted folder.** A tester of clients' records deleted `files/` under a leader, and rounds were refused for a full disk: a path that is not there has no free space, and the probe took
+it for one that was yet to be made. Now each folder has its `FolderUse`. The store makes its own again, and fetches what it held. One that cannot be made again, such as the checkpoints', is a
+trouble. `audit/` and `sent/` are probed by a thread of their own, and their faults are only told, since rounds can do without them. The same search showed that a deleted audit log went on
+taking lines, into a file with no name. It now begins a new one, which costs a `stat` a line.
 
-**Tests.** `BadFolderTest` on real processes, and `ConclusionTest`.
+**Tests.** `BadFolderTest` on real processes, `ConclusionTest`, `FolderProbesTest` and `AuditTrailTest`.

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.crosscut.bank.round.BankResult;
@@ -22,6 +23,7 @@ import org.crosscut.bank.round.build.ShareMemory;
 import org.crosscut.bank.round.names.AuditPseudonyms;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Unavailable;
+import org.crosscut.ledger.Accounts;
 import org.crosscut.ledger.Clocks;
 import org.crosscut.ledger.LabelTable;
 import org.crosscut.ledger.Ledger;
@@ -55,6 +57,8 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
 
   /** Until there is a cut to count: as in payments of which few repeat. */
   private static final int PAIRS_AN_ACCOUNT = 7;
+
+  private static final int SAMPLED_IDS = 1000;
 
   private final NodeConfig config;
   private final Ledger ledger;
@@ -218,6 +222,19 @@ final class BankRole implements Role<BankState, BankEvent, Participant.Result> {
     int bank = config.siteNumber();
     return new Vertices(
         ends.cardinality(), ends.stream().filter(id -> cut.accounts().bank(id) == bank).count());
+  }
+
+  /** By a sample. The ledger's own size says little, since its ids share their stems. */
+  @Override
+  public long idBytes(long round) {
+    Accounts accounts = ledger.snapshot(round).accounts();
+    long bytes =
+        new Random(round)
+            .ints(SAMPLED_IDS, 0, Math.max(1, accounts.size()))
+            .filter(id -> id < accounts.size())
+            .mapToLong(id -> accounts.name(id).length)
+            .sum();
+    return bytes * accounts.size() / SAMPLED_IDS;
   }
 
   @Override

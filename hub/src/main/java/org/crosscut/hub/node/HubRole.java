@@ -109,6 +109,12 @@ final class HubRole implements Role<HubState, HubEvent, Coordinator.Result> {
         ranks -> HubMemory.expectedBytes(accounts, ranks));
   }
 
+  /** The sample grows as epsilon falls, until it has about all pairs. */
+  @Override
+  public double margin(RoundSpec spec) {
+    return Role.super.margin(spec) * Math.clamp(Math.pow(0.5 / spec.epsilon(), 2), 1, 4);
+  }
+
   @Override
   public long heldBytes() {
     return 0;

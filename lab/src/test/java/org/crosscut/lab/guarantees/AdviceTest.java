@@ -21,29 +21,26 @@ import org.junit.jupiter.api.Test;
 /** A small bank is paid at many accounts with long ids, and has no mirrors to tell it so. */
 class AdviceTest {
   private static final String VOTER = "bank1-1";
-  private static final int BATCHES = 15;
   private static final int ROWS = 20_000;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Pattern ADVICE =
       Pattern.compile("bank1 needs (\\d+) more workers? with (\\d+) MiB of heap, or (\\d+) MiB");
 
-  /** The first estimate may be too low, since the rank never reached its peak. */
+  /**
+   * The rank stops long before its peak: three times the room that it outgrew is far too little.
+   */
   @Test
-  void theHeapThatRefusalsAdviseLeadsToAPublishedRoundInTwoSteps() {
-    try (Scene scene = paidBank()) {
-      restart(scene.cluster(), adviceOf(assertThrows(Failure.class, scene::round)).group(3));
-      try {
-        assertEquals(Scene.K, scene.round().k());
-      } catch (Failure second) {
-        restart(scene.cluster(), adviceOf(second).group(3));
-        assertPublishes(scene, second.toString());
-      }
+  void theHeapThatTheFirstRefusalAdvisesIsEnough() {
+    try (Scene scene = paidBank(30)) {
+      Matcher advice = adviceOf(assertThrows(Failure.class, scene::round));
+      restart(scene.cluster(), advice.group(3));
+      assertPublishes(scene, advice.group());
     }
   }
 
   @Test
   void aSmallVoterServesTheWorkersThatARefusalAdvises() {
-    try (Scene scene = paidBank()) {
+    try (Scene scene = paidBank(15)) {
       LocalCluster cluster = scene.cluster();
       Matcher advice = adviceOf(assertThrows(Failure.class, scene::round));
       try (LocalCluster same = withHeap(cluster, advice.group(2))) {
@@ -54,10 +51,10 @@ class AdviceTest {
     }
   }
 
-  private static Scene paidBank() {
-    Scene scene = new Scene(ClusterSpec.of(List.of("bank0", "bank1"), 1), "-Xmx768m");
+  private static Scene paidBank(int batches) {
+    Scene scene = new Scene(ClusterSpec.of(List.of("bank0", "bank1"), 1), "-Xmx1500m");
     scene.ingest(Scene.payments(1000, 2), 0);
-    for (int batch = 0; batch < BATCHES; batch++) {
+    for (int batch = 0; batch < batches; batch++) {
       scene.client().site("bank0").send(payouts(batch)).orFail();
     }
     restart(scene.cluster(), "128");
@@ -88,7 +85,6 @@ class AdviceTest {
         cluster.folder().path(),
         Lifetime.DETACHED,
         "-XX:TieredStopAtLevel=1",
-        "-Xms64m",
         "-Xmx" + mebibytes + "m");
   }
 

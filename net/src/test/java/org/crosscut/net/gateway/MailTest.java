@@ -147,6 +147,19 @@ class MailTest {
   }
 
   @Test
+  void thoseThatAreFarAheadWaitOnTheDiskAndAreWhole() throws IOException {
+    byte[] body = new byte[Assembler.MOST_EARLY_CHUNKS];
+    new Random(1).nextBytes(body);
+    Label label = new Label(1, "upload", Fingerprint.of(body));
+    Assembler assembler = new Assembler(new Spool(folder), _ -> {});
+    for (int at = body.length - 1; at >= 0; at--) {
+      Packet.Part part = at == 0 ? new Packet.Opening(label) : new Packet.Continuation();
+      assembler.accept(new Chunk(new Position(7, 3, 1, at), part, new byte[] {body[at]}));
+    }
+    assertArrayEquals(body, assembler.read(label.body()));
+  }
+
+  @Test
   void aHashOfABodyThatIsNotHeldEndsTheStream() {
     Mail receiver = opened(FIRST, 1);
     Chunk named = new Chunk(new Position(7, 3, 1, 0), new Packet.Repeat(LABEL), new byte[0]);

@@ -22,6 +22,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
+import org.crosscut.base.NoRoom;
+import org.crosscut.base.Refusal;
 import org.crosscut.net.TestNetwork;
 import org.crosscut.net.socket.Connection;
 import org.crosscut.net.socket.Listener;
@@ -61,6 +63,29 @@ class RpcTest {
     release.countDown();
     caller.close();
     server.close();
+  }
+
+  @Test
+  void bulkCallsTakeTurnsAndOneWithNoRoomFailsAlone() {
+    AtomicInteger making = new AtomicInteger();
+    server.handleBulk(
+        "large",
+        (call, body) -> {
+          if (body.length == 0) throw new NoRoom("too small", 1, 1);
+          call.awaitReply(BulkCall.MOST_BYTES);
+          int together = making.incrementAndGet();
+          Thread.sleep(5);
+          making.decrementAndGet();
+          return new byte[together];
+        },
+        cause -> new Refusal("the voter is " + cause.getMessage()));
+    var replies = IntStream.range(0, 16).mapToObj(_ -> call("large", new byte[1])).toList();
+    replies.forEach(reply -> assertEquals(1, reply.join().length));
+
+    Throwable failure = call("large", EMPTY).handle((_, thrown) -> thrown).join();
+    assertTrue(failure instanceof RpcException thrown && thrown.isRefusal());
+    assertEquals("the voter is too small", failure.getMessage());
+    assertEquals(1, call("large", new byte[1]).join().length);
   }
 
   @Test

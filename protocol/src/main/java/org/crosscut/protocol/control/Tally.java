@@ -86,7 +86,7 @@ public final class Tally {
     if (ofRound == round) ownVertices = Math.max(ownVertices, vertices);
   }
 
-  synchronized long ownVertices(long ofRound) {
+  public synchronized long ownVertices(long ofRound) {
     return ofRound == round ? ownVertices : 0;
   }
 

@@ -35,12 +35,12 @@ final class Porters {
 
   private static final Duration PAUSE = Duration.ofMillis(250);
 
-  private final Node node;
+  private final Routes routes;
   private final Set<String> used = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> givenUpMillis = new ConcurrentHashMap<>();
 
-  Porters(Node node) {
-    this.node = node;
+  Porters(Routes routes) {
+    this.routes = routes;
   }
 
   /** Empty if no porter has the body, or that one fails: it must then come by the leader. */
@@ -49,7 +49,7 @@ final class Porters {
     long beganMillis = Node.monotonicMillis();
     while (porter != null && !isShunned(porter)) {
       try {
-        byte[] body = node.routes().call(porter, FETCH, Json.write(ticket), FETCH_LIMIT).join();
+        byte[] body = routes.call(porter, FETCH, Json.write(ticket), FETCH_LIMIT).join();
         if (used.add(porter)) LOG.info("fetching uploads from the porter {}", porter);
         return Optional.of(body);
       } catch (CompletionException e) {

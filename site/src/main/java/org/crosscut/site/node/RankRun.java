@@ -60,7 +60,7 @@ final class RankRun {
         new Liaison(
             node.rpc(),
             seat,
-            new Porters(node)::fetch,
+            new Porters(node.routes())::fetch,
             leader,
             plan.desk(),
             reason -> giveUp(Kind.ABORTED, reason));

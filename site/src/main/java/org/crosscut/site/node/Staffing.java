@@ -3,6 +3,7 @@ package org.crosscut.site.node;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Refusal;
 import org.crosscut.site.NodeConfig.Member;
@@ -34,10 +35,12 @@ final class Staffing implements Supervisor.Site {
   private final Roll roll;
   private final long round;
   private final Needs estimate;
+  private final Supplier<Needs> atWorst;
   private Needs needs;
   private int ranks;
 
-  Staffing(Node node, Roll roll, long round, Needs needs) {
+  Staffing(Node node, Roll roll, long round, Needs needs, Supplier<Needs> atWorst) {
+    this.atWorst = atWorst;
     this.node = node;
     this.roll = roll;
     this.round = round;
@@ -106,7 +109,7 @@ final class Staffing implements Supervisor.Site {
   }
 
   private String shortfall() {
-    Needs advised = appetite().toProvide(estimate);
+    Needs advised = appetite().toProvide(atWorst.get());
     String site = node.config().site();
     return Shortfall.explain(site, node.lineup(), roll.hopedFor(), advised, roll.down())
         + appetite().evidence();

@@ -15,7 +15,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.crosscut.base.Aborted;
 import org.crosscut.base.Halt;
 import org.crosscut.base.Periodic;
+import org.crosscut.base.Refusal;
 import org.crosscut.base.Unavailable;
+import org.crosscut.net.gateway.Ticket;
 import org.crosscut.net.socket.Threads;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +61,36 @@ class RoutesTest {
     late.complete(TeamCalls.NOTHING);
     steps.close();
     site.close();
+  }
+
+  @Test
+  void aPorterThatHasLostOneBodyIsAskedForTheNext() {
+    site.get("a")
+        .handle(
+            Porters.FETCH,
+            (_, _) -> {
+              if (readsOfFirst.incrementAndGet() == 1) throw new Aborted("it fails its checksum");
+              return new byte[1];
+            });
+    Porters porters = new Porters(routes);
+    assertTrue(porters.fetch(new Ticket("a", 1, 0, 1, 0, 0)).isEmpty());
+    assertTrue(porters.fetch(new Ticket("a", 1, 0, 1, 0, 1)).isPresent());
+  }
+
+  @Test
+  void votersThatAllLackTheRoomRefuseTheRound() {
+    for (String voter : VOTERS) {
+      site.get(voter)
+          .handleBulk(
+              "large",
+              (_, _) -> {
+                throw new Refusal("too small");
+              },
+              _ -> new Refusal(""));
+    }
+    Refusal refusal =
+        assertThrows(Refusal.class, () -> routes.callAny(VOTERS, "large", new byte[1], NO_LIMIT));
+    assertEquals("too small", refusal.getMessage());
   }
 
   @Test
