@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import org.crosscut.base.files.Disk;
 import org.crosscut.net.tls.Credentials;
 import org.crosscut.net.tls.Revoked;
@@ -66,13 +68,28 @@ public final class Revocations {
     node.repeat("revocations", PAUSE, this::spread);
   }
 
+  /**
+   * Tells each connected site what is news to it. That cannot wait for a signal, which a bank may
+   * not send for as long as a round lasts.
+   */
+  public void announce(IntPredicate connected, BiConsumer<Integer, Signal> send) {
+    List<String> own = credentials.retired();
+    for (int site = 0; site < credentials.siteCount() && !own.isEmpty(); site++) {
+      if (site != credentials.site()
+          && connected.test(site)
+          && isDue("site " + site, own.size(), Long.MAX_VALUE)) {
+        send.accept(site, new Signal.Retired(own));
+      }
+    }
+  }
+
   /** Takes any signal from another site, and returns what that site is due to hear in turn. */
   public Optional<Signal> hear(int site, Signal signal) {
     if (signal instanceof Signal.Retired(List<String> names)) {
       names.forEach(name -> credentials.revoke(site, name));
     }
     List<String> own = credentials.retired();
-    return isDue("site " + site, own.size())
+    return isDue("site " + site, own.size(), REPEAT_MILLIS)
         ? Optional.of(new Signal.Retired(own))
         : Optional.empty();
   }
@@ -88,7 +105,7 @@ public final class Revocations {
   private void spread() {
     Set<Revoked> all = credentials.revoked();
     for (Member other : node.config().self().voter() ? node.members() : List.<Member>of()) {
-      if (isDue(other.name(), all.size())) {
+      if (isDue(other.name(), all.size(), REPEAT_MILLIS)) {
         var _ =
             node.rpc()
                 .call(other.name(), METHOD, Json.write(all), CALL_LIMIT)
@@ -112,14 +129,12 @@ public final class Revocations {
   }
 
   /** Whether to tell someone now of so many nodes. It then counts as told. */
-  private boolean isDue(String whom, int count) {
+  private boolean isDue(String whom, int count, long repeatMillis) {
     Told now = new Told(count, Node.monotonicMillis());
     Told last = told.get(whom);
     boolean due =
         count > 0
-            && (last == null
-                || last.count != count
-                || now.atMillis - last.atMillis > REPEAT_MILLIS);
+            && (last == null || last.count != count || now.atMillis - last.atMillis > repeatMillis);
     if (due) {
       told.put(whom, now);
     }

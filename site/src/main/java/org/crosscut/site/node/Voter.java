@@ -368,6 +368,7 @@ public final class Voter<S extends SiteState, E, R> implements AutoCloseable {
       gateway.admitBanks(leader.decider.admitsBanks(state));
       gateway.expectSignalsEvery(leader.decider.beatMillis());
       gateway.setActive(true, leader.tenure.term());
+      node.keys().revocations().announce(gateway::reachable, leader.tenure::signal);
       List<String> down = leader.tenure.rollCall();
       Bulletin bulletin =
           new Bulletin(
