@@ -18,8 +18,13 @@ Once they have used 1/32 of the bound they now come every 3 s, a directive answe
 is published after 622 s with 318,811 bytes, of a bound of 456,520. The cost is in the [guarantees](../docs/guarantees.md#how-bytes-are-counted).
 A new leader of the hub also told every bank of each bank that it came to hear, which was quadratic. K16's 30 changes take about 180,000 bytes of 302,007, as they did before this pass.
 
-**64 banks were not measured again.** They did not come up on four shared cores. In one process their messages hold 2.5 MB. Framing adds about 1.9 and the hub keeps back 2.6, so by
-arithmetic the bound of 9.5 leaves some 35 s of pings.
+**A third pass: the pairs.** With nine banks two thirds of a waiting round's bytes were pings between banks, and with 64 nearly all. Slower pings cannot keep the 10 s, so once they have used an eighth of the bound they stop.
+The hub still watches every bank. A link rests only after it has proved to work, a bank answers whoever still pings it, and all links wake when the hub is lost or every site waits, so a refusal still names its true cause.
+Nobody would see a resting link break, so banks mark their reads stale meanwhile. A refusal would have left that mark until the next publication.
+With nine banks on 3,750 accounts and a starved hub, the rate fell from 1,755 to 590 bytes a second after 140 s. The round was published after 882 s with 1.09 MB, of a bound of 1.36.
+Two things leaned on pings. News of a retired node went only in answer to a signal, and a hub's leader took banks that missed nobody for proof that its own route was broken.
+
+**64 banks were not measured again.** They did not come up on four shared cores.
 
 **Quality above 0.7**, by `table --accounts 20000 --mirrors with`, on three of its graphs and one seed:
 
@@ -34,11 +39,38 @@ arithmetic the bound of 9.5 leaves some 35 s of pings.
 So the smaller sample costs quality. A bank now goes beyond 0.7 only if its part of the bound has under 38 bytes an account. That mends this case, and not one of twice its size. The dense graph with
 no home banks sends 34 bytes a vertex at 0.99, of which 27 are the upload, where the bound grows by 16.
 
-**What stays.** Heartbeats count, and TLS makes each at least 47 bytes, so a round that waits long enough still meets its bound. A bank must learn
-an id to label it, so random ids that hold more bytes than the bound cannot fit under any protocol. With ε near 1, a dense graph with no home banks needs a smaller sample
-than this sampler draws, and I did not try another.
+**Turns ignored the ids.** With groups, the hub paced the banks' turns as if the alignment had cost nothing, so long ids and turns together could pass the bound. Banks now report what they sent.
+It counts only where the round would not fit, so mirrors change no other round's labels.
+
+## What stays, and why
+
+**Waiting.** Each bank and the hub must hear each other within 6 s, so that the stale mark comes in 10. TLS in the JDK adds 38 bytes to the shortest signal, and a watermark takes about 140 every 10 s.
+Even signals of one byte every 5 s would thus cost a bank 30 bytes a second, and fill its 128 KiB in 73 minutes. The rate is now 65. Intervals that grow would cost only a logarithm of the
+time, but would notice a paused bank later than 15 s.
+
+**Changes of leader.** One at the hub costs 1.8 KB a bank, its 2.3 s of heartbeats included. K16's round on 1,000 accounts is refused at the 55th, and a round has only 64 attempts.
+If each new leader must shake hands too, that is about the 15th by arithmetic.
+
+**Ids.** A bank must learn an id to label it, and data sent between rounds counts too. In the test's graph 11,456 of 29,950 accounts are unknown to their banks, and 128 random hex digits hold 64 bytes.
+That is 24.5 bytes a vertex. At ε = 0.99 the whole bound allows less from about 175,000 to 16 million vertices, so no protocol can publish those rounds. At the test's size the ids hold 0.73 MB of a bound of 1.63, and ours
+sends 1.68 MB, of which 1.31 align. Perfect coding of the ids would save about 0.1 of the 0.49 that must go.
+
+**A dense graph with no home banks.** I tried a smaller sample: every rate as for a multiple of ε, and the limit on the measured error unchanged. This is the test's graph of 60,000 accounts at nine banks, with ε = 0.99:
+
+| Multiple | Bytes a vertex | Edges a vertex | The merged graph's range | One bank's error | Its repairs |
+|--:|--:|--:|---|--:|--:|
+| 1 | 34.4 | 11.5 | 0.66 to 1.32 | 0.51 | 0 |
+| 1.5 | 28.6 | 8.8 | 0.58 to 1.55 | 0.78 | 0 |
+| 2 | 28.2 | 8.6 | 0.55 to 1.57 | 0.85 | 5 |
+| 3 | 28.0 | 8.5 | 0.53 to 1.56 | 0.87 | 8 |
+| 6 | 32.4 | 10.6 | 0.64 to 1.51 | 0.82 | 11 |
+
+The bound grows by 16.2 bytes a vertex there, and 7.5 go to other messages than the upload. That leaves about three edges a vertex. But each bank must keep its own share within ε, so its repairs put back
+whatever falls below 8.5. The saving of a sixth would mend few graphs, and a smaller sample has already broken the grain, so I left the sampler as it is. That shows a limit of this sampler, not of every one.
+
+## Cost and tests
 
 **Cost.** A list of tokens takes one more round trip than a list of ids. A direct session's first upload begins on one lane of three. Above 16 banks,
 two banks may be parted for a second less before that shows. Tokens are now alike for all payers, who had the key to them anyway.
 
-**Tests.** `BytesOfSoundRoundsTest`, with the two open cases; `ShorthandTest`; `AlignmentTest`; `LongWaitTest`; `LooseEpsilonTest`, for the grain. The fault test's checker no longer excuses a refusal for bytes.
+**Tests.** `BytesOfSoundRoundsTest`, with the two open cases; `ShorthandTest`; `AlignmentTest`; `LongWaitTest`; `HushedRoundTest`; `TurnsTest`; `LooseEpsilonTest`, for the grain. The fault test's checker no longer excuses a refusal for bytes.

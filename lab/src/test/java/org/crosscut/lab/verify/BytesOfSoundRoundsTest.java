@@ -57,9 +57,7 @@ class BytesOfSoundRoundsTest {
     assertPayeesFit(BytesOfSoundRoundsTest::id, 0.5);
   }
 
-  /**
-   * These ids alone hold more bytes than the bound, and their banks must learn them to label them.
-   */
+  /** Banks must learn ids to label them. On a larger graph these alone would pass the bound. */
   @Test
   @KnownBug(
       "without mirrors, random ids that are longer than the bound allows cannot reach their banks")
