@@ -62,6 +62,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A slow follower ran out of heap, or filled its leader's disk](slow-followers.md)
 - [A typo in the tokens file stopped a site (R5)](typo-in-the-tokens-file.md)
 - [A voter misjudged its disk, or stopped watching it](passing-disk-faults.md)
+- [A round was refused for hung workers, although the voter could compute it](hung-workers-keep-their-team.md)
 - [A bad sector, a lost file or a frozen disk stopped a voter or its site](disks-that-cannot-be-read.md)
 - [An old copy of a voter's settings shortened the window](old-settings-come-back.md)
 - [A voter that reloaded its disk voted without what it had acknowledged](reload-skips-the-survey.md)

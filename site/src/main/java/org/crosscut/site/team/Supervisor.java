@@ -76,6 +76,9 @@ public final class Supervisor {
   /** A node that was passed over gets one more seat, or two bad ones could take turns for ever. */
   private final Set<String> triedAgain = new HashSet<>();
 
+  /** The seats whose nodes had been passed over before they got them. */
+  private final Set<Integer> lastResorts = new HashSet<>();
+
   private final Distrust distrust;
   private final Partings partings;
   private final Deadline deadline;
@@ -284,6 +287,7 @@ public final class Supervisor {
 
   private void seat(Seat seat, long nowMillis) {
     Host host = new Host(seat, site.pulse(seat.node()), nowMillis);
+    if (distrust.isPassedOver(seat.node())) lastResorts.add(seat.id());
     hosts.get(seat.rank()).add(host);
     bySeat.put(host.seat.id(), host);
   }
@@ -295,8 +299,8 @@ public final class Supervisor {
   }
 
   /** A node that was taken although it had been passed over has nobody to replace it. */
-  private boolean worthLeaving(String node) {
-    return !distrust.isPassedOver(node) && site.canDoWithout(node);
+  private boolean worthLeaving(Host host) {
+    return !lastResorts.contains(host.seat.id()) && site.canDoWithout(host.node());
   }
 
   private boolean replayed() {

@@ -14,7 +14,7 @@ record Trouble(String reason, long millis, boolean lasting, boolean parted) {
   static final Trouble NONE = new Trouble("", 0, false, false);
 
   static @Nullable Trouble of(
-      Host host, Partings.@Nullable Blame blame, Predicate<String> worthLeaving, long nowMillis) {
+      Host host, Partings.@Nullable Blame blame, Predicate<Host> worthLeaving, long nowMillis) {
     String node = host.node();
     if (blame != null) {
       boolean lasting = blame.millis() >= Partings.PARTED_MILLIS + Pulse.LOST_MILLIS;
@@ -23,12 +23,12 @@ record Trouble(String reason, long millis, boolean lasting, boolean parted) {
     }
     long stillMillis = host.stillMillis(nowMillis);
     if (stillMillis >= Stillness.SUSPECT_MILLIS && host.motion() != Motion.CALLING) {
-      boolean lasting = stillMillis >= Stillness.STALLED_MILLIS && worthLeaving.test(node);
+      boolean lasting = stillMillis >= Stillness.STALLED_MILLIS && worthLeaving.test(host);
       return new Trouble(host.complaint(nowMillis), stillMillis, lasting, false);
     }
     long absentMillis = host.absentMillis();
     if (absentMillis >= Absence.SUSPECT_MILLIS) {
-      boolean lasting = absentMillis >= Pulse.LOST_MILLIS && worthLeaving.test(node);
+      boolean lasting = absentMillis >= Pulse.LOST_MILLIS && worthLeaving.test(host);
       return new Trouble(node + " is stopped for most of the time", absentMillis, lasting, false);
     }
     long silentMillis = host.pulse.silentMillis(nowMillis);

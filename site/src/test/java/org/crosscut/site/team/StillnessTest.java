@@ -49,6 +49,16 @@ class StillnessTest implements Supervisor.Site {
   }
 
   @Test
+  void soDoesOneWhoseNodeHasSinceFailedAsAnotherRanksSpare() {
+    replaceable = true;
+    distrust.passOver("a");
+    assertEquals(Kind.ABORTED, supervisor.step(STALLED_MILLIS).orElseThrow().kind());
+
+    Supervisor lastResort = new Supervisor(List.of("a"), this, distrust, 0);
+    assertEquals(Optional.empty(), lastResort.step(STALLED_MILLIS));
+  }
+
+  @Test
   void withNoOtherNodeTheRoundIsStalledAndThenRefused() {
     hear(0, Motion.STUCK);
     assertEquals(Optional.empty(), supervisor.stall(STALLED_MILLIS - 1));
