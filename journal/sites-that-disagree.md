@@ -12,6 +12,9 @@ left out inside a site so that taking a peer's new certificate, one voter at a t
 The same tester's lead was right too: correcting the list then replayed the log under the new numbers, since only a checkpoint recorded them.
 A voter's data folder is now tied to the list (`DataFolder`). A released folder is tied at its first start.
 
+A later tester found that a site with new keys, which its peer had yet to `trust`, said only "cannot reach": TLS fails before the lists are compared. The end that dials
+now gives `banks` for a handshake that fails over a certificate. The other end stays silent, since any stranger can call it.
+
 **What lost.** The hash in the gateway's first packet: only the listener would have learnt why. Renumbering stored rows: every segment holds bank numbers.
 
 **Cost.** 13 bytes a handshake. A site whose list was wrong must load again.

@@ -52,6 +52,30 @@ class DisagreeingSitesTest {
   }
 
   @Test
+  void aSiteWithNewKeysThatTheHubDoesNotYetTrustSaysSo() throws IOException {
+    try (SeparateSites sites = new SeparateSites(scratch)) {
+      makeFolders(sites, Map.of());
+      Path north = sites.folder("north");
+      Folders.delete(north);
+      succeed(
+          "hosts",
+          north,
+          scratch.resolve("hosts.txt"),
+          "--site",
+          "north",
+          "--port",
+          sites.firstPort(),
+          "--voters=1");
+      for (String other : SITES) succeed("trust", north, sites.certificate(other));
+      sites.start("north-1");
+      sites.start("hub-1");
+
+      awaitRefusal(
+          "hub and this site do not accept each other's certificates", "status", north, "--check");
+    }
+  }
+
+  @Test
   void aBankKeepsItsDataAndItsPseudonymsToItselfWhateverTheHubAsks() throws IOException {
     try (SeparateSites sites = new SeparateSites(scratch)) {
       makeFolders(sites, Map.of("hub", "--audit", "south", "--audit"));

@@ -3,6 +3,7 @@ package org.crosscut.net.gateway;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
+import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -13,6 +14,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.net.link.LinkRequest;
@@ -181,6 +183,7 @@ final class Connector implements AutoCloseable {
           .run(hello.lane(), connection);
     } catch (IOException | FormatException e) {
       if (e instanceof OtherRelease other) credentials.noteRelease(route.to(), other);
+      if (isOverCertificates(e)) credentials.noteDistrust(route.to());
       if (isRefusal(e)) {
         LOG.warn("no session with site {}, voter {}: {}", route.to(), route.voter(), e.toString());
         return true;
@@ -190,6 +193,13 @@ final class Connector implements AutoCloseable {
       session.close();
     }
     return false;
+  }
+
+  /** Whichever end refused. The JDK gives the far end's alert only in words. */
+  private static boolean isOverCertificates(Exception failure) {
+    return failure instanceof SSLHandshakeException
+        && (failure.getCause() instanceof CertificateException
+            || String.valueOf(failure.getMessage()).contains("certificate"));
   }
 
   /** TLS also wraps plain network failures, which it gives as the cause. */

@@ -190,6 +190,21 @@ public final class Credentials {
         String.valueOf(other.getMessage()));
   }
 
+  /** Notes that a call to that site failed over a certificate, unless the reason is known. */
+  public void noteDistrust(int otherSite) {
+    boolean known =
+        Validity.lapse(certificate()).isPresent()
+            || handshakes.refusals(Cause.CERTIFICATE).stream()
+                .anyMatch(refusal -> refusal.site() == otherSite);
+    if (!known) {
+      handshakes.refuse(
+          Cause.BANKS,
+          otherSite,
+          "",
+          "and this site do not accept each other's certificates: compare the fingerprints that 'trust' prints, and the clocks");
+    }
+  }
+
   /** The name in this node's certificate. */
   public String node() {
     return node;
