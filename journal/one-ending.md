@@ -55,6 +55,12 @@ denied. I first meant the parted voter to relay every read, but a site without a
 `round` repeated its POST when a reply was lost, and so opened two rounds, or called its own round refused. The request now takes an
 `Idempotency-Key`, which the log keeps with the round. **Test:** `RestoredSitesTest`.
 
+## A voter that was cut off said "running" for 30 s
+
+A tester of clients' records saw it, 11 to 14 s after the others had published. The voter took 30 s without a leader as its sign of being cut off. After 6 s it now asks the
+others, and answers 503 if no majority replies. A shorter wait alone would also have hit voters that are about to agree on a refusal. `round` now waits a minute
+for an answer, so that it outlasts as long an outage as before. **Test:** `ReadsTest`.
+
 ## Not fixed: reads after a power cut (K20)
 
 A voter could serve its own last clustering at once, marked stale. But it cannot tell an old disk from its own, and would then serve

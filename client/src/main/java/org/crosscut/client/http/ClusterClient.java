@@ -23,6 +23,9 @@ public final class ClusterClient implements AutoCloseable {
   /** Outlasts an election at the hub, yet leaves a refusal well inside its promised 15 s. */
   private static final Duration ROUND_REQUEST_PATIENCE = Duration.ofSeconds(4);
 
+  /** A hub that has lost most of its voters says nothing of a running round until they are back. */
+  private static final Duration ENDING_PATIENCE = Duration.ofMinutes(1);
+
   private static final Duration ROUND_POLL = Duration.ofMillis(100);
   private static final Duration FIGURES_PATIENCE = Duration.ofSeconds(10);
   private static final int NOT_FOUND = 404;
@@ -141,7 +144,7 @@ public final class ClusterClient implements AutoCloseable {
   /** Waits for a round that has been started, and returns or throws as {@link #round} does. */
   public Manifest awaitRound(long id, Reporter reporter) {
     while (true) {
-      JsonNode round = hub().send(Request.get("/v1/rounds/" + id)).orFail().json();
+      JsonNode round = hub().send(Request.get("/v1/rounds/" + id), ENDING_PATIENCE).orFail().json();
       switch (round.path("state").asString()) {
         case "published" -> {
           return finishedManifest(NodeConfig.HUB, id);

@@ -67,6 +67,7 @@ final class Jury {
   private final Juror juror;
   private volatile @Nullable Proposed proposed;
   private volatile @Nullable Refused verdict;
+  private volatile boolean cutOff;
   private int failedReassurances;
 
   Jury(Voter<HubState, ?, ?> voter, Juror juror) {
@@ -101,9 +102,21 @@ final class Jury {
     return Optional.ofNullable(verdict).filter(refusal -> refusal.round() == round);
   }
 
+  /**
+   * Whether the other voters may have gone on without this one, for about as long as a stale mark
+   * may take.
+   */
+  boolean isCutOff() {
+    return cutOff && voter.millisSinceLeader() > Timing.UNREACHABLE_MILLIS;
+  }
+
   /** It goes on polling after a verdict, which also reminds a voter that has been started again. */
   private void look() {
     Optional<HubState> served = voter.served();
+    if (served.map(HubState::current).isPresent()
+        && voter.millisSinceLeader() > Timing.UNREACHABLE_MILLIS) {
+      var _ = poll(PRESENT, new byte[0]).thenAccept(majority -> cutOff = !majority);
+    }
     served.ifPresent(state -> juror.beganAfter(state.attempt().round()));
     served.flatMap(HubState::open).map(Open::of).ifPresent(this::settleDoubt);
     served

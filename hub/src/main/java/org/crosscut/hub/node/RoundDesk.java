@@ -44,7 +44,10 @@ final class RoundDesk {
   private static final Duration LOOK = Duration.ofMillis(50);
   private static final Duration OPEN_LIMIT = Duration.ofSeconds(8);
 
-  /** By then voters that reach each other have a leader or a verdict, so this one is cut off. */
+  /**
+   * By then voters that reach each other have a leader or a verdict, unless the leader is beyond
+   * its reach.
+   */
   private static final long OUT_OF_TOUCH_MILLIS = 30_000;
 
   /** The reply to {@code GET /v1/rounds/{id}}. A round is published once every bank serves it. */
@@ -211,7 +214,8 @@ final class RoundDesk {
     // A voter that is left behind, as by a hung disk, would say "running" for good.
     boolean behind = toldVersion > state.version();
     boolean undecided = state.current() != null && jury.verdict(state.attempt().round()).isEmpty();
-    if (behind || (undecided && voter.millisSinceLeader() > OUT_OF_TOUCH_MILLIS)) {
+    boolean outOfTouch = jury.isCutOff() || voter.millisSinceLeader() > OUT_OF_TOUCH_MILLIS;
+    if (behind || (undecided && outOfTouch)) {
       throw new CatchingUp();
     }
     Stream<Standing> current = Optional.ofNullable(state.current()).map(this::standing).stream();

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,12 +73,16 @@ class ReadsTest {
     Reply before = bank.ask(follower, LABELS).orFail();
     Path files = cluster.data(follower).resolve("files");
     Path aside = Files.move(files, files.resolveSibling("aside"));
+    // A file in its place keeps the folder from being made again.
+    Files.createFile(files);
     long round;
     try {
       round = scene.round().id();
     } finally {
       cluster.kill(leader, third);
-      Files.move(aside, files);
+      cluster.pause(follower);
+      Files.move(aside, files, StandardCopyOption.REPLACE_EXISTING);
+      cluster.resume(follower);
     }
 
     Reply after = bank.ask(follower, LABELS).orFail();
@@ -192,6 +197,41 @@ class ReadsTest {
     resumed.join();
     // Only a leader looks at k. On a starved machine the election may outlast the wait.
     assertTrue(reply.status() == 400 || waited.toSeconds() >= 7, reply.text());
+  }
+
+  @Test
+  void aVoterThatIsCutOffFromItsSiteSoonStopsCallingARoundRunning() {
+    SiteClient hub = scene.client().hub();
+    String leading = hub.findLeader().orElseThrow();
+    String asked =
+        hub.nodes().stream().filter(node -> !node.equals(leading)).findFirst().orElseThrow();
+    bank.nodes().forEach(cluster::pause);
+    try {
+      Request round =
+          Request.get("/v1/rounds/" + scene.client().startRound(RoundRequest.of(Scene.K)));
+      assertTrue(Tasks.await(PATIENCE, () -> statusOf(hub, asked, round) == 200));
+      hub.nodes().stream().filter(node -> !node.equals(asked)).forEach(cluster::kill);
+      assertTrue(Tasks.await(Duration.ofSeconds(25), () -> statusOf(hub, asked, round) == 503));
+    } finally {
+      bank.nodes().forEach(cluster::resume);
+      hub.nodes().forEach(cluster::launch);
+    }
+    assertTrue(
+        Tasks.await(
+            PATIENCE,
+            () ->
+                !hub.send(Request.get("/v1/rounds"), PATIENCE)
+                    .orFail()
+                    .text()
+                    .contains("\"running\"")));
+  }
+
+  private static int statusOf(SiteClient site, String node, Request request) {
+    try {
+      return site.ask(node, request).status();
+    } catch (IOException e) {
+      return 0;
+    }
   }
 
   private static long savedId(Path file) {
