@@ -12,4 +12,7 @@
 I first meant to turn a read error into a `FormatException`. That would have lost the sound entries before the bad sector, which an overrule promises to keep.
 Reading through errors also showed that the repair of a segment wrote its copy before it checked it. It now checks first.
 
+**The first version lost data.** I held that garbage is always caught. A tester of these fixes made both the open segment and the commit mark unreadable at a start. Together
+they passed for a torn write, so the voter deleted 3,500 acknowledged rows that were still on its disk. A read error in a segment now always counts as damage, and no tail is mended across one.
+
 **Cost.** A full disk shows as a trouble up to 1.5 s later. Appends still ask the disk itself.

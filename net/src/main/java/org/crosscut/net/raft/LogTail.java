@@ -78,7 +78,12 @@ record LogTail(long first, int from, byte[] bytes) {
   void mend(Path logFolder, long committedIndex) throws IOException {
     Segment segment = openSegment(logFolder).filter(open -> open.first() == first).orElse(null);
     if (segment == null) return;
-    byte[] found = Disk.salvage(segment.file());
+    byte[] found;
+    try {
+      found = Files.readAllBytes(segment.file());
+    } catch (IOException unreadable) {
+      return;
+    }
     if (isWhole(segment, found, committedIndex)) return;
     byte[] mended = Arrays.copyOf(found, from + bytes.length);
     System.arraycopy(bytes, 0, mended, from, bytes.length);

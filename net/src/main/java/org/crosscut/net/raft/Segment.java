@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
@@ -79,7 +80,13 @@ record Segment(Path file, long first, long namedLast) {
   }
 
   Prefix scan(long soughtIndex, Consumer<LogEntryProto> onIntact) throws IOException {
-    return scan(Disk.salvage(file), soughtIndex, onIntact);
+    try {
+      return scan(Files.readAllBytes(file), soughtIndex, onIntact);
+    } catch (IOException unreadable) {
+      // No power cut does that, and what cannot be read now may hold acknowledged entries.
+      Prefix readable = scan(Disk.salvage(file), soughtIndex, onIntact);
+      return new Prefix(this, readable.last, readable.bytes, readable.sought, true);
+    }
   }
 
   /** As if the file held these bytes. */

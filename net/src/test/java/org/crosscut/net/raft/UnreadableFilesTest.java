@@ -1,6 +1,8 @@
 package org.crosscut.net.raft;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,6 +48,23 @@ class UnreadableFilesTest {
       order.getLast().wipe();
 
       site.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  void aSitesOnlyVoterTakesNoReadErrorForATornWrite() throws IOException {
+    try (TestSite site = TestSite.started(folder, 1)) {
+      Node node = site.nodes.getFirst();
+      site.append(node, 10, 100);
+      node.stop();
+      Path segment = node.segments().getLast();
+      lose(segment, false);
+      lose(node.config.folder().resolve("committed"), false);
+
+      String refusal = String.valueOf(assertThrows(IOException.class, node::start).getMessage());
+
+      assertTrue(refusal.contains(segment + " is damaged"), refusal);
+      assertTrue(Files.isSymbolicLink(segment));
     }
   }
 
