@@ -187,9 +187,7 @@ final class Comparison {
   private Verdict settle(Overlap overlap, Likeness kind, Context context) {
     Verdict found = overlap.verdict(kind, context);
     boolean mayBeNext =
-        found == Verdict.IN_DOUBT
-            && kind.mayBeNextPayment()
-            && !overlap.isWrittenAnew(kind, context);
+        found == Verdict.IN_DOUBT && kind.mayBeNextPayment() && !overlap.isWrittenAnew(kind);
     Source earlier = overlap.earlier;
     boolean ordered = isOrderedBeside(earlier.loadId());
     boolean equal = found != Verdict.NEW || kind == BARE;
@@ -240,7 +238,7 @@ final class Comparison {
         "%s has rows of %s, but lacks some and has others of those days. If amounts or"
             + " accounts were corrected, send the reversals of the saved rows.";
     return overlaps.values().stream()
-        .filter(each -> each.rewritten() > 0 && !isOrderedBeside(each.earlier.loadId()))
+        .filter(each -> each.mayBeRewritten() && !isOrderedBeside(each.earlier.loadId()))
         .findFirst()
         .map(each -> finding.formatted(file.path(), each.description))
         .orElse("");

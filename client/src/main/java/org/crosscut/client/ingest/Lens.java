@@ -25,6 +25,10 @@ final class Lens {
     boolean maySwap() {
       return clue.odd() || other.odd();
     }
+
+    boolean neitherIsDayFirst() {
+      return clue.odd() && other.odd();
+    }
   }
 
   /** What several columns say together. */
@@ -227,12 +231,12 @@ final class Lens {
     }
     boolean asRead = Span.areNear(Dates.day(mine), Dates.day(its));
     boolean swapped = Span.areNear(Dates.swapped(Dates.day(mine)), Dates.swapped(Dates.day(its)));
-    boolean monthFirst = isMonthFirst(date);
+    boolean monthFirst = isMonthFirst(date, its);
     boolean near = monthFirst ? swapped : asRead || (date.maySwap() && swapped);
     boolean nearOnlyOneWay = date.maySwap() && !monthFirst && asRead != swapped;
     boolean rolledOut =
         span.beginsAfter(its, monthFirst)
-            && (monthFirst || !date.maySwap() || span.beginsAfter(its, true));
+            && (monthFirst || !date.neitherIsDayFirst() || span.beginsAfter(its, true));
     boolean lacking = span.hasWhole(its, monthFirst);
     if (near && kept) {
       // 05/03 and 05/04 are a day or a month apart, so only a missing row shows a correction.
@@ -309,11 +313,13 @@ final class Lens {
 
   /** Whether the file would have a saved row of one of its own days. */
   private boolean reaches(Pair date, int its) {
-    return span.hasWhole(its, isMonthFirst(date))
+    return span.hasWhole(its, isMonthFirst(date, its))
         || (Dates.hasTime(its) && span.timesTell() && !date.maySwap() && span.covers(its, false));
   }
 
-  private boolean isMonthFirst(Pair date) {
-    return date.clue.odd() && date.other.odd() && span.showsOrder();
+  /** A day after the 12th shows it, in the file or in the saved row. */
+  private boolean isMonthFirst(Pair date, int its) {
+    return date.neitherIsDayFirst()
+        && (span.showsOrder() || Dates.isAfterTheTwelfth(Dates.day(its)));
   }
 }

@@ -71,6 +71,8 @@ final class Overlap {
   private boolean isAtItsStart;
   private boolean isAtItsEnd;
   private boolean hasLaterTwin;
+  private boolean hasRolledOut;
+  private boolean hasRewrittenDay;
   private boolean reachesAll = true;
 
   Overlap(Source file, Chance chance, Source earlier, String description) {
@@ -112,21 +114,32 @@ final class Overlap {
     hasLaterTwin = true;
   }
 
+  /** Says that the file may lack a paired row only because it begins later. */
+  synchronized void addRolledOut() {
+    hasRolledOut = true;
+  }
+
   /** Counts in a saved row whose transfer the file has, but less often than it was saved. */
   synchronized void addSurplus() {
     surplus++;
   }
 
-  /** Counts in rows that equal no saved one, on a day on which others equal the earlier file's. */
-  synchronized void addStrangers(long rows) {
+  /**
+   * Counts in rows that equal no saved one, on a day on which others equal the earlier file's.
+   *
+   * @param ofDay that file's saved rows of the day, if this one reaches over them
+   * @param lacking those of them that this one lacks
+   */
+  synchronized void addStrangers(long rows, long ofDay, long lacking) {
     strangers += rows;
+    hasRewrittenDay |= rows > 0 && lacking > 0 && 4 * lacking <= ofDay;
   }
 
   /**
-   * How many saved rows the file may have with another amount or account, since it has others
-   * again.
+   * Whether the file may have saved rows with another amount or account, since it has others again.
+   * Under an id, {@link Amendments} finds single ones, and the rest are late rows.
    */
-  long rewritten() {
+  boolean mayBeRewritten() {
     long lacking = saved - pairs(Likeness.values()) - surplus;
     long kept = pairs(SURE, SAME_DAY, SAME_REFERENCE);
     boolean nearlyAll = 4 * lacking <= saved && 2 * kept > saved;
@@ -134,7 +147,9 @@ final class Overlap {
         strangers >= lacking
             && FEW * kept >= saved
             && transfers(SURE) + transfers(SAME_DAY) + transfers(SAME_REFERENCE) >= ROWS_THAT_SHOW;
-    return reachesAll && (nearlyAll || allReplaced) ? Math.min(lacking, strangers) : 0;
+    boolean hasOthers = reachesAll && lacking > 0 && strangers > 0;
+    return (hasOthers && allReplaced)
+        || (((hasOthers && nearlyAll) || hasRewrittenDay) && !(file.hasIds() && earlier.hasIds()));
   }
 
   long pairs(Likeness... kinds) {
@@ -160,7 +175,8 @@ final class Overlap {
       case SAVED -> isContradicted(kind, extent, context) ? Verdict.IN_DOUBT : Verdict.SAVED;
       case IN_DOUBT ->
           extent == Extent.ALONE && mayRecur(kind, context) ? Verdict.NEW : Verdict.IN_DOUBT;
-      case NEW -> isWrittenAnew(kind, context) ? Verdict.IN_DOUBT : Verdict.NEW;
+      case NEW ->
+          isWrittenAnew(kind) || mayBeMovedSince(kind, context) ? Verdict.IN_DOUBT : Verdict.NEW;
     };
   }
 
@@ -200,15 +216,19 @@ final class Overlap {
     };
   }
 
-  /** Whether the file is that load, or an older export, with a column that is written otherwise. */
-  boolean isWrittenAnew(Likeness kind, Context context) {
-    boolean restamped = areMost(Likeness.RESTAMPED, Likeness.OUT_OF_REACH);
+  /** Whether the file may be an older export, from before a row's date was moved forward. */
+  private boolean mayBeMovedSince(Likeness kind, Context context) {
+    return (kind == Likeness.REPLACED || kind == Likeness.SHIFTED) && context.isOld && hasLaterTwin;
+  }
+
+  /** Whether the file is that load with a column that is written otherwise. */
+  boolean isWrittenAnew(Likeness kind) {
     return switch (kind) {
       case SWAPPED -> isMost(kind);
       case RECODED -> areMost(Likeness.CORRECTED, kind);
       case MOVED -> areMost(Likeness.CORRECTED, Likeness.RECODED);
-      case RESTAMPED, OUT_OF_REACH -> restamped;
-      case REPLACED, SHIFTED -> restamped || (context.isOld && hasLaterTwin);
+      case RESTAMPED, OUT_OF_REACH, REPLACED, SHIFTED ->
+          areMost(Likeness.RESTAMPED, Likeness.OUT_OF_REACH);
       // A few references may be kept by chance, as numbers are that begin again.
       case RENAMED ->
           file.dated() && earlier.dated() && areMost(kind) && 4 * pairs(SURE) < pairs(kind);
@@ -258,7 +278,7 @@ final class Overlap {
     return kind.compareTo(Likeness.UNCLEAR) > 0
         && pairs(SURE, SAME_DAY, SAME_REFERENCE, Likeness.CORRECTED) + pairs(changed) == saved
         && 4 * pairs(changed) <= saved
-        && (reachesAll || (kind != Likeness.RECODED && kind != Likeness.MOVED));
+        && ((reachesAll && !hasRolledOut) || !kind.mayBeNextPayment());
   }
 
   private boolean areMost(Likeness... kinds) {

@@ -2,6 +2,8 @@ package org.crosscut.client.ingest;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -42,6 +44,11 @@ final class Pairing {
 
     /** Of a feed, that of its oldest row that has a pair. */
     long oldestPosition;
+
+    /** By day: its rows, if the file reaches over them, and those whose transfer the file has. */
+    final Int2LongMap reached = new Int2LongOpenHashMap();
+
+    final Int2LongMap found = new Int2LongOpenHashMap();
 
     Earlier(Overlap overlap, long oldestPosition) {
       this.overlap = overlap;
@@ -88,6 +95,7 @@ final class Pairing {
           loads.stream().flatMap(load -> Note.of(load).stream()).allMatch(this::reaches));
       loads.forEach(load -> numbers.put(load.id(), earlier.size()));
       earlier.add(new Earlier(overlap, loads.getLast().position()));
+      loads.forEach(load -> countReachedDays(load, earlier.getLast()));
       lenses.add(new Lens(file, share.file().span(), source));
     }
     for (Feed feed : share.feeds()) {
@@ -133,6 +141,17 @@ final class Pairing {
         : file.firstRow() == note.source().firstRow() || file.lastRow() == note.source().lastRow();
   }
 
+  /** A killed load's note also counts rows that it never saved. */
+  private void countReachedDays(Load load, Earlier into) {
+    Span span = share.file().span();
+    List<Note.Day> days = Note.of(load).orElseThrow().days();
+    if (days.stream().mapToLong(Note.Day::rows).sum() <= Note.savedRows(load)) {
+      days.stream()
+          .filter(day -> span.covers(day.first(), false) && span.covers(day.last(), false))
+          .forEach(day -> into.reached.mergeLong(Dates.day(day.first()), day.rows(), Long::sum));
+    }
+  }
+
   private void countStrangers(BitSet rows) {
     Int2IntMap byDay = new Int2IntOpenHashMap();
     rows.stream()
@@ -141,7 +160,10 @@ final class Pairing {
     daysSeen.forEach(seen -> {
       int pair = (int) (seen >>> Integer.SIZE) - 1;
       if (KINDS[pair % KINDS.length].compareTo(Likeness.SAME_REFERENCE) <= 0) {
-        earlier.get(pair / KINDS.length).overlap.addStrangers(byDay.get((int) seen));
+        Earlier other = earlier.get(pair / KINDS.length);
+        int day = (int) seen;
+        long saved = other.reached.get(day);
+        other.overlap.addStrangers(byDay.get(day), saved, saved - other.found.get(day));
       }
     });
   }
@@ -221,6 +243,7 @@ final class Pairing {
     }
     group.pairWith(saved, recurs, (row, twin) -> record(digest, row, twin));
     for (Member twin : saved) {
+      earlier.get(twin.number).found.mergeLong(twin.day(), 1, Long::sum);
       if (!twin.isPaired()) {
         earlier.get(twin.number).overlap.addSurplus();
       }
@@ -236,6 +259,10 @@ final class Pairing {
     if ((row.likeness == Likeness.REPLACED || row.likeness == Likeness.SHIFTED)
         && day < Dates.day(twin.marks[0])) {
       other.overlap.addLaterTwin();
+    }
+    if (row.likeness.mayBeNextPayment()
+        && share.file().span().mayBeginAfter(twin.day(), file.clues().getFirst().odd())) {
+      other.overlap.addRolledOut();
     }
     boolean firstOfDay = daysSeen.add((long) pair << Integer.SIZE | day);
     // A payment that is reversed may have been booked again, just as it was.

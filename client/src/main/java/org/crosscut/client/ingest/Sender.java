@@ -5,12 +5,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.crosscut.base.codec.ByteWriter;
 import org.crosscut.client.Tasks;
 import org.crosscut.client.ingest.Batcher.Batch;
@@ -46,17 +46,11 @@ final class Sender {
     this.share = share;
     this.currency = currency;
     unsaved = share.unsaved();
-    LongSummaryStatistics dates =
+    IntStream dates =
         unsaved.stream()
             .filter(_ -> share.source().dated())
-            .mapToLong(row -> Integer.toUnsignedLong(share.prints().marks(row)[0]))
-            .filter(mark -> mark != 0)
-            .summaryStatistics();
-    int first = dates.getCount() == 0 ? 0 : (int) dates.getMin();
-    int last = dates.getCount() == 0 ? 0 : (int) dates.getMax();
-    note =
-        new Note(share.source(), share.prints().rows() - unsaved.cardinality(), first, last)
-            .encode();
+            .map(row -> share.prints().marks(row)[0]);
+    note = Note.of(share.source(), share.prints().rows() - unsaved.cardinality(), dates).encode();
   }
 
   Bank bank() {

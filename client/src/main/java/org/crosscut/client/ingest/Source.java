@@ -81,6 +81,10 @@ record Source(
     return digest == firstRow || digest == lastRow;
   }
 
+  boolean hasIds() {
+    return clues.stream().anyMatch(Clue::isLastingId);
+  }
+
   boolean dated() {
     return !clues.isEmpty() && clues.getFirst().kind() == Clue.Kind.DATE;
   }

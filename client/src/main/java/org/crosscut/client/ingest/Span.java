@@ -3,6 +3,7 @@ package org.crosscut.client.ingest;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.stream.IntStream;
 import org.crosscut.ledger.marks.Dates;
 import org.crosscut.ledger.marks.Marker;
 
@@ -89,7 +90,22 @@ final class Span {
         monthFirst
             ? firstSwapped < Dates.swapped(day) && Dates.swapped(day) < lastSwapped
             : Dates.day((int) first) < day && day < Dates.day((int) last);
-    return inside && 2L * days.get(day) * days.size() >= rows;
+    return inside && isFull(day);
+  }
+
+  /** Whether the file has only a few rows up to that day, which may all have come late. */
+  boolean mayBeginAfter(int day, boolean maySwap) {
+    return !isFull(day)
+        && (fullDays().allMatch(full -> day < full)
+            || (maySwap && fullDays().allMatch(full -> Dates.swapped(day) < Dates.swapped(full))));
+  }
+
+  private IntStream fullDays() {
+    return days.keySet().intStream().filter(this::isFull);
+  }
+
+  private boolean isFull(int day) {
+    return 2L * days.get(day) * days.size() >= rows;
   }
 
   /** Whether the date is before all of the file's, so that its row may have rolled out. */

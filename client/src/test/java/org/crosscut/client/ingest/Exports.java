@@ -18,7 +18,9 @@ final class Exports {
     ROLLING,
     NIGHTLY,
     /** The night's, and the last of the night before. */
-    BOUNDARY
+    BOUNDARY,
+    /** Every other night, the last three days. The second has only orders, and a month ends. */
+    WEEKENDS
   }
 
   /** Which further columns tell of a transfer. */
@@ -94,15 +96,21 @@ final class Exports {
     samePath = random.nextBoolean();
     inDollars = random.nextInt(3) == 0;
     ownColumns = random.nextBoolean();
-    dates =
-        DateTimeFormatter.ofPattern(
-            List.of("yyyy-MM-dd", "dd.MM.yyyy", "M/d/yyyy").get(random.nextInt(3)));
+    List<String> forms =
+        reach == Reach.WEEKENDS
+            ? List.of("dd/MM/yyyy", "M/d/yyyy")
+            : List.of("yyyy-MM-dd", "dd.MM.yyyy", "M/d/yyyy");
+    dates = DateTimeFormatter.ofPattern(forms.get(random.nextInt(forms.size())));
   }
 
   /** Lets a day pass, and returns the rows of its export. */
   List<Payment> nextNight() {
     night++;
     List<Payment> before = List.copyOf(truth);
+    if (reach == Reach.WEEKENDS && night > 0) {
+      add("a,tenant,b,landlord", 50_000, night);
+      night++;
+    }
     before.forEach(payment -> payment.settled |= random.nextBoolean());
     for (int left = random.nextInt(12, 30); left > 0; left--) {
       String ends =
@@ -131,7 +139,8 @@ final class Exports {
     int first =
         switch (reach) {
           case GROWING -> 0;
-          case ROLLING -> (int) truth.stream().filter(payment -> payment.night < night - 2).count();
+          case ROLLING, WEEKENDS ->
+              (int) truth.stream().filter(payment -> payment.night < night - 2).count();
           case NIGHTLY -> before.size();
           case BOUNDARY -> Math.max(0, before.size() - 1);
         };
@@ -185,6 +194,6 @@ final class Exports {
   }
 
   private String date(int day) {
-    return dates.format(START.plusDays(day));
+    return dates.format(START.plusDays(reach == Reach.WEEKENDS ? day + 21 : day));
   }
 }

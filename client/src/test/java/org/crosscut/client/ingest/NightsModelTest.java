@@ -137,9 +137,10 @@ class NightsModelTest {
 
     /** A saved row under its day and reference, with one field changed, is never just added. */
     void sendCorrections(Export export, int night) throws IOException {
+      int day = export.rows.stream().mapToInt(row -> row.night).max().orElseThrow();
       Optional<Payment> saved =
           export.rows.stream()
-              .filter(row -> row.night == night && row.day == night && !row.isOrder())
+              .filter(row -> row.night == day && row.day == day && !row.isOrder())
               .filter(has.getLast()::contains)
               .findFirst();
       if (saved.isEmpty() || !exports.columns.hasDaysAndReferences()) {

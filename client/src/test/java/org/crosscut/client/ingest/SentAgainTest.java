@@ -3,6 +3,7 @@ package org.crosscut.client.ingest;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -145,6 +146,35 @@ class SentAgainTest extends SmallLoads {
     refuseEvenIfResumed(write("2.csv", columns, rest), Amendments.WAYS_ON);
     load(write("2.csv", columns, row.replace(",13.5,", ",-13.5,") + rest));
     assertSaved(42);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', ',63.5,', ',36.5,'", "' 10:#:07', ',63.5,', ',36.5,'", "'', payer63, payer36"})
+  void aCorrectionWithNoReferenceIsRefusedInARollingExport(String time, String wrong, String right)
+      throws IOException {
+    IntFunction<String> date =
+        row -> ",2027-03-1" + row / 50 + time.replace("#", "%02d".formatted(row % 50));
+    load(write("a.csv", ",day", rows(0, 100, date)));
+    Path next = write("a.csv", ",day", rows(50, 150, date).replace(wrong, right));
+    Failure refusal = assertThrows(Failure.class, () -> load(next));
+    assertTrue(String.valueOf(refusal.getMessage()).contains("reversals"), refusal.getMessage());
+    load(write("a.csv", ",day", rows(50, 150, date) + rows(200, 202, _ -> date.apply(70))));
+    assertSaved(152);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"transaction_id,'',',T#'", "memo,' 10:#:07',',x'"})
+  void lateRowsAreNoCorrectionsWhereAnExportBeginsWithinADay(
+      String column, String time, String more) throws IOException {
+    IntFunction<String> own =
+        row ->
+            ",2027-03-1"
+                + row % 150 / 50
+                + time.replace("#", "%02d".formatted(row % 50))
+                + more.replace("#", "" + row);
+    load(write("a.csv", ",day," + column, rows(0, 100, own)));
+    load(write("a.csv", ",day," + column, rows(10, 150, own) + rows(170, 172, own)));
+    assertSaved(152);
   }
 
   @Test

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosscut.client.Failure;
@@ -185,6 +187,30 @@ class StandingOrdersTest extends SmallLoads {
       loadAsOrders(next);
     }
     assertSaved(180);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "dd/MM/yyyy, 2027-01-31",
+    "MM/dd/yyyy, 2027-01-31",
+    "dd/MM/yyyy, 2027-02-10",
+    "MM/dd/yyyy, 2027-02-10",
+    "dd/MM/yyyy, 2027-02-05"
+  })
+  void ordersOfAQuietDayThatHasRolledOutHideNoLaterOnes(String form, LocalDate quiet)
+      throws IOException {
+    IntFunction<String> day =
+        number -> {
+          String date = "," + quiet.plusDays(number).format(DateTimeFormatter.ofPattern(form));
+          int first = 100 * (number + 3);
+          return rows(0, 5, _ -> date) + rows(first, number == 0 ? first : first + 60, _ -> date);
+        };
+    for (int last = -1; last <= 5; last += 2) {
+      String days =
+          IntStream.rangeClosed(Math.max(-2, last - 2), last).mapToObj(day).collect(joining());
+      load(write("a.csv", ",day", days));
+    }
+    assertSaved(460);
   }
 
   @Test
