@@ -29,6 +29,17 @@ A tester of these fixes found four more. A single `statement_date` had been let 
 An id that counts from 1 in each file passed for a lasting one, so `--resume` dropped a month. An id that changed outweighed one that stayed. And in batches of one row, columns were judged
 otherwise than in a file and then not compared, so later payments of the day vanished; columns that cannot be compared now leave doubt.
 
+## After a quiet day
+
+Another tester of clients lost five daily orders with exit code 0. A load had Sunday 31 January, with nothing but those orders, and the next file began on `01/02/2027`. That may be 2 January, so
+Sunday seemed to be inside the file, which then had all of the load but five rows with a moved date. Now either file, or the saved row, can show the order of day and month.
+
+That passed the tester's case, and failed the model's new habit of quiet days. One late row of Sunday made a file reach over it, whatever the form of its dates. So a saved row from before the file's first full day
+never counts as moved. The model also had `--resume` drop an order from an older export whose other rows were all saved; that doubt now needs `--as-new` too.
+
+Over ten seeds, 3,781 steps were right or refused with advice that worked. The new habit has 1% of steps refused with an id, and 41 to 47% with only dates or the orders' references, since nearly each of its files begins with a late row.
+The other shares moved by under four points.
+
 **Cost.** The model's shares of refusals are as before. Its new habit, orders under one reference, has 3% of steps refused in growing exports and 17 to 21% in others, over nine nights.
 It now also checks that `--resume` drops no dated order. A row whose date really was moved out of the file must be left out by hand, unless it has an id.
 

@@ -29,8 +29,23 @@ seemed to lack them. They are no longer counted (`LoadsTest`).
 
 ## Still open
 
-An overlap within the measured chance, a date that moves by whole weeks or months under a mere reference, and posted rows with no clue each have the same bytes as new payments.
-`LoadsTest` and `StandingOrdersTest` show them. A batch is still saved whatever files had, as its key alone decides.
+Each of these has the same bytes as something that is ordinary, so any rule is wrong for one of the two. Each has a test in `LoadsTest`, `SentAgainTest` or `StandingOrdersTest`.
+
+| Counts twice | Has the bytes of | A refusal would stop |
+|---|---|---|
+| An undated overlap within the measured chance | Payments that are equal by chance | Nearly every large second file in the five plain columns |
+| A date moved by whole weeks or months under a mere reference | A standing order's next payment | Each file in which an order pays for the second time |
+| Another account, in a file whose rows share references | Another tenant's rent | Each later file of a day |
+| Posted rows with five columns, in a later file | Payments that recur | Each file of a bank whose feed has posted its standing orders, dated or not |
+| A batch after a file | The same | A feed, which has no option to answer with. Its key alone decides, and two identical rows are two transfers. |
+
+The reverse cases stay refusals, since loading them unasked would add to that table. A tester of loads had two, and `--as-new` loads each.
+
+| Is refused | Has the bytes of |
+|---|---|
+| A second payment between two accounts under the day's reference | A corrected amount |
+| An order's second payment that is off its week, or within four days | A corrected date |
+| Orders with no date, or one `statement_date` | An overlap |
 
 ## Cost
 

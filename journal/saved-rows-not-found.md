@@ -8,6 +8,8 @@
 | The changelog's job, `--load-id NIGHT --resume`, doubled an export that had gained no row, a load with no id, and corrected amounts | The id overruled `--resume`, except beside another file with another id | Beside `--resume` an id orders nothing |
 | Posted rows counted again from a file that wrote `03/05/2027`, or local time | Only the share of such pairs in a load raised doubt, and a feed may post any share | With a feed each such pair is in doubt, and `--resume` leaves it out |
 | Every night of a pair with 150,000 payments was refused as corrected | `ReferenceKey` was made from the four bytes of a mark | It takes eight from the reference itself |
+| An amount that was corrected in a rolling export with no reference counted twice | Lacking rows were counted only where the file reached over the whole load | A load's note has its rows of each day |
+| Late rows under new ids were refused as corrections, where the export had dropped others | Only numbers were compared | Under ids, single corrections are left to `Amendments` |
 
 ## What lost
 
@@ -18,6 +20,7 @@
 ## Cost
 
 A job that gave `--resume` beside a new id in order to save rows once more must drop it. A feed that writes dates otherwise than the files needs `--resume` each night.
-Rows that were loaded with the shorter keys are not found when they come again with another amount.
+Rows that were loaded with the shorter keys are not found when they come again with another amount, and those loads have no days.
+A note takes 14 more characters for each day, up to 100.
 
 **Tests.** `LoadsTest` and `SentAgainTest`.
