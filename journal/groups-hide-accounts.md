@@ -57,14 +57,38 @@ These figures include the change to [the contest](halves-of-noise.md).
 - Thirty turns mended no more than twelve. Cells of the sketch with no votes after them, or no merging, left 22 breaks for 17.
 - A turn in every round cost sound graphs 40% more bytes for nothing. The first now needs 3% of the accounts to have moved.
 
-**Still open.** With three or four payments an account, a third of them astray and no home bank, a share says almost nothing, and the turns can settle in a blurred partition whose clusters are not weak. No signal that we logged (strays,
-weak clusters at the hub or on accounts, moves in the last turn) parts those from sound rounds, and about half of the rounds that the verdict refuses would have kept the bounds. A sketch across banks would see enough, but we reckon it at several
-times the bound on traffic. The manual has [the figures](../docs/groups.md#limits).
-
-**On that sparse graph it is a regression.** A check of the tests ran 30 seeds of it. All 30 had been refused; now 12 are, 11 are published rightly, and 7 break the grain (0.86 to 0.93).
-Most of those came with leaving the verdict to the accounts. It stays for now, since over all shapes fewer rounds break a bound, and far fewer are refused.
+**On one sparse graph this was a regression.** A check of the tests ran 30 seeds of it. All 30 had been refused; now 12 were, 11 were published rightly, and 7 broke the grain (0.86 to 0.93).
 
 **Cost.** One more round trip between banks and hub in every round, and with groups another, and four one-way trips a turn. Banks also sketch their share. At 100,000 accounts and G = 8, `density-1` takes 6.4 bytes a vertex for 6.3, `mixing-40` 12.4 for 8.2,
 and `hashed-banks` 30.7 for 21.4, whose Rand index rises from 0.95 to 0.99. A payee's bank learns which clusters pay its accounts.
+
+## Choosing on accounts
+
+We had taken those seven for blurred partitions. They were sharp: the hub had fused two towns and given the spare label to a pair, and the test for weak clusters passed over pairs. The true partition was among
+the hub's reserves, with less merit between groups and more on accounts.
+
+So the banks now refine the hub's finest reserve too, and it chooses on their sums (`Trials`, `Finalists`). That replaces the third fix above, which guessed from the groups. Pairs count as weak clusters,
+and a round is refused if the rival loses although it may be right.
+
+| | Refused | Any bound broken | One that `central` kept | Grain | Bytes a vertex |
+|---|--:|--:|--:|--:|--:|
+| 724 untuned rounds, before | 41 | 42 | 28 | 22 | 30 |
+| After | 47 | 36 | 22 | 15 | 40 |
+| The sparse graph's 30 seeds, after | 17 | 0 | 0 | 0 | 40 |
+
+Breaks against `central` (7) and the regularized run (6) did not move. The three changes were not swept apart.
+
+**What failed**, on about 1,200 tuning rounds with a contest, with refinement on the whole graph in place of the turns:
+
+- Choosing by merit, by grain, by their product, by the hub's bar or by a fitted sum of them broke about as many rounds as it mended, or more. Pieces of one community raise the grain too, and cut more than `central`'s pairs.
+- The separation of neighbouring clusters, on accounts, did not tell the 61 rivals that would have mended a round from the 182 that would have broken one.
+- A second rival took two thirds more trials, and mended one more round.
+- Nine turns by votes before those by money left 34 breaks for 35, on 311 hard rounds.
+- Going on without groups was not tried: it would show the hub what the user chose to keep from it.
+
+**Still open.** Close towns with wide amounts. The reserve parts only some of them, so it has weak clusters, and looks like pieces of one. All 16 rounds on such towns had broken the grain; 6 still do, and 10 are refused.
+Of 122 tuning rounds that the verdict refused, 26 would have broken a bound that `central` kept, and we saw no signal that parts them.
+
+**Cost.** The bytes above. With groups, the choice takes three more one-way trips, and a rival its own turns.
 
 **Tests.** `MixedGroupsTest`, `GhostPullsTest`, `RivalDraftsTest` for ids and webs, and `GroupsTest`. Q9 has only its script.

@@ -79,7 +79,12 @@ public final class Solver {
     } else {
       solution = Multilevel.cluster(graph, accounts, islands, k, seed, sampled, progress);
     }
-    int[] label = solution.label();
+    labelIslands(solution.label(), island, k);
+    solution.rival().ifPresent(rival -> labelIslands(rival.label(), island, k));
+    return solution;
+  }
+
+  private static void labelIslands(int[] label, int[] island, int k) {
     Parallel.forRange(
         label.length,
         GRAIN,
@@ -88,7 +93,6 @@ public final class Solver {
             label[slot] = island[slot] < 0 ? label[slot] : k + island[slot];
           }
         });
-    return solution;
   }
 
   /** Collective. */

@@ -72,20 +72,19 @@ public final class HubRound {
     int[] accounts = sizes.owned();
     int k = spec.k();
     progress.stage("lasting ids");
-    Solution solution = history.carryOn(solved.fresh(), accounts, spec);
-    int limit = k + solution.islands();
+    Solution first = history.carryOn(solved.fresh(), accounts, spec);
+    int limit = k + first.islands();
 
     progress.stage("labels");
-    LabelPost post = new LabelPost(merged, solution.label(), limit);
-    post.send(courier, accounts, k);
+    new LabelPost(merged, first.label(), limit).send(courier, accounts, k);
     progress.stage("refine at banks");
+    Trials.Tried tried =
+        spec.hasGroups() ? new Trials(spec, solved).run(first, courier) : new Trials.Tried(first);
+    Solution solution = tried.solution();
+    LabelPost post = new LabelPost(merged, solution.label(), limit);
     Shortlist found =
         Shortlist.of(graph, accounts, merged.tiling().banks(), solution.label(), limit);
     Proposing proposing = new Proposing(solved, found, previous, courier);
-    boolean cutShort =
-        spec.hasGroups()
-            && team.rank() == 0
-            && !Turns.pace(spec, courier, solved.uploads(), sizes.total());
     int[] refined = post.receiveChanges(courier, k);
     Supplier<Overlaps> overlaps =
         spec.hasGroups()
@@ -110,8 +109,7 @@ public final class HubRound {
     Promises.checkClusters(spec, sizes.total(), checked, kept);
     if (spec.hasGroups()) {
       List<byte[]> strays = fromEachBank(courier, GroupNumbers.STRAYS_TOPIC);
-      long weak = Turns.receiveVotes(spec, courier).weakClusters();
-      Promises.checkGroups(spec, table, strays, weak, cutShort);
+      Promises.checkGroups(spec, table, strays, tried);
     }
     List<Candidate> candidates = rings.receive(courier, k, table);
     List<Trail> trails =

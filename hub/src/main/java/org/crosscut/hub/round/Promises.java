@@ -80,18 +80,22 @@ final class Promises {
    * turns mend that, unless the hub's clusters gave them too little to go on, or they had to stop.
    *
    * @param strays by bank, its {@link GroupNumbers#STRAYS_TOPIC}
-   * @param weak the refined clusters that are no better than chance on raw edges
-   * @param cutShort whether the bound on traffic ended the turns
    */
   static void checkGroups(
-      RoundSpec spec, ClusterTable refined, List<byte[]> strays, long weak, boolean cutShort) {
+      RoundSpec spec, ClusterTable refined, List<byte[]> strays, Trials.Tried tried) {
+    if (tried.inDoubt()) {
+      throw refusal(
+          "the groups leave it open whether close communities are one cluster or several, and either"
+              + " answer could break the promised quality; use smaller groups, or a group size of 1");
+    }
+    long weak = tried.weak();
     List<Cluster> clusters = refined.subList(0, spec.k());
     double all = clusters.stream().mapToDouble(Cluster::accounts).sum();
     double byChance =
         clusters.stream().mapToDouble(c -> c.accounts() * (1 - c.accounts() / all)).sum();
     long moved = strays.stream().mapToLong(message -> GroupNumbers.decode(message, 1)[0]).sum();
     boolean isHidden = weak > MOST_WEAK * spec.k();
-    if (moved > MOST_STRAYS * byChance && (isHidden || cutShort)) {
+    if (moved > MOST_STRAYS * byChance && (isHidden || tried.cutShort())) {
       throw refusal(
           "%d of %.0f accounts belong in another cluster than their group, and %s; use smaller groups, or a group size of 1",
           moved,

@@ -36,16 +36,53 @@ final class Turns {
 
   private static final int TOTALS_BYTES_A_CLUSTER = 12;
 
-  private Turns() {}
+  /** Beside its turns, a trial takes as much of that as so many of them. */
+  private static final int TOTALS_A_TRIAL = 3;
+
+  private final RoundSpec spec;
+  private final int accounts;
+
+  /** What the bound on traffic leaves after the uploads. */
+  private final long spare;
+
+  private long ghosts;
+  private long aligned;
+  private long spent;
+
+  /** What the first turn of the last trial took, or would have. */
+  private long firstTurnBytes;
+
+  Turns(RoundSpec spec, List<Upload> uploads, int accounts) {
+    this.spec = spec;
+    this.accounts = accounts;
+    this.spare = spec.boundBytes(accounts) - uploads.stream().mapToLong(Upload::bytes).sum();
+  }
+
+  /** Books the labels and sums of another trial, if those and one turn fit. */
+  boolean affordTrial() {
+    long bytes = BYTES_A_GHOST * ghosts + accounts + TOTALS_A_TRIAL * hubBytes();
+    boolean fits = fits(bytes + firstTurnBytes);
+    spent += fits ? bytes : 0;
+    return fits;
+  }
+
+  private boolean fits(long bytes) {
+    long left = spare - BYTES_A_GHOST * ghosts;
+    // Mirrors decide what the ids take, so those count only where the round would not fit.
+    long last = left - aligned - RoundSpec.KEPT_BYTES_A_BANK * spec.hub();
+    return spent + bytes <= Math.min(SHARE_OF_SPARE_BYTES * left, last);
+  }
+
+  private long hubBytes() {
+    return spec.hub() * (HUB_BYTES_A_BANK + (long) TOTALS_BYTES_A_CLUSTER * spec.k());
+  }
 
   /**
-   * Runs at rank 0, until the banks have been told to stop.
+   * Runs one trial's turns at rank 0, until the banks have been told to stop.
    *
    * @return false if the bound on traffic stopped them early
    */
-  static boolean pace(RoundSpec spec, Courier courier, List<Upload> uploads, int accounts) {
-    long spare = spec.boundBytes(accounts) - uploads.stream().mapToLong(Upload::bytes).sum();
-    long spent = 0;
+  boolean pace(Courier courier) {
     boolean goOn = true;
     boolean fits = true;
     for (int turn = 0; goOn; turn++) {
@@ -55,35 +92,34 @@ final class Turns {
               .mapToObj(bank -> TurnReport.decode(courier.receive(bank, topic)))
               .toList();
       long moved = reports.stream().mapToLong(TurnReport::moved).sum();
-      long ghosts = reports.stream().mapToLong(TurnReport::ghosts).sum();
-      spent += reports.stream().mapToLong(TurnReport::nextBytes).sum();
-      spent += spec.hub() * (HUB_BYTES_A_BANK + (long) TOTALS_BYTES_A_CLUSTER * spec.k());
+      ghosts = reports.stream().mapToLong(TurnReport::ghosts).sum();
+      aligned = reports.stream().mapToLong(TurnReport::alignmentBytes).sum();
+      long bytes = hubBytes() + reports.stream().mapToLong(TurnReport::nextBytes).sum();
+      firstTurnBytes = turn == 0 ? bytes : firstTurnBytes;
       double calm = turn == 0 ? SOUND_SHARE : SETTLED_SHARE;
       boolean isNeeded = turn < MOST_TURNS && moved > calm * accounts;
-      long left = spare - BYTES_A_GHOST * ghosts;
-      long aligned = reports.stream().mapToLong(TurnReport::alignmentBytes).sum();
-      // Mirrors decide what the ids take, so those count only where the round would not fit.
-      long last = left - aligned - RoundSpec.KEPT_BYTES_A_BANK * spec.hub();
-      fits = !isNeeded || spent <= Math.min(SHARE_OF_SPARE_BYTES * left, last);
+      fits = !isNeeded || fits(bytes);
       goOn = isNeeded && fits;
       for (int bank = 0; bank < spec.hub(); bank++) {
         courier.send(bank, topic, TurnReport.encodeAnswer(goOn));
       }
       if (goOn) {
-        addTotals(spec, courier, Topics.piece(TurnReport.TOTALS_TOPIC, turn));
+        spent += bytes;
+        addTotals(courier, Topics.piece(TurnReport.TOTALS_TOPIC, turn));
       }
     }
     return fits;
   }
 
-  /** The votes on raw edges under the final labels. */
-  static ShareVotes receiveVotes(RoundSpec spec, Courier courier) {
+  /** The votes on raw edges under the refined labels. */
+  ShareVotes receiveVotes(Courier courier) {
     return new ShareVotes(
-        sumOfTotals(spec, courier, GroupNumbers.VOTES_TOPIC),
-        sumOfTotals(spec, courier, GroupNumbers.SQUARES_TOPIC));
+        sumOfTotals(courier, GroupNumbers.VOTES_TOPIC),
+        sumOfTotals(courier, GroupNumbers.SQUARES_TOPIC),
+        sumOfTotals(courier, GroupNumbers.WEIGHTS_TOPIC));
   }
 
-  private static ClusterTotals sumOfTotals(RoundSpec spec, Courier courier, String topic) {
+  private ClusterTotals sumOfTotals(Courier courier, String topic) {
     return IntStream.range(0, spec.hub())
         .mapToObj(bank -> Assignment.decodeTotals(courier.receive(bank, topic)))
         .map(ClusterTotals::decode)
@@ -92,8 +128,8 @@ final class Turns {
   }
 
   /** On stale totals, the banks together would drain one half of a community into the other. */
-  private static void addTotals(RoundSpec spec, Courier courier, String topic) {
-    byte[] body = Assignment.encodeTotals(sumOfTotals(spec, courier, topic).encode());
+  private void addTotals(Courier courier, String topic) {
+    byte[] body = Assignment.encodeTotals(sumOfTotals(courier, topic).encode());
     IntStream.range(0, spec.hub()).forEach(bank -> courier.send(bank, topic, body));
   }
 }

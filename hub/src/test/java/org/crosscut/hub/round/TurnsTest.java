@@ -39,7 +39,7 @@ class TurnsTest {
 
   private static int turnsAfter(long alignmentBytes) {
     Banks banks = new Banks(new TurnReport(ACCOUNTS / 4, 0, BYTES_A_TURN / 2, alignmentBytes / 2));
-    Turns.pace(SPEC, banks, List.of(), ACCOUNTS);
+    new Turns(SPEC, List.of(), ACCOUNTS).pace(banks);
     return banks.turns;
   }
 

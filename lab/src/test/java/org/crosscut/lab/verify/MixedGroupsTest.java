@@ -26,6 +26,7 @@ import org.crosscut.node.inprocess.InProcessRound.Result;
 import org.crosscut.node.inprocess.Switchboard;
 import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.wire.GhostPulls;
+import org.crosscut.protocol.wire.GroupNumbers;
 import org.crosscut.protocol.wire.TurnReport;
 import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Communities with no home bank, of which each bank sees too little to make pure groups. */
 @Timeout(300)
@@ -60,10 +62,8 @@ class MixedGroupsTest {
   }
 
   /** Each town pays its neighbour a sixth of its money, and has no home bank. */
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void closeTownsStayApart(int seed) {
-    Dataset towns = new Towns(14, 285, 9, 0, 0).build(seed);
+  private static Dataset couples(int count, double spread, int seed) {
+    Dataset towns = new Towns(count, 285, 9, 0, 0).build(seed);
     Flow payments =
         new Flow(
             9L * towns.accounts(),
@@ -71,16 +71,35 @@ class MixedGroupsTest {
               int payer = (int) (index / 9);
               double draw = random.nextDouble();
               int town =
-                  draw < 0.15 ? payer / 285 ^ 1 : draw < 0.28 ? random.nextInt(14) : payer / 285;
+                  draw < 0.15 ? payer / 285 ^ 1 : draw < 0.28 ? random.nextInt(count) : payer / 285;
               sink.transfer(
                   payer,
                   285 * town + random.nextInt(285),
-                  Amounts.logNormal(0.2, Double.POSITIVE_INFINITY).draw(random));
+                  Amounts.logNormal(spread, Double.POSITIVE_INFINITY).draw(random));
             });
-    Dataset couples =
-        new Dataset(
-            towns.banks(), towns.bankOf(), towns.clusterOf(), Map.of(), List.of(payments), seed);
-    assertEveryBound(couples, 14, 8, seed);
+    return new Dataset(
+        towns.banks(), towns.bankOf(), towns.clusterOf(), Map.of(), List.of(payments), seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void closeTownsStayApart(int seed) {
+    assertEveryBound(couples(14, 0.2, seed), 14, 8, seed);
+  }
+
+  /** Between groups, the fused towns and some tight pairs look better than the true towns. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void closeTownsWithWideAmountsAreFoundOrRefused(int seed) {
+    isPublishedRightly(couples(14, 2, seed), 14, seed);
+  }
+
+  @Test
+  @KnownBug("with groups, close communities with wide amounts can be fused and still be published")
+  void fewCloseTownsWithWideAmountsAreFoundOrRefused() {
+    for (int seed = 1; seed <= 8; seed++) {
+      isPublishedRightly(couples(8, 2, seed), 8, seed);
+    }
   }
 
   /** Under half of the accounts that share a group share a town. */
@@ -94,12 +113,15 @@ class MixedGroupsTest {
     assertTrue(found >= 3, found + " of 6 were published");
   }
 
+  /** The hub's own choice often fuses two of them, and gives the spare label to a pair. */
   @Test
-  @KnownBug("with groups, very sparse communities can come out blurred and still be published")
   void verySparseTownsAreFoundOrRefused() {
-    for (int seed = 1; seed <= 8; seed++) {
-      isPublishedRightly(new Towns(8, 400, 4, 0.36, 0.5).build(seed), 8, seed);
-    }
+    long found =
+        IntStream.rangeClosed(1, 8)
+            .filter(
+                seed -> isPublishedRightly(new Towns(8, 400, 4, 0.36, 0.5).build(seed), 8, seed))
+            .count();
+    assertTrue(found >= 2, found + " of 8 were published");
   }
 
   /** False if the round is refused for its groups. Fails if it breaks a bound. */
@@ -142,6 +164,27 @@ class MixedGroupsTest {
         assertThrows(Aborted.class, () -> round.attempt(failing, _ -> 2));
         round.restart(site, site++ % 2);
       }
+      assertArrayEquals(expected, rounds.labels(round.attempt(new Switchboard(), _ -> 2)));
+    }
+  }
+
+  @Test
+  void aBrokenTrialAndLostNodesChangeNoLabel() {
+    try (Rounds rounds = new Rounds(couples(14, 0.2, 1), folder)) {
+      List<Snapshot> cuts = rounds.load(false);
+      InProcessRound whole = rounds.round(cuts, 1, 14, Method.MULTILEVEL, 8);
+      int[] expected = rounds.labels(whole.attempt(new Switchboard(), _ -> 2));
+      InProcessRound round = rounds.round(cuts, 1, 14, Method.MULTILEVEL, 8);
+      Switchboard failing =
+          new Switchboard(message -> {
+            if (message.topic().equals(GroupNumbers.CHOICE_TOPIC + "/trial-1")) {
+              throw new Aborted("the link broke");
+            }
+            return message;
+          });
+      assertThrows(Aborted.class, () -> round.attempt(failing, _ -> 2));
+      round.restart(0, 1);
+      round.restart(cuts.size(), 0);
       assertArrayEquals(expected, rounds.labels(round.attempt(new Switchboard(), _ -> 2)));
     }
   }

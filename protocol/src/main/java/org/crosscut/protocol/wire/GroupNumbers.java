@@ -29,12 +29,20 @@ public final class GroupNumbers {
   public static final String STRAYS_TOPIC = "group-strays";
 
   /**
-   * Bank to hub, as {@link Assignment#encodeTotals} makes them: the final clusters' votes, and
-   * under {@link #SQUARES_TOPIC} the sum of their squares.
+   * Bank to hub, as {@link Assignment#encodeTotals} makes them: the votes of a trial's refined
+   * clusters, under {@link #SQUARES_TOPIC} the sum of their squares, and under {@link
+   * #WEIGHTS_TOPIC} their weights.
    */
   public static final String VOTES_TOPIC = "group-votes";
 
   public static final String SQUARES_TOPIC = "group-squares";
+  public static final String WEIGHTS_TOPIC = "group-weights";
+
+  /**
+   * Hub to bank, 1 or 0: after trial 0, whether a rival follows; after that one, whether it has
+   * won.
+   */
+  public static final String CHOICE_TOPIC = "group-choice";
 
   private static final String NAME = "group-numbers";
 

@@ -25,8 +25,13 @@ import org.crosscut.spectral.search.Merit;
  * are collective, and every rank comes to the same choice.
  */
 final class Contest {
-  /** In cuts through noise. Between groups, the pieces of one community reach about 1.3. */
-  private static final double CLEAR_WITH_GROUPS = 1.35;
+  /** Between groups, the true communities had at least these shares of a fused partition's. */
+  private static final double RIVAL_GRAIN = 0.93;
+
+  private static final double RIVAL_MERIT = 0.72;
+
+  /** One whose grain is within this share, and its merit within thrice that, is the same again. */
+  private static final double ALIKE = 0.01;
 
   private final Drafts plain;
 
@@ -44,13 +49,7 @@ final class Contest {
    */
   @SuppressWarnings("ArrayRecordComponent")
   private record Entry(
-      int[] label,
-      int weak,
-      Standing standing,
-      double worth,
-      double clearness,
-      double trust,
-      double preference) {
+      int[] label, int weak, Standing standing, double worth, double trust, double preference) {
     double grain() {
       return standing.grain();
     }
@@ -60,11 +59,12 @@ final class Contest {
    * The partition to publish.
    *
    * @param bar what any other would have to reach
+   * @param rival where vertices are groups, one that may yet prove finer on accounts
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Winner(int[] label, int weak, Standing standing, Bar bar) {
+  record Winner(int[] label, int weak, Standing standing, Bar bar, Optional<Winner> rival) {
     private Winner(Entry entry, Bar bar) {
-      this(entry.label, entry.weak, entry.standing, bar);
+      this(entry.label, entry.weak, entry.standing, bar, Optional.empty());
     }
   }
 
@@ -116,7 +116,6 @@ final class Contest {
         draft.map(Finished::weak).orElse(merit.weak()),
         standing,
         merit.worth(),
-        merit.clearness(),
         trust,
         favour * merit.worth());
   }
@@ -167,28 +166,28 @@ final class Contest {
         Stream.concat(entries.stream(), lastResorts.stream())
             .min(Comparator.comparingDouble(e -> bar.excess(e.standing)))
             .orElseThrow();
-    return clearerWithGroups(safest)
-        .map(e ->
-            new Winner(e, Bar.of(TUNING.grainDoubt() * e.grain(), List.of(e.standing), List.of())))
-        .orElse(new Winner(safest, bar));
+    return new Winner(safest.label, safest.weak, safest.standing, bar, rivalWithGroups(safest));
   }
 
   /**
-   * Mixed groups blur the border between close communities, which costs those more merit and grain
-   * than their union. The banks will sharpen it, so k clusters that are all clear even here win.
+   * Mixed groups blur the borders between communities, which costs a fine partition more merit and
+   * grain than one that fuses them. So the finest reserve is left for the banks to try.
    */
-  private Optional<Entry> clearerWithGroups(Entry chosen) {
+  private Optional<Winner> rivalWithGroups(Entry chosen) {
     Graph graph = plain.graph();
     if (Vertices.sum(graph, v -> plain.accounts()[v]) == graph.partition().total()) {
       return Optional.empty();
     }
     return entries.stream()
-        .filter(e -> e.clearness > Math.max(CLEAR_WITH_GROUPS, chosen.clearness))
-        .filter(e -> e.grain() >= TUNING.grainDoubt() * chosen.grain())
+        .filter(e -> e.preference == 0 && e.grain() >= RIVAL_GRAIN * chosen.grain())
+        .filter(e -> e.worth >= RIVAL_MERIT * chosen.worth)
+        .filter(
+            e -> IntStream.range(0, plain.k()).allMatch(c -> e.standing.totals().accounts(c) > 0))
         .filter(e ->
-            IntStream.range(0, plain.k())
-                .allMatch(c -> e.standing.totals().accounts(c) >= TUNING.fewestAccounts()))
-        .max(Comparator.comparingDouble(Entry::grain));
+            Math.abs(e.grain() / chosen.grain() - 1) > ALIKE
+                || Math.abs(e.worth / chosen.worth - 1) > 3 * ALIKE)
+        .max(Comparator.comparingDouble(Entry::grain))
+        .map(e -> new Winner(e, Bar.NONE));
   }
 
   /**

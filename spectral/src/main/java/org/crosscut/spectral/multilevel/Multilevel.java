@@ -112,7 +112,13 @@ public final class Multilevel {
             () -> reference(TEXTBOOK_COST, rest -> SpectralClustering.textbook(rest, k, seed)),
             sampled);
     checkChoice(winner);
-    return new Solution(winner.label(), islands.count(), winner.weak(), sketched, winner.bar());
+    return solution(winner, sketched);
+  }
+
+  private Solution solution(Contest.Winner winner, boolean sketched) {
+    Optional<Solution> rival = winner.rival().map(other -> solution(other, sketched));
+    return new Solution(
+        winner.label(), islands.count(), winner.weak(), sketched, winner.bar(), rival);
   }
 
   /** The clusters that are mostly accounts in chains, and more than so many. */
@@ -196,7 +202,9 @@ public final class Multilevel {
   }
 
   private void checkChoice(Contest.Winner winner) {
-    if (winner.bar().overCentral(winner.standing()) > TUNING.mostOverCentral()) {
+    // With a rival, the choice is not made yet.
+    if (winner.rival().isEmpty()
+        && winner.bar().overCentral(winner.standing()) > TUNING.mostOverCentral()) {
       throw new Refusal(
           ("the graph has unlike partitions into %s clusters, and none was found that is sure to"
                   + " keep the promised quality; try another k")

@@ -45,6 +45,20 @@ public record Standing(ClusterTotals totals, double[] conductance, double grain)
     return new Standing(totals, conductances(totals), nats / all / StrictMath.log(2));
   }
 
+  /** From sums alone, as if each account kept the same share of its money as its cluster does. */
+  public static Standing of(ClusterTotals totals) {
+    double all = totals.allAccounts();
+    double nats =
+        IntStream.range(0, totals.k())
+            .filter(c -> totals.accounts(c) > 0 && totals.volume(c) > 0)
+            .mapToDouble(c ->
+                totals.accounts(c)
+                    * (1 - totals.cut(c) / totals.volume(c))
+                    * StrictMath.log(all / totals.accounts(c)))
+            .sum();
+    return new Standing(totals, conductances(totals), nats / all / StrictMath.log(2));
+  }
+
   /** The conductances, ascending. */
   public double[] ranks() {
     return Arrays.stream(conductance).sorted().toArray();

@@ -96,7 +96,7 @@ public record Closing(
     progress.stage("solve at hub");
     try (RingEvidence evidence =
         new RingEvidence(map.team(), post.bank(), post.spec().weights(), voters)) {
-      HubLink.Labels assigned = hub.receiveLabels();
+      HubLink.Labels assigned = hub.receiveLabels(0);
       progress.stage("refine");
       Refining refining = new Refining(built.share(), post, hub, assigned);
       if (activity.isQuiet()) {

@@ -94,8 +94,8 @@ public final class Grouping implements HubLink {
    * strays in the wrong cluster, so it is dropped. One account stands for a pinned group.
    */
   @Override
-  public Labels receiveLabels() {
-    Labels hub = groups.receiveLabels();
+  public Labels receiveLabels(int trial) {
+    Labels hub = groups.receiveLabels(trial);
     int[] holds = atGroups.fetch(hub.holds());
     Arrays.setAll(
         holds, s -> leads[s] == 1 || (leads[s] > 0 && holds[s] == Holds.PINNED) ? holds[s] : 0);

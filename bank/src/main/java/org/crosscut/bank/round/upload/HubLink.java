@@ -23,7 +23,8 @@ public interface HubLink {
   /** Sends the labels of the given round, which may be {@link Lineage#NO_ROUND}. */
   void sendEarlierLabels(long round, int[] labels);
 
-  Labels receiveLabels();
+  /** Only a round with groups may have a trial 1 after trial 0. */
+  Labels receiveLabels(int trial);
 
   /**
    * Tells the hub what refinement changed.

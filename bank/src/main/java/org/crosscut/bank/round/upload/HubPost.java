@@ -33,7 +33,11 @@ public record HubPost(Post post) implements HubLink {
   }
 
   @Override
-  public Labels receiveLabels() {
+  public Labels receiveLabels(int trial) {
+    return new HubPost(post.inTrial(trial)).receiveLabels();
+  }
+
+  private Labels receiveLabels() {
     Pieces seats = post.map().seats();
     Assignment assignment = Assignment.decode(post.hearHub(Assignment.TOPIC));
     int[] labels = seats.table(0);

@@ -10,6 +10,7 @@ import org.crosscut.bank.round.names.RowMap;
 import org.crosscut.base.Parallel;
 import org.crosscut.protocol.Courier;
 import org.crosscut.protocol.RoundSpec;
+import org.crosscut.protocol.TrialCourier;
 import org.crosscut.protocol.wire.Topics;
 
 /**
@@ -29,6 +30,11 @@ public record Post(
   /** The same way, for another numbering. */
   public Post with(RowMap other) {
     return new Post(spec, bank, cuts, courier, other, alignmentBytes);
+  }
+
+  /** The same way, under one trial's topics. */
+  public Post inTrial(int trial) {
+    return new Post(spec, bank, cuts, TrialCourier.of(courier, trial), map, alignmentBytes);
   }
 
   /** Sends a message that the whole team has, or only rank 0, once. */
