@@ -32,6 +32,7 @@ import org.crosscut.protocol.RoundSpec;
 import org.crosscut.protocol.outcome.Candidate;
 import org.crosscut.protocol.outcome.Outcome;
 import org.crosscut.protocol.outcome.Trail;
+import org.crosscut.testing.KnownBug;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -225,6 +226,17 @@ class RingAnswersTest {
       assertEquals(0, news, "new or changed, of " + trails.size());
       assertEquals(ids, trails.stream().map(Trail::id).toList());
     }
+  }
+
+  @Test
+  @KnownBug("after a busy night the hub searches a new sample, which weak candidates follow")
+  void norDoManyTransfersBetweenOtherAccounts() {
+    towns(2, 2000, 10, 0.05, 1.5);
+    int listed = round(2, 1).trails().size();
+    IntStream.range(0, 5000).forEach(pair -> pay(RING + 2 * pair, RING + 2 * pair + 1, 20));
+    long steady =
+        round(2, 1).trails().stream().filter(t -> t.change() == Trail.Change.STEADY).count();
+    assertTrue(steady >= 0.9 * listed, steady + " of " + listed);
   }
 
   @Test
