@@ -55,6 +55,17 @@ We keep the communities, and the known issue.
 
 **Other things that failed.** A draft with half as many pieces, and a contest in every round, each gained under five rounds. Two drafts of pieces agree whatever the seed, so that tells nothing of their truth. The mean margin over noise, in place of the least, doubled the breaks against `central`.
 
+**A later attempt, not taken.** It made four changes at once. On 1,502 untuned rounds it took the breaks of any bound from 43 to 26, but those against `central` from 0 to 3, which were not traced.
+
+| Open bug | Cause found | Change tried, and its result |
+|---|---|---|
+| The grain with ε near 1 | Not the sample, as we had guessed. The hub had the communities, but stayed near a fused draft in case `central` took it | Only drafts with 90% of the best score count: 1.05 of the least grain for 0.89, on two seeds |
+| The grain among shops | Refinement took shops for processors, and poured their customers into larger clusters | Such a move must gain grain: 1.06 to 1.15 on eight seeds, where the test's had 0.69 |
+| `central` fuses towns beside chains | Short chains start no sketch | They do on small graphs; its test passed |
+| K7 | On its two graphs the textbook's own partition keeps every bound, so no proof to the contrary can exist | Publishing that one, whose Rand index is 0 |
+
+The first two have yet to be measured alone.
+
 **On more seeds** the shapes of `QualityTest` keep every bound. In 3 of 39 the Rand index, which is no promise, is 0.03 to 0.12 below the regularized run's.
 
 **Cost.** On these small graphs `central` takes 1.6 to 2.8 times as long, on a busy machine. The hub holds the labels of up to seven entries. The independent runs add up to 4 s on one core, below about 30,000 accounts only. Crisp, sparse towns with k twice too high are refused half of the time.
