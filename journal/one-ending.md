@@ -61,6 +61,11 @@ A tester of clients' records saw it, 11 to 14 s after the others had published. 
 others, and answers 503 if no majority replies. A shorter wait alone would also have hit voters that are about to agree on a refusal. `round` now waits a minute
 for an answer, so that it outlasts as long an outage as before. **Test:** `ReadsTest`.
 
+## A request met a refusal that was not yet logged
+
+`FaultRunTest` asked for a round 0.2 s after the hub had a new leader, while a bank was cut off. It was told that the last refusal was not logged, and not the true cause.
+A request now waits for that entry, within the 3 s that it waits for banks. No test aims at that moment.
+
 ## Not fixed: reads after a power cut (K20)
 
 A voter could serve its own last clustering at once, marked stale. But it cannot tell an old disk from its own, and would then serve

@@ -139,7 +139,7 @@ final class RoundDesk {
   private Answer answerAfresh(Ask ask) {
     Instant at = Instant.now();
     long deadlineNanos = System.nanoTime() + RECONNECTING.toNanos();
-    while (awaitsBanks() && System.nanoTime() < deadlineNanos) {
+    while ((awaitsBanks() || awaitsLog(voter.state())) && System.nanoTime() < deadlineNanos) {
       LockSupport.parkNanos(LOOK.toNanos());
     }
     HubState state = voter.state();
@@ -154,7 +154,7 @@ final class RoundDesk {
     if (tenure.isEmpty() || told.isEmpty()) {
       return NO_LEADER;
     }
-    if (state.open().isPresent() && jury.verdict(state.attempt().round()).isPresent()) {
+    if (awaitsLog(state)) {
       return new Answer(0, 503, "the hub has yet to log its last refusal; see its status");
     }
     if (state.current() != null) {
@@ -169,6 +169,11 @@ final class RoundDesk {
     return opened(ask, state)
         .orElseGet(() ->
             log(new HubEvent.Requested(spec, at, ask.by, tenure.get().id(), ask.key, overrule)));
+  }
+
+  /** Whether the open round has been refused without a leader. A new one logs that at once. */
+  private boolean awaitsLog(HubState state) {
+    return state.open().isPresent() && jury.verdict(state.attempt().round()).isPresent();
   }
 
   private boolean awaitsBanks() {
