@@ -17,6 +17,8 @@ import org.crosscut.cluster.ClusterSpec;
 import org.crosscut.cluster.LocalCluster;
 import org.crosscut.cluster.LocalCluster.Lifetime;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A small bank is paid at many accounts with long ids, and has no mirrors to tell it so. */
 class AdviceTest {
@@ -29,9 +31,10 @@ class AdviceTest {
   /**
    * The rank stops long before its peak: three times the room that it outgrew is far too little.
    */
-  @Test
-  void theHeapThatTheFirstRefusalAdvisesIsEnough() {
-    try (Scene scene = paidBank(30)) {
+  @ParameterizedTest
+  @ValueSource(ints = {15, 30})
+  void theHeapThatTheFirstRefusalAdvisesIsEnough(int batches) {
+    try (Scene scene = paidBank(batches)) {
       Matcher advice = adviceOf(assertThrows(Failure.class, scene::round));
       restart(scene.cluster(), advice.group(3));
       assertPublishes(scene, advice.group());
@@ -48,6 +51,8 @@ class AdviceTest {
         same.awaitHealthy(PATIENCE);
       }
       for (int round = 0; round < 4; round++) assertPublishes(scene, advice.group());
+      List<String> team = scene.leaderOf("bank1").team();
+      assertTrue(!team.isEmpty() && !team.contains(VOTER), "the workers did not suffice: " + team);
     }
   }
 
@@ -85,6 +90,7 @@ class AdviceTest {
         cluster.folder().path(),
         Lifetime.DETACHED,
         "-XX:TieredStopAtLevel=1",
+        "-Xms64m",
         "-Xmx" + mebibytes + "m");
   }
 

@@ -64,6 +64,8 @@ class OutgrownRoundTest {
 
       assertEquals(Scene.K, scene.round().k());
       await(() -> troubled(scene).isEmpty());
+      refuseForMemory(scene);
+      await(() -> troubled(scene).size() == 1);
     }
   }
 

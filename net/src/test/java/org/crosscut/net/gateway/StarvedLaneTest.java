@@ -15,7 +15,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.crosscut.net.Relay;
 import org.crosscut.net.TestNetwork;
-import org.crosscut.protocol.control.Timing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,7 +77,7 @@ class StarvedLaneTest {
       bank.expectSignalsEvery(_ -> Long.MAX_VALUE);
       int sent = 0;
       for (; atHub.poll(250, TimeUnit.MILLISECONDS) == null; sent++) {
-        assertTrue(sent < 4 * Timing.OUTAGE_MILLIS / 1000, "data alone has kept the session open");
+        assertTrue(sent < 4 * 10, "data alone has kept the session open");
         sender.send(1, "part/" + sent, randomBytes(100, sent));
         bank.signal(1, new byte[] {1});
       }
