@@ -77,8 +77,8 @@ class OwnSiteTest {
     try (Stream<Path> files =
         Files.walk(north).filter(Files::isRegularFile).map(north::relativize)) {
       assertEquals(
-          List.of(Path.of("cluster.json")),
-          files.filter(file -> !file.toString().contains("north")).toList());
+          List.of(Path.of(".lock"), Path.of("cluster.json")),
+          files.filter(file -> !file.toString().contains("north")).sorted().toList());
     }
     refuse("no token for hub", "round", north, "--k", 2);
     refuse("'crosscut trust'", "node", "--config", sites.config("north-1"));
