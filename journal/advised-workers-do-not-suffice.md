@@ -22,3 +22,6 @@ parts of 13 MB arrive together on threads that are never refused. It is not fixe
 
 **Tests.** `BriefTest`, and `AdviceTest`. That at first followed both pieces of advice to a published round, but in a later run 263 MiB was advised and was too little.
 It now requires that the heap suffices at the second step, and has the first step and the workers as a known bug.
+
+**One worker was still too few.** With its first heap as small as before, `AdviceTest`'s one advised worker of 311 MiB was outgrown in its fourth round. The allowance for work that cannot be
+divided had been left out for a team of one. It now counts there too, so the advice is about 170 MiB higher, or names a second worker.

@@ -57,7 +57,7 @@ public final class Appetite {
     return new Needs(
         advised.usefulRanks(),
         advised.mostRanks(),
-        ranks -> advised.heapBytes(ranks) + (ranks == 1 ? 0 : undividedBytes));
+        ranks -> advised.heapBytes(ranks) + undividedBytes);
   }
 
   /** What a team should have, if the site can provide it. */
