@@ -27,6 +27,12 @@ The later fixes, by the same command. The first pair waited longest for its host
 | Later round, s | 6.43, 5.34, 5.36 | 5.87, 5.53, 5.40 | +3% |
 | Its stage `score`, s | 0.46, 0.41, 0.42 | 0.60, 0.60, 0.55 | +0.17 s, for `credits` |
 
+| | 5f5034f2 | 4b6c81c2 | Medians |
+|---|---|---|--:|
+| The whole command, s | 64.5, 57.2, 55.4 | 57.3, 57.0, 54.8 | 0% |
+| First round, s | 6.51, 6.54, 6.11 | 6.46, 6.38, 6.22 | -2% |
+| Later round, s | 5.92, 5.59, 5.42 | 5.76, 5.70, 5.49 | +2% |
+
 These files have no dates, so the comparison of dated batches is not in the figures.
 
 ## Three voters
