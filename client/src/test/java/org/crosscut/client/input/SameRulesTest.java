@@ -88,6 +88,14 @@ class SameRulesTest {
           ,Debit_Credit_Ind_Cd | a,1,b,2,7,CR                          | 2 | as a credit
           ,x       | a,1,b,2,7,- / a,1,b,2,7,+                         | 3 | as a credit
           ,x       | a,1,b,2,7,Withdrawal / a,1,b,2,7,Deposit          | 3 | as a credit
+          ,flow    | a,1,b,2,7,incoming                                | 2 | as a credit
+          ,x       | a,1,b,2,7,Inbound                                 | 2 | as a credit
+          ,x       | a,1,b,2,-7,Debit                                  | 2 | debits are negative
+          ,flow    | a,1,b,2,7,IN / a,1,b,2,7,IN                       | 2 | as a credit
+          ,in_out  | a,1,b,2,7,I                                       | 2 | as a credit
+          ,payment_direction | a,1,b,2,7,in / a,1,b,2,7,internal       | 2 | as a credit
+          ,txn_dr_cr | a,1,b,2,7,C                                     | 2 | as a credit
+          ,sign    | a,1,b,2,7,+                                       | 2 | as a credit
           ,Döviz   | a,1,b,2,7,TRY / a,1,b,2,7,RUB                     | 3 | in "RUB"
           ,note    | a,1,b,2,7.50,x / a,1,b,2,12~                      | 3 | cut short
           """)
@@ -124,6 +132,13 @@ class SameRulesTest {
           ,dc      | a,1,b,2,7,D / a,1,b,2,-7,D
           ,grade   | a,1,b,2,7,A / a,1,b,2,7,B / a,1,b,2,7,C / a,1,b,2,7,D
           ,memo    | a,1,b,2,7,rent / a,1,b,2,7,credit
+          ,memo    | a,1,b,2,7,credit
+          ,card_funding | a,1,b,2,7,credit
+          ,payee_name | a,1,b,2,7,Haber
+          ,flow    | a,1,b,2,7,outgoing
+          ,flow    | a,1,b,2,7,checkout / a,1,b,2,7,-
+          ,payment_direction | a,1,b,2,7,out / a,1,b,2,7,internal
+          ,workflow | a,1,b,2,7,C
           ,recur   | a,1,b,2,7,12 / a,1,b,2,7,52
           ,original_amt,original_currency | a,1,b,2,7,8,USD / a,1,b,2,7,6,GBP / a,1,b,2,7,,
           ,from_currency,to_currency | a,1,b,2,7,EUR,EUR

@@ -34,11 +34,18 @@ public enum Direction {
 
   private static final Map<String, Mark> MARKS = marks();
   private static final String SUFFIX = "(ind|indicator|flag|code|cd|mark|type|kennzeichen|kz){0,2}";
+  private static final String PLAIN_NAMES =
+      "debit(or)?credit|credit(or)?debit|cdtdbt|drcr|crdr|sollhaben|debehaber|dareavere|afbij|direction";
   private static final Predicate<String> PLAIN_COLUMN =
+      Pattern.compile("(" + PLAIN_NAMES + ")" + SUFFIX).asMatchPredicate();
+  private static final Predicate<String> LIKELY_COLUMN =
       Pattern.compile(
-              "(debit(or)?credit|credit(or)?debit|cdtdbt|drcr|crdr|sollhaben|debehaber|dareavere|afbij|direction)"
-                  + SUFFIX)
-          .asMatchPredicate();
+              "("
+                  + PLAIN_NAMES
+                  + "|dir|(?<!work)flow|in(or)?out|movement|richtung|^sign|vorzeichen)"
+                  + SUFFIX
+                  + "$")
+          .asPredicate();
   private static final Predicate<String> SHORT_COLUMN =
       Pattern.compile("(dc|cd|sh|dh|io)" + SUFFIX).asMatchPredicate();
 
@@ -80,6 +87,11 @@ public enum Direction {
   /** Whether the name can mean nothing else, as "cd" can. */
   static boolean isPlainlyColumn(String name) {
     return PLAIN_COLUMN.test(Row.simplify(name));
+  }
+
+  /** Whether marks mean directions under this name, though it may hold other things instead. */
+  static boolean isLikelyColumn(String name) {
+    return LIKELY_COLUMN.test(Row.simplify(name));
   }
 
   /** What "true" means in a column of this name, such as "is_credit". */

@@ -23,6 +23,14 @@ final class DirectionWatch implements OtherColumns.Watch {
                   + ".*(typ|kind|art$|(?<!re)side|sens|tipo|^(ind|indicator|mark|entry)$)")
           .asPredicate();
 
+  /** In such a column, one row's "credit" may be just a word. */
+  private static final Predicate<String> NAMES_A_TEXT =
+      Pattern.compile(
+              "memo|note|desc|text|remark|comment|narrat|message|detail|info|purpose|reason|zweck"
+                  + "|libell|concept|omschrijving|causale|ref|name|label|categ|method"
+                  + "|account|acct|konto|card|product|customer|client|party")
+          .asPredicate();
+
   private final String name;
   private final int field;
   private final OtherColumns.Told told;
@@ -151,6 +159,11 @@ final class DirectionWatch implements OtherColumns.Watch {
   }
 
   private boolean hasOnlyFaintMarks() {
+    if (!named && Direction.isLikelyColumn(name)) {
+      return debits.rows + credits.rows == 0
+          && otherRows > 0
+          && otherRows == faintDebits.rows + faintCredits.rows;
+    }
     return faintDebits.rows > 0
         && faintCredits.rows > 0
         && others.size() == 2
@@ -185,12 +198,18 @@ final class DirectionWatch implements OtherColumns.Watch {
         "by %s, most %s, and would be saved as reversals".formatted(column, found));
   }
 
-  /** By its values alone. All "C" may as well mean "completed", and a memo may say "credit". */
+  /**
+   * All "C" may as well mean "completed", and a memo may say "credit". But a feed may post each row
+   * alone, so where the name or the word tells, one is enough.
+   */
   private boolean holdsDirections() {
     long marked = debits.rows + credits.rows;
     boolean both = (debits.pairs & credits.pairs) != 0;
     long strangers = otherRows - reversalRows;
     if (meaningOfYes != Direction.NEITHER && otherRows == 0) {
+      return true;
+    }
+    if (marked > 0 && Direction.isLikelyColumn(name)) {
       return true;
     }
     if (marked + reversalRows > strangers && NAMES_A_KIND.test(Row.simplify(name))) {
@@ -200,7 +219,8 @@ final class DirectionWatch implements OtherColumns.Watch {
       return true;
     }
     if (debits.spelledOut || credits.spelledOut) {
-      return both || otherRows == 0 && marked > 1 || NAMES_A_KIND.test(Row.simplify(name));
+      boolean mayBeAWord = marked == 1 && NAMES_A_TEXT.test(Row.simplify(name));
+      return both || (otherRows == 0 && !mayBeAWord) || NAMES_A_KIND.test(Row.simplify(name));
     }
     return both
         ? others.size() <= 1 || marked >= 9 * otherRows
