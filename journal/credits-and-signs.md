@@ -20,3 +20,29 @@ the side that is not marked, which also lets a statement with only `CR` be read.
 with nothing else beside them. `I` and `O`, and `D` and `H`, did too, until a tester of loads had a `payee_type` and a `priority` refused; they need the name; as ordinary marks they would have refused a `type` column of deposits and transfers. Under `--credits signed`, a folder's file with no
 such column had its debits saved as reversals, and is refused. The advice for incoming credits with a minus went in a circle, and no option read them.
 `--credits negative` does (`AsMeantTest`). Letting `signed` find the side that has the minus was dropped: a quiet day with one reversal would be read backwards.
+
+## A credit that is posted alone
+
+A tester of clients suspected it, and it was so: a batch of one row with `flow=incoming` got 200 and was saved the wrong way round, though two such rows got 400. So did any number of rows with
+`flow=IN`, `txn_dr_cr=C` or `sign=+`. A column was known by having both marks, or a word twice, and a feed that posts each row alone shows neither.
+
+One spelled-out word is now enough, unless the column is named for free text or for a party, as `memo` is. Any mark is enough under a name that ends as a direction's does. Those names are not taken
+for the column of directions outright, which would refuse `payment_direction=internal` and `flow=checkout`. `SameRulesTest` has eight cases that failed, and seven that must still pass.
+
+## A signed statement with no column of directions
+
+Suspected by a tester too. Where a minus means money out, each payment was saved as a reversal and added no weight, with exit code 0.
+
+The file alone cannot tell: a night of refunds has the same bytes, and the refusals of corrections advise sending one. But a reversal has a payment to reverse. So where a quarter of the new rows that a bank pays have a minus,
+`Signs` draws pairs, adds up their rows, and asks the bank whether those that stay negative have any weight. If too many have none, the file is refused. The bank answers from its sums and not from its marks, which would
+miss partial refunds and posted payments. Other files cost a bit a row. `SignedStatementsTest` shows it.
+
+No option was added to read such a statement. A transfer inside the bank is in it twice, once with each sign, so turning rows round would count that twice.
+
+Still read as reversals, with a test that is expected to fail:
+
+| Case | Has the bytes of |
+|---|---|
+| Under five such rows, or under a quarter | A first load, whose reversals are of payments from before it |
+| Pairs that have all been paid before | Refunds |
+| A batch | A reversal that overtakes its payment, which the bank must take |

@@ -27,6 +27,12 @@
 A tester of restores found that such a load of an undated, grown file was refused when run again. The finished bank's saved rows were counted but not compared, so the file
 seemed to lack them. They are no longer counted (`LoadsTest`).
 
+## A corrected account beside tenants
+
+One pair of tenants anywhere in a file let every corrected account in it count twice, and a large file always has such a pair. The exception now holds only for a row whose own reference is on another row
+of the file. Asking for the same payee and amount as well was dropped: a landlord's second tenant is often the only one in the afternoon's file. `SentAgainTest` shows both. It costs a refusal, which `--as-new` settles,
+where that tenant's reference is also the only one of its kind.
+
 ## Still open
 
 Each of these has the same bytes as something that is ordinary, so any rule is wrong for one of the two. Each has a test in `LoadsTest`, `SentAgainTest` or `StandingOrdersTest`.
@@ -35,7 +41,7 @@ Each of these has the same bytes as something that is ordinary, so any rule is w
 |---|---|---|
 | An undated overlap within the measured chance | Payments that are equal by chance | Nearly every large second file in the five plain columns |
 | A date moved by whole weeks or months under a mere reference | A standing order's next payment | Each file in which an order pays for the second time |
-| Another account, in a file whose rows share references | Another tenant's rent | Each later file of a day |
+| Another account, under a reference that other rows of the file have | Another tenant's rent | Each later file of a day |
 | Posted rows with five columns, in a later file | Payments that recur | Each file of a bank whose feed has posted its standing orders, dated or not |
 | A batch after a file | The same | A feed, which has no option to answer with. Its key alone decides, and two identical rows are two transfers. |
 

@@ -214,6 +214,7 @@ final class LedgerState implements AutoCloseable {
         provenance.loads().stream().filter(load -> load.position() <= until).toList();
     Accounts old =
         new Accounts(spellings, keys.hasDatedTransfers() ? formerSpellings.covered() : 0);
+    Accounts all = known();
     Consumer<LongConsumer> loaded = knownRows.loadedUntil(until);
     pairs.compact();
     return () -> {
@@ -221,7 +222,8 @@ final class LedgerState implements AutoCloseable {
       return new Sightings(
           LoadedRows.find(loaded, loads, new OwnedRows(batch.rows(), members.self())),
           sums.alone(),
-          sums.among());
+          sums.among(),
+          PaidPairs.refunds(pairs, all, new OwnedRows(batch.rows(), members.self())));
     };
   }
 

@@ -138,7 +138,7 @@ class ProvenanceTest {
     applyAsFirstVersion("x", "twice");
     bank.add("a,x,b,new,1");
     assertEquals(
-        new Sightings(Map.of(), List.of(0), List.of(2)),
+        new Sightings(Map.of(), List.of(0), List.of(2), List.of()),
         search(
             "a,x,b,once,1.0", "a,x,b,once,0.5", "a,x,b,twice,1", "a,x,b,twice,2", "a,x,b,new,1"));
   }
@@ -148,7 +148,7 @@ class ProvenanceTest {
     applyAsFirstVersion("x", "y");
     applyAsFirstVersion("x", "y");
     assertEquals(
-        new Sightings(Map.of(), List.of(1, 2), List.of()),
+        new Sightings(Map.of(), List.of(1, 2), List.of(), List.of()),
         search("a,x,b,y,7", "a,x,b,y,1", "a,x,b,y,1", "a,x,b,y,1.5"));
   }
 

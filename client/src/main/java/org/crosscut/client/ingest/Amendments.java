@@ -1,9 +1,11 @@
 package org.crosscut.client.ingest;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.crosscut.client.Failure;
@@ -50,7 +52,10 @@ final class Amendments {
       int at = field;
       int[] amended =
           unsaved.stream().filter(row -> lacking.get(prints.keys(row)[at]) > 0).toArray();
-      if (amended.length > 0 && (field == ReferenceKey.AMOUNT || !areShared(share, field))) {
+      if (amended.length > 0 && field != ReferenceKey.AMOUNT && areShared(share, field)) {
+        amended = underOwnReferences(share, amended);
+      }
+      if (amended.length > 0) {
         throw new Failure(
             "%s has %,d %s that %s has saved under the same reference with another %s. One is %s. %s"
                 .formatted(
@@ -86,6 +91,18 @@ final class Amendments {
             .filter(key -> counts(share, key))
             .toArray();
     return Prints.repeats(keys) > 0;
+  }
+
+  /** Those whose reference no other row of the file has, and so is not one that many write. */
+  private static int[] underOwnReferences(Share share, int[] rows) {
+    IntUnaryOperator reference = row -> share.file().referenceOf(share.prints().marks(row));
+    Int2IntOpenHashMap uses = new Int2IntOpenHashMap();
+    Arrays.stream(rows).map(reference).forEach(mark -> uses.put(mark, 0));
+    IntStream.range(0, share.prints().rows())
+        .map(reference)
+        .filter(uses::containsKey)
+        .forEach(mark -> uses.addTo(mark, 1));
+    return Arrays.stream(rows).filter(row -> uses.get(reference.applyAsInt(row)) == 1).toArray();
   }
 
   /** It asks in order, so that the bank reads what it has once. */

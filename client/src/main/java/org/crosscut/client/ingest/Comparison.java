@@ -101,6 +101,7 @@ final class Comparison {
     if (!rewritten.isEmpty()) {
       throw new Failure(rewritten + " Then, or if they were only dropped, add --as-new.");
     }
+    shares.forEach(Signs::refuseIfNoReversals);
     if (doubts != Doubts.NEW) {
       old.refuseIfRestIsSaved();
       if (!orders) {

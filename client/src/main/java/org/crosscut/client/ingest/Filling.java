@@ -157,7 +157,7 @@ final class Filling implements AutoCloseable {
       Arrays.stream(own).forEach(reversed::add);
       own = NO_KEYS;
     }
-    count(transfer.fromBank(), transfer.toBank(), digest.of(ends, amount), marks, own);
+    count(transfer.fromBank(), transfer.toBank(), digest.of(ends, amount), marks, own, reverses);
     if (file.owns(transfer)) {
       batchers.get(transfer.fromBank()).add(transfer);
     }
@@ -183,7 +183,11 @@ final class Filling implements AutoCloseable {
         canonical == null
             ? digest.ofLine(text, from, to)
             : digest.ofLine(canonical, 0, canonical.length);
-    count(fromBank, toBank, row, NO_MARKS, NO_KEYS);
+    int amount = to;
+    while (text[amount - 1] != ',') {
+      amount--;
+    }
+    count(fromBank, toBank, row, NO_MARKS, NO_KEYS, text[amount] == '-');
     if (file.owns(fromBank)) {
       batchers.get(fromBank).addLine(text, from, to);
     }
@@ -201,7 +205,8 @@ final class Filling implements AutoCloseable {
     spelling = Hashing.mix(spelling, line);
   }
 
-  private void count(int fromBank, int toBank, long row, int[] marks, long[] own) {
+  private void count(
+      int fromBank, int toBank, long row, int[] marks, long[] own, boolean negative) {
     firstRow = rows++ == 0 ? row : firstRow;
     lastRow = row;
     order = Hashing.mix(order, row);
@@ -214,12 +219,12 @@ final class Filling implements AutoCloseable {
       owned++;
       prints
           .computeIfAbsent(fromBank, _ -> new Prints(keys.exists()))
-          .add(row, marks, own, day, true);
+          .add(row, marks, own, day, true, negative);
     }
     if (file.mirrors(fromBank, toBank)) {
       prints
           .computeIfAbsent(toBank, _ -> new Prints(keys.exists()))
-          .add(row, marks, own, day, false);
+          .add(row, marks, own, day, false, negative);
     }
     inEveryRow &= 1L << fromBank | 1L << toBank;
     paidByOthers |= fromBank == toBank ? 0 : 1L << toBank;
@@ -299,6 +304,16 @@ final class Filling implements AutoCloseable {
   /** Whether a file with further columns has a reversal with this digest, or with this key. */
   boolean reverses(long transfer) {
     return reversed.contains(transfer);
+  }
+
+  /** See {@link InputFile#hasExplainedSigns}. */
+  boolean hasExplainedSigns() {
+    return file.hasExplainedSigns();
+  }
+
+  /** The mark of the reference that a row's keys are made with. */
+  int referenceOf(int[] marks) {
+    return keys.referenceOf(marks);
   }
 
   long owned() {

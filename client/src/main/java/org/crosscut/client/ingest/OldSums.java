@@ -1,15 +1,11 @@
 package org.crosscut.client.ingest;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import org.crosscut.base.Hashing;
 import org.crosscut.client.Failure;
-import org.crosscut.client.input.Transfer;
 import org.crosscut.ledger.Sightings;
 import org.crosscut.ledger.marks.Dates;
 
@@ -18,8 +14,6 @@ import org.crosscut.ledger.marks.Dates;
  * and sum. Each bank is asked about all rows of a fair draw of pairs.
  */
 final class OldSums {
-  private static final int ROWS_ASKED = 10_000;
-
   /** Payments that recur make up their pair's sum too, but not for so much of a file. */
   private static final double MAKE_UP_SUMS = 0.1;
 
@@ -56,35 +50,14 @@ final class OldSums {
     BitSet ends = new BitSet();
     ends.set(rows.nextSetBit(0));
     ends.set(rows.length() - 1);
-    Set<Integer> endPairs = new HashSet<>();
-    List<String> banks = share.file().bankNames();
-    share.spool().forEach(ends, banks, (transfer, _) -> endPairs.add(pairOf(transfer)));
-    double part = (double) ROWS_ASKED / rows.cardinality();
-    List<Search.Row> drawn = new ArrayList<>();
-    share
-        .spool()
-        .forEach(
-            rows,
-            banks,
-            (transfer, row) -> {
-              int pair = pairOf(transfer);
-              if (endPairs.contains(pair) || Hashing.unit(Hashing.mix(0, pair)) < part) {
-                drawn.add(new Search.Row(row, transfer));
-              }
-            });
+    List<Search.Row> drawn = Search.drawPairs(share, rows, ends);
     boolean dated = share.source().dated();
     drawn.sort(
-        Comparator.comparingInt((Search.Row row) -> pairOf(row.transfer()))
+        Comparator.comparingInt(Search.Row::pair)
             .thenComparingInt(row -> dated ? Dates.day(share.prints().marks(row.number())[0]) : 0));
     Search search = new Search(share, Long.MAX_VALUE, (some, seen) -> count(some, seen, ends));
     drawn.forEach(row -> search.add(row.transfer(), row.number()));
     search.finish();
-  }
-
-  private static int pairOf(Transfer written) {
-    Transfer transfer = written.canonical();
-    return Objects.hash(
-        Hashing.mix(transfer.toBank(), transfer.fromAccount().hashCode()), transfer.toAccount());
   }
 
   /** Rows that a known load explains are left out, or monthly orders would be refused for ever. */

@@ -25,6 +25,7 @@ final class Prints implements AutoCloseable {
   private final ByteBuffer pending = ByteBuffer.allocate(1 << 16).order(ByteOrder.nativeOrder());
   private final Arena arena = Arena.ofShared();
   private final BitSet owned = new BitSet();
+  private final BitSet negative = new BitSet();
   private final Int2IntMap rowsByDay = new Int2IntOpenHashMap();
   private final int keyBytes;
   private MemorySegment sealed = MemorySegment.NULL;
@@ -36,7 +37,7 @@ final class Prints implements AutoCloseable {
   }
 
   /** All rows have as many marks. {@code day} is that of its first date, or 0. */
-  void add(long digest, int[] marks, long[] keys, int day, boolean isOwned) {
+  void add(long digest, int[] marks, long[] keys, int day, boolean isOwned, boolean isNegative) {
     width = Integer.BYTES * marks.length;
     if (pending.remaining() < bytesARow()) {
       flush();
@@ -50,6 +51,7 @@ final class Prints implements AutoCloseable {
     }
     rowsByDay.mergeInt(day, 1, Integer::sum);
     owned.set(rows, isOwned);
+    negative.set(rows, isNegative);
     rows = Math.incrementExact(rows);
   }
 
@@ -105,6 +107,11 @@ final class Prints implements AutoCloseable {
   /** Those whose payer is at the bank. */
   BitSet owned() {
     return (BitSet) owned.clone();
+  }
+
+  /** Those whose amount has a minus. */
+  BitSet negative() {
+    return (BitSet) negative.clone();
   }
 
   long digest(int row) {

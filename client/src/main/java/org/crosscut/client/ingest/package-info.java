@@ -11,7 +11,8 @@
  * the {@code Likeness} that a {@code Lens} sees in their marks. The {@code Overlap} with each
  * earlier file, known by its {@code Note}, or with a feed, gives each pair its {@code Verdict}, and
  * the {@code Comparison} leaves those out, or refuses what the user's {@link
- * org.crosscut.client.ingest.Doubts} do not settle, and any {@code Amendments}.
+ * org.crosscut.client.ingest.Doubts} do not settle, and any {@code Amendments} or false {@code
+ * Signs}.
  *
  * <p><b>Sending.</b> Only then does a {@code Sender} for each bank begin. If another load comes
  * between, the bank says so, and all is compared again.

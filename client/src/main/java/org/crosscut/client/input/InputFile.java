@@ -72,6 +72,11 @@ public final class InputFile {
     return !options.rates().isEmpty();
   }
 
+  /** Whether the user has said what credits are, or that amounts mean just what they say. */
+  public boolean hasExplainedSigns() {
+    return options.actsOnCredits() || "".equals(options.columns().get(Column.DIRECTION));
+  }
+
   /** The bank whose own file this is; empty if it is one file for all banks. */
   public OptionalInt holder() {
     return holderName == null ? OptionalInt.empty() : OptionalInt.of(holder);

@@ -188,12 +188,36 @@ class SentAgainTest extends SmallLoads {
     assertSaved(82);
   }
 
-  @Test
-  @KnownBug("a row with a corrected account counts twice in a file whose rows share references")
-  void aCorrectedAccountCountsOnceBesideRowsThatShareAReference() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"payer", "payee"})
+  void aCorrectedAccountCountsOnceBesideRowsThatShareAReference(String end) throws IOException {
     load(write("1.csv", ",day,ref", rows(0, 20, MONDAY)));
-    String shared = rows(20, 40, MONDAY) + rows(39, 40, MONDAY).replace("payer", "tenant");
-    Path next = write("2.csv", ",day,ref", rows(13, 14, MONDAY).replace("payer", "0") + shared);
+    String shared = rows(20, 40, MONDAY) + rows(39, 40, MONDAY).replace(end, "tenant");
+    String row = rows(13, 14, MONDAY);
+    String rest = row.replace(end, "0") + shared;
+    refuseEvenIfResumed(write("2.csv", ",day,ref", rest), Amendments.WAYS_ON);
+    load(write("2.csv", ",day,ref", row.replace(",13.5,", ",-13.5,") + rest));
+    assertSaved(43);
+  }
+
+  @Test
+  void anotherLandlordsTenantsShowThatAReferenceIsShared() throws IOException {
+    load(write("1.csv", ",day,ref", rows(0, 20, MONDAY)));
+    String rent = rows(13, 14, MONDAY).replace("payer", "tenant");
+    String others = (rent + rent.replace("tenant", "lodger")).replace("payee", "landlord");
+    load(
+        write(
+            "2.csv", ",day,ref", rent.replace("tenant", "guest") + others + rows(20, 40, MONDAY)));
+    assertSaved(43);
+  }
+
+  @Test
+  @KnownBug("a row with a corrected account counts twice if other rows share its reference")
+  void aCorrectedAccountCountsOnceUnderASharedReference() throws IOException {
+    load(write("1.csv", ",day,ref", rows(0, 20, MONDAY)));
+    String rent = rows(13, 14, MONDAY);
+    String rest = rent.replace("payer", "tenant") + rows(20, 40, MONDAY);
+    Path next = write("2.csv", ",day,ref", rent.replace("payer", "0") + rest);
     assertThrows(Failure.class, () -> load(next));
   }
 

@@ -56,6 +56,11 @@ public final class ReferenceKey {
     return reference >= 0;
   }
 
+  /** Which of a row's marks is that of its reference, if one {@link #exists}. */
+  public int referenceOf(int[] marks) {
+    return marks[reference];
+  }
+
   /** {@code marks} are those of its further {@code values}. */
   public long[] of(Ends ends, String amount, String[] values, int[] marks) {
     if (!exists() || marks[reference] == 0 || (needsDate && marks[0] == 0)) {
