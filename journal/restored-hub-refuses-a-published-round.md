@@ -18,11 +18,24 @@ rolling restart keeps it. Any other refusal, a cancel too, is logged as unconfir
 prepared rules a publication out, so an ordinary restart with one bank down is refused in 15 s as before. A bank that has prepared proves nothing: it may have missed the
 commit, and it closes the round as soon as the restored hub says that none runs. So such a bank counts only together with all others.
 
-**Options that lost.** Telling a copy by its inode, as banks do, misses a snapshot that is rolled back in place. Keeping the round open until a bank answers says `running`
+**Options that lost.** Telling a copy by its inode alone, as banks do, misses a snapshot that is rolled back in place. Keeping the round open until a bank answers says `running`
 for as long as the outage lasts, which is as false.
 
 **Tests.** `RestoredDataTest`, with 300 seeded moments of backup and sets of absent banks, and `RestoredSitesTest.aHubRestoredInMidRoundDoesNotCallThatRoundRefused` on
 real processes, with an overrule and without.
 
-**Cost.** An overrule of the hub ends its running round, which answers 404 until all banks have been heard. A hub that restarts whole in mid-round and then reaches no bank
-answers 503 for that round, where it said `refused`, until it reaches one. The log's refusal has a new field, which older entries lack.
+**Cost.** An overrule of the hub ends its running round, which answers 404 until all banks have been heard. The log's refusal has a new field, which older entries lack.
+
+## A quick restart is no restore
+
+**Found by** the script for late refusals (K13), which that fix had broken: a hub that restarted whole while it was cut off told no ending in 90 s.
+
+**Fix.** The `Diary`, which each voter rewrites three times a second, now holds its own inode and the rounds that its voter has followed. A process that finds that very
+file, less than 13 s old, goes on from it. A backup has another inode, and a snapshot that is rolled back in place has an old page. To pass for a restart, a snapshot, the
+publication, the stop, the rollback and the start must all fall within 13 s, with no overrule. Even then the first bank that is heard corrects the ending.
+
+A lease would be exact: publish nothing within 13 s of a page that shows an outage. It covers only restarts late in an outage, and delays sound rounds, so I did not build it.
+
+**What stays.** After a longer stop the disks are, byte for byte, those of a snapshot from before a publication. No answer but 503 is right for both, until a bank is heard.
+
+**Tests.** `JurorTest`, which also has the longer stop as a known bug.

@@ -4,14 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
 import org.crosscut.base.files.Disk;
+import org.crosscut.base.files.Original;
 import org.crosscut.protocol.Json;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,9 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Whether a voter's data folder is the very one that it last ran on, or a copy such as a backup.
- * Each start makes the file {@code origin} anew and writes into it that file's own inode and time
- * of birth, which no copy of it has. A rolled-back snapshot of the whole disk does have them, and
- * shows only by its {@linkplain #age age}.
+ * Each start makes the file {@code origin} anew, as an {@link Original}. A rolled-back snapshot of
+ * the whole disk shows only by its {@linkplain #age age}.
  *
  * <pre>
  * Origin = Envelope("crosscut.origin", 1, Saved as JSON)
@@ -101,7 +99,7 @@ final class Origin implements AutoCloseable {
   private static Saved read(Path file) {
     try {
       Saved saved = Json.read(Envelope.open(FORMAT, 1, Files.readAllBytes(file)), Saved.class);
-      if (saved.place.equals(placeOf(file))) return saved;
+      if (saved.place.equals(Original.placeOf(file))) return saved;
       LOG.info("this data folder is a copy");
       boolean isWreck = saved.running && (saved.standing.copy == null || saved.standing.isWreck);
       return new Saved("", saved.age, newCopy(isWreck), saved.keys, false);
@@ -120,28 +118,18 @@ final class Origin implements AutoCloseable {
 
   /** A voter with a full disk must still start. The file that stays errs towards doubt. */
   private void save(long newAge) {
-    Path draft = Disk.draftOf(file);
     try {
       Disk.createFolder(Disk.parent(file));
-      Files.deleteIfExists(draft);
-      Files.createFile(draft);
-      FileTime made = Files.getLastModifiedTime(draft);
-      byte[] saved = Json.write(new Saved(placeOf(draft), newAge, standing, keys, running));
-      Files.write(draft, Envelope.seal(FORMAT, 1, saved));
-      // A system that keeps no time of birth gives this one in its place.
-      Files.setLastModifiedTime(draft, made);
-      Disk.publish(draft, file);
+      Original.write(
+          file,
+          place ->
+              Envelope.seal(
+                  FORMAT, 1, Json.write(new Saved(place, newAge, standing, keys, running))));
       age = newAge;
       failing = false;
     } catch (IOException e) {
       if (!failing) LOG.warn("cannot save {}: {}", file, e.toString());
       failing = true;
     }
-  }
-
-  /** The device is left out, since its number may change with a reboot. */
-  private static String placeOf(Path file) throws IOException {
-    FileTime born = Files.readAttributes(file, BasicFileAttributes.class).creationTime();
-    return Files.getAttribute(file, "unix:ino") + " " + born;
   }
 }

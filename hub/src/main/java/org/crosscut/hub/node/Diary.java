@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.crosscut.base.codec.Envelope;
 import org.crosscut.base.codec.FormatException;
-import org.crosscut.base.files.Disk;
+import org.crosscut.base.files.Original;
 import org.crosscut.protocol.Json;
 import org.crosscut.protocol.control.HubEvent.Refused;
 import org.crosscut.protocol.control.Silence;
@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * page lapses when an outage could have run its course since it was written, as it does by itself
  * on a disk that takes no more.
  *
+ * <p>A process that finds the very page which the last one wrote moments ago goes on from it. A
+ * backup is a copy of the page, and a snapshot that was rolled back has an old one.
+ *
  * <pre>
  * Diary = Envelope("crosscut.jury", 1, Page as JSON)
  * </pre>
@@ -39,9 +42,20 @@ final class Diary {
    * @param silence of the banks, as the leader last told it
    * @param refusal the newest that the juror was asked to support
    * @param unsureBefore of a round requested before this, it may have supported one that it forgot
+   * @param followedAfter as {@link Diary#followedAfter}
+   * @param place of the {@link Original}
    */
   private record Page(
-      Instant at, Silence silence, @Nullable Refused refusal, Instant unsureBefore) {
+      Instant at,
+      Silence silence,
+      @Nullable Refused refusal,
+      Instant unsureBefore,
+      @Nullable Long followedAfter,
+      @Nullable String place) {
+    Page in(String file) {
+      return new Page(at, silence, refusal, unsureBefore, followedAfter, file);
+    }
+
     boolean hasLapsed(Instant now) {
       long longest = silence.millisBySite().values().stream().reduce(0L, Math::max);
       return now.isBefore(at) || longest + millisUntil(now) >= Timing.OUTAGE_MILLIS;
@@ -59,6 +73,7 @@ final class Diary {
 
   private final Path file;
   private final Instant unsureBefore;
+  private final long followedAfter;
   private volatile Page saved;
   private volatile @Nullable Page writing;
   private boolean failing;
@@ -67,6 +82,14 @@ final class Diary {
     this.file = file;
     saved = read(file);
     unsureBefore = saved.hasLapsed(now) ? now : saved.unsureBefore;
+    long age = saved.millisUntil(now);
+    boolean unbroken = age >= 0 && age < Timing.OUTAGE_MILLIS && isOriginal(file, saved);
+    followedAfter = unbroken && saved.followedAfter != null ? saved.followedAfter : Long.MAX_VALUE;
+  }
+
+  /** The hub has not been restored since any round after this one was opened. */
+  long followedAfter() {
+    return followedAfter;
   }
 
   Instant unsureBefore() {
@@ -95,20 +118,28 @@ final class Diary {
    * Takes the page that {@link #write} is to write. No refusal may be supported between the reading
    * of its arguments and this call.
    */
-  void draft(Instant now, Silence silence, Optional<Refused> refusal) {
-    writing = new Page(now, silence, refusal.orElse(null), unsureBefore);
+  void draft(Instant now, Silence silence, Optional<Refused> refusal, long followed) {
+    writing = new Page(now, silence, refusal.orElse(null), unsureBefore, followed, null);
   }
 
   /** One thread calls it. A bad disk is reported by the log's watch, so this says so only once. */
   void write() {
     Page page = Objects.requireNonNull(writing);
     try {
-      Disk.write(file, Envelope.seal(FORMAT, 1, Json.write(page)));
+      Original.write(file, place -> Envelope.seal(FORMAT, 1, Json.write(page.in(place))));
       saved = page;
       failing = false;
     } catch (IOException e) {
       if (!failing) LOG.warn("cannot save {}: {}", file, e.toString());
       failing = true;
+    }
+  }
+
+  private static boolean isOriginal(Path file, Page page) {
+    try {
+      return Original.placeOf(file).equals(page.place);
+    } catch (IOException _) {
+      return false;
     }
   }
 
@@ -120,6 +151,6 @@ final class Diary {
     } catch (IOException | FormatException e) {
       LOG.warn("going on without {}: {}", file, e.getMessage());
     }
-    return new Page(Instant.EPOCH, Silence.NONE, null, Instant.EPOCH);
+    return new Page(Instant.EPOCH, Silence.NONE, null, Instant.EPOCH, null, null);
   }
 }

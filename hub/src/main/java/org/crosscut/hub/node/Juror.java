@@ -27,12 +27,12 @@ final class Juror {
   private static final class Case {
     boolean consented;
     boolean reassured;
-    boolean followed;
     @Nullable Refused refusal;
   }
 
   private final TreeMap<Long, Case> byRound = new TreeMap<>();
   private long newestForgotten = Long.MAX_VALUE;
+  private long followedAfter;
 
   private final Diary diary;
   private final InstantSource clock;
@@ -40,22 +40,24 @@ final class Juror {
   Juror(Diary diary, InstantSource clock) {
     this.diary = diary;
     this.clock = clock;
+    followedAfter = diary.followedAfter();
     diary.refusal().ifPresent(refusal -> caseOf(refusal.round()).refusal = refusal);
   }
 
   /** Says which round was the newest when this process began. The first call counts. */
   synchronized void beganAfter(long round) {
     newestForgotten = Math.min(newestForgotten, round);
+    takeOver(round + 1);
   }
 
-  /** Whether this process has run since before the round, or has heard so of a peer. */
+  /** Whether this voter has run since before the round, or has heard so of a peer. */
   synchronized boolean followed(long round) {
-    return round > newestForgotten || (byRound.containsKey(round) && caseOf(round).followed);
+    return round > followedAfter;
   }
 
   /** Says that a peer has {@link #followed} the round. */
   synchronized void takeOver(long round) {
-    caseOf(round).followed = true;
+    followedAfter = Math.min(followedAfter, round - 1);
   }
 
   /** Whether it knows that it has supported no refusal of the round, nor has an earlier process. */
@@ -104,7 +106,7 @@ final class Juror {
     synchronized (this) {
       Optional<Refused> newest =
           byRound.descendingKeySet().stream().flatMap(round -> refusal(round).stream()).findFirst();
-      diary.draft(clock.instant(), silence, newest);
+      diary.draft(clock.instant(), silence, newest, followedAfter);
     }
     diary.write();
   }

@@ -38,7 +38,7 @@ final class RoundDesk {
 
   private static final Answer NO_LEADER = new Answer(0, 503, "the hub has no leader");
   private static final String UNCONFIRMED =
-      "round %s has stopped (%s). The whole hub was restarted since it began, so only the banks can"
+      "round %s has stopped (%s). The whole hub was down or restored since it began, so only the banks can"
           + " tell whether it had been published; ask again once they are reachable";
 
   private static final Duration LOOK = Duration.ofMillis(50);

@@ -4,12 +4,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.Map;
 import org.crosscut.hub.node.Juror.Open;
 import org.crosscut.protocol.control.HubEvent;
 import org.crosscut.protocol.control.Silence;
+import org.crosscut.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -77,6 +81,50 @@ class JurorTest {
     now = now.plusSeconds(2);
     assertTrue(start().consent(round));
     assertEquals(Map.of(0, 11_000L), diary().outages(now).millisBySite());
+  }
+
+  @Test
+  void quickRestartsAreNotTakenForARestore() {
+    running(OUTAGE);
+    for (int restarts = 0; restarts < 3; restarts++) {
+      now = now.plusSeconds(10);
+      Juror juror = start();
+      juror.beganAfter(1);
+      assertTrue(juror.followed(1));
+      assertFalse(juror.followed(0));
+      juror.write(OUTAGE);
+    }
+  }
+
+  @Test
+  void aCopyMayBeFromBeforeThePublicationHoweverFreshItIs() throws IOException {
+    running(OUTAGE);
+    Path backup =
+        Files.copy(
+            folder.resolve("jury"), folder.resolve("backup"), StandardCopyOption.COPY_ATTRIBUTES);
+    Files.move(backup, folder.resolve("jury"), StandardCopyOption.REPLACE_EXISTING);
+    for (int restarts = 0; restarts < 2; restarts++) {
+      Juror juror = start();
+      juror.beganAfter(1);
+      assertFalse(juror.followed(1));
+      assertTrue(juror.followed(2));
+      juror.write(OUTAGE);
+    }
+  }
+
+  @Test
+  void anOldPageMayBeOfASnapshotThatWasRolledBack() {
+    running(OUTAGE);
+    now = now.plusSeconds(60);
+    assertFalse(start().followed(1));
+  }
+
+  @Test
+  @KnownBug("a hub that was down for 13 s in a round tells no ending until it hears a bank")
+  void aLongerStopIsNotTakenForARestoreEither() {
+    running(OUTAGE);
+    now = now.plusSeconds(14);
+    assertTrue(start().followed(1));
   }
 
   private Juror running(Silence silence) {
