@@ -22,6 +22,9 @@ and the site never had a leader again. A voter now has a nonce only while it wai
 
 If one stale voter runs through the restore, there is no such start. That is [another bug](two-histories-in-one-lineage.md).
 
+A later reading of the code showed that a disk which stays out voided the order: it counted as an empty one with no nonce, so the start did not look cold. A restored
+bank would then not have been put in doubt. It now keeps its nonce. `SurveyTest.aDiskThatStaysOutVoidsNoOrder` failed before.
+
 **Tests.** `LineageTest.aLostDiskThatTurnsUpAfterARestoreNeitherErasesNorIsErased`, `SurveyTest`.
 
 **Cost.** About 45 bytes in the lineage for each restart of a whole site. An overrule that proves needless, because the last voter came back after all, may ask for `accept-loss`. If a site starts with one folder missing, and that disk later turns up with entries that were never committed, it stays out until it is emptied.

@@ -62,8 +62,10 @@ record Report(
     return nonce != 0;
   }
 
-  static Report empty(long term) {
-    return new Report(term, Positions.NONE, Standing.UNPROVEN, Lineage.NONE);
+  /** As if its disk were empty. Its voter still waits, if it did. */
+  Report emptied(long keptTerm) {
+    return new Report(
+        keptTerm, History.NONE, Positions.NONE, Standing.UNPROVEN, Lineage.NONE, nonce);
   }
 
   /** Whether it has entries, and only such as a release before 0.4 wrote. */

@@ -134,8 +134,8 @@ record Survey(
   /** A disk that may be the site's keeps its term, in which it may have voted. */
   private Survey withEmptyDisks(List<String> strangers, List<String> unknown) {
     Map<String, Report> emptied = new HashMap<>(reports);
-    strangers.forEach(name -> emptied.put(name, Report.empty(0)));
-    unknown.forEach(name -> emptied.put(name, Report.empty(reportOf(name).term())));
+    strangers.forEach(name -> emptied.put(name, reportOf(name).emptied(0)));
+    unknown.forEach(name -> emptied.put(name, reportOf(name).emptied(reportOf(name).term())));
     return new Survey(self, voters, emptied, settled, order);
   }
 

@@ -102,6 +102,19 @@ class SurveyTest {
   }
 
   @Test
+  void aDiskThatStaysOutVoidsNoOrder() {
+    History shared = written(History.NONE, 1, 40, "first");
+    Report ours = waiting(3, written(shared, 3, 20, "ours").committed(), SITE);
+    Report returning = waiting(2, written(shared, 2, 5, "theirs").committed(), SITE);
+    Lineage overruled =
+        admitted(verdict(THREE, false, Order.FRESH, ours, returning, ours)).lineage();
+    assertTrue(overruled.lastOverrule().isPresent());
+    Report admitted = new Report(3, ours.history(), ours.last(), Standing.WHOLE, overruled, 0);
+    assertEquals(overruled, admitted(unordered(THREE, ours, returning, admitted)).lineage());
+    assertInstanceOf(Stop.class, unordered(THREE, returning, admitted, admitted));
+  }
+
+  @Test
   void eachStartOfAllVotersBeginsAGenerationOfItsOwn() {
     Lineage first = admitted(unordered(THREE, starting(1), starting(2), starting(3))).lineage();
     assertTrue(first.continues(SITE, starting(1).last()));
@@ -141,7 +154,9 @@ class SurveyTest {
           assertInstanceOf(Stop.class, unordered(THREE, returning, ours, ours));
           assertInstanceOf(Stop.class, verdict(THREE, true, Order.RIPE, ours, returning, EMPTY));
           if (lineage.equals(SITE) || Positions.reaches(given.last(), ours.last())) {
-            assertEquals(new Admit(3, ours.last(), SITE), unordered(THREE, ours, returning, ours));
+            Lineage restarted = SITE.restarted(ours.last(), List.of(1L, 1L, 1L));
+            assertEquals(
+                new Admit(3, ours.last(), restarted), unordered(THREE, ours, returning, ours));
           }
         }
       }
