@@ -27,6 +27,7 @@ Each page has who found a bug, how it showed, its cause, the fix and its cost, a
 - [A directive is dated by the bank's own clock (N9)](a-directive-is-dated-by-the-bank.md)
 - [A feed's note broke every later `ingest` (R6)](odd-note-breaks-ingest.md)
 - [A flood of look-ups flushed the audit log (K24)](flood-flushes-the-audit-log.md)
+- [Damage at the audit log's end gave numbers twice](audit-numbers-given-twice.md)
 - [A killed `up` left a node that `down` missed (O22)](killed-up-leaves-a-node.md)
 - [A leader gives way for a broken route (N4)](a-leader-gives-way-for-a-route.md)
 - [A leader hung while saying that it gives way](leader-cannot-say-that-it-resigns.md)

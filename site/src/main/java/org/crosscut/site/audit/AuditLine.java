@@ -22,6 +22,9 @@ public record AuditLine(int version, long number, AuditEntry entry) {
   private static final int VERSION = 1;
   private static final int HEAD_CHARS = head("").length();
 
+  /** No line is shorter. */
+  static final int LEAST_CHARS = 64;
+
   static AuditLine of(long number, AuditEntry entry) {
     return new AuditLine(VERSION, number, entry);
   }

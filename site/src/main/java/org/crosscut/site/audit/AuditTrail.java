@@ -68,12 +68,22 @@ public final class AuditTrail implements AutoCloseable {
     this.fileBytes = fileBytes;
     this.filesKept = filesKept;
     List<Path> files = files();
-    if (!files.isEmpty()) {
-      last =
-          lastOf(files.getLast(), _ -> true)
-              .map(AuditLine::number)
-              .orElse(firstOf(files.getLast()) - 1);
+    if (!files.isEmpty()) last = highestIn(files.getLast());
+  }
+
+  /** Damage at the file's end may hide lines that a reader has had. Their numbers are skipped. */
+  private static long highestIn(Path file) throws IOException {
+    long damagedChars = 0;
+    long highest = firstOf(file) - 1;
+    for (String text : linesOf(file).reversed()) {
+      Optional<AuditLine> line = AuditLine.decode(text);
+      if (line.isPresent()) {
+        highest = line.get().number();
+        break;
+      }
+      damagedChars += text.length();
     }
+    return highest + damagedChars / AuditLine.LEAST_CHARS;
   }
 
   /** Returns the length of the line. */

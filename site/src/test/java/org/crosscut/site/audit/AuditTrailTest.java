@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -145,6 +146,24 @@ class AuditTrailTest {
         trail.append(lookUp("next"));
         assertEquals(List.of("first", "next"), accounts(trail.read(0, 9)));
         assertEquals(1, trail.read(0, 9).damaged());
+      }
+    }
+  }
+
+  @Test
+  void damageAtTheEndGivesNoNumberTwice() throws IOException {
+    Path file = folder.resolve("0000000000000001.jsonl");
+    try (AuditTrail trail = open()) {
+      for (int i = 0; i < 4; i++) trail.append(lookUp("a" + i));
+    }
+    byte[] whole = Files.readAllBytes(file);
+    for (int from = 0; from < whole.length; from += 7) {
+      byte[] damaged = whole.clone();
+      Arrays.fill(damaged, from, whole.length, (byte) 0);
+      Files.write(file, damaged);
+      try (AuditTrail trail = open()) {
+        trail.append(lookUp("next"));
+        assertEquals(List.of("next"), accounts(trail.read(4, 9)));
       }
     }
   }
