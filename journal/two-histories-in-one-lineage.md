@@ -24,6 +24,6 @@ majority settles it, the voters that are starting all wait, and say why.
 from before this change tells only its last term.
 
 **Tests.** `LineageTest.norDoesItIfAStaleVoterRanThroughTheRestore`, `SurveyTest`. `start` waited five minutes for such a voter, and now returns with
-the reason: `LostDisksTest`.
+the reason: `LostDisksTest`. It also waited where all voters had answered and no majority settled it: `SurveyTest.aStopNeedsAnOperatorOnceAllHaveAnswered`.
 
 **Cost.** About 12 bytes for each of the last 1,024 terms, in each manifest and report. A running voter walks its unapplied entries for a report.

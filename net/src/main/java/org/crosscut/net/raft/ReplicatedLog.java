@@ -138,7 +138,7 @@ public final class ReplicatedLog implements AutoCloseable {
 
   /** Whether a voter with that {@link #status} waits for lost disks, or has a wrong one. */
   public static boolean needsAnOperator(String status) {
-    return status.endsWith(Survey.BRING_BACK) || status.endsWith(Survey.SET_ASIDE);
+    return Survey.needsAnOperator(status);
   }
 
   /**

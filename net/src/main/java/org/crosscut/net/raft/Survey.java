@@ -35,8 +35,13 @@ import org.crosscut.net.raft.Traits.Kinship;
  */
 record Survey(
     String self, List<String> voters, Map<String, Report> reports, boolean settled, Order order) {
-  static final String BRING_BACK = "acknowledged entries may be gone; bring one back, or overrule";
-  static final String SET_ASIDE = "Set its data folder aside, and start it on an empty one";
+  private static final String BRING_BACK =
+      "acknowledged entries may be gone; bring one back, or overrule";
+  private static final String SET_ASIDE = "Set its data folder aside, and start it on an empty one";
+  private static final String SORT_OUT =
+      "Set aside each data folder that is another site's, or was lost before a restore";
+  private static final String CHOOSE =
+      "If it is another site's, set its data folder aside; if not, set the others' aside and overrule";
 
   /** Whether an operator accepts the loss of what only absent or lost disks held. */
   enum Order {
@@ -64,9 +69,26 @@ record Survey(
         .flatMap(site -> pastOf(site).flatMap(past -> verdictAmongKin(site, past)))
         .orElseGet(() ->
             new Stop(
-                ("the disks of %s do not all hold the same log, or cannot show that they do, and nothing was changed. Set aside each"
-                        + " data folder that is another site's, or was lost before a restore")
-                    .formatted(names(those(report -> !report.last().equals(Positions.NONE))))));
+                ("the disks of %s do not all hold the same log, or cannot show that they do, and nothing was changed. %s")
+                    .formatted(
+                        names(those(report -> !report.last().equals(Positions.NONE))),
+                        advice(SORT_OUT))));
+  }
+
+  /** Whether the reason of a verdict shows that no further answer will change it. */
+  static boolean needsAnOperator(String reason) {
+    return Stream.of(BRING_BACK, SET_ASIDE, SORT_OUT, CHOOSE).anyMatch(reason::endsWith);
+  }
+
+  private String advice(String remedy) {
+    List<String> silent = silent();
+    return silent.isEmpty()
+        ? remedy
+        : "%s. Or start %s, which may settle it".formatted(remedy, names(silent));
+  }
+
+  private List<String> silent() {
+    return voters.stream().filter(name -> !hasAnswered(name)).toList();
   }
 
   /** Empty if it cannot be told which disks are the site's. */
@@ -88,8 +110,8 @@ record Survey(
     if (!ahead.isEmpty()) {
       return Optional.of(
           new Stop(
-              ("the disk of %s has a later log than the others, and nothing shows that it is the same site's. Nothing was changed. If it is another site's, set its data folder aside; if not, set the others' aside and overrule")
-                  .formatted(names(ahead))));
+              ("the disk of %s has a later log than the others, and nothing shows that it is the same site's. Nothing was changed. %s")
+                  .formatted(names(ahead), advice(CHOOSE))));
     }
     if (strangers.contains(self) || !reportOf(self).belongsTo(site)) return Optional.of(staysOut());
     Verdict verdict = kin.verdictWithin(site, past);
@@ -152,7 +174,7 @@ record Survey(
     List<Report> members = reports.values().stream().filter(each -> each.belongsTo(site)).toList();
     long term = members.stream().mapToLong(Report::term).max().orElse(0);
     TermIndex floor = floor(site);
-    List<String> silent = voters.stream().filter(name -> !hasAnswered(name)).toList();
+    List<String> silent = silent();
     List<String> lost = lost(site, floor);
     boolean heardEnough = silent.isEmpty() || hasLiveQuorum(members, term);
     // If no other voter is admitted, the disks may all be old, so an order always counts.

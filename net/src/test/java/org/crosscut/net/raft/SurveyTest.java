@@ -1,6 +1,7 @@
 package org.crosscut.net.raft;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -222,6 +223,20 @@ class SurveyTest {
       assertInstanceOf(Stop.class, verdict(THREE, true, order, own, foreign, EMPTY));
       assertInstanceOf(Stop.class, verdict(THREE, true, order, EMPTY, foreign, own));
     }
+  }
+
+  @Test
+  void aStopNeedsAnOperatorOnceAllHaveAnswered() {
+    Report own = report(3, Standing.UNPROVEN);
+    Report foreign = new Report(9, TermIndex.valueOf(9, 70), Standing.UNPROVEN, OTHER);
+    assertFalse(needsAnOperator(unordered(THREE, own, foreign)));
+    assertTrue(needsAnOperator(unordered(THREE, own, foreign, EMPTY)));
+    Report early = old(3, "clustering 7", "ours");
+    assertTrue(needsAnOperator(unordered(THREE, early, old(9, "clustering 1", "whose?"), early)));
+  }
+
+  private static boolean needsAnOperator(Verdict verdict) {
+    return ReplicatedLog.needsAnOperator(assertInstanceOf(Stop.class, verdict).reason());
   }
 
   @Test
