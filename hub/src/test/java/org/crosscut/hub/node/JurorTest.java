@@ -88,11 +88,7 @@ class JurorTest {
     running(OUTAGE);
     for (int restarts = 0; restarts < 3; restarts++) {
       now = now.plusSeconds(10);
-      Juror juror = start();
-      juror.beganAfter(1);
-      assertTrue(juror.followed(1));
-      assertFalse(juror.followed(0));
-      juror.write(OUTAGE);
+      assertFollowsFrom(1);
     }
   }
 
@@ -103,13 +99,7 @@ class JurorTest {
         Files.copy(
             folder.resolve("jury"), folder.resolve("backup"), StandardCopyOption.COPY_ATTRIBUTES);
     Files.move(backup, folder.resolve("jury"), StandardCopyOption.REPLACE_EXISTING);
-    for (int restarts = 0; restarts < 2; restarts++) {
-      Juror juror = start();
-      juror.beganAfter(1);
-      assertFalse(juror.followed(1));
-      assertTrue(juror.followed(2));
-      juror.write(OUTAGE);
-    }
+    for (int restarts = 0; restarts < 2; restarts++) assertFollowsFrom(2);
   }
 
   @Test
@@ -125,6 +115,15 @@ class JurorTest {
     running(OUTAGE);
     now = now.plusSeconds(14);
     assertTrue(start().followed(1));
+  }
+
+  /** Of a process that starts in round 1. */
+  private void assertFollowsFrom(long round) {
+    Juror juror = start();
+    juror.beganAfter(1);
+    assertFalse(juror.followed(round - 1));
+    assertTrue(juror.followed(round));
+    juror.write(OUTAGE);
   }
 
   private Juror running(Silence silence) {

@@ -9,23 +9,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A small round has been waiting for so long that its banks no longer ping each other. */
-class HushedRoundTest {
+class HushedRoundTest extends WaitingRound {
   private static final int BANKS = 4;
 
-  private final Simulation world =
-      Simulation.calm(each -> each.banks.size() == BANKS && each.vertices == 100);
-
-  @BeforeEach
-  void waitForTheHub() {
-    world.hub.computesOn = true;
-    world.hub.request();
-    world.time.runFor(360_000);
+  HushedRoundTest() {
+    super(BANKS, 360_000);
   }
 
   @Test
@@ -36,24 +29,6 @@ class HushedRoundTest {
     world.time.runFor(20_000);
     assertNull(world.hub.state.ended().getLast().refusal());
     assertFalse(IntStream.range(0, world.sites()).anyMatch(site -> world.site(site).stale()));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 700, 1400, 2100, 2800})
-  void aSiteThatIsCutOffIsNoticedAsSoonAsEver(int phaseMillis) {
-    assertNoticed(phaseMillis, () -> world.cutSince[0] = world.time.now());
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 700, 1400, 2100, 2800})
-  void soIsOneThatHearsNothing(int phaseMillis) {
-    assertNoticed(phaseMillis, () -> world.deaf = 0);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 700, 1400, 2100, 2800})
-  void andOneThatIsNotHeard(int phaseMillis) {
-    assertNoticed(phaseMillis, () -> world.muted = 0);
   }
 
   @Test
@@ -109,20 +84,6 @@ class HushedRoundTest {
     long before = world.signals;
     world.time.runFor(300_000);
     assertTrue(world.signals - before <= 2 * BANKS * 100, world.signals - before + " signals");
-  }
-
-  private void assertNoticed(int phaseMillis, Runnable fault) {
-    world.time.runFor(phaseMillis);
-    fault.run();
-    world.time.runFor(7_500);
-    assertTrue(IntStream.range(0, world.sites()).allMatch(site -> world.site(site).stale()));
-    world.time.runFor(7_500);
-    assertEquals("cannot reach bank0", refusal());
-  }
-
-  private String refusal() {
-    assertEquals(1, world.hub.state.ended().size());
-    return String.valueOf(world.hub.state.ended().getLast().refusal());
   }
 
   private Reach reachOf(int site) {

@@ -1,6 +1,5 @@
 package org.crosscut.protocol.control;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -8,21 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A small round has been waiting for a minute for a hub that computes. */
-class LongWaitTest {
-  private final Simulation world =
-      Simulation.calm(each -> each.banks.size() == 3 && each.vertices == 100);
-
-  @BeforeEach
-  void waitForTheHub() {
-    world.hub.computesOn = true;
-    world.hub.request();
-    world.time.runFor(60_000);
+class LongWaitTest extends WaitingRound {
+  LongWaitTest() {
+    super(3, 60_000);
   }
 
   @Test
@@ -40,26 +32,9 @@ class LongWaitTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 700, 1400, 2100, 2800})
-  void aSiteThatIsCutOffIsNoticedAsSoonAsEver(int phaseMillis) {
-    assertNoticed(phaseMillis, () -> world.cutSince[0] = world.time.now());
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 700, 1400, 2100, 2800})
-  void soIsOneThatHearsNothing(int phaseMillis) {
-    assertNoticed(phaseMillis, () -> world.deaf = 0);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 700, 1400, 2100, 2800})
-  void andOneThatIsNotHeard(int phaseMillis) {
-    assertNoticed(phaseMillis, () -> world.muted = 0);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 700, 1400, 2100, 2800})
-  void andTwoBanksThatAreParted(int phaseMillis) {
-    assertNoticed(phaseMillis, () -> world.parted = Set.of(0, 1));
+  void twoBanksThatArePartedAreNoticedAsSoonAsEver(int phaseMillis) {
+    String refusal = refusalAfter(phaseMillis, () -> world.parted = Set.of(0, 1));
+    assertTrue(refusal.startsWith("cannot reach bank"), refusal);
   }
 
   @ParameterizedTest
@@ -69,17 +44,5 @@ class LongWaitTest {
     world.site(0).loseLeader(0, 8_000);
     world.time.runFor(30_000);
     assertNotNull(world.hub.state.current());
-  }
-
-  private void assertNoticed(int phaseMillis, Runnable fault) {
-    world.time.runFor(phaseMillis);
-    fault.run();
-    world.time.runFor(7_500);
-    assertTrue(IntStream.range(0, world.sites()).allMatch(site -> world.site(site).stale()));
-    world.time.runFor(7_500);
-    assertEquals(1, world.hub.state.ended().size());
-    assertTrue(
-        String.valueOf(world.hub.state.ended().getLast().refusal())
-            .startsWith("cannot reach bank"));
   }
 }
