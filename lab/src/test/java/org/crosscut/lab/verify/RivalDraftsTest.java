@@ -227,10 +227,11 @@ class RivalDraftsTest {
     assertEveryBound(Towns.withChains(towns, 3, 300, 1), 8, 1, 8_000_777, 1);
   }
 
-  @Test
-  @KnownBug("where accounts pay a few shops and k is too high, the clusters have too little grain")
-  void piecesAroundShopsKeepTheGrain() {
-    assertEveryBound(new Towns(4, 500, 12, 0.15, 1.3).shopping(5, 5, 0, 6), 12, 1, 6, 2);
+  /** A shop that serves several pieces of its town passes for a processor. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void piecesAroundShopsKeepTheGrain(int seed) {
+    assertEveryBound(new Towns(4, 500, 12, 0.15, 1.3).shopping(5, 5, 0, seed), 12, 1, seed, 2);
   }
 
   @Test

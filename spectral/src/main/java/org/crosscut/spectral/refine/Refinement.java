@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  * counterparties more than amounts. A move against the evidence must gain more than a price, and
  * the move back may lose as much.
  *
+ * <p>{@link Processors} are hardly heard, but a shop that serves several pieces of one community
+ * passes for one too, and its customers would all follow their lesser payments into a few large
+ * clusters. So an account that pays a processor joins a larger cluster only if that gains grain, by its true weights.
+ *
  * <p>A sweep has two turns, and a hash picks each vertex's. Labels and totals are frozen during a
  * turn, so the result does not depend on threads.
  */
@@ -184,8 +188,9 @@ public final class Refinement {
   private List<Move> propose(IntArrayList open, long salt, int turn) {
     int[] vertices = open.elements();
     try (Tally weights = tallies.take();
-        Tally evidence = tallies.take()) {
-      Judge judge = new Judge(weights, evidence);
+        Tally evidence = tallies.take();
+        Tally unheard = tallies.take()) {
+      Judge judge = new Judge(weights, evidence, unheard);
       int[] due = new int[ROWS_A_BATCH];
       for (int i = 0, count = 0; i < open.size(); i++) {
         due[count] = vertices[i];
@@ -246,12 +251,18 @@ public final class Refinement {
     private final Neighbours neighbours = new Neighbours(graph);
     private final Tally weights;
     private final Tally evidence;
+
+    /** What the weights leave out of the edges to processors. */
+    private final Tally unheard;
+
     private double degree;
     private double allEvidence;
+    private double allUnheard;
 
-    Judge(Tally weights, Tally evidence) {
+    Judge(Tally weights, Tally evidence, Tally unheard) {
       this.weights = weights;
       this.evidence = evidence;
+      this.unheard = unheard;
     }
 
     /** Examines those of the first {@code count} vertices that are not settled. */
@@ -303,7 +314,8 @@ public final class Refinement {
         double joining = gainOf(other, degree - 2 * weights.sum(other), degree);
         double score = leaving + joining + accounts[v] * worthOfEvidence(own, other);
         hasRival |= other != own && isRival(other, own);
-        if (other != own && score > bestScore && totals.accounts(other) >= fewestToJoin) {
+        if (other != own && score > bestScore && totals.accounts(other) >= fewestToJoin
+ && !drains(own, other)) {
           bestScore = score;
           best = other;
         }
@@ -314,6 +326,18 @@ public final class Refinement {
       firm[v] = best == own && !hasRival;
     }
 
+    /** The way home from a true processor's cluster, which its followers have swollen, stays open. */
+    private boolean drains(int own, int other) {
+      return allUnheard > 0 && totals.accounts(other) > totals.accounts(own) && grainIn(other) <= grainIn(own);
+    }
+
+    /** What an account adds to a cluster's grain, in nats: its own, less what its size costs the rest. */
+    private double grainIn(int cluster) {
+      double stays = (weights.sum(cluster) + unheard.sum(cluster)) / (degree + allUnheard);
+      double retention = 1 - totals.cut(cluster) / totals.volume(cluster);
+      return stays * StrictMath.log(k * meanAccounts / totals.accounts(cluster)) - retention;
+    }
+
     private boolean isRival(int other, int own) {
       return weights.sum(other) > RIVAL_SHARE * weights.sum(own)
           || evidence.sum(other) > RIVAL_SHARE * evidence.sum(own);
@@ -322,8 +346,10 @@ public final class Refinement {
     private void count(int v, int[] heard, int from, int to) {
       weights.clear();
       evidence.clear();
+      unheard.clear();
       degree = 0;
       allEvidence = 0;
+      allUnheard = 0;
       float all = 0;
       for (int e = from; e < to; e++) {
         all += neighbours.weights()[e];
@@ -344,6 +370,10 @@ public final class Refinement {
         boolean quiet = heard[e] < QUIET + k;
         float weight = neighbours.weights()[e] * (quiet ? QUIET_SHARE : 1);
         add(quiet ? heard[e] - QUIET : heard[e], weight, evidenceOf(weight, all));
+        if (quiet) {
+          unheard.add(heard[e] - QUIET, neighbours.weights()[e] - weight);
+          allUnheard += neighbours.weights()[e] - weight;
+        }
       }
       double unseen = Holds.ratio(hold[v]);
       add(firstLabel[v], unseen * degree, unseen * allEvidence);
