@@ -220,11 +220,12 @@ class RivalDraftsTest {
     assertEveryBound(new Towns(6, 100, 3, 0.02, 0).build(seed), 12, 1, seed, 2);
   }
 
-  @Test
-  @KnownBug("beside chains, heavily mixed towns may be fused by the centralized run alone")
-  void sparseMixedTownsBesideChainsKeepTheBoundAgainstCentral() {
-    Dataset towns = new Towns(8, 365, 4, 0.37, 1.9).build(4_000_388);
-    assertEveryBound(Towns.withChains(towns, 3, 300, 1), 8, 1, 8_000_777, 1);
+  /** In each, the centralized run alone made no sketch, and fused the towns. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 17, 20, 23, 35})
+  void sparseMixedTownsBesideChainsKeepTheBoundAgainstCentral(int offset) {
+    Dataset towns = new Towns(8, 365, 4, 0.37, 1.9).build(4_000_388 + offset);
+    assertEveryBound(Towns.withChains(towns, 3, 300, 1), 8, 1, 8_000_777 + offset, 1);
   }
 
   /** A shop that serves several pieces of its town passes for a processor. */

@@ -80,7 +80,9 @@ public final class Multilevel {
     boolean suspect =
         Math.max(seeded.verdict().suspect(), first.draft().verdict().suspect()) > tolerated;
     // Chains cut next to nothing, so a draft that fused all else for their sake has no weak spot.
-    boolean sketched = suspect || chainClusters(first, TUNING.mostInRing()) > tolerated;
+    // Short ones may be rings, so they are cause only where a sketch costs little.
+    boolean sketched =
+        suspect || chainClusters(first, isCheap(1) ? 0 : TUNING.mostInRing()) > tolerated;
     if (!sketched && !mayBeCoarse(first) && !(isCheap(1) && mayHaveFused(first))) {
       return new Solution(first.label(), islands.count(), first.weak(), false, Bar.NONE);
     }

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@link Processors} are hardly heard, but a shop that serves several pieces of one community
  * passes for one too, and its customers would all follow their lesser payments into a few large
- * clusters. So an account that pays a processor joins a larger cluster only if that gains grain, by its true weights.
+ * clusters. So an account that pays a processor joins a larger cluster only if that gains grain, by
+ * its true weights.
  *
  * <p>A sweep has two turns, and a hash picks each vertex's. Labels and totals are frozen during a
  * turn, so the result does not depend on threads.
@@ -314,8 +315,10 @@ public final class Refinement {
         double joining = gainOf(other, degree - 2 * weights.sum(other), degree);
         double score = leaving + joining + accounts[v] * worthOfEvidence(own, other);
         hasRival |= other != own && isRival(other, own);
-        if (other != own && score > bestScore && totals.accounts(other) >= fewestToJoin
- && !drains(own, other)) {
+        if (other != own
+            && score > bestScore
+            && totals.accounts(other) >= fewestToJoin
+            && !drains(own, other)) {
           bestScore = score;
           best = other;
         }
@@ -326,12 +329,19 @@ public final class Refinement {
       firm[v] = best == own && !hasRival;
     }
 
-    /** The way home from a true processor's cluster, which its followers have swollen, stays open. */
+    /**
+     * The way home from a true processor's cluster, which its followers have swollen, stays open.
+     */
     private boolean drains(int own, int other) {
-      return allUnheard > 0 && totals.accounts(other) > totals.accounts(own) && grainIn(other) <= grainIn(own);
+      return allUnheard > 0
+          && totals.accounts(other) > totals.accounts(own)
+          && grainIn(other) <= grainIn(own);
     }
 
-    /** What an account adds to a cluster's grain, in nats: its own, less what its size costs the rest. */
+    /**
+     * What an account adds to a cluster's grain, in nats: its own, less what its size costs the
+     * rest.
+     */
     private double grainIn(int cluster) {
       double stays = (weights.sum(cluster) + unheard.sum(cluster)) / (degree + allUnheard);
       double retention = 1 - totals.cut(cluster) / totals.volume(cluster);
